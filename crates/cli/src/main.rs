@@ -1,0 +1,3 @@
+//! The `tickproof` command.
+
+fn main() {}

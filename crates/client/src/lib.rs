@@ -1,0 +1,1 @@
+//! An async stream of verified sliding-window results.

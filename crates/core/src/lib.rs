@@ -1,0 +1,1 @@
+//! Trades, queries, proofs and the verifier, without I/O.

@@ -1,0 +1,1 @@
+//! The replicated exchange: sequences, commits and signs trades.

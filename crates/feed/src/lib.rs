@@ -1,0 +1,1 @@
+//! Carries signed epochs, history and nonces between exchange nodes and relays.

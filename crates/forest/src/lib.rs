@@ -1,0 +1,1 @@
+//! Builds, stores and proves the trees that the exchange signs.

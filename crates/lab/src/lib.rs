@@ -1,0 +1,1 @@
+//! Synthetic markets, lying relays, the oracle and benchmarks.

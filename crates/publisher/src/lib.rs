@@ -1,0 +1,1 @@
+//! Publishes trades to the exchange, exactly once.

@@ -1,0 +1,1 @@
+//! The untrusted relay: answers subscribers' queries with proofs.
