@@ -1,0 +1,259 @@
+//! Canonical variable-length integers and length-checked reading.
+
+use ethnum::{I256, U256};
+
+/// Bytes that are no valid encoding. The text names what was wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(pub &'static str);
+
+/// A value with one byte encoding.
+pub trait Encoded: Sized {
+    /// Appends the encoding.
+    fn encode(&self, out: &mut Vec<u8>);
+
+    /// Reads one value.
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed>;
+
+    /// The encoding alone.
+    fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        self.encode(&mut out);
+        out
+    }
+
+    /// Reads a value that fills `bytes`.
+    fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(bytes);
+        let value = Self::decode(&mut reader)?;
+        reader.finish()?;
+        Ok(value)
+    }
+}
+
+impl<T: Encoded> Encoded for Vec<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.len() as u64);
+        self.iter().for_each(|item| item.encode(out));
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        (0..reader.length()?).map(|_| T::decode(reader)).collect()
+    }
+}
+
+/// A position in untrusted bytes. No method panics or allocates.
+#[derive(Clone, Debug)]
+pub struct Reader<'a> {
+    rest: &'a [u8],
+}
+
+impl<'a> Reader<'a> {
+    /// Starts at the first byte.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { rest: bytes }
+    }
+
+    /// The unread bytes.
+    pub fn rest(&self) -> &'a [u8] {
+        self.rest
+    }
+
+    /// Whether all is read.
+    pub fn is_empty(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    /// Fails if anything is left.
+    pub fn finish(&self) -> Result<(), Malformed> {
+        if self.is_empty() { Ok(()) } else { Err(Malformed("bytes left over")) }
+    }
+
+    /// The next `count` bytes.
+    #[inline]
+    pub fn take(&mut self, count: usize) -> Result<&'a [u8], Malformed> {
+        self.rest.split_off(..count).ok_or(Malformed("cut short"))
+    }
+
+    /// The next `N` bytes.
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+        let (array, rest) = self.rest.split_first_chunk().ok_or(Malformed("cut short"))?;
+        self.rest = rest;
+        Ok(*array)
+    }
+
+    /// The next byte.
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8, Malformed> {
+        self.array().map(|[byte]| byte)
+    }
+
+    /// An unsigned LEB128 integer in its shortest form.
+    #[inline]
+    pub fn varint(&mut self) -> Result<u64, Malformed> {
+        let first = self.byte()?;
+        let mut value = u64::from(first & 0x7f);
+        if first < 0x80 {
+            return Ok(value);
+        }
+        for shift in (7..64).step_by(7) {
+            let byte = self.byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 && byte != 0 && (shift < 63 || byte == 1) {
+                return Ok(value);
+            } else if byte < 0x80 {
+                break;
+            }
+        }
+        Err(Malformed("overlong integer"))
+    }
+
+    /// A varint that fits 32 bits.
+    pub fn varint32(&mut self) -> Result<u32, Malformed> {
+        u32::try_from(self.varint()?).map_err(|_| Malformed("integer out of range"))
+    }
+
+    /// A zigzag varint.
+    #[inline]
+    pub fn signed(&mut self) -> Result<i64, Malformed> {
+        self.varint().map(|value| (value >> 1).cast_signed() ^ -(value & 1).cast_signed())
+    }
+
+    /// A varint of up to 252 bits.
+    #[inline]
+    pub fn wide(&mut self) -> Result<U256, Malformed> {
+        let mut narrow = self.clone();
+        if let Ok(value) = narrow.varint() {
+            *self = narrow;
+            return Ok(value.into());
+        }
+        let mut value = U256::ZERO;
+        for shift in (0..252u32).step_by(7) {
+            let byte = self.byte()?;
+            value |= U256::from(byte & 0x7f) << shift;
+            match byte {
+                0 => break,
+                1..0x80 => return Ok(value),
+                _ => {}
+            }
+        }
+        Err(Malformed("overlong integer"))
+    }
+
+    /// A zigzag varint of up to 252 bits.
+    pub fn wide_signed(&mut self) -> Result<I256, Malformed> {
+        self.wide().map(|value| (value >> 1u32).as_i256() ^ -(value & 1).as_i256())
+    }
+
+    /// A count of items of at least one byte each, so never more than the bytes that remain.
+    #[inline]
+    pub fn length(&mut self) -> Result<usize, Malformed> {
+        let length = usize::try_from(self.varint()?).ok().filter(|length| *length <= self.rest.len());
+        length.ok_or(Malformed("length past the end"))
+    }
+
+    /// Bytes behind their length.
+    #[inline]
+    pub fn blob(&mut self) -> Result<&'a [u8], Malformed> {
+        let length = self.length()?;
+        self.take(length)
+    }
+
+    /// UTF-8 behind its length.
+    #[inline]
+    pub fn text(&mut self) -> Result<&'a str, Malformed> {
+        utf8(self.blob()?)
+    }
+}
+
+/// Reads `bytes` as text.
+pub fn utf8(bytes: &[u8]) -> Result<&str, Malformed> {
+    str::from_utf8(bytes).map_err(|_| Malformed("text is not UTF-8"))
+}
+
+/// The writing side of [`Reader`].
+pub trait Put {
+    /// See [`Reader::varint`].
+    fn put_varint(&mut self, value: u64);
+    /// See [`Reader::signed`].
+    fn put_signed(&mut self, value: i64);
+    /// See [`Reader::wide`].
+    fn put_wide(&mut self, value: U256);
+    /// See [`Reader::wide_signed`].
+    fn put_wide_signed(&mut self, value: I256);
+    /// See [`Reader::blob`].
+    fn put_blob(&mut self, bytes: &[u8]);
+    /// Turns everything from `start` on into a blob, by inserting its length before it.
+    fn close_blob(&mut self, start: usize);
+}
+
+impl Put for Vec<u8> {
+    #[inline]
+    fn put_varint(&mut self, mut value: u64) {
+        while value >= 0x80 {
+            self.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.push(value as u8);
+    }
+
+    #[inline]
+    fn put_signed(&mut self, value: i64) {
+        self.put_varint(((value << 1) ^ (value >> 63)).cast_unsigned());
+    }
+
+    #[inline]
+    fn put_wide(&mut self, mut value: U256) {
+        while value > U256::from(u64::MAX) {
+            self.push(value.as_u8() | 0x80);
+            value >>= 7u32;
+        }
+        self.put_varint(value.as_u64());
+    }
+
+    fn put_wide_signed(&mut self, value: I256) {
+        self.put_wide(((value << 1u32) ^ (value >> 255u32)).as_u256());
+    }
+
+    #[inline]
+    fn put_blob(&mut self, bytes: &[u8]) {
+        self.put_varint(bytes.len() as u64);
+        self.extend_from_slice(bytes);
+    }
+
+    fn close_blob(&mut self, start: usize) {
+        let end = self.len();
+        self.put_varint((end - start) as u64);
+        let mut prefix = [0; 10];
+        let prefix = &mut prefix[..self.len() - end];
+        prefix.copy_from_slice(&self[end..]);
+        self.copy_within(start..end, start + prefix.len());
+        self[start..start + prefix.len()].copy_from_slice(prefix);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn integers_round_trip_at_every_width() {
+        for bits in 0..250u32 {
+            for value in [(I256::ONE << bits) - 1, I256::ONE << bits, -(I256::ONE << bits)] {
+                let mut out = Vec::new();
+                out.put_wide_signed(value);
+                assert_eq!(Reader::new(&out).wide_signed(), Ok(value));
+                assert_eq!(Reader::new(&out).signed().ok(), i64::try_from(value).ok());
+            }
+        }
+    }
+
+    #[test]
+    fn only_the_shortest_form_is_read() {
+        for bytes in [&[0x80, 0][..], &[0x81, 0x80, 0], &[0xff; 40], &[0x80]] {
+            assert!(Reader::new(bytes).varint().is_err());
+            assert!(Reader::new(bytes).wide().is_err());
+        }
+    }
+}

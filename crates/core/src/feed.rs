@@ -1,0 +1,135 @@
+//! A feed's identity and its grid of epochs.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Encoded, Malformed, Put, Reader};
+use crate::{Digest, PublicKey, Tag};
+
+/// The version of everything that is hashed or signed.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// An epoch's number, from 0 at the feed's genesis.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    /// The last number that decodes: low enough that sums of epochs cannot overflow.
+    pub const MAX: Self = Self(1 << 48);
+
+    /// The following epoch.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl Encoded for Epoch {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.0);
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Some(Self(reader.varint()?))
+            .filter(|epoch| *epoch <= Self::MAX)
+            .ok_or(Malformed("epoch out of range"))
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What a subscriber must know and trust. Every signature binds all of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    /// Random, so that a recreated feed is another feed.
+    pub id: Digest,
+    /// The offline key that delegates to signing keys.
+    pub root_key: PublicKey,
+    /// When epoch 0 starts, in nanoseconds since 1970: a multiple of `epoch_ns`.
+    pub genesis_ns: u64,
+    /// The length of an epoch.
+    pub epoch_ns: u64,
+}
+
+impl Feed {
+    /// The first instant of `epoch`.
+    pub fn start_ns(&self, epoch: Epoch) -> u64 {
+        self.genesis_ns.saturating_add(epoch.0.saturating_mul(self.epoch_ns))
+    }
+
+    /// The first instant after `epoch`.
+    pub fn end_ns(&self, epoch: Epoch) -> u64 {
+        self.start_ns(epoch).saturating_add(self.epoch_ns)
+    }
+
+    /// The epoch that holds `time_ns`, unless that is before the genesis.
+    pub fn epoch_at(&self, time_ns: u64) -> Option<Epoch> {
+        Some(Epoch(time_ns.checked_sub(self.genesis_ns)? / self.epoch_ns))
+    }
+
+    /// How every signed string starts.
+    pub fn signing_prefix(&self, tag: Tag) -> Vec<u8> {
+        let mut out = vec![tag as u8, FORMAT_VERSION];
+        self.id.encode(&mut out);
+        out.put_varint(self.genesis_ns);
+        out.put_varint(self.epoch_ns);
+        out
+    }
+}
+
+/// `feed.toml`: the public description of a feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedFile {
+    /// See [`FORMAT_VERSION`].
+    pub version: u8,
+    /// The feed.
+    #[serde(flatten)]
+    pub feed: Feed,
+    /// Signing keys with a lower serial are retired.
+    pub lowest_serial: u32,
+    /// Where relays fetch the feed, as `host:port`.
+    pub upstreams: Vec<String>,
+    /// Where subscribers connect, as `host:port`.
+    pub relays: Vec<String>,
+}
+
+/// Why text is no feed file.
+#[derive(Debug, thiserror::Error)]
+pub enum FeedFileError {
+    /// It is not the expected TOML.
+    #[error("{0}")]
+    Toml(#[from] toml::de::Error),
+    /// It was written by a later release.
+    #[error("the feed has format version {0}, and this program reads version {FORMAT_VERSION}")]
+    Version(u8),
+    /// Its epochs do not lie on a grid.
+    #[error("epoch_ns must be at least a millisecond, and genesis_ns a multiple of it")]
+    Grid,
+}
+
+impl FromStr for FeedFile {
+    type Err = FeedFileError;
+
+    fn from_str(text: &str) -> Result<Self, FeedFileError> {
+        let file: Self = toml::from_str(text)?;
+        if file.version != FORMAT_VERSION {
+            Err(FeedFileError::Version(file.version))
+        } else if file.feed.epoch_ns < 1_000_000 || !file.feed.genesis_ns.is_multiple_of(file.feed.epoch_ns) {
+            Err(FeedFileError::Grid)
+        } else {
+            Ok(file)
+        }
+    }
+}
+
+impl fmt::Display for FeedFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&toml::to_string_pretty(self).map_err(|_| fmt::Error)?)
+    }
+}

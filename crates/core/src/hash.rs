@@ -1,0 +1,106 @@
+//! Tagged SHA-256.
+
+use std::fmt;
+
+use sha2::{Digest as _, Sha256};
+
+use crate::codec::{Encoded, Malformed, Reader};
+
+/// A SHA-256 value.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
+
+/// The first byte of every hashed or signed string, so that no kind can pass for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Tag {
+    /// Tree node: nothing.
+    Empty = 0,
+    /// Tree node: the trades of a leaf.
+    Trades = 1,
+    /// Tree node: a summary of its one child, inside a segment.
+    Sum = 2,
+    /// Tree node: several children.
+    List = 3,
+    /// Tree node: names the symbol of its one child, in a market segment.
+    Symbol = 4,
+    /// Tree node: the earlier segments of a page, and one epoch's segment.
+    Link = 5,
+    /// Tree node: one summary for each epoch of a page.
+    Bars = 6,
+    /// Tree node: a page's bars and its segments.
+    Page = 7,
+    /// Tree node: whole pages and the summary of its one child.
+    Span = 8,
+    /// Tree node: what lies before an epoch, and what from it on.
+    Split = 9,
+    /// A leaf of the directory.
+    Lane = 10,
+    /// An inner node of a plain Merkle tree.
+    Pair = 11,
+    /// Every symbol's running totals.
+    Table = 12,
+    /// A link in the chain of symbol names.
+    Name = 13,
+    /// The rarely needed part of a head.
+    Details = 14,
+    /// A head.
+    Head = 15,
+    /// A root key's grant to a signing key.
+    Delegation = 16,
+    /// An epoch's indexed trades, as stored and sent.
+    Body = 17,
+    /// A page's file.
+    PageFile = 18,
+    /// An operator's list of relays.
+    RelayList = 19,
+}
+
+/// A hash in progress.
+pub struct Hasher(Sha256);
+
+impl Hasher {
+    /// Starts with `tag`.
+    #[inline]
+    pub fn new(tag: Tag) -> Self {
+        Self(Sha256::new_with_prefix([tag as u8]))
+    }
+
+    /// Appends bytes.
+    #[inline]
+    pub fn put(&mut self, bytes: &[u8]) -> &mut Self {
+        self.0.update(bytes);
+        self
+    }
+
+    /// The digest of all that was put.
+    #[inline]
+    pub fn finish(&mut self) -> Digest {
+        Digest(self.0.finalize_reset().into())
+    }
+}
+
+impl Digest {
+    /// The digest of `tag` followed by `bytes`.
+    pub fn of(tag: Tag, bytes: &[u8]) -> Self {
+        Hasher::new(tag).put(bytes).finish()
+    }
+}
+
+impl Encoded for Digest {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0);
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        reader.array().map(Self)
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}

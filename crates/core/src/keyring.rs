@@ -1,0 +1,120 @@
+//! Checks heads against the pinned root key.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use crate::{Delegation, Epoch, Feed, Head, PublicKey, Rejection, SignedHead};
+
+/// Delegations kept: the one in use and a few announced ahead of their first epoch.
+const MAX_DELEGATIONS: usize = 8;
+/// Signatures that a [`SignatureCache`] remembers: some seconds of heads.
+const CACHED_SIGNATURES: usize = 64;
+
+/// A head that the exchange signed. Only a [`Keyring`] makes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VerifiedHead {
+    feed: Feed,
+    head: Head,
+}
+
+impl VerifiedHead {
+    /// The feed that it belongs to.
+    pub fn feed(&self) -> &Feed {
+        &self.feed
+    }
+
+    /// What was signed.
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// The newest epoch that it covers.
+    pub fn epoch(&self) -> Epoch {
+        self.head.epoch
+    }
+}
+
+/// Lets the subscribers of one process check a byte-identical key, message and signature once.
+#[derive(Debug, Default)]
+pub struct SignatureCache(Mutex<VecDeque<Checked>>);
+
+type Checked = ([u8; 64], PublicKey, Vec<u8>);
+
+impl SignatureCache {
+    fn verify(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
+        let mut valid = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let entry = (signature, key, message);
+        if !valid.contains(&entry) {
+            key.verify(&entry.2, &signature)?;
+            valid.truncate(CACHED_SIGNATURES - 1);
+            valid.push_front(entry);
+        }
+        Ok(())
+    }
+}
+
+/// The signing keys that a subscriber or relay accepts.
+#[derive(Clone, Debug)]
+pub struct Keyring {
+    feed: Feed,
+    lowest_serial: u32,
+    delegations: Vec<Delegation>,
+    cache: Option<Arc<SignatureCache>>,
+}
+
+impl Keyring {
+    /// Trusts the feed's root key, and its signing keys from `lowest_serial` on.
+    pub fn new(feed: Feed, lowest_serial: u32) -> Self {
+        Self { feed, lowest_serial, delegations: Vec::new(), cache: None }
+    }
+
+    /// Shares signature checks with the other users of `cache`.
+    pub fn sharing(self, cache: Arc<SignatureCache>) -> Self {
+        Self { cache: Some(cache), ..self }
+    }
+
+    /// The feed.
+    pub fn feed(&self) -> &Feed {
+        &self.feed
+    }
+
+    /// The highest serial that has signed a verified head. Lower ones are refused.
+    pub fn lowest_serial(&self) -> u32 {
+        self.lowest_serial
+    }
+
+    /// Checks and remembers a delegation. That alone retires no key.
+    pub fn admit(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
+        if delegation.serial < self.lowest_serial {
+            return Err(Rejection::RetiredKey(delegation.serial));
+        }
+        if !self.delegations.contains(delegation) {
+            self.check(self.feed.root_key, delegation.message(&self.feed), delegation.signature)?;
+            self.delegations.truncate(MAX_DELEGATIONS - 1);
+            self.delegations.insert(0, *delegation);
+        }
+        Ok(())
+    }
+
+    /// Checks a head, and retires every key older than its own.
+    pub fn verify(&mut self, signed: &SignedHead) -> Result<VerifiedHead, Rejection> {
+        let Head { serial, epoch, .. } = signed.head;
+        if serial < self.lowest_serial {
+            return Err(Rejection::RetiredKey(serial));
+        }
+        let mut grants = self.delegations.iter().filter(|grant| grant.serial == serial).peekable();
+        grants.peek().ok_or(Rejection::UnknownKey(serial))?;
+        let grant =
+            grants.find(|grant| grant.covers(epoch)).ok_or(Rejection::KeyOutsideSpan(serial, epoch))?;
+        self.check(grant.key, signed.head.message(&self.feed), signed.signature)?;
+        self.lowest_serial = serial;
+        Ok(VerifiedHead { feed: self.feed, head: signed.head })
+    }
+
+    fn check(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
+        match &self.cache {
+            Some(cache) => cache.verify(key, message, signature),
+            None => key.verify(&message, &signature),
+        }
+    }
+}

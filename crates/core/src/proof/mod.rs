@@ -1,0 +1,14 @@
+//! The formats of tree nodes, and the decisions that prover and verifier must make alike.
+//!
+//! Decoders here run on bytes that are not yet verified, so their arithmetic wraps and never panics.
+//! Genuine sums cannot wrap: 2<sup>64</sup> trades of the largest price and size need 192 bits.
+
+pub mod bars;
+pub mod leaf;
+pub mod node;
+pub mod pass;
+pub mod plan;
+pub mod schedule;
+pub mod stats;
+pub mod summary;
+pub mod table;

@@ -1,0 +1,148 @@
+//! Which nodes a proof opens. Prover and verifier both ask here, so a proof carries no hints of its shape.
+
+use std::ops::Range;
+
+use super::plan::{Plan, Scope};
+use super::schedule::Schedule;
+use super::stats::Stats;
+use super::summary::Summary;
+use crate::codec::{Encoded, Malformed};
+use crate::query::Filter;
+
+/// The most results in one update, which bounds the work that a few bytes can cause.
+pub const MAX_RESULTS_PER_UPDATE: u64 = 256;
+
+/// What a summary could be used for, going by its place alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    /// Nothing: its epochs are not wanted, or an earlier update brought it.
+    Skip,
+    /// It lies between two edges, so it can stand for its trades.
+    Take,
+    /// It can stand for its trades until the start of the window moves into it.
+    Hold,
+    /// Only to show that nothing beneath matches.
+    Prune,
+}
+
+/// What becomes of a node with a summary.
+#[derive(Clone, Copy, Debug)]
+pub enum Verdict {
+    /// It stays closed and adds nothing.
+    Skip,
+    /// It stays closed and adds these stats.
+    Count(Stats),
+    /// Its child follows.
+    Open,
+}
+
+/// One walk over the trees, for one query and a run of epochs.
+#[derive(Clone, Copy, Debug)]
+pub struct Pass<'a> {
+    /// The query.
+    pub plan: &'a Plan,
+    /// The lanes to open.
+    pub scope: Scope<'a>,
+    schedule: Schedule,
+    from: u64,
+    to: u64,
+    /// Window starts up to here cut the first window's nodes.
+    horizon: u64,
+}
+
+impl<'a> Pass<'a> {
+    /// The walk that brings the epochs from edge `from` to edge `to`.
+    pub fn entering(plan: &'a Plan, schedule: Schedule, from: u64, to: u64) -> Self {
+        Self {
+            plan,
+            scope: plan.scope(from < schedule.first),
+            schedule,
+            from,
+            to,
+            horizon: schedule.horizon(from),
+        }
+    }
+
+    /// The walk that splits held nodes for the results of the same update, if any can need it.
+    pub fn leaving(plan: &'a Plan, schedule: Schedule, from: u64, to: u64) -> Option<Self> {
+        let (next, horizon) = (schedule.next_start(schedule.horizon(from)), schedule.horizon(to));
+        let moves = !plan.lists_trades && next <= horizon && next < schedule.first;
+        moves.then(|| Self {
+            plan,
+            scope: plan.scope(true),
+            schedule,
+            from: next,
+            to: schedule.first,
+            horizon,
+        })
+    }
+
+    /// The first edge that this walk covers.
+    pub fn from(&self) -> u64 {
+        self.from
+    }
+
+    /// Whether any of `epochs` is in this walk and in some window.
+    #[inline]
+    pub fn wants(&self, epochs: &Range<u64>) -> bool {
+        let (start, end) = (epochs.start.max(self.from), epochs.end.min(self.to));
+        let gapless = self.schedule.step <= self.schedule.window;
+        start < end && (gapless || self.schedule.start_of(self.schedule.next_end(start)) < end)
+    }
+
+    /// Whether a window has started inside `epochs`, up to this walk's horizon.
+    #[inline]
+    pub fn has_cut(&self, epochs: &Range<u64>) -> bool {
+        let start = self.schedule.next_start(epochs.start);
+        start < epochs.end && start <= self.horizon
+    }
+
+    /// Judges a node of the trees over time by its place.
+    pub fn span_use(&self, epochs: &Range<u64>) -> Use {
+        let Range { start, end } = *epochs;
+        if !self.wants(epochs) {
+            Use::Skip
+        } else if self.sum_use(self.scope != Scope::Market) == Use::Prune {
+            Use::Prune
+        } else if end <= self.schedule.first && !self.has_cut(epochs) {
+            // Whatever pieces the first window comes in, a held node belongs to the piece that it starts
+            // in. So no relay can leave a subscriber holding nodes that another relay does not expect.
+            if start >= self.from { Use::Hold } else { Use::Skip }
+        } else if start >= self.from.max(self.schedule.first)
+            && end <= self.to.min(self.schedule.next_end(start)).min(self.schedule.next_start(start))
+        {
+            Use::Take
+        } else {
+            Use::Prune
+        }
+    }
+
+    /// Judges a node inside a segment, whose trades may be of several symbols.
+    #[inline]
+    pub fn sum_use(&self, one_symbol: bool) -> Use {
+        if self.plan.lists_trades || (self.plan.grouped && !one_symbol) { Use::Prune } else { Use::Take }
+    }
+
+    /// Judges a node by its encoded summary.
+    #[inline]
+    pub fn verdict(&self, usable: Use, summary: &[u8]) -> Result<Verdict, Malformed> {
+        if usable == Use::Skip {
+            return Ok(Verdict::Skip);
+        }
+        Ok(match Summary::from_bytes(summary)?.matching(&self.plan.filter) {
+            Some(stats) if stats.is_empty() => Verdict::Skip,
+            Some(stats) if usable != Use::Prune => Verdict::Count(stats),
+            _ => Verdict::Open,
+        })
+    }
+
+    /// Whether the verdict on a genuine node is to open it. No genuine summary is empty, so without a
+    /// filter this need not read it.
+    #[inline]
+    pub fn opens(&self, usable: Use, summary: &[u8]) -> Result<bool, Malformed> {
+        if self.plan.filter == Filter::ALL {
+            return Ok(usable == Use::Prune);
+        }
+        Ok(matches!(self.verdict(usable, summary)?, Verdict::Open))
+    }
+}

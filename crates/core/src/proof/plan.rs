@@ -1,0 +1,123 @@
+//! How a query is proven.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::schedule::Schedule;
+use crate::query::{Filter, Length};
+use crate::{Column, Epoch, Feed, Query, QueryError, Symbol};
+
+/// The longest window of a query that needs single trades, which relays keep for 75 minutes.
+const MAX_DETAILED_WINDOW: Duration = Duration::from_secs(3600);
+/// The longest window or step of all.
+const MAX_WINDOW: Duration = Duration::from_secs(24 * 3600);
+
+/// The lanes that a proof opens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope<'a> {
+    /// Those of these symbols, which are sorted.
+    Named(&'a [Symbol]),
+    /// The one that holds every trade.
+    Market,
+    /// Each symbol's.
+    Every,
+}
+
+/// A query on one feed's grid of epochs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Plan {
+    /// Epochs in a window.
+    pub window: u64,
+    /// Epochs between results.
+    pub step: u64,
+    /// The conditions other than the symbol.
+    pub filter: Filter,
+    /// Whether results list trades.
+    pub lists_trades: bool,
+    /// Whether results have a row for each symbol.
+    pub grouped: bool,
+    /// Whether bars are enough: an aggregate with no filter.
+    pub uses_bars: bool,
+    /// Whether running totals are enough: it also selects no single price.
+    pub uses_totals: bool,
+    /// The symbols allowed, sorted. `None` allows all.
+    pub symbols: Option<Arc<[Symbol]>>,
+    /// For `ALIGNED`, how far the genesis lies past a multiple of the step.
+    alignment: Option<u64>,
+}
+
+impl Plan {
+    /// Fails if a duration is too long, or no whole number of the feed's epochs.
+    pub fn new(feed: &Feed, query: &Query) -> Result<Self, QueryError> {
+        let lists_trades = query.columns.is_empty();
+        let uses_bars = !lists_trades && query.filter == Filter::ALL;
+        let single_price =
+            |column: &Column| matches!(column, Column::Open | Column::High | Column::Low | Column::Close);
+        let epochs = |length: &Length, longest: Duration, too_long: &str| {
+            let fail = |message: String| QueryError {
+                message,
+                text: query.text.clone(),
+                place: length.place.clone(),
+            };
+            let nanos = length.duration.as_nanos();
+            if length.duration > longest {
+                Err(fail(too_long.to_owned()))
+            } else if nanos == 0 || !nanos.is_multiple_of(feed.epoch_ns.into()) {
+                let epoch = Duration::from_nanos(feed.epoch_ns);
+                Err(fail(format!(
+                    "a duration must be a whole number of epochs, at least one; this feed's last {epoch:?}"
+                )))
+            } else {
+                Ok(nanos as u64 / feed.epoch_ns)
+            }
+        };
+        let window = epochs(
+            &query.window,
+            if uses_bars { MAX_WINDOW } else { MAX_DETAILED_WINDOW },
+            "a window lasts at most 1h, or 24h for aggregates without a price, qty or side condition",
+        )?;
+        let step = query
+            .every
+            .as_ref()
+            .map_or(Ok(1), |every| epochs(every, MAX_WINDOW, "a step lasts at most 24h"))?;
+        Ok(Self {
+            window,
+            step,
+            filter: query.filter,
+            lists_trades,
+            grouped: query.grouped,
+            uses_bars,
+            uses_totals: uses_bars && !query.columns.iter().any(single_price),
+            symbols: query.symbols.as_deref().map(Arc::from),
+            alignment: query.aligned.then_some(feed.genesis_ns / feed.epoch_ns % step),
+        })
+    }
+
+    /// The earliest epoch from `epoch` on that the query allows a result for.
+    pub fn align(&self, epoch: Epoch) -> Epoch {
+        let aligned = |offset: u64| Epoch((epoch.0 + 1 + offset).next_multiple_of(self.step) - offset - 1);
+        self.alignment.map_or(epoch, aligned)
+    }
+
+    /// The windows of a subscription whose first result is for `first`.
+    pub fn schedule(&self, first: Epoch) -> Schedule {
+        Schedule { first: first.0 + 1, window: self.window, step: self.step }
+    }
+
+    /// Whether every update is a table of all symbols' totals.
+    pub fn uses_table(&self) -> bool {
+        self.uses_totals && self.grouped && self.symbols.is_none()
+    }
+
+    /// The lanes for epochs in the first window, or for later ones.
+    ///
+    /// A row for each symbol takes each symbol's lane once, which is logarithmic in the window. After that,
+    /// a price or quantity bound can skip most symbols in the market's lane.
+    pub fn scope(&self, first_window: bool) -> Scope<'_> {
+        match &self.symbols {
+            Some(symbols) => Scope::Named(symbols),
+            None if self.grouped && (first_window || !self.filter.has_bounds()) => Scope::Every,
+            None => Scope::Market,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Where a subscription's windows start and end.
+//!
+//! A plain `u64` here is an *edge*: edge `n` lies between epochs `n − 1` and `n`. The result for epoch
+//! `e` covers the epochs from edge `e + 1 − window` to edge `e + 1`.
+
+use crate::Epoch;
+use crate::codec::{Encoded, Malformed, Reader};
+
+/// With the query, all that any relay needs to carry on a subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    /// The epoch of the subscription's first result.
+    pub first: Epoch,
+    /// The first epoch that the subscriber knows nothing of.
+    pub known: Epoch,
+}
+
+impl Encoded for Cursor {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.first.encode(out);
+        self.known.encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self { first: Epoch::decode(reader)?, known: Epoch::decode(reader)? })
+    }
+}
+
+/// The windows of one subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Schedule {
+    /// Where the first window ends.
+    pub first: u64,
+    /// Epochs in a window.
+    pub window: u64,
+    /// Epochs from one window to the next.
+    pub step: u64,
+}
+
+impl Schedule {
+    /// Where the window that ends at `end` starts.
+    #[inline]
+    pub fn start_of(&self, end: u64) -> u64 {
+        end.saturating_sub(self.window)
+    }
+
+    /// The first end of a window after `edge`.
+    #[inline]
+    pub fn next_end(&self, edge: u64) -> u64 {
+        self.last_end(edge).map_or(self.first, |end| end + self.step)
+    }
+
+    /// The last end of a window at or before `edge`.
+    #[inline]
+    pub fn last_end(&self, edge: u64) -> Option<u64> {
+        edge.checked_sub(self.first).map(|since| edge - since % self.step)
+    }
+
+    /// The first start of a window after `edge`.
+    #[inline]
+    pub fn next_start(&self, edge: u64) -> u64 {
+        self.next_end(edge + self.window) - self.window
+    }
+
+    /// Where the window of a subscriber who knows all before `edge` starts.
+    #[inline]
+    pub fn horizon(&self, edge: u64) -> u64 {
+        self.start_of(self.last_end(edge).unwrap_or(self.first))
+    }
+
+    /// Whether later windows start where earlier ones ended.
+    pub fn starts_at_ends(&self) -> bool {
+        self.window.is_multiple_of(self.step)
+    }
+
+    /// Whether the table at the start of the window that ends at `end` needs a proof: it is neither the
+    /// empty table nor one that the subscriber can replay its way to.
+    pub fn proves_start(&self, end: u64) -> bool {
+        let start = self.start_of(end);
+        start > 0 && (start <= self.first || !self.starts_at_ends())
+    }
+
+    /// The ends of windows after `from`, up to and including `to`.
+    pub fn ends(&self, from: u64, to: u64) -> impl Iterator<Item = u64> + use<> {
+        (self.next_end(from)..=to).step_by(self.step as usize)
+    }
+}

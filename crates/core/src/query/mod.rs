@@ -1,0 +1,111 @@
+//! The query language.
+
+mod filter;
+mod parse;
+
+use std::{ops::Range, time::Duration};
+
+pub use filter::{Filter, Overlap};
+
+use crate::Symbol;
+
+/// The longest query text, which a relay parses for anyone.
+pub const MAX_QUERY_BYTES: usize = 16 * 1024;
+
+/// A parsed query. Get one from `str::parse`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Query {
+    /// The text that it was parsed from, which is what a relay is sent.
+    pub text: String,
+    /// The selected columns in order, or none for `SELECT *`.
+    pub columns: Vec<Column>,
+    /// The symbols allowed, sorted and distinct. `None` allows all.
+    pub symbols: Option<Vec<Symbol>>,
+    /// The conditions on price, quantity and side.
+    pub filter: Filter,
+    /// Whether it has `GROUP BY symbol`.
+    pub grouped: bool,
+    /// The `WINDOW`.
+    pub window: Length,
+    /// The `EVERY`.
+    pub every: Option<Length>,
+    /// Whether it has `ALIGNED`.
+    pub aligned: bool,
+}
+
+/// A duration in a query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Length {
+    /// Its value.
+    pub duration: Duration,
+    /// Its bytes in the text.
+    pub place: Range<usize>,
+}
+
+/// A column of an aggregate query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Column {
+    /// The group's symbol.
+    Symbol,
+    /// The number of trades.
+    Count,
+    /// The sum of quantities.
+    Volume,
+    /// The sum of price times quantity.
+    Turnover,
+    /// Turnover over volume, rounded half to even at 9 decimals.
+    Vwap,
+    /// The price of the first trade.
+    Open,
+    /// The highest price.
+    High,
+    /// The lowest price.
+    Low,
+    /// The price of the last trade.
+    Close,
+}
+
+impl Column {
+    /// Every column.
+    pub const ALL: [Self; 9] = [
+        Self::Symbol,
+        Self::Count,
+        Self::Volume,
+        Self::Turnover,
+        Self::Vwap,
+        Self::Open,
+        Self::High,
+        Self::Low,
+        Self::Close,
+    ];
+
+    /// Its name in queries and results.
+    pub fn name(self) -> &'static str {
+        ["symbol", "count", "volume", "turnover", "vwap", "open", "high", "low", "close"][self as usize]
+    }
+}
+
+/// A mistake in a query. It prints as the message, the query and a pointer to the place.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}\n  {}\n  {}", self.shown(0..self.text.len()), self.pointer())]
+pub struct QueryError {
+    /// What is wrong, and what would be right.
+    pub message: String,
+    /// The query.
+    pub text: String,
+    /// The bytes of `text` at fault.
+    pub place: Range<usize>,
+}
+
+impl QueryError {
+    /// Part of the text, on one line and harmless to a terminal.
+    fn shown(&self, range: Range<usize>) -> String {
+        self.text.get(range).unwrap_or_default().replace(char::is_control, " ")
+    }
+
+    fn pointer(&self) -> String {
+        let width = |range: Range<usize>| self.shown(range).chars().count();
+        " ".repeat(width(0..self.place.start)) + &"^".repeat(width(self.place.clone()).max(1))
+    }
+}

@@ -1,0 +1,109 @@
+//! Trades, before and after the exchange has sequenced them.
+
+use std::sync::Arc;
+
+use crate::{Price, Qty};
+
+/// The longest symbol, which every proof about it carries.
+pub const MAX_SYMBOL_BYTES: usize = 64;
+/// The longest `ref`.
+pub const MAX_REFERENCE_BYTES: usize = 64;
+/// The most symbols in a feed. Each costs every node memory and work for ever.
+pub const MAX_SYMBOLS: usize = 50_000;
+
+/// An instrument's name. Symbols compare and sort by their bytes.
+pub type Symbol = Arc<str>;
+
+/// A trade's place in the feed: dense, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Seq(pub u64);
+
+/// Which party took the other's price.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Side {
+    /// The venue did not say.
+    #[default]
+    Unknown,
+    /// The buyer.
+    Buy,
+    /// The seller.
+    Sell,
+}
+
+impl Side {
+    /// Every side, indexed by its code in the formats.
+    pub const ALL: [Self; 3] = [Self::Unknown, Self::Buy, Self::Sell];
+
+    /// `buy`, `sell` or nothing.
+    pub fn name(self) -> Option<&'static str> {
+        [None, Some("buy"), Some("sell")][self as usize]
+    }
+}
+
+/// A trade as a publisher submits it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Submission<'a> {
+    /// What was traded.
+    pub symbol: &'a str,
+    /// At what price.
+    pub price: Price,
+    /// How much.
+    pub qty: Qty,
+    /// Who took the price.
+    pub side: Side,
+    /// The venue's own id or time, or empty.
+    pub reference: &'a str,
+}
+
+/// Why a submission cannot become a trade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TradeError {
+    /// The empty name stands for the whole market in proofs.
+    #[error("the symbol is empty")]
+    EmptySymbol,
+    /// See [`MAX_SYMBOL_BYTES`].
+    #[error("the symbol is longer than {MAX_SYMBOL_BYTES} bytes")]
+    LongSymbol,
+    /// See [`MAX_REFERENCE_BYTES`].
+    #[error("the ref is longer than {MAX_REFERENCE_BYTES} bytes")]
+    LongReference,
+}
+
+impl Submission<'_> {
+    /// Checks the limits on one trade.
+    pub fn check(&self) -> Result<(), TradeError> {
+        match (self.symbol.len(), self.reference.len()) {
+            (0, _) => Err(TradeError::EmptySymbol),
+            (symbol, _) if symbol > MAX_SYMBOL_BYTES => Err(TradeError::LongSymbol),
+            (_, reference) if reference > MAX_REFERENCE_BYTES => Err(TradeError::LongReference),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A sequenced trade.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trade {
+    /// Its place in the feed.
+    pub seq: Seq,
+    /// Exchange time, in nanoseconds since 1970.
+    pub time_ns: u64,
+    /// What was traded.
+    pub symbol: Symbol,
+    /// At what price.
+    pub price: Price,
+    /// How much.
+    pub qty: Qty,
+    /// Who took the price.
+    pub side: Side,
+    /// The venue's own id or time, or empty.
+    pub reference: Box<str>,
+}
+
+impl Trade {
+    /// What the publisher submitted.
+    pub fn submission(&self) -> Submission<'_> {
+        let Self { price, qty, side, .. } = *self;
+        Submission { symbol: &self.symbol, price, qty, side, reference: &self.reference }
+    }
+}

@@ -1,0 +1,120 @@
+//! The one recursive check: recomputes the digest of a lane's tree from a proof, noting what it reveals.
+
+use std::ops::Range;
+
+use crate::codec::{Encoded, Reader, utf8};
+use crate::proof::node::{EpochLabel, Node, SpanLabel};
+use crate::proof::pass::{Pass, Use, Verdict};
+use crate::proof::stats::Stats;
+use crate::{Digest, Rejection, Tag};
+
+/// Deeper than any genuine tree: the spine and a span of 2^48 epochs, a page, a market and a segment.
+const MAX_DEPTH: u32 = 300;
+
+/// Something that a proof says. It is true only once the walk's digest has matched a signed one.
+#[derive(Debug)]
+pub(crate) struct Finding<'a> {
+    /// Empty for trades of several symbols.
+    pub symbol: &'a str,
+    pub epochs: Range<u64>,
+    pub found: Found<'a>,
+}
+
+/// Labels stay undecoded, so that a false proof costs no more memory than its length.
+#[derive(Debug)]
+pub(crate) enum Found<'a> {
+    /// The matching trades beneath a closed node, and the digest of its child if the node is to be held.
+    Stats(Stats, Option<Digest>),
+    Leaf(&'a [u8]),
+    Bars(&'a [u8]),
+}
+
+/// A walk in progress.
+pub(crate) struct Walk<'a, 'r> {
+    pub pass: Pass<'a>,
+    pub reader: &'r mut Reader<'a>,
+    /// In the order of the proof, which for one symbol is the order of time.
+    pub findings: Vec<Finding<'a>>,
+}
+
+impl<'a, 'r> Walk<'a, 'r> {
+    pub fn new(pass: Pass<'a>, reader: &'r mut Reader<'a>) -> Self {
+        Self { pass, reader, findings: Vec::new() }
+    }
+
+    /// Reads a subtree whose trades all lie in `epochs`, or just its digest if none of them is wanted.
+    pub fn subtree(&mut self, symbol: &'a str, epochs: Range<u64>, depth: u32) -> Result<Digest, Rejection> {
+        if !self.pass.wants(&epochs) {
+            return self.closed();
+        }
+        let depth = depth + 1;
+        if depth > MAX_DEPTH {
+            return Err(Rejection::Shape("the tree is too deep"));
+        }
+        let node = Node::read(self.reader)?;
+        let mut hasher = node.hasher();
+        let mut child = |digest: Digest| _ = hasher.put(&digest.0);
+        match node.tag {
+            Tag::Empty => {}
+            Tag::Trades => self.findings.push(Finding { symbol, epochs, found: Found::Leaf(node.label) }),
+            Tag::Bars => self.findings.push(Finding { symbol, epochs, found: Found::Bars(node.label) }),
+            Tag::Symbol => child(self.subtree(utf8(node.label)?, epochs, depth)?),
+            Tag::List => {
+                for _ in 0..Reader::new(node.label).byte()? {
+                    child(self.subtree(symbol, epochs.clone(), depth)?);
+                }
+            }
+            Tag::Sum => {
+                let usable = self.pass.sum_use(!symbol.is_empty());
+                child(self.summarised(symbol, epochs, usable, node.label, depth)?);
+            }
+            Tag::Span => {
+                let SpanLabel { epochs, summary, .. } = SpanLabel::read(node.label)?;
+                let usable = self.pass.span_use(&epochs);
+                child(self.summarised(symbol, epochs, usable, summary, depth)?);
+            }
+            Tag::Split | Tag::Link => {
+                let at = EpochLabel::read(node.label)?;
+                let end = if node.tag == Tag::Link { at + 1 } else { epochs.end };
+                child(self.subtree(symbol, epochs.start..at, depth)?);
+                child(self.subtree(symbol, at..end, depth)?);
+            }
+            Tag::Page if self.pass.plan.uses_bars => {
+                child(self.subtree(symbol, epochs, depth)?);
+                child(self.closed()?);
+            }
+            Tag::Page => {
+                child(self.closed()?);
+                child(self.subtree(symbol, epochs, depth)?);
+            }
+            _ => return Err(Rejection::Shape("a node is out of place")),
+        }
+        Ok(hasher.finish())
+    }
+
+    /// Reads the digest of a subtree that the proof does not open.
+    pub fn closed(&mut self) -> Result<Digest, Rejection> {
+        Ok(Digest::decode(self.reader)?)
+    }
+
+    /// Reads the one child of a node with a summary.
+    fn summarised(
+        &mut self,
+        symbol: &'a str,
+        epochs: Range<u64>,
+        usable: Use,
+        summary: &[u8],
+        depth: u32,
+    ) -> Result<Digest, Rejection> {
+        match self.pass.verdict(usable, summary)? {
+            Verdict::Open => self.subtree(symbol, epochs, depth),
+            Verdict::Skip => self.closed(),
+            Verdict::Count(stats) => {
+                let digest = self.closed()?;
+                let found = Found::Stats(stats, (usable == Use::Hold).then_some(digest));
+                self.findings.push(Finding { symbol, epochs, found });
+                Ok(digest)
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! The window of an aggregate, held as stats for each lane.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::Advance;
+use super::answer::Group;
+use super::pieces::{Piece, Pieces, append};
+use crate::codec::Reader;
+use crate::proof::bars::read_bars;
+use crate::proof::leaf::read_leaf;
+use crate::proof::pass::{Pass, Use};
+use crate::proof::plan::Scope;
+use crate::proof::stats::{Stats, Sums};
+use crate::verify::{Finding, Found, Walk, open_lanes};
+use crate::wire::Method;
+use crate::{Rejection, Symbol};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct AggregateWindow {
+    /// By symbol. The market's lane has the empty name.
+    lanes: BTreeMap<Symbol, Lane>,
+    /// The edge at which the lanes' running totals are known.
+    totals_at: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Lane {
+    pieces: Pieces,
+    totals: Sums,
+}
+
+/// A held node and its verified parts.
+type Split = (Symbol, Range<u64>, Vec<Piece>);
+
+impl AggregateWindow {
+    /// Returns the rows of each result.
+    pub fn apply(&mut self, advance: &Advance<'_>) -> Result<Vec<Vec<Group>>, Rejection> {
+        let (pass, by_trees) = (advance.entering(), advance.method == Method::Trees);
+        let (epochs, reaches_head) = (advance.from..advance.to, advance.to == advance.head.epoch.0 + 1);
+        let by_totals =
+            || self.totals_at == Some(advance.from) && reaches_head && pass.span_use(&epochs) == Use::Take;
+        if !(by_trees || by_totals()) {
+            return Err(Rejection::Shape("running totals do not cover these epochs"));
+        }
+        let mut reader = advance.reader();
+        let mut walk = Walk::new(pass, &mut reader);
+        let totals = open_lanes(&mut walk, advance.head, by_trees)?;
+        let mut entered = Vec::new();
+        read_pieces(&pass, walk.findings, |name, piece| entered.push((name, piece)))?;
+        let splits = self.verified_splits(advance, &mut reader)?;
+        reader.finish()?;
+
+        // All is verified, and nothing below fails.
+        if advance.plan.uses_totals && reaches_head {
+            self.totals_at = Some(advance.to);
+            for (name, totals) in totals {
+                let sums = totals.minus(&std::mem::replace(&mut self.lane(name).totals, totals));
+                if !by_trees && sums.count > 0 {
+                    entered.push((
+                        name,
+                        Piece { epochs: epochs.clone(), stats: Stats { sums, ..Stats::EMPTY }, held: None },
+                    ));
+                }
+            }
+        }
+        for (name, epochs, parts) in splits {
+            self.lane(&name).pieces.split(&epochs, parts);
+        }
+        Ok(self.slide(advance, entered))
+    }
+
+    /// Checks the openings of the held nodes that this update's windows start in, by symbol and then by time.
+    fn verified_splits<'a>(
+        &self,
+        advance: &Advance<'a>,
+        reader: &mut Reader<'a>,
+    ) -> Result<Vec<Split>, Rejection> {
+        let Advance { plan, schedule, from, to, .. } = *advance;
+        let mut splits = Vec::new();
+        let Some(pass) = Pass::leaving(plan, schedule, from, to) else { return Ok(splits) };
+        for (name, lane) in &self.lanes {
+            for (epochs, digest) in
+                lane.pieces.held_before(schedule.horizon(to)).filter(|(epochs, _)| pass.has_cut(epochs))
+            {
+                let mut rest = reader.clone();
+                let mut walk = Walk::new(pass, &mut rest);
+                if walk.subtree(name, epochs.clone(), 0)? != *digest {
+                    return Err(Rejection::WrongRoot);
+                }
+                let mut parts = Vec::new();
+                read_pieces(&pass, walk.findings, |_, piece| {
+                    append(&mut parts, piece, |edge| schedule.next_start(edge))
+                })?;
+                splits.push((name.clone(), epochs.clone(), parts));
+                reader.take(reader.rest().len() - rest.rest().len())?;
+            }
+        }
+        Ok(splits)
+    }
+
+    /// Adds the pieces in the order of time, stopping at each end of a window to take its rows.
+    fn slide(&mut self, advance: &Advance<'_>, mut entered: Vec<(&str, Piece)>) -> Vec<Vec<Group>> {
+        let schedule = advance.schedule;
+        if schedule.next_end(advance.from) < advance.to {
+            entered.sort_by_key(|(_, piece)| piece.epochs.start);
+        }
+        let mut entered = entered.into_iter().peekable();
+        let mut add_before = |window: &mut Self, edge: u64| {
+            while let Some((name, piece)) = entered.next_if(|(_, piece)| piece.epochs.start < edge) {
+                window.lane(name).pieces.push(piece, |edge| schedule.next_start(edge));
+            }
+        };
+        let mut results = Vec::new();
+        for end in advance.ends() {
+            add_before(self, end);
+            if end == schedule.first {
+                self.lanes.values_mut().for_each(|lane| lane.pieces.turn_over());
+            }
+            results.push(self.rows(advance.plan.grouped, schedule.start_of(end)));
+        }
+        add_before(self, u64::MAX);
+        results
+    }
+
+    fn rows(&mut self, grouped: bool, start: u64) -> Vec<Group> {
+        let lanes = self.lanes.iter_mut().map(|(name, lane)| (name, lane.pieces.slide(start)));
+        if grouped {
+            return lanes
+                .filter(|(_, stats)| !stats.is_empty())
+                .map(|(name, stats)| (Some(name.clone()), stats))
+                .collect();
+        }
+        let mut total = Stats::EMPTY;
+        lanes.for_each(|(_, stats)| total.merge(&stats));
+        vec![(None, total)]
+    }
+
+    fn lane(&mut self, name: &str) -> &mut Lane {
+        if !self.lanes.contains_key(name) {
+            self.lanes.insert(name.into(), Lane::default());
+        }
+        self.lanes.get_mut(name).expect("just inserted")
+    }
+}
+
+/// Passes on verified findings as pieces, each with the name of the lane that it is kept under.
+fn read_pieces<'a>(
+    pass: &Pass<'_>,
+    findings: Vec<Finding<'a>>,
+    mut each: impl FnMut(&'a str, Piece),
+) -> Result<(), Rejection> {
+    let pooled = pass.scope == Scope::Market && !pass.plan.grouped;
+    for Finding { symbol, epochs, found } in findings {
+        let name = if pooled { "" } else { symbol };
+        match found {
+            Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),
+            Found::Bars(label) => read_bars(label, |offset, stats| {
+                let epoch = epochs.start + u64::from(offset);
+                if pass.wants(&(epoch..epoch + 1)) {
+                    each(name, Piece { epochs: epoch..epoch + 1, stats: *stats, held: None });
+                }
+            })?,
+            Found::Leaf(label) => {
+                let mut stats = Stats::EMPTY;
+                read_leaf(label, |entry| {
+                    if pass.plan.filter.matches(entry.price, entry.qty, entry.side) {
+                        stats.merge(&entry.stats());
+                    }
+                })?;
+                if !stats.is_empty() {
+                    each(name, Piece { epochs, stats, held: None });
+                }
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,170 @@
+//! Verified results.
+
+use std::{fmt, sync::Arc};
+
+use ethnum::I256;
+
+use crate::number::DECIMALS;
+use crate::proof::stats::{Stats, Sums};
+use crate::{Column, Decimal, Epoch, Feed, Price, Symbol, Trade};
+
+/// A group's symbol, if the query has groups, and its stats.
+pub(super) type Group = (Option<Symbol>, Stats);
+
+/// One result of one query. Only the verifier makes one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    epoch: Epoch,
+    end_ns: u64,
+    content: Content,
+}
+
+impl Answer {
+    pub(super) fn new(feed: &Feed, epoch: Epoch, content: Content) -> Self {
+        Self { epoch, end_ns: feed.end_ns(epoch), content }
+    }
+
+    /// The last epoch of its window.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The first instant after its window.
+    pub fn end_ns(&self) -> u64 {
+        self.end_ns
+    }
+
+    /// What the window holds.
+    pub fn content(&self) -> &Content {
+        &self.content
+    }
+
+    /// What the window holds.
+    pub fn into_content(self) -> Content {
+        self.content
+    }
+}
+
+/// What a window holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Content {
+    /// For `SELECT *`: how the trades differ from the last result's.
+    Trades(Change),
+    /// For aggregates: the whole result.
+    Rows(Rows),
+}
+
+/// Drop the `expired` oldest trades and append `added`. The window then holds `size`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Change {
+    /// Whether this is the first result, whose `added` is the whole window.
+    pub reset: bool,
+    /// How many trades left.
+    pub expired: u64,
+    /// The trades that entered, in sequence order.
+    pub added: Vec<Trade>,
+    /// How many trades the window now holds.
+    pub size: u64,
+}
+
+/// The rows of an aggregate, sorted by symbol.
+#[derive(Clone)]
+pub struct Rows {
+    columns: Arc<[Column]>,
+    /// Exact only in what `columns` selects, since running totals carry no single prices.
+    groups: Vec<Group>,
+}
+
+/// One row of an aggregate.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    columns: &'a [Column],
+    group: &'a Group,
+}
+
+/// One cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Value<'a> {
+    /// No trades, or no volume to take a VWAP over.
+    Null,
+    /// `symbol`.
+    Symbol(&'a str),
+    /// `count`.
+    Count(u64),
+    /// Any other column.
+    Decimal(Decimal),
+}
+
+impl Rows {
+    pub(super) fn new(columns: Arc<[Column]>, groups: Vec<Group>) -> Self {
+        Self { columns, groups }
+    }
+
+    /// The selected columns, in order.
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    /// The rows.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
+        self.groups.iter().map(|group| Row { columns: &self.columns, group })
+    }
+}
+
+impl<'a> Row<'a> {
+    /// Each selected column with its value.
+    pub fn values(self) -> impl ExactSizeIterator<Item = (Column, Value<'a>)> {
+        self.columns.iter().map(move |column| (*column, self.value(*column)))
+    }
+
+    /// A column's value, if the query selects it.
+    pub fn get(self, column: Column) -> Option<Value<'a>> {
+        self.columns.contains(&column).then(|| self.value(column))
+    }
+
+    fn value(self, column: Column) -> Value<'a> {
+        let (symbol, stats) = self.group;
+        let decimal = |units: I256, decimals: u8| Value::Decimal(Decimal { units, decimals });
+        let price = |price: Price| if stats.is_empty() { Value::Null } else { Value::Decimal(price.into()) };
+        match column {
+            Column::Symbol => symbol.as_deref().map_or(Value::Null, Value::Symbol),
+            Column::Count => Value::Count(stats.sums.count),
+            Column::Volume => decimal(stats.sums.volume.into(), DECIMALS),
+            Column::Turnover => decimal(stats.sums.turnover, 2 * DECIMALS),
+            Column::Vwap => vwap(&stats.sums).map_or(Value::Null, |units| decimal(units, DECIMALS)),
+            Column::Open => price(stats.open.price),
+            Column::High => price(stats.high),
+            Column::Low => price(stats.low),
+            Column::Close => price(stats.close.price),
+        }
+    }
+}
+
+/// Turnover over volume in billionths, rounded half to even.
+fn vwap(sums: &Sums) -> Option<I256> {
+    let volume = I256::from(sums.volume);
+    let floor = sums.turnover.checked_div_euclid(volume)?;
+    let twice_rest = (sums.turnover - floor * volume) * 2;
+    Some(if twice_rest > volume || (twice_rest == volume && floor & 1 == 1) { floor + 1 } else { floor })
+}
+
+impl PartialEq for Rows {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().flat_map(Row::values).eq(other.iter().flat_map(Row::values))
+    }
+}
+
+impl Eq for Rows {}
+
+impl fmt::Debug for Rows {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
+
+impl fmt::Debug for Row<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_map().entries(self.values()).finish()
+    }
+}

@@ -1,0 +1,215 @@
+//! The messages between a subscriber and a relay.
+//!
+//! A connection opens with [`PREAMBLE`]. Then each frame is a varint length, a kind byte and a payload.
+
+use crate::codec::{Encoded, Malformed, Put, Reader};
+use crate::{Cursor, Delegation, Digest, Epoch, Nonce, SignedHead, TimeProof};
+
+/// A subscriber's first bytes, which end in the protocol's version.
+pub const PREAMBLE: [u8; 4] = *b"TPS1";
+/// The longest frame from a relay: one epoch of a very busy market, or a page of every symbol.
+pub const MAX_REPLY_BYTES: usize = 64 << 20;
+/// The longest frame from a subscriber: the longest query and its cursor.
+pub const MAX_REQUEST_BYTES: usize = crate::query::MAX_QUERY_BYTES + 64;
+
+/// The first frame of `bytes`, without its length, and how many bytes it took. `None` asks for more bytes.
+pub fn split_frame(bytes: &[u8], limit: usize) -> Result<Option<(&[u8], usize)>, Malformed> {
+    if bytes.len() < 5 && bytes.iter().all(|byte| *byte >= 0x80) {
+        return Ok(None);
+    }
+    let mut reader = Reader::new(bytes);
+    let length = reader.varint32()? as usize;
+    if length > limit {
+        return Err(Malformed("frame too long"));
+    }
+    Ok(reader.take(length).ok().map(|frame| (frame, bytes.len() - reader.rest().len())))
+}
+
+/// Appends a frame whose payload `fill` writes.
+#[inline]
+pub fn put_frame(out: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    out.push(kind);
+    fill(out);
+    out.close_blob(start);
+}
+
+/// From a subscriber to a relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request<'a> {
+    /// The first frame: which feed the subscriber expects.
+    Hello(Digest),
+    /// Starts or resumes a query. An id is never used twice on a connection.
+    Subscribe {
+        /// Names the query in replies.
+        id: u32,
+        /// Where to start.
+        cursor: Cursor,
+        /// The query's text.
+        query: &'a str,
+    },
+    /// Ends the query with this id.
+    Unsubscribe(u32),
+    /// Asks for a [`Reply::Time`].
+    Nonce(Nonce),
+    /// Asks for the relay's newest head.
+    Probe,
+}
+
+/// From a relay to a subscriber.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply<'a> {
+    /// Precedes the first head that its key signed.
+    Delegation(Delegation),
+    /// The head that the following updates are proven against.
+    Head(SignedHead),
+    /// Advances one query.
+    Update(Update<'a>),
+    /// Answers a nonce.
+    Time {
+        /// Over how many epochs the relay asks new queries to spread their first results. Unproven advice.
+        spread: u8,
+        /// The proof.
+        proof: Box<TimeProof>,
+    },
+    /// The relay declines a query, or with no id the whole connection.
+    Refused {
+        /// The query.
+        id: Option<u32>,
+        /// The kind of reason.
+        refusal: Refusal,
+        /// The reason, in the relay's own untrusted words.
+        reason: &'a str,
+    },
+    /// The relay's upstream has gone quiet. Unproven advice.
+    Stalled,
+}
+
+/// Why a relay declines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// It is full or still starting. Later may do.
+    Busy,
+    /// The query is past one of its published limits.
+    OverLimit,
+    /// The history that the cursor needs has expired there.
+    HistoryGone,
+    /// It cannot read the request, or serves another feed.
+    Invalid,
+    /// It is about to stop, and goes on serving until the subscriber has moved.
+    Draining,
+}
+
+/// How an update proves its epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Method {
+    /// By opening the trees over time.
+    Trees,
+    /// By the running totals of the query's lanes.
+    Totals,
+    /// By the table of every symbol's running totals.
+    Table,
+}
+
+/// All that one query needs from a run of epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Update<'a> {
+    /// The query.
+    pub id: u32,
+    /// How to read `proof`.
+    pub method: Method,
+    /// The first epoch covered.
+    pub from: Epoch,
+    /// The first epoch not covered.
+    pub to: Epoch,
+    /// The proof.
+    pub proof: &'a [u8],
+}
+
+impl<'a> Request<'a> {
+    /// Appends this as a frame.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Hello(feed) => put_frame(out, 0, |out| feed.encode(out)),
+            Self::Subscribe { id, cursor, query } => put_frame(out, 1, |out| {
+                out.put_varint((*id).into());
+                cursor.encode(out);
+                out.put_blob(query.as_bytes());
+            }),
+            Self::Unsubscribe(id) => put_frame(out, 2, |out| out.put_varint((*id).into())),
+            Self::Nonce(nonce) => put_frame(out, 3, |out| nonce.encode(out)),
+            Self::Probe => put_frame(out, 4, |_| {}),
+        }
+    }
+
+    /// Reads a frame from [`split_frame`].
+    pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
+        let reader = &mut Reader::new(frame);
+        let request = match reader.byte()? {
+            0 => Self::Hello(Digest::decode(reader)?),
+            1 => Self::Subscribe {
+                id: reader.varint32()?,
+                cursor: Cursor::decode(reader)?,
+                query: reader.text()?,
+            },
+            2 => Self::Unsubscribe(reader.varint32()?),
+            3 => Self::Nonce(Digest::decode(reader)?),
+            4 => Self::Probe,
+            _ => return Err(Malformed("unknown request")),
+        };
+        reader.finish().map(|()| request)
+    }
+}
+
+impl<'a> Reply<'a> {
+    /// Appends this as a frame.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Update(update) => put_frame(out, update.method as u8, |out| {
+                out.put_varint(update.id.into());
+                update.from.encode(out);
+                out.put_varint(update.to.0.wrapping_sub(update.from.0));
+                out.extend_from_slice(update.proof);
+            }),
+            Self::Delegation(delegation) => put_frame(out, 3, |out| delegation.encode(out)),
+            Self::Head(head) => put_frame(out, 4, |out| head.encode(out)),
+            Self::Time { spread, proof } => put_frame(out, 5, |out| {
+                out.push(*spread);
+                proof.encode(out);
+            }),
+            Self::Refused { id, refusal, reason } => put_frame(out, 6, |out| {
+                out.put_varint(id.map_or(0, |id| u64::from(id) + 1));
+                out.push(*refusal as u8);
+                out.put_blob(reason.as_bytes());
+            }),
+            Self::Stalled => put_frame(out, 7, |_| {}),
+        }
+    }
+
+    /// Reads a frame from [`split_frame`].
+    pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
+        use Refusal::{Busy, Draining, HistoryGone, Invalid, OverLimit};
+        let reader = &mut Reader::new(frame);
+        let reply = match reader.byte()? {
+            kind @ 0..=2 => {
+                let method = [Method::Trees, Method::Totals, Method::Table][usize::from(kind)];
+                let (id, from) = (reader.varint32()?, Epoch::decode(reader)?);
+                let to = Epoch(from.0 + Epoch::decode(reader)?.0);
+                return Ok(Self::Update(Update { id, method, from, to, proof: reader.rest() }));
+            }
+            3 => Self::Delegation(Delegation::decode(reader)?),
+            4 => Self::Head(SignedHead::decode(reader)?),
+            5 => Self::Time { spread: reader.byte()?, proof: Box::new(TimeProof::decode(reader)?) },
+            6 => Self::Refused {
+                id: reader.varint32()?.checked_sub(1),
+                refusal: *[Busy, OverLimit, HistoryGone, Invalid, Draining]
+                    .get(usize::from(reader.byte()?))
+                    .ok_or(Malformed("unknown refusal"))?,
+                reason: reader.text()?,
+            },
+            7 => Self::Stalled,
+            _ => return Err(Malformed("unknown reply")),
+        };
+        reader.finish().map(|()| reply)
+    }
+}
