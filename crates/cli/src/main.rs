@@ -1,3 +1,29 @@
-//! The `tickproof` command.
+//! The `tickproof` command. Each subcommand is one file in [`commands`].
 
-fn main() {}
+#[macro_use]
+mod output;
+
+mod commands;
+mod exit;
+mod logging;
+mod signals;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Verified sliding-window trade feeds through untrusted relays.
+#[derive(Parser)]
+#[command(name = "tickproof", version, after_help = "New here? Run `tickproof demo`.")]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    logging: logging::Args,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    tickproof_lab::cluster::lifeline::hold();
+    exit::report(logging::start(&cli.logging).and_then(|()| cli.command.run()))
+}

@@ -1,1 +1,3 @@
 //! Synthetic markets, lying relays, the oracle and benchmarks.
+
+pub mod cluster;

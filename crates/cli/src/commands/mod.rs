@@ -1,0 +1,27 @@
+//! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
+//! which starts the runtime that suits it.
+
+mod up;
+
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        #[allow(clippy::large_enum_variant, reason = "a process makes one")]
+        pub enum Command {
+            $($variant($module::Args),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(args) => $module::run(args),)*
+                }
+            }
+        }
+    };
+}
+
+// In the order of `--help`.
+commands! {
+    Up => up,
+}

@@ -1,0 +1,31 @@
+//! How a command's outcome becomes a message and an exit code.
+
+use std::process::ExitCode;
+
+use crate::output;
+
+/// The user's arguments or input are wrong, so running the command again cannot help. Exits with 2, as
+/// the argument parser does.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(pub String);
+
+/// A signal stopped a command that had work left. Exits with 130.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub struct Interrupted;
+
+/// Prints an error with its causes. Errors of no special type exit with 1.
+pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
+    match outcome {
+        Err(error) if !output::was_closed(&error) => {
+            errln!("error: {error:#}");
+            ExitCode::from(match error {
+                _ if error.is::<BadInput>() => 2,
+                _ if error.is::<Interrupted>() => 130,
+                _ => 1,
+            })
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}

@@ -1,0 +1,27 @@
+//! Ends a child when its parent dies, however it dies.
+//!
+//! The child's standard input is a pipe that only the parent can write to, so it closes with the parent.
+//! A paused child reads nothing, but it leads its own process group, and the kernel sends SIGHUP and
+//! SIGCONT to an orphaned group with a stopped member.
+
+use std::os::unix::process::CommandExt;
+use std::process::{self, Command, Stdio};
+use std::{env, io, thread};
+
+/// In the environment and not in the arguments, so that a node's `argv` also runs on its own.
+const VARIABLE: &str = "TICKPROOF_LIFELINE";
+
+/// Makes a `tickproof` command last only as long as its `Child`'s `stdin` stays open.
+pub fn attach(command: &mut Command) -> &mut Command {
+    command.env(VARIABLE, "1").stdin(Stdio::piped()).process_group(0)
+}
+
+/// The child's side. Does nothing unless the parent called [`attach`].
+pub fn hold() {
+    if env::var_os(VARIABLE).is_some() {
+        thread::spawn(|| {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            process::exit(1);
+        });
+    }
+}
