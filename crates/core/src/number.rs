@@ -42,7 +42,7 @@ pub enum NumberError {
 }
 
 /// Billionths, saturating far outside the range of either type.
-fn parse_units(text: &str) -> Result<i128, NumberError> {
+pub(crate) fn parse_units(text: &str) -> Result<i128, NumberError> {
     let digits = text.strip_prefix(['-', '+']).unwrap_or(text);
     let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
     if whole.len() + fraction.len() == 0 || !whole.bytes().chain(fraction.bytes()).all(|b| b.is_ascii_digit())

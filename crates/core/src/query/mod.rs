@@ -1,6 +1,7 @@
 //! The query language.
 
 mod filter;
+mod lex;
 mod parse;
 
 use std::{ops::Range, time::Duration};

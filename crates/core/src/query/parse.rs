@@ -1,1 +1,287 @@
 //! Turns text into a query.
+
+use std::{ops::Range, str::FromStr, time::Duration};
+
+use super::lex::{Kind, Token};
+use super::{Column, Filter, Length, MAX_QUERY_BYTES, Query, QueryError};
+use crate::number::parse_units;
+use crate::{MAX_SYMBOL_BYTES, Price, Qty, Side, Symbol};
+
+const COLUMNS: &str = "count, volume, turnover, vwap, open, high, low, close or symbol";
+
+impl FromStr for Query {
+    type Err = QueryError;
+
+    fn from_str(text: &str) -> Result<Self, QueryError> {
+        if text.len() > MAX_QUERY_BYTES {
+            let shown = &text[..text.floor_char_boundary(60)];
+            return Err(QueryError {
+                message: format!(
+                    "a query has at most {MAX_QUERY_BYTES} bytes, and this one has {}; split it into several",
+                    text.len()
+                ),
+                text: format!("{shown}..."),
+                place: shown.len()..shown.len() + 3,
+            });
+        }
+        Parser { text, next: Token::after(text, 0) }.query()
+    }
+}
+
+/// What the conditions allow so far. The bounds are inclusive, and wider than prices and quantities so that
+/// a strict comparison with the last number of either range needs no special case.
+struct Conditions {
+    symbols: Option<Vec<Symbol>>,
+    price: (i128, i128),
+    qty: (i128, i128),
+    sides: [bool; 3],
+}
+
+impl Conditions {
+    const NONE: Self = Self {
+        symbols: None,
+        price: (i64::MIN as i128, i64::MAX as i128),
+        qty: (0, u64::MAX as i128),
+        sides: [true; 3],
+    };
+
+    /// Every contradiction becomes the one filter that wants no side.
+    fn filter(&self) -> Filter {
+        let Self { price, qty, sides, .. } = *self;
+        if price.0 > price.1 || qty.0 > qty.1 || sides == [false; 3] {
+            return Filter { sides: [false; 3], ..Filter::ALL };
+        }
+        // Bounds only narrow, so those that have not crossed are in range.
+        Filter {
+            price: (Price(price.0 as i64), Price(price.1 as i64)),
+            qty: (Qty(qty.0 as u64), Qty(qty.1 as u64)),
+            sides,
+        }
+    }
+}
+
+struct Parser<'a> {
+    text: &'a str,
+    next: Token<'a>,
+}
+
+impl<'a> Parser<'a> {
+    fn query(mut self) -> Result<Query, QueryError> {
+        self.expect("SELECT", "a query starts with SELECT, as in SELECT * FROM trades WINDOW 5m")?;
+        let star = self.next;
+        let columns = if self.accept("*") { Vec::new() } else { self.columns()? };
+        if self.next.is("(") {
+            return Err(self.unexpected("columns take no arguments: write count or vwap alone"));
+        }
+        let separator = if columns.is_empty() { "" } else { ", or a comma and another column" };
+        self.expect("FROM", &format!("expected FROM trades{separator}"))?;
+        self.expect("trades", "the only table is trades")?;
+
+        let mut conditions = Conditions::NONE;
+        let mut may_follow = "WHERE, GROUP BY symbol or ";
+        if self.accept("WHERE") {
+            self.condition(&mut conditions)?;
+            while self.accept("AND") {
+                self.condition(&mut conditions)?;
+            }
+            if self.next.is("OR") {
+                return Err(self.unexpected(
+                    "conditions are joined by AND only; for several symbols write symbol IN ('A', 'B')",
+                ));
+            }
+            may_follow = "AND, GROUP BY symbol or ";
+        }
+
+        let grouped = self.accept("GROUP");
+        if grouped {
+            self.expect("BY", "expected GROUP BY symbol")?;
+            self.expect("symbol", "the only grouping is GROUP BY symbol")?;
+            may_follow = "";
+        }
+        self.expect("WINDOW", &format!("expected {may_follow}WINDOW and its length, as in WINDOW 5m"))?;
+        if grouped && columns.is_empty() {
+            return Err(self.error(
+                star.place(),
+                "SELECT * lists trades and takes no GROUP BY; select aggregates, as in SELECT symbol, vwap",
+            ));
+        }
+        if let Some((_, place)) = columns.iter().find(|(column, _)| *column == Column::Symbol && !grouped) {
+            return Err(self.error(place.clone(), "selecting symbol needs GROUP BY symbol before WINDOW"));
+        }
+
+        let window = self.length()?;
+        let every = self.accept("EVERY").then(|| self.length()).transpose()?;
+        let aligned = every.is_some() && self.accept("ALIGNED");
+        self.end(match (&every, aligned) {
+            (None, _) if self.next.is("ALIGNED") => "ALIGNED follows a step, as in EVERY 1m ALIGNED",
+            (None, _) => "expected EVERY and a step, or the end of the query",
+            (Some(_), false) => "expected ALIGNED or the end of the query",
+            (Some(_), true) => "expected the end of the query",
+        })?;
+        Ok(Query {
+            text: self.text.to_owned(),
+            columns: columns.into_iter().map(|(column, _)| column).collect(),
+            filter: conditions.filter(),
+            symbols: conditions.symbols,
+            grouped,
+            window,
+            every,
+            aligned,
+        })
+    }
+
+    fn columns(&mut self) -> Result<Vec<(Column, Range<usize>)>, QueryError> {
+        let mut columns: Vec<(Column, Range<usize>)> = Vec::new();
+        loop {
+            let Some(column) = Column::ALL.into_iter().find(|column| self.next.is(column.name())) else {
+                let star = if columns.is_empty() { "* for whole trades, or " } else { "" };
+                return Err(self.unexpected(&format!("expected {star}a column: {COLUMNS}")));
+            };
+            if columns.iter().any(|(earlier, _)| *earlier == column) {
+                return Err(self.unexpected("this column is already selected; name each once"));
+            }
+            columns.push((column, self.take().place()));
+            if !self.accept(",") {
+                return Ok(columns);
+            }
+        }
+    }
+
+    fn condition(&mut self, conditions: &mut Conditions) -> Result<(), QueryError> {
+        if self.accept("symbol") {
+            let mut named = self.symbols()?;
+            named.sort_unstable();
+            named.dedup();
+            if let Some(earlier) = &conditions.symbols {
+                named.retain(|symbol| earlier.binary_search(symbol).is_ok());
+            }
+            conditions.symbols = Some(named);
+        } else if self.accept("price") {
+            self.narrow(&mut conditions.price)?;
+        } else if self.accept("qty") {
+            self.narrow(&mut conditions.qty)?;
+        } else if self.accept("side") {
+            let advice = "expected side = 'buy' or side = 'sell'";
+            self.expect("=", advice)?;
+            let sides = [("'buy'", Side::Buy), ("'sell'", Side::Sell)];
+            let (_, side) = sides
+                .into_iter()
+                .find(|(name, _)| self.accept(name))
+                .ok_or_else(|| self.unexpected(advice))?;
+            conditions.sides = Side::ALL.map(|other| other == side && conditions.sides[other as usize]);
+        } else {
+            return Err(self.unexpected("expected a condition on symbol, price, qty or side"));
+        }
+        Ok(())
+    }
+
+    fn symbols(&mut self) -> Result<Vec<Symbol>, QueryError> {
+        if self.accept("=") {
+            return Ok(vec![self.symbol()?]);
+        }
+        self.expect("IN", "expected symbol = 'COPPER' or symbol IN ('COPPER', 'ZINC')")?;
+        self.expect("(", "expected a list in parentheses, as in IN ('COPPER', 'ZINC')")?;
+        let mut symbols = vec![self.symbol()?];
+        while self.accept(",") {
+            symbols.push(self.symbol()?);
+        }
+        self.expect(")", "expected a comma and another symbol, or a closing parenthesis")?;
+        Ok(symbols)
+    }
+
+    fn symbol(&mut self) -> Result<Symbol, QueryError> {
+        match self.next.unquoted() {
+            Some(name) if (1..=MAX_SYMBOL_BYTES).contains(&name.len()) => {
+                self.take();
+                Ok(name.into())
+            }
+            Some(_) => Err(self.unexpected(&format!("a symbol has 1 to {MAX_SYMBOL_BYTES} bytes"))),
+            None => Err(self.unexpected("expected a symbol in single quotes, such as 'COPPER'")),
+        }
+    }
+
+    /// Reads a comparison, and narrows `bounds` to what also passes it.
+    fn narrow(&mut self, bounds: &mut (i128, i128)) -> Result<(), QueryError> {
+        let (low, high) = if self.accept("BETWEEN") {
+            let low = self.number()?;
+            self.expect("AND", "expected AND and the upper bound, as in BETWEEN 9000 AND 9100")?;
+            (low, self.number()?)
+        } else if self.accept("=") {
+            let only = self.number()?;
+            (only, only)
+        } else if self.accept("<") {
+            (i128::MIN, self.number()? - 1)
+        } else if self.accept("<=") {
+            (i128::MIN, self.number()?)
+        } else if self.accept(">") {
+            (self.number()? + 1, i128::MAX)
+        } else if self.accept(">=") {
+            (self.number()?, i128::MAX)
+        } else {
+            return Err(self.unexpected("expected a comparison: =, <, <=, >, >= or BETWEEN a AND b"));
+        };
+        *bounds = (bounds.0.max(low), bounds.1.min(high));
+        Ok(())
+    }
+
+    /// A number in billionths.
+    fn number(&mut self) -> Result<i128, QueryError> {
+        if self.next.kind != Kind::Word {
+            return Err(self.unexpected("expected a number without quotes, such as 9101.25"));
+        }
+        let token = self.take();
+        parse_units(token.text).map_err(|error| self.error(token.place(), &format!("{} {error}", token.text)))
+    }
+
+    fn length(&mut self) -> Result<Length, QueryError> {
+        let text = self.next.text.to_ascii_lowercase();
+        let units = [("ms", 1), ("s", 1000), ("m", 60_000), ("h", 3_600_000)];
+        let picoseconds = units
+            .into_iter()
+            .find_map(|(unit, millis)| {
+                Some(parse_units(text.strip_suffix(unit)?).ok()?.saturating_mul(millis))
+            })
+            .ok_or_else(|| {
+                self.unexpected("expected a duration with its unit, such as 500ms, 60s, 5m or 1h")
+            })?;
+        if picoseconds <= 0 || picoseconds % 1000 != 0 {
+            return Err(self.unexpected("a duration must be a whole number of epochs, at least one"));
+        }
+        // Whatever saturates here is far past the limits that a plan checks.
+        let duration = Duration::from_nanos(u64::try_from(picoseconds / 1000).unwrap_or(u64::MAX));
+        Ok(Length { duration, place: self.take().place() })
+    }
+
+    fn end(&mut self, advice: &str) -> Result<(), QueryError> {
+        let advice =
+            if self.accept(";") { "expected the end of the query; give each separately" } else { advice };
+        if self.next.kind == Kind::End { Ok(()) } else { Err(self.unexpected(advice)) }
+    }
+
+    fn take(&mut self) -> Token<'a> {
+        let after = Token::after(self.text, self.next.place().end);
+        std::mem::replace(&mut self.next, after)
+    }
+
+    /// Takes the next token if it is `text`.
+    fn accept(&mut self, text: &str) -> bool {
+        self.next.is(text).then(|| self.take()).is_some()
+    }
+
+    fn expect(&mut self, text: &str, advice: &str) -> Result<(), QueryError> {
+        if self.accept(text) { Ok(()) } else { Err(self.unexpected(advice)) }
+    }
+
+    /// An error at the next token.
+    fn unexpected(&self, advice: &str) -> QueryError {
+        let unclosed = "this quote is never closed; a quote within a symbol is written twice";
+        self.error(self.next.place(), if self.next.kind == Kind::Unclosed { unclosed } else { advice })
+    }
+
+    fn error(&self, place: Range<usize>, message: &str) -> QueryError {
+        QueryError { message: message.to_owned(), text: self.text.to_owned(), place }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,67 @@
+//! Splits a query's text into tokens.
+
+use std::ops::Range;
+
+/// What kind of text a token is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// A keyword, name, number or duration. The parser knows which it expects, and so can say what is wrong.
+    Word,
+    /// Text in single quotes, where two quotes stand for one.
+    Quoted,
+    /// A quote that is never closed, with all that follows it.
+    Unclosed,
+    /// A comparison or any other single character.
+    Sign,
+    /// The end of the query.
+    End,
+}
+
+/// One token, with its quotes if it has any.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Token<'a> {
+    pub kind: Kind,
+    pub text: &'a str,
+    pub start: usize,
+}
+
+impl<'a> Token<'a> {
+    /// The first token of `query` from the byte `from` on.
+    pub fn after(query: &'a str, from: usize) -> Self {
+        let rest = query[from..].trim_start();
+        let in_word = |c: char| c.is_alphanumeric() || "_.+-".contains(c);
+        let run = |within: &dyn Fn(char) -> bool| rest.find(|c| !within(c)).unwrap_or(rest.len());
+        let (kind, length) = match rest.chars().next() {
+            None => (Kind::End, 0),
+            Some('\'') => quoted_length(rest).map_or((Kind::Unclosed, rest.len()), |n| (Kind::Quoted, n)),
+            Some('<' | '>' | '=' | '!') => (Kind::Sign, run(&|c| "<>=!".contains(c))),
+            Some(first) if in_word(first) => (Kind::Word, run(&in_word)),
+            Some(other) => (Kind::Sign, other.len_utf8()),
+        };
+        Self { kind, text: &rest[..length], start: query.len() - rest.len() }
+    }
+
+    /// Its bytes in the query.
+    pub fn place(&self) -> Range<usize> {
+        self.start..self.start + self.text.len()
+    }
+
+    /// Whether it is this keyword or sign, in any letter case.
+    pub fn is(&self, text: &str) -> bool {
+        self.text.eq_ignore_ascii_case(text)
+    }
+
+    /// What stands between the quotes, if it is quoted.
+    pub fn unquoted(&self) -> Option<String> {
+        (self.kind == Kind::Quoted).then(|| self.text[1..self.text.len() - 1].replace("''", "'"))
+    }
+}
+
+/// The length of the quoted text that opens `text`, with both quotes.
+fn quoted_length(text: &str) -> Option<usize> {
+    let mut length = 0;
+    while text[length..].starts_with('\'') {
+        length += text[length + 1..].find('\'')? + 2;
+    }
+    Some(length)
+}

@@ -1,0 +1,87 @@
+use super::*;
+
+fn filter(conditions: &str) -> Filter {
+    format!("SELECT * FROM trades WHERE {conditions} WINDOW 1s").parse::<Query>().unwrap().filter
+}
+
+#[test]
+fn reads_every_clause_in_any_case() {
+    let query: Query = "select Symbol,VWAP from TRADES where symbol in('B','O''K' , 'B','é')and price>-1.5 \
+                        AND qty between 1 and 2 and side='SELL' group by symbol window 1.5M every 500ms aligned;"
+        .parse()
+        .unwrap();
+    assert_eq!(query.columns, [Column::Symbol, Column::Vwap]);
+    assert_eq!(query.symbols.unwrap(), ["B", "O'K", "é"].map(Symbol::from));
+    assert_eq!(query.filter.price, (Price(-1_499_999_999), Price(i64::MAX)));
+    assert_eq!(query.filter.qty, (Qty(1_000_000_000), Qty(2_000_000_000)));
+    assert_eq!(query.filter.sides, [false, false, true]);
+    assert_eq!(query.window.duration, Duration::from_secs(90));
+    assert_eq!(query.every.unwrap().duration, Duration::from_millis(500));
+    assert!(query.grouped && query.aligned);
+}
+
+#[test]
+fn contradictions_match_nothing() {
+    for conditions in [
+        "price > 5 AND price < 5",
+        "price BETWEEN 2 AND 1",
+        "price > 9223372036.854775807",
+        "price < -9223372036.854775808",
+        "price = 99999999999999999999999999999999999999999999",
+        "qty < 0",
+        "qty > 18446744073.709551615",
+        "side = 'buy' AND side = 'sell'",
+    ] {
+        assert_eq!(filter(conditions).sides, [false; 3], "{conditions}");
+    }
+    let query: Query = "SELECT * FROM trades WHERE symbol = 'A' AND symbol = 'B' WINDOW 1s".parse().unwrap();
+    assert_eq!(query.symbols, Some(Vec::new()));
+}
+
+#[test]
+fn bounds_beyond_the_ranges_exclude_nothing() {
+    assert_eq!(filter("qty > -1 AND price < 99999999999999 AND price >= -9223372036.854775808"), Filter::ALL);
+    assert_eq!(filter("price > 9223372036.854775806").price, (Price(i64::MAX), Price(i64::MAX)));
+}
+
+#[test]
+fn errors_point_at_the_place_and_say_what_is_right() {
+    // The place at fault stands between brackets.
+    for (marked, advice) in [
+        ("[]", "starts with SELECT"),
+        ("SELECT [price] FROM trades WINDOW 1s", "* for whole trades"),
+        ("SELECT count[(]*) FROM trades WINDOW 1s", "no arguments"),
+        ("SELECT count, [count] FROM trades WINDOW 1s", "already"),
+        ("SELECT count [vwap] FROM trades WINDOW 1s", "comma"),
+        ("SELECT [symbol], vwap FROM trades WINDOW 1s", "GROUP BY symbol"),
+        ("SELECT [*] FROM trades GROUP BY symbol WINDOW 1s", "aggregates"),
+        ("SELECT * FROM [quotes] WINDOW 1s", "trades"),
+        ("SELECT * FROM trades[]", "WINDOW 5m"),
+        ("SELECT * FROM trades WHERE [size] > 1 WINDOW 1s", "qty"),
+        ("SELECT * FROM trades WHERE symbol = [COPPER] WINDOW 1s", "single quotes"),
+        ("SELECT * FROM trades WHERE symbol = ['COPPER WINDOW 1s]", "never closed"),
+        ("SELECT * FROM trades WHERE symbol = [''] WINDOW 1s", "1 to 64"),
+        ("SELECT * FROM trades WHERE symbol IN ([)] WINDOW 1s", "single quotes"),
+        ("SELECT * FROM trades WHERE symbol = 'é' [OR] symbol = 'B' WINDOW 1s", "IN ("),
+        ("SELECT * FROM trades WHERE price [!=] 1 WINDOW 1s", "BETWEEN"),
+        ("SELECT * FROM trades WHERE price > [1e3] WINDOW 1s", "decimal number"),
+        ("SELECT * FROM trades WHERE price > [0.0000000001] WINDOW 1s", "9 decimals"),
+        ("SELECT * FROM trades WHERE side = ['bid'] WINDOW 1s", "'buy'"),
+        ("SELECT * FROM trades WINDOW [5] m", "with its unit"),
+        ("SELECT * FROM trades WINDOW [0s]", "at least one"),
+        ("SELECT * FROM trades WINDOW [100.0000001ms]", "whole number"),
+        ("SELECT * FROM trades WINDOW 1s [ALIGNED]", "EVERY 1m ALIGNED"),
+        ("SELECT * FROM trades WINDOW 1s EVERY 1s [LIMIT] 3", "end of the query"),
+    ] {
+        let place = marked.find('[').unwrap()..marked.find(']').unwrap() - 1;
+        let error = marked.replace(['[', ']'], "").parse::<Query>().unwrap_err();
+        assert_eq!(error.place, place, "{error}");
+        assert!(error.message.contains(advice), "{error}");
+    }
+}
+
+#[test]
+fn an_overlong_query_is_refused_without_being_echoed() {
+    let error = "é".repeat(MAX_QUERY_BYTES).parse::<Query>().unwrap_err().to_string();
+    assert!(error.contains("at most 16384 bytes") && error.len() < 300, "{error}");
+}
