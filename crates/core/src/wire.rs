@@ -1,6 +1,11 @@
 //! The messages between a subscriber and a relay.
 //!
 //! A connection opens with [`PREAMBLE`]. Then each frame is a varint length, a kind byte and a payload.
+//!
+//! A subscriber may also ask for small updates by datagram. Nothing acknowledges those: one that is lost
+//! shows as a gap or a late result, and [`Request::Resend`] repairs it over the connection.
+
+use std::time::Duration;
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::{Cursor, Delegation, Digest, Epoch, Nonce, SignedHead, TimeProof};
@@ -11,6 +16,29 @@ pub const PREAMBLE: [u8; 4] = *b"TPS1";
 pub const MAX_REPLY_BYTES: usize = 64 << 20;
 /// The longest frame from a subscriber: the longest query and its cursor.
 pub const MAX_REQUEST_BYTES: usize = crate::query::MAX_QUERY_BYTES + 64;
+
+/// The longest datagram, which fits an MTU of 1,500 with IPv6 and a tunnel's headers.
+pub const MAX_DATAGRAM_BYTES: usize = 1400;
+/// How often a subscriber repeats its [`knock`]: within the 30 s that NATs commonly remember a port.
+pub const KNOCK_EVERY: Duration = Duration::from_secs(20);
+const KNOCK_PREAMBLE: [u8; 4] = *b"TPU1";
+/// Makes a knock longer than its answer, so that a forged one amplifies nothing.
+const KNOCK_PADDING: [u8; 12] = [0; 12];
+
+/// Starts every datagram to a subscriber, who picks it at random so that strangers cannot forge one.
+pub type DatagramTag = [u8; 8];
+/// A relay's secret, which a subscriber receives by one route and returns by the other.
+pub type Ticket = [u8; 16];
+
+/// The datagram that shows a relay which port a connection's datagrams go to.
+pub fn knock(ticket: &Ticket) -> Vec<u8> {
+    [&KNOCK_PREAMBLE[..], ticket, &KNOCK_PADDING].concat()
+}
+
+/// The ticket in a [`knock`].
+pub fn read_knock(datagram: &[u8]) -> Option<Ticket> {
+    datagram.strip_prefix(&KNOCK_PREAMBLE)?.strip_suffix(&KNOCK_PADDING)?.try_into().ok()
+}
 
 /// The first frame of `bytes`, without its length, and how many bytes it took. `None` asks for more bytes.
 pub fn split_frame(bytes: &[u8], limit: usize) -> Result<Option<(&[u8], usize)>, Malformed> {
@@ -54,6 +82,17 @@ pub enum Request<'a> {
     Nonce(Nonce),
     /// Asks for the relay's newest head.
     Probe,
+    /// Asks for small updates by datagram: this tag, then a head and updates against that head alone.
+    Datagrams(DatagramTag),
+    /// Returns a ticket that came by datagram, which proves that the subscriber receives there.
+    Confirm(Ticket),
+    /// Asks for a query's next update over the connection, since a datagram may have been lost.
+    Resend {
+        /// The query.
+        id: u32,
+        /// Its [`Cursor::known`].
+        known: Epoch,
+    },
 }
 
 /// From a relay to a subscriber.
@@ -83,6 +122,8 @@ pub enum Reply<'a> {
     },
     /// The relay's upstream has gone quiet. Unproven advice.
     Stalled,
+    /// Over the connection, what to [`knock`] with. By datagram, what to [`Request::Confirm`].
+    Ticket(Ticket),
 }
 
 /// Why a relay declines.
@@ -139,6 +180,12 @@ impl<'a> Request<'a> {
             Self::Unsubscribe(id) => put_frame(out, 2, |out| out.put_varint((*id).into())),
             Self::Nonce(nonce) => put_frame(out, 3, |out| nonce.encode(out)),
             Self::Probe => put_frame(out, 4, |_| {}),
+            Self::Datagrams(tag) => put_frame(out, 5, |out| out.extend_from_slice(tag)),
+            Self::Confirm(ticket) => put_frame(out, 6, |out| out.extend_from_slice(ticket)),
+            Self::Resend { id, known } => put_frame(out, 7, |out| {
+                out.put_varint((*id).into());
+                known.encode(out);
+            }),
         }
     }
 
@@ -155,6 +202,9 @@ impl<'a> Request<'a> {
             2 => Self::Unsubscribe(reader.varint32()?),
             3 => Self::Nonce(Digest::decode(reader)?),
             4 => Self::Probe,
+            5 => Self::Datagrams(reader.array()?),
+            6 => Self::Confirm(reader.array()?),
+            7 => Self::Resend { id: reader.varint32()?, known: Epoch::decode(reader)? },
             _ => return Err(Malformed("unknown request")),
         };
         reader.finish().map(|()| request)
@@ -183,6 +233,7 @@ impl<'a> Reply<'a> {
                 out.put_blob(reason.as_bytes());
             }),
             Self::Stalled => put_frame(out, 7, |_| {}),
+            Self::Ticket(ticket) => put_frame(out, 8, |out| out.extend_from_slice(ticket)),
         }
     }
 
@@ -208,6 +259,7 @@ impl<'a> Reply<'a> {
                 reason: reader.text()?,
             },
             7 => Self::Stalled,
+            8 => Self::Ticket(reader.array()?),
             _ => return Err(Malformed("unknown reply")),
         };
         reader.finish().map(|()| reply)
