@@ -1,3 +1,4 @@
 //! Synthetic markets, lying relays, the oracle and benchmarks.
 
 pub mod cluster;
+pub mod market;
