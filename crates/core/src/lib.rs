@@ -15,6 +15,7 @@ mod number;
 pub mod proof;
 pub mod query;
 mod rejection;
+mod relay_list;
 mod time_proof;
 mod trade;
 mod verify;
@@ -31,6 +32,7 @@ pub use number::{Decimal, NumberError, Price, Qty};
 pub use proof::schedule::Cursor;
 pub use query::{Column, Query, QueryError};
 pub use rejection::Rejection;
+pub use relay_list::RelayList;
 pub use time_proof::{Nonce, TimeProof};
 pub use trade::{
     MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol, Trade, TradeError,
