@@ -1,0 +1,10 @@
+//! Metrics and health checks for long-running nodes.
+
+mod background;
+mod endpoint;
+mod readings;
+
+pub use background::Background;
+pub use endpoint::Endpoint;
+pub use prometheus_client::registry::Registry;
+pub use readings::{counter, gauge};
