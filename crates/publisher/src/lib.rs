@@ -1,1 +1,30 @@
-//! Publishes trades to the exchange, exactly once.
+//! Publishes trades to a tickproof exchange: pipelined, in order and exactly once.
+//!
+//! ```no_run
+//! # async fn example(batch: tickproof_publisher::TradeBatch) -> Result<(), Box<dyn std::error::Error>> {
+//! use tickproof_publisher::{Publisher, PublisherFile, Start};
+//!
+//! let file = PublisherFile::load("publisher.toml".as_ref())?;
+//! let (mut publisher, mut acks) = Publisher::open(&file, "monday", Start::New).await?;
+//! publisher.send(batch).await?;
+//! drop(publisher);
+//! while let Some(ack) = acks.next().await? {
+//!     println!("{} trades were signed in epoch {}", ack.count, ack.epoch);
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! [`link`], [`protocol`] and [`tls`] are what the exchange shares with its publishers.
+
+mod batch;
+mod driver;
+mod file;
+pub mod link;
+pub mod protocol;
+mod publisher;
+pub mod tls;
+
+pub use batch::TradeBatch;
+pub use file::PublisherFile;
+pub use protocol::Ack;
+pub use publisher::{Acks, PublishError, Publisher, Start};

@@ -1,0 +1,118 @@
+//! Trades packed for the trip to the exchange, and kept in that form in its log.
+
+use tickproof_core::codec::{Malformed, Put, Reader};
+use tickproof_core::{Price, Qty, Side, Submission};
+
+use crate::protocol::Rows;
+
+/// A batch is full at this size, some thousands of trades. Larger ones save nothing.
+const FULL_BYTES: usize = 128 << 10;
+
+/// Trades that are sent, sequenced and acknowledged together.
+#[derive(Clone, Debug, Default)]
+pub struct TradeBatch {
+    count: u32,
+    trades: Vec<u8>,
+}
+
+impl TradeBatch {
+    /// Appends a trade. If it fails [`Submission::check`], the exchange refuses the batch and all after it.
+    pub fn push(&mut self, trade: &Submission<'_>) {
+        self.trades.put_blob(trade.symbol.as_bytes());
+        self.trades.put_signed(trade.price.0);
+        self.trades.put_varint(trade.qty.0);
+        self.trades.push(trade.side as u8);
+        self.trades.put_blob(trade.reference.as_bytes());
+        self.count += 1;
+    }
+
+    /// How many trades it holds.
+    pub fn len(&self) -> usize {
+        self.count as usize
+    }
+
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// Whether it should be sent before more is pushed.
+    pub fn is_full(&self) -> bool {
+        self.trades.len() >= FULL_BYTES
+    }
+
+    /// The batch as the rows from `first_row` on.
+    pub fn into_rows(self, first_row: u64) -> Rows {
+        Rows { first_row, count: self.count, trades: self.trades.into() }
+    }
+}
+
+impl Rows {
+    /// Decodes the trades. Stop at the first error.
+    pub fn submissions(&self) -> impl Iterator<Item = Result<Submission<'_>, Malformed>> {
+        let mut reader = Reader::new(&self.trades);
+        std::iter::from_fn(move || (!reader.is_empty()).then(|| read_trade(&mut reader)))
+    }
+
+    /// Checks that these are exactly `count` trades, at least one, that the feed can carry.
+    pub fn check(&self) -> Result<(), String> {
+        let mut found = 0;
+        for trade in self.submissions() {
+            let checked = trade.map_err(|error| error.to_string())?.check();
+            checked.map_err(|error| format!("row {}: {error}", self.first_row.saturating_add(found)))?;
+            found += 1;
+        }
+        match found > 0 && found == u64::from(self.count) {
+            true => Ok(()),
+            false => Err(format!("a batch of {found} trades says that it has {}", self.count)),
+        }
+    }
+}
+
+#[inline]
+fn read_trade<'a>(reader: &mut Reader<'a>) -> Result<Submission<'a>, Malformed> {
+    Ok(Submission {
+        symbol: reader.text()?,
+        price: Price(reader.signed()?),
+        qty: Qty(reader.varint()?),
+        side: *Side::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown side"))?,
+        reference: reader.text()?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRADE: Submission = Submission {
+        symbol: "CU",
+        price: Price(i64::MIN),
+        qty: Qty(u64::MAX),
+        side: Side::Sell,
+        reference: "é",
+    };
+
+    fn rows_of(trades: &[Submission]) -> Rows {
+        let mut batch = TradeBatch::default();
+        trades.iter().for_each(|trade| batch.push(trade));
+        batch.into_rows(7)
+    }
+
+    #[test]
+    fn trades_round_trip() {
+        let rows = rows_of(&[TRADE, TRADE]);
+        assert_eq!(rows.check(), Ok(()));
+        assert_eq!(rows.submissions().collect::<Vec<_>>(), [Ok(TRADE), Ok(TRADE)]);
+    }
+
+    #[test]
+    fn a_bad_batch_fails_the_check() {
+        let nameless = rows_of(&[TRADE, Submission { symbol: "", ..TRADE }]);
+        assert_eq!(nameless.check(), Err("row 8: the symbol is empty".into()));
+        let rows = rows_of(&[TRADE, TRADE]);
+        for length in 0..rows.trades.len() {
+            assert!(Rows { trades: rows.trades.slice(..length), ..rows }.check().is_err());
+        }
+        assert!(rows_of(&[]).check().is_err());
+    }
+}

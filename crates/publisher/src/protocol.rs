@@ -1,0 +1,104 @@
+//! What a publisher and a node say to each other.
+//!
+//! A publisher sends [`Open`] to every node at once. Nodes answer [`Reply::Waiting`] until they lead;
+//! the leader answers [`Reply::Opened`], then takes [`Rows`] and returns [`Reply::Acks`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Batches that may be sent and not yet taken from [`Acks`](crate::Acks). It bounds a publisher's
+/// memory, and is a second of batches sent every millisecond.
+pub const WINDOW_BATCHES: usize = 1024;
+
+/// Acknowledgements that the exchange keeps for a stream: a window in flight, and a window that the
+/// application has taken and may not have saved.
+pub const KEPT_ACKS: usize = 2 * WINDOW_BATCHES;
+
+/// A stream's name is kept in replicated state, so it is short.
+pub const MAX_STREAM_NAME_BYTES: usize = 128;
+
+/// The most that one batch may hold. Larger ones would delay the entry that closes an epoch.
+pub const MAX_BATCH_BYTES: usize = 512 << 10;
+
+/// A node says something at least this often, so that silence means a frozen or cut-off node.
+pub const KEEPALIVE: Duration = Duration::from_millis(50);
+
+/// A publisher's first message on a connection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    /// Names the stream among this publisher's streams.
+    pub stream: String,
+    /// Chosen at random by the publishing process. Only a stream's latest writer can add to it.
+    pub writer: u64,
+    /// What to do with the rows that the stream has already.
+    pub mode: Mode,
+    /// Acknowledgements are wanted from this row on.
+    pub first_unseen_row: u64,
+}
+
+/// How a stream is opened. Repeating an [`Open`] with the same writer changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// Start again at row 1.
+    New,
+    /// Take over from an earlier writer.
+    Resume,
+    /// The same writer is back after losing its connection.
+    Reconnect,
+}
+
+/// Consecutive trades of a stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rows {
+    /// The first trade's row, counting from 1.
+    pub first_row: u64,
+    /// How many trades there are.
+    pub count: u32,
+    /// The encoded submissions, one after another.
+    pub trades: Bytes,
+}
+
+/// Says that consecutive rows are committed, signed and on offer to relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// The first row acknowledged, counting from 1.
+    pub first_row: u64,
+    /// How many rows are acknowledged.
+    pub count: u64,
+    /// The first row's sequence number. The other rows' follow it without gaps.
+    pub first_seq: u64,
+    /// The exchange time of all these rows, in nanoseconds since 1970.
+    pub time_ns: u64,
+    /// The epoch that holds them.
+    pub epoch: u64,
+}
+
+impl Ack {
+    /// The row after the last one acknowledged.
+    pub fn end_row(&self) -> u64 {
+        self.first_row + self.count
+    }
+}
+
+/// A node's message to a publisher.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// This node takes no trades at present. It keeps the request in case that changes.
+    Waiting {
+        /// Why not, for a person to read.
+        reason: String,
+        /// The addresses of the members, which may have changed since `publisher.toml` was written.
+        members: Vec<String>,
+    },
+    /// The stream is open.
+    Opened {
+        /// The first row that the exchange lacks.
+        next_row: u64,
+    },
+    /// The next acknowledgements in order, or none as a sign of life.
+    Acks(Vec<Ack>),
+    /// Trying again will not help, for this reason.
+    Refused(String),
+}

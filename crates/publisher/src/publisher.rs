@@ -1,0 +1,132 @@
+//! The application's two handles on a stream: one sends batches, the other yields acknowledgements.
+
+use std::sync::{Arc, OnceLock};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use crate::driver::Driver;
+use crate::protocol::{Ack, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, WINDOW_BATCHES};
+use crate::{PublisherFile, TradeBatch};
+
+/// Why publishing stopped. Rows sent and not acknowledged may or may not have become trades;
+/// [`Start::Resume`] finds out.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum PublishError {
+    /// The caller's file, stream name or batch cannot be used.
+    #[error("{0}")]
+    Invalid(String),
+    /// The exchange said no, and would say it again.
+    #[error("the exchange refused: {0}")]
+    Refused(String),
+    /// No node took trades within the file's `patience_s`.
+    #[error("no exchange node took trades for {seconds} s: {reasons}")]
+    Unavailable {
+        /// How long was waited.
+        seconds: u64,
+        /// What each node last said or did.
+        reasons: String,
+    },
+}
+
+/// Where a stream starts.
+#[derive(Clone, Copy, Debug)]
+pub enum Start {
+    /// At row 1, whatever was published under this name before.
+    New,
+    /// After the last row that the exchange has under this name, or at row 1 if there is none.
+    Resume {
+        /// The original acknowledgements are repeated from this row on; `u64::MAX` asks for none.
+        first_unseen_row: u64,
+    },
+}
+
+/// A place in the window, held from sending a batch until the application takes its acknowledgement.
+pub(crate) type Slot = OwnedSemaphorePermit;
+
+/// Sends the batches of one stream. Dropping it ends the stream once all of them are acknowledged.
+pub struct Publisher {
+    next_row: u64,
+    window: Arc<Semaphore>,
+    batches: mpsc::UnboundedSender<(Rows, Slot)>,
+    failure: Arc<OnceLock<PublishError>>,
+}
+
+/// The acknowledgements of one stream, one for each batch, in order.
+pub struct Acks {
+    acks: mpsc::UnboundedReceiver<(Ack, Option<Slot>)>,
+    failure: Arc<OnceLock<PublishError>>,
+}
+
+impl Publisher {
+    /// Finds the leader and opens a stream. Any earlier writer of the stream can add nothing more.
+    pub async fn open(
+        file: &PublisherFile,
+        stream: &str,
+        start: Start,
+    ) -> Result<(Self, Acks), PublishError> {
+        if stream.len() > MAX_STREAM_NAME_BYTES {
+            let problem = format!("a stream's name may have at most {MAX_STREAM_NAME_BYTES} bytes");
+            return Err(PublishError::Invalid(problem));
+        }
+        let (mode, first_unseen_row) = match start {
+            Start::New => (Mode::New, 1),
+            Start::Resume { first_unseen_row } => (Mode::Resume, first_unseen_row.max(1)),
+        };
+        let open = Open { stream: stream.into(), writer: rand::random(), mode, first_unseen_row };
+        // The window bounds both channels.
+        let (batches, batches_in) = mpsc::unbounded_channel();
+        let (acks_out, acks) = mpsc::unbounded_channel();
+        let mut driver = Driver::new(file, open, batches_in, acks_out)?;
+        let (link, next_row) = driver.find_leader().await?;
+
+        let window = Arc::new(Semaphore::new(WINDOW_BATCHES));
+        let failure = Arc::new(OnceLock::new());
+        let publisher = Self { next_row, window: window.clone(), batches, failure: failure.clone() };
+        let acks = Acks { acks, failure: failure.clone() };
+        tokio::spawn(async move {
+            if let Err(error) = driver.run(link, next_row).await {
+                failure.get_or_init(|| error);
+                window.close();
+            }
+        });
+        Ok((publisher, acks))
+    }
+
+    /// The row that the next trade sent will have.
+    pub fn next_row(&self) -> u64 {
+        self.next_row
+    }
+
+    /// Queues a batch and returns its first row. An empty batch is ignored.
+    ///
+    /// Waits while [`WINDOW_BATCHES`] batches have not been taken from [`Acks`], so read those meanwhile.
+    /// If cancelled, the batch is not sent.
+    pub async fn send(&mut self, batch: TradeBatch) -> Result<u64, PublishError> {
+        let rows = batch.into_rows(self.next_row);
+        if rows.trades.len() > MAX_BATCH_BYTES {
+            return Err(PublishError::Invalid("a batch is too large: send it once `is_full` says so".into()));
+        }
+        let (first_row, count) = (rows.first_row, rows.count);
+        if count > 0 {
+            let slot = self.window.clone().acquire_owned().await.map_err(|_| self.failure())?;
+            self.batches.send((rows, slot)).map_err(|_| self.failure())?;
+            self.next_row += u64::from(count);
+        }
+        Ok(first_row)
+    }
+
+    fn failure(&self) -> PublishError {
+        self.failure.get().cloned().unwrap_or_else(|| PublishError::Invalid("the runtime has stopped".into()))
+    }
+}
+
+impl Acks {
+    /// The next acknowledgement, or `None` once the [`Publisher`] is dropped and every row is acknowledged.
+    /// Cancelling loses nothing.
+    pub async fn next(&mut self) -> Result<Option<Ack>, PublishError> {
+        match self.acks.recv().await {
+            Some((ack, _slot)) => Ok(Some(ack)),
+            None => self.failure.get().cloned().map_or(Ok(None), Err),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Mutual TLS under the feed's own certificate authority.
+//!
+//! A caller states its [`Identity`] in its first message, and the node checks that the caller's
+//! certificate carries that identity's name. So a publisher's certificate cannot replicate.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::link::{Link, Socket};
+
+/// Names the version of every message that follows the handshake.
+const PROTOCOL: &[u8] = b"tickproof-exchange/1";
+
+/// The name in every node's certificate, for callers that take any node.
+pub const ANY_NODE: &str = "node.tickproof.invalid";
+
+/// Whom a certificate was issued to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Identity {
+    /// The exchange node with this number.
+    Node(u64),
+    /// The publisher with this number.
+    Publisher(u64),
+    /// The holder of `operator.toml`.
+    Operator,
+}
+
+impl Identity {
+    /// The DNS name that stands for this identity in a certificate. It is never resolved.
+    pub fn certificate_name(self) -> String {
+        match self {
+            Self::Node(id) => format!("node-{id}.tickproof.invalid"),
+            Self::Publisher(id) => format!("publisher-{id}.tickproof.invalid"),
+            Self::Operator => "operator.tickproof.invalid".into(),
+        }
+    }
+}
+
+/// A certificate, its key and the authority to trust, all in PEM.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credentials {
+    /// The feed's certificate authority, the only one trusted.
+    pub authority: String,
+    /// The holder's certificate.
+    pub certificate: String,
+    /// The holder's private key.
+    pub key: String,
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
+
+type Parsed = (RootCertStore, Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+impl Credentials {
+    fn parse(&self) -> io::Result<Parsed> {
+        let bad = |field: &'static str| {
+            move |error| {
+                io::Error::new(io::ErrorKind::InvalidData, format!("tls.{field} is not valid: {error}"))
+            }
+        };
+        let authority =
+            CertificateDer::from_pem_slice(self.authority.as_bytes()).map_err(bad("authority"))?;
+        let own = CertificateDer::from_pem_slice(self.certificate.as_bytes()).map_err(bad("certificate"))?;
+        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes()).map_err(bad("key"))?;
+        let mut roots = RootCertStore::empty();
+        roots.add(authority).map_err(io::Error::other)?;
+        Ok((roots, vec![own], key))
+    }
+}
+
+/// Calls exchange nodes as one identity.
+#[derive(Clone)]
+pub struct Caller {
+    connector: TlsConnector,
+    identity: Identity,
+}
+
+impl Caller {
+    /// Fails if the credentials do not parse.
+    pub fn new(credentials: &Credentials, identity: Identity) -> io::Result<Self> {
+        let (roots, chain, key) = credentials.parse()?;
+        let mut config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
+            .map_err(io::Error::other)?;
+        config.alpn_protocols = vec![PROTOCOL.to_vec()];
+        Ok(Self { connector: Arc::new(config).into(), identity })
+    }
+
+    /// Authenticates both ends. The other end must be `node`, or without one any node of this exchange.
+    pub async fn call(&self, socket: Box<dyn Socket>, node: Option<u64>) -> io::Result<Link> {
+        let name = node.map_or(ANY_NODE.into(), |id| Identity::Node(id).certificate_name());
+        let name = ServerName::try_from(name).map_err(io::Error::other)?;
+        let mut link = Link::new(Box::new(self.connector.connect(name, socket).await?));
+        link.outgoing.send(&self.identity).await?;
+        Ok(link)
+    }
+}
+
+/// Answers calls on an exchange node.
+#[derive(Clone)]
+pub struct Answerer(TlsAcceptor);
+
+impl Answerer {
+    /// Fails if the credentials do not parse.
+    pub fn new(credentials: &Credentials) -> io::Result<Self> {
+        let (roots, chain, key) = credentials.parse()?;
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
+            .build()
+            .map_err(io::Error::other)?;
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+            .map_err(io::Error::other)?;
+        config.alpn_protocols = vec![PROTOCOL.to_vec()];
+        Ok(Self(Arc::new(config).into()))
+    }
+
+    /// Authenticates both ends, and returns the identity that the caller proved.
+    pub async fn answer(&self, socket: Box<dyn Socket>) -> io::Result<(Identity, Link)> {
+        let stream = self.0.accept(socket).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
+        let certificate = certificate.ok_or_else(|| io::Error::other("the caller has no certificate"))?;
+        let mut link = Link::new(Box::new(stream));
+        let identity: Identity = link.incoming.receive().await?;
+        let name = ServerName::try_from(identity.certificate_name()).map_err(io::Error::other)?;
+        ParsedCertificate::try_from(&certificate)
+            .and_then(|parsed| rustls::client::verify_server_name(&parsed, &name))
+            .map_err(|error| io::Error::new(io::ErrorKind::PermissionDenied, error))?;
+        Ok((identity, link))
+    }
+}
