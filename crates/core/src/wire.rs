@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Cursor, Delegation, Digest, Epoch, Nonce, SignedHead, TimeProof};
+use crate::{Cursor, Delegation, Digest, Epoch, Nonce, RelayList, SignedHead, TimeProof};
 
 /// A subscriber's first bytes, which end in the protocol's version.
 pub const PREAMBLE: [u8; 4] = *b"TPS1";
@@ -93,6 +93,8 @@ pub enum Request<'a> {
         /// Its [`Cursor::known`].
         known: Epoch,
     },
+    /// Asks for any [`Reply::Relays`] with a serial above this, now and from now on.
+    Relays(u64),
 }
 
 /// From a relay to a subscriber.
@@ -124,6 +126,8 @@ pub enum Reply<'a> {
     Stalled,
     /// Over the connection, what to [`knock`] with. By datagram, what to [`Request::Confirm`].
     Ticket(Ticket),
+    /// The operator's list of relays.
+    Relays(Box<RelayList>),
 }
 
 /// Why a relay declines.
@@ -186,6 +190,7 @@ impl<'a> Request<'a> {
                 out.put_varint((*id).into());
                 known.encode(out);
             }),
+            Self::Relays(serial) => put_frame(out, 8, |out| out.put_varint(*serial)),
         }
     }
 
@@ -205,6 +210,7 @@ impl<'a> Request<'a> {
             5 => Self::Datagrams(reader.array()?),
             6 => Self::Confirm(reader.array()?),
             7 => Self::Resend { id: reader.varint32()?, known: Epoch::decode(reader)? },
+            8 => Self::Relays(reader.varint()?),
             _ => return Err(Malformed("unknown request")),
         };
         reader.finish().map(|()| request)
@@ -234,6 +240,7 @@ impl<'a> Reply<'a> {
             }),
             Self::Stalled => put_frame(out, 7, |_| {}),
             Self::Ticket(ticket) => put_frame(out, 8, |out| out.extend_from_slice(ticket)),
+            Self::Relays(list) => put_frame(out, 9, |out| list.encode(out)),
         }
     }
 
@@ -260,6 +267,7 @@ impl<'a> Reply<'a> {
             },
             7 => Self::Stalled,
             8 => Self::Ticket(reader.array()?),
+            9 => Self::Relays(Box::new(RelayList::decode(reader)?)),
             _ => return Err(Malformed("unknown reply")),
         };
         reader.finish().map(|()| reply)
