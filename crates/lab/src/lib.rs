@@ -1,4 +1,6 @@
 //! Synthetic markets, lying relays, the oracle and benchmarks.
 
 pub mod cluster;
+pub mod liar;
 pub mod market;
+pub mod oracle;

@@ -1,0 +1,5 @@
+//! Relays that lie.
+
+mod mode;
+
+pub use mode::{Mode, told};

@@ -1,0 +1,76 @@
+//! One query's results, from the store.
+
+use std::ops::Range;
+
+use super::question::Question;
+use super::store::Store;
+use super::tally::{RangeSums, Tally};
+use super::{Outcome, TradeMark};
+
+/// The result for each of `asked`, an epoch and whether it is its subscription's first, passed through `keep`.
+pub(super) fn outcomes<T>(
+    store: &Store,
+    question: &Question,
+    asked: &[(u64, bool)],
+    keep: impl Fn(Outcome) -> T,
+) -> Vec<T> {
+    let window = |end: u64| end.saturating_sub(question.window)..end;
+    let windows: Vec<Range<u64>> = asked.iter().map(|(epoch, _)| window(epoch + 1)).collect();
+    if !question.lists_trades() {
+        return aggregates(store, question, &windows).into_iter().map(keep).collect();
+    }
+    let before =
+        |&(epoch, first): &(u64, bool)| (!first).then(|| window((epoch + 1).saturating_sub(question.step)));
+    let befores: Vec<Option<Range<u64>>> = asked.iter().map(before).collect();
+    let trades = matching_trades(store, question, &hull(windows.iter().chain(befores.iter().flatten())));
+    let position = |epoch: u64| trades.partition_point(|(at, _)| *at < epoch);
+    let outcome = |(now, before): (&Range<u64>, &Option<Range<u64>>)| {
+        let (start, end) = (position(now.start), position(now.end));
+        let old = before.as_ref().map_or(start..start, |before| position(before.start)..position(before.end));
+        keep(Outcome::Trades {
+            reset: before.is_none(),
+            expired: (old.end.min(start) - old.start) as u64,
+            size: (end - start) as u64,
+            added: trades[old.end.max(start)..end].iter().map(|(_, mark)| *mark).collect(),
+        })
+    };
+    windows.iter().zip(&befores).map(outcome).collect()
+}
+
+/// Each with its epoch, in sequence order.
+fn matching_trades(store: &Store, question: &Question, epochs: &Range<u64>) -> Vec<(u64, TradeMark)> {
+    let mut trades = Vec::new();
+    for symbol in store.symbols(question) {
+        for (epoch, run) in store.runs(symbol, epochs) {
+            trades.extend(run.matches(question).map(|record| (epoch, record.mark)));
+        }
+    }
+    trades.sort_unstable();
+    trades
+}
+
+fn aggregates(store: &Store, question: &Question, windows: &[Range<u64>]) -> Vec<Outcome> {
+    let (epochs, symbols) = (hull(windows.iter()), store.symbols(question));
+    let index = |epoch: u64| (epoch - epochs.start) as usize;
+    let groups: Vec<&[&str]> = if question.grouped { symbols.chunks(1).collect() } else { vec![&symbols] };
+    let mut results = vec![Vec::new(); windows.len()];
+    for group in groups {
+        let mut by_epoch = vec![Tally::EMPTY; index(epochs.end)];
+        for (epoch, run) in group.iter().flat_map(|symbol| store.runs(symbol, &epochs)) {
+            by_epoch[index(epoch)] = by_epoch[index(epoch)].plus(&run.tally(question));
+        }
+        let (sums, symbol) = (RangeSums::new(&by_epoch), group.first().copied().unwrap_or_default());
+        for (window, cells) in windows.iter().zip(&mut results) {
+            let tally = sums.sum(index(window.start), index(window.end));
+            if tally.count > 0 || !question.grouped {
+                cells.extend(question.columns.iter().map(|column| tally.cell(column, symbol)));
+            }
+        }
+    }
+    results.into_iter().map(Outcome::Cells).collect()
+}
+
+/// The shortest range that holds all of `ranges`.
+fn hull<'a>(ranges: impl Iterator<Item = &'a Range<u64>>) -> Range<u64> {
+    ranges.cloned().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
+}

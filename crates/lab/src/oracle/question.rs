@@ -1,0 +1,157 @@
+//! The oracle's own reading of a query. It is meant for valid queries, and explains nothing.
+
+use std::cmp::Ordering::{self, Equal, Greater, Less};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use tickproof_core::Side;
+
+/// What a query asks.
+#[derive(Debug, Default)]
+pub(super) struct Question {
+    /// In lower case. `*` stands alone.
+    pub columns: Vec<String>,
+    /// A trade's symbol must be in each of these.
+    pub symbol_lists: Vec<BTreeSet<String>>,
+    /// A trade's side must be each of these.
+    pub sides: Vec<Side>,
+    pub price: Vec<Comparison>,
+    pub qty: Vec<Comparison>,
+    pub grouped: bool,
+    /// In epochs, as is the step.
+    pub window: u64,
+    pub step: u64,
+    pub aligned: bool,
+}
+
+/// Holds for a value that compares with `bound`, in billionths, in one of these ways.
+#[derive(Debug)]
+pub(super) struct Comparison {
+    ways: &'static [Ordering],
+    bound: i128,
+}
+
+impl Comparison {
+    pub fn holds(&self, value: impl Into<i128>) -> bool {
+        self.ways.contains(&value.into().cmp(&self.bound))
+    }
+
+    /// Whether it holds for any value from `low` to `high`.
+    pub fn may_hold(&self, low: impl Into<i128>, high: impl Into<i128>) -> bool {
+        let (low, high) = (low.into(), high.into());
+        self.holds(low) || self.holds(high) || self.holds(self.bound.clamp(low, high))
+    }
+}
+
+impl Question {
+    pub fn read(text: &str, epoch_ns: u64) -> Result<Self> {
+        let words = words(text);
+        let words: Vec<&str> = words.iter().map(String::as_str).collect();
+        let epochs = |word: &str| {
+            let (number, unit) = word.split_at(word.find(char::is_alphabetic).context("no unit")?);
+            let (_, unit_ms) = [("ms", 1), ("s", 1_000), ("m", 60_000), ("h", 3_600_000)]
+                .into_iter()
+                .find(|(name, _)| *name == unit)
+                .context("unknown unit")?;
+            let (picoseconds, epoch_ps) = (billionths(number)? * unit_ms, i128::from(epoch_ns) * 1_000);
+            ensure!(picoseconds > 0 && picoseconds % epoch_ps == 0, "{word} is not whole epochs");
+            Ok(u64::try_from(picoseconds / epoch_ps)?)
+        };
+        let mut question = Self { step: 1, ..Self::default() };
+        let mut rest = words.as_slice();
+        while !rest.is_empty() {
+            let used = match *rest {
+                ["select", ..] => {
+                    let from = rest.iter().position(|word| *word == "from").context("no FROM")?;
+                    question.columns = rest[1..from].iter().map(|word| word.to_string()).collect();
+                    from
+                }
+                ["from", "trades", ..] => 2,
+                ["where" | "and", ..] => 1 + question.condition(&rest[1..])?,
+                ["group", "by", "symbol", ..] => {
+                    question.grouped = true;
+                    3
+                }
+                ["window", length, ..] => {
+                    question.window = epochs(length)?;
+                    2
+                }
+                ["every", length, ref after @ ..] => {
+                    question.step = epochs(length)?;
+                    question.aligned = after == ["aligned"];
+                    2 + usize::from(question.aligned)
+                }
+                _ => bail!("unknown clause {rest:?}"),
+            };
+            rest = &rest[used..];
+        }
+        ensure!(question.window > 0 && !question.columns.is_empty(), "no WINDOW or no column");
+        Ok(question)
+    }
+
+    pub fn lists_trades(&self) -> bool {
+        self.columns == ["*"]
+    }
+
+    /// Takes in the condition that `words` start with, and returns how many words it has.
+    fn condition(&mut self, words: &[&str]) -> Result<usize> {
+        match *words {
+            ["symbol", "=" | "in", ref after @ ..] => {
+                let names: Vec<&str> = after.iter().map_while(|word| word.strip_prefix('\'')).collect();
+                self.symbol_lists.push(names.iter().map(|name| name.to_string()).collect());
+                Ok(2 + names.len())
+            }
+            ["side", "=", side, ..] => {
+                self.sides.push(match side.to_lowercase().as_str() {
+                    "'buy" => Side::Buy,
+                    "'sell" => Side::Sell,
+                    _ => bail!("unknown side"),
+                });
+                Ok(3)
+            }
+            [field @ ("price" | "qty"), sign, number, ref after @ ..] => {
+                let comparisons = if field == "price" { &mut self.price } else { &mut self.qty };
+                let ways: &[Ordering] = match sign {
+                    "=" => &[Equal],
+                    "<" => &[Less],
+                    "<=" => &[Less, Equal],
+                    ">" => &[Greater],
+                    ">=" | "between" => &[Greater, Equal],
+                    _ => bail!("unknown comparison {sign}"),
+                };
+                comparisons.push(Comparison { ways, bound: billionths(number)? });
+                let ("between", ["and", upper, ..]) = (sign, after) else { return Ok(3) };
+                comparisons.push(Comparison { ways: &[Less, Equal], bound: billionths(upper)? });
+                Ok(5)
+            }
+            _ => bail!("unknown condition {words:?}"),
+        }
+    }
+}
+
+/// The words in lower case, without punctuation. Quoted text keeps its case and its opening quote.
+fn words(text: &str) -> Vec<String> {
+    let mut words: Vec<String> = Vec::new();
+    let parts: Vec<&str> = text.split('\'').collect();
+    for (index, part) in parts.iter().enumerate() {
+        if index % 2 == 0 {
+            let spaced = part.to_lowercase().replace(['(', ')', ',', ';'], " ").replace('*', " * ");
+            let spaced = spaced.replace('<', " < ").replace('>', " > ").replace('=', " = ");
+            let spaced = spaced.replace("<  =", "<=").replace(">  =", ">=");
+            words.extend(spaced.split_whitespace().map(str::to_owned));
+        } else if let ("", Some(last)) = (parts[index - 1], words.last_mut()) {
+            // Two quotes in a row stand for one.
+            *last = format!("{last}'{part}");
+        } else {
+            words.push(format!("'{part}"));
+        }
+    }
+    words
+}
+
+fn billionths(number: &str) -> Result<i128> {
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let fraction = fraction.trim_end_matches('0');
+    ensure!(fraction.len() <= 9, "{number} has over 9 decimals");
+    Ok(format!("{whole}{fraction:0<9}").parse()?)
+}

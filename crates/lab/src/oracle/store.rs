@@ -1,0 +1,118 @@
+//! The raw trades, in runs of one symbol, epoch and side.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use foldhash::HashMap;
+use tickproof_core::{Seq, Side, Submission};
+
+use super::TradeMark;
+use super::question::{Comparison, Question};
+use super::tally::Tally;
+
+/// Runs shorter than this are tallied when needed, as a kept tally would add much to their size.
+const TALLIED_FROM: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Record {
+    pub mark: TradeMark,
+    pub price: i64,
+    pub qty: u64,
+}
+
+/// Trades of one symbol, epoch and side, sorted by quantity. Never empty.
+pub(super) struct Run {
+    side: Side,
+    records: Box<[Record]>,
+    tally: Option<Box<Tally>>,
+}
+
+/// One symbol's runs by epoch, and by one of their sequence numbers to tell them apart.
+type Runs = BTreeMap<(u64, u64), Run>;
+
+#[derive(Default)]
+pub(super) struct Store(BTreeMap<String, Runs>);
+
+/// Sorts trades into runs, each with its symbol and epoch.
+pub(super) fn runs_of<'a>(
+    trades: impl IntoIterator<Item = (Seq, u64, Submission<'a>)>,
+    epoch_at: impl Fn(u64) -> u64,
+) -> Vec<(&'a str, u64, Run)> {
+    let mut lists: HashMap<_, Vec<Record>> = HashMap::default();
+    for (seq, time_ns, trade) in trades {
+        let record =
+            Record { mark: TradeMark::new(seq, time_ns, &trade), price: trade.price.0, qty: trade.qty.0 };
+        lists.entry((trade.symbol, epoch_at(time_ns), trade.side)).or_default().push(record);
+    }
+    let run = |((symbol, epoch, side), mut records): (_, Vec<Record>)| {
+        records.sort_unstable_by_key(|record| record.qty);
+        let tally = (records.len() >= TALLIED_FROM).then(|| Box::new(Tally::of(&records)));
+        (symbol, epoch, Run { side, records: records.as_slice().into(), tally })
+    };
+    lists.into_iter().map(run).collect()
+}
+
+impl Store {
+    pub fn add(&mut self, runs: Vec<(&str, u64, Run)>) {
+        for (symbol, epoch, run) in runs {
+            let key = (epoch, run.records[0].mark.seq);
+            self.0.entry(symbol.to_owned()).or_default().insert(key, run);
+        }
+    }
+
+    /// The symbols that have traded and that the question allows, in order.
+    pub fn symbols<'a>(&'a self, question: &'a Question) -> Vec<&'a str> {
+        let candidates: Vec<&String> = match question.symbol_lists.first() {
+            Some(list) => list.iter().filter(|symbol| self.0.contains_key(*symbol)).collect(),
+            None => self.0.keys().collect(),
+        };
+        let allowed = |symbol: &&String| question.symbol_lists.iter().all(|list| list.contains(*symbol));
+        candidates.into_iter().filter(allowed).map(String::as_str).collect()
+    }
+
+    /// The runs of one of [`Self::symbols`] in `epochs`, each with its epoch.
+    pub fn runs(&self, symbol: &str, epochs: &Range<u64>) -> impl Iterator<Item = (u64, &Run)> {
+        self.0[symbol].range((epochs.start, 0)..(epochs.end, 0)).map(|((epoch, _), run)| (*epoch, run))
+    }
+}
+
+impl Run {
+    /// The trades that pass the conditions on side, price and quantity.
+    pub fn matches<'a>(&'a self, question: &'a Question) -> impl Iterator<Item = &'a Record> {
+        let passes =
+            |record: &&Record| all_hold(&question.price, record.price) && all_hold(&question.qty, record.qty);
+        self.candidates(question).iter().filter(passes)
+    }
+
+    /// The tally of [`Self::matches`].
+    pub fn tally(&self, question: &Question) -> Tally {
+        // Each comparison holds for one unbroken range of values, so its ends speak for all between.
+        let all_match = |tally: &&Tally| {
+            question.sides.iter().all(|side| *side == self.side)
+                && question.qty.is_empty()
+                && all_hold(&question.price, tally.low)
+                && all_hold(&question.price, tally.high)
+        };
+        self.tally.as_deref().filter(all_match).copied().unwrap_or_else(|| Tally::of(self.matches(question)))
+    }
+
+    /// Leaves out trades that cannot match, which only saves time.
+    fn candidates(&self, question: &Question) -> &[Record] {
+        let priced_out =
+            |tally: &Tally| question.price.iter().any(|test| !test.may_hold(tally.low, tally.high));
+        if question.sides.iter().any(|side| *side != self.side)
+            || self.tally.as_deref().is_some_and(priced_out)
+        {
+            return &[];
+        }
+        let too_small = |record: &Record| question.qty.iter().any(|test| !test.may_hold(0, record.qty));
+        match self.records.last() {
+            Some(largest) if too_small(largest) => &[],
+            _ => &self.records[self.records.partition_point(too_small)..],
+        }
+    }
+}
+
+fn all_hold(comparisons: &[Comparison], value: impl Into<i128> + Copy) -> bool {
+    comparisons.iter().all(|comparison| comparison.holds(value))
+}

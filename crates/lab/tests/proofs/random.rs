@@ -1,0 +1,135 @@
+//! Seeded markets and queries that are small, and rich in ties, gaps and extremes.
+
+use rand::prelude::*;
+use tickproof_core::{Digest, Epoch, Feed, Price, Qty, RootKey, Seq, Side, Symbol, Trade};
+
+pub const EPOCH_NS: u64 = 100_000_000;
+pub const ROOT_SECRET: [u8; 32] = [7; 32];
+
+/// Its genesis is no multiple of any usual step.
+pub fn feed() -> Feed {
+    let root_key = RootKey::new(&ROOT_SECRET).public();
+    Feed { id: Digest([1; 32]), root_key, genesis_ns: 17_991_504_703 * EPOCH_NS, epoch_ns: EPOCH_NS }
+}
+
+/// The seeds of a property test. `TICKPROOF_SEEDS=START..END` replaces them, for a longer search.
+pub fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let Ok(range) = std::env::var("TICKPROOF_SEEDS") else { return 0..usual };
+    let (start, end) = range.split_once("..").expect("TICKPROOF_SEEDS is START..END");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+/// Trades in sequence order.
+pub fn market(rng: &mut StdRng, epochs: u64) -> Vec<Trade> {
+    let odd_names = ["O'K", "é", "A", "AA", "a", " ", "\0", &"Z".repeat(64)].map(Symbol::from);
+    let symbol_count = *[1, 2, 3, 5, 9, 20, 70].choose(rng).unwrap();
+    let mut symbols: Vec<Symbol> = (0..symbol_count).map(|index| format!("S{index}").into()).collect();
+    let odd_count = rng.random_range(0..4);
+    symbols.extend(odd_names.choose_multiple(rng, odd_count).cloned());
+    symbols.shuffle(rng);
+    let tick = *[1, 5, 250_000_000, 1_000_000_000].choose(rng).unwrap();
+    let mut levels: Vec<i64> = symbols.iter().map(|_| *[0, 3, -40, 9100].choose(rng).unwrap()).collect();
+    let (extreme, spread) = (*[0.0, 0.0, 0.02, 0.6].choose(rng).unwrap(), *[0, 2, 30].choose(rng).unwrap());
+    let sides = *[&Side::ALL[..], &Side::ALL[1..], &Side::ALL[..1]].choose(rng).unwrap();
+    let listed_by = rng.random_range(1..=epochs);
+
+    let (mut trades, mut busy) = (Vec::new(), 3);
+    for epoch in 0..epochs {
+        if rng.random_bool(0.04) {
+            busy = *[0, 0, 1, 4, 25].choose(rng).unwrap();
+        }
+        let most = if rng.random_bool(0.01) { 1500 } else { busy };
+        let count = rng.random_range(0..=most);
+        let mut offsets: Vec<u64> = (0..count)
+            .map(|_| *[0, 1, EPOCH_NS - 1, rng.random_range(0..EPOCH_NS)].choose(rng).unwrap())
+            .collect();
+        offsets.sort_unstable();
+        let listed = (1 + symbols.len() as u64 * epoch / listed_by).min(symbols.len() as u64) as usize;
+        for offset in offsets {
+            let index = rng.random_range(0..listed).min(rng.random_range(0..listed));
+            levels[index] += i64::from(rng.random_bool(0.1)) * rng.random_range(-1..=1);
+            let mut price = (levels[index] + rng.random_range(-spread..=spread)) * tick;
+            let mut qty =
+                *[0, 1, 2, 1_000_000_000, rng.random_range(0..50) * 500_000_000].choose(rng).unwrap();
+            if rng.random_bool(extreme) {
+                price = *[i64::MIN, i64::MAX, rng.random(), price].choose(rng).unwrap();
+                qty = *[u64::MAX, rng.random(), qty].choose(rng).unwrap();
+            }
+            trades.push(Trade {
+                seq: Seq(trades.len() as u64 + 1),
+                time_ns: feed().start_ns(Epoch(epoch)) + offset,
+                symbol: symbols[index].clone(),
+                price: Price(price),
+                qty: Qty(qty),
+                side: *sides.choose(rng).unwrap(),
+                reference: "ré".repeat(*[0, 0, 0, 1, 21].choose(rng).unwrap()).into(),
+            });
+        }
+    }
+    trades
+}
+
+/// A query whose thresholds lie on, beside and between the values in `trades`.
+pub fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
+    let mut conditions = Vec::new();
+    let symbol = |rng: &mut StdRng| match trades.choose(rng).filter(|_| rng.random_bool(0.9)) {
+        Some(trade) => format!("'{}'", trade.symbol.replace('\'', "''")),
+        None => format!("'{}'", ["!", "S", "S1", "S10x", "~"].choose(rng).unwrap()),
+    };
+    for _ in 0..*[0, 0, 0, 1, 1, 1, 1, 2].choose(rng).unwrap() {
+        let names: Vec<String> = (0..*[1, 1, 2, 6, 20].choose(rng).unwrap()).map(|_| symbol(rng)).collect();
+        conditions.push(match &names[..] {
+            [name] => format!("symbol = {name}"),
+            _ => format!("symbol IN ({})", names.join(", ")),
+        });
+    }
+    for _ in 0..*[0, 0, 0, 0, 1, 1, 1, 2, 3].choose(rng).unwrap() {
+        conditions.push(condition(rng, trades));
+    }
+    conditions.shuffle(rng);
+    let filter =
+        if conditions.is_empty() { String::new() } else { format!(" WHERE {}", conditions.join(" AND ")) };
+
+    let all = ["count", "volume", "turnover", "vwap", "open", "high", "low", "close"];
+    let mut columns = match rng.random_range(0..4) {
+        0 => vec!["*"],
+        1 => all.to_vec(),
+        2 => all[..4].to_vec(),
+        _ => all.choose_multiple(rng, 2).copied().collect(),
+    };
+    let grouped = columns != ["*"] && rng.random_bool(0.5);
+    if grouped && rng.random_bool(0.9) {
+        columns.push("symbol");
+    }
+    columns.shuffle(rng);
+    let group = if grouped { " GROUP BY symbol" } else { "" };
+
+    let length = |rng: &mut StdRng| {
+        let round = *[1, 2, 5, 10, 31, 32, 33, 64, 100, 128].choose(rng).unwrap();
+        *[round, rng.random_range(1..12), rng.random_range(1..=epochs)].choose(rng).unwrap()
+    };
+    let step = *[1, rng.random_range(2..12), length(rng)].choose(rng).unwrap();
+    let window = *[length(rng), length(rng), step * rng.random_range(1..12)].choose(rng).unwrap();
+    let every = match (step, rng.random_bool(0.3)) {
+        (1, false) => String::new(),
+        (_, aligned) => format!(" EVERY {}ms{}", step * 100, if aligned { " ALIGNED" } else { "" }),
+    };
+    format!("SELECT {} FROM trades{filter}{group} WINDOW {}ms{every}", columns.join(", "), window * 100)
+}
+
+fn condition(rng: &mut StdRng, trades: &[Trade]) -> String {
+    let field = *["price", "price", "qty", "side"].choose(rng).unwrap();
+    let number = |rng: &mut StdRng| {
+        let nudge = *[0, 0, 0, -1, 1, 125_000_000].choose(rng).unwrap();
+        match trades.choose(rng) {
+            Some(trade) if field == "price" => Price(trade.price.0.saturating_add(nudge)).to_string(),
+            Some(trade) => Qty(trade.qty.0.saturating_add_signed(nudge)).to_string(),
+            None => "0".to_owned(),
+        }
+    };
+    match (field, *["=", "<", "<=", ">", ">=", "BETWEEN"].choose(rng).unwrap()) {
+        ("side", _) => format!("side = '{}'", ["buy", "sell"].choose(rng).unwrap()),
+        (_, "BETWEEN") => format!("{field} BETWEEN {} AND {}", number(rng), number(rng)),
+        (_, sign) => format!("{field} {sign} {}", number(rng)),
+    }
+}
