@@ -6,7 +6,9 @@ mod output;
 mod commands;
 mod exit;
 mod logging;
+mod progress;
 mod signals;
+mod trade_file;
 
 use std::process::ExitCode;
 

@@ -1,6 +1,7 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod publish;
 mod up;
 
 macro_rules! commands {
@@ -24,4 +25,5 @@ macro_rules! commands {
 // In the order of `--help`.
 commands! {
     Up => up,
+    Publish => publish,
 }

@@ -1,0 +1,108 @@
+//! Carries trades from a thread that reads, and may block, to the publisher.
+//!
+//! The sender takes whatever has gathered, so a busy file goes in full batches, and a lone row from a pipe
+//! goes at once without waiting for the next.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use parking_lot::{Condvar, Mutex};
+use tickproof_publisher::{Publisher, TradeBatch};
+use tokio::sync::Notify;
+
+use super::input::Input;
+use crate::exit::BadInput;
+
+/// How long a part-filled batch gathers. The publisher's window of batches then covers a second or more.
+const GATHER: Duration = Duration::from_millis(1);
+
+/// How much lost time `--rate` makes up. More would let a quiet pipe or a failover save up for a burst.
+const MAX_CATCH_UP: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+struct Outbox {
+    state: Mutex<State>,
+    filled: Notify,
+    emptied: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    batch: TradeBatch,
+    /// How the input ended, once it has.
+    end: Option<Result<()>>,
+}
+
+/// Sends the rows that the exchange lacks. If the input fails, the rows before that are sent first.
+pub async fn send(input: Input, mut publisher: Publisher, rate: Option<NonZeroU64>) -> Result<()> {
+    let outbox = Arc::new(Outbox::default());
+    let (shared, skip) = (outbox.clone(), publisher.next_row() - 1);
+    // Never joined: it may be blocked on a pipe when the command ends.
+    thread::spawn(move || {
+        let end = shared.fill(input, skip, rate);
+        shared.state.lock().end = Some(end);
+        shared.filled.notify_one();
+    });
+    loop {
+        outbox.filled.notified().await;
+        let deadline = tokio::time::Instant::now() + GATHER;
+        while !outbox.state.lock().batch.is_full() {
+            if tokio::time::timeout_at(deadline, outbox.filled.notified()).await.is_err() {
+                break;
+            }
+        }
+        let State { batch, end } = std::mem::take(&mut *outbox.state.lock());
+        outbox.emptied.notify_one();
+        publisher.send(batch).await?;
+        if let Some(end) = end {
+            return end;
+        }
+    }
+}
+
+impl Outbox {
+    fn fill(&self, mut input: Input, skip: u64, rate: Option<NonZeroU64>) -> Result<()> {
+        for row in 0..skip {
+            if input.next()?.is_none() {
+                let problem = format!("the input has {row} rows, but {skip} were published before");
+                bail!(BadInput(format!("{problem}; to resume, give it from its first row")));
+            }
+        }
+        let mut pace = rate.map(Pace::new);
+        while let Some(trade) = input.next()? {
+            pace.iter_mut().for_each(Pace::wait);
+            let mut state = self.state.lock();
+            self.emptied.wait_while(&mut state, |state| state.batch.is_full());
+            state.batch.push(&trade);
+            if state.batch.len() == 1 || state.batch.is_full() {
+                self.filled.notify_one();
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A fixed schedule, which oversleeping does not slow.
+struct Pace {
+    rate: f64,
+    start: Instant,
+    rows: u64,
+}
+
+impl Pace {
+    fn new(rate: NonZeroU64) -> Self {
+        Self { rate: rate.get() as f64, start: Instant::now(), rows: 0 }
+    }
+
+    fn wait(&mut self) {
+        let (due, now) = (self.start + Duration::from_secs_f64(self.rows as f64 / self.rate), Instant::now());
+        self.rows += 1;
+        match now.checked_duration_since(due) {
+            Some(late) => self.start += late.saturating_sub(MAX_CATCH_UP),
+            None => thread::sleep((due - now).max(GATHER)),
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Numbers as spreadsheets write them: decimal commas, grouped digits and exponents.
+//!
+//! `1,500` may be one and a half or fifteen hundred. It is read only once the user or another number in the
+//! file has shown what that mark is for.
+
+/// Exponents beyond this give no price or quantity, and would only make long strings.
+const MAX_EXPONENT: u32 = 40;
+
+/// What separates a number's whole part from its fraction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mark {
+    /// 1,234.5
+    Point,
+    /// 1.234,5
+    Comma,
+}
+
+impl Mark {
+    fn char(self) -> char {
+        if self == Self::Point { '.' } else { ',' }
+    }
+
+    fn other(self) -> Self {
+        if self == Self::Point { Self::Comma } else { Self::Point }
+    }
+
+    pub fn name(self) -> &'static str {
+        if self == Self::Point { "point" } else { "comma" }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Problem {
+    NoNumber,
+    /// It has two readings, and nothing so far picks one.
+    Ambiguous,
+    /// It is a number only if the decimal mark is not this one, which the file has.
+    OtherMark(Mark),
+}
+
+/// What is known about how one file writes numbers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Notation {
+    decimal: Option<Mark>,
+    /// Whether the other mark is known to group digits, and is no second decimal mark.
+    groups: bool,
+}
+
+impl Notation {
+    /// The user's word, which settles every number.
+    pub fn told(decimal: Mark) -> Self {
+        Self { decimal: Some(decimal), groups: true }
+    }
+
+    /// Writes `text` as plain digits with an optional sign and point, and learns from it.
+    ///
+    /// `standard` says that the file is comma-separated, where `1.500` has its standard meaning unless the
+    /// file has shown otherwise.
+    pub fn read<'a>(
+        &mut self,
+        text: &'a str,
+        standard: bool,
+        out: &'a mut String,
+    ) -> Result<&'a str, Problem> {
+        if self.decimal == Some(Mark::Point) && text.bytes().all(|b| matches!(b, b'0'..=b'9' | b'.' | b'-')) {
+            return Some(text).filter(|text| text.matches('.').count() < 2).ok_or(Problem::NoNumber);
+        }
+        let reading = match (Reading::of(text, Mark::Point), Reading::of(text, Mark::Comma)) {
+            (None, None) => return Err(Problem::NoNumber),
+            (Some(reading), Some(_)) if !text.contains(['.', ',']) => reading,
+            (Some(point), Some(comma)) => {
+                let (as_decimal, as_group) = if text.contains('.') { (point, comma) } else { (comma, point) };
+                match self.decimal {
+                    Some(mark) if mark == as_decimal.mark => as_decimal,
+                    Some(_) if self.groups => as_group,
+                    None if standard && as_decimal.mark == Mark::Point => {
+                        self.decimal = Some(Mark::Point);
+                        as_decimal
+                    }
+                    _ => return Err(Problem::Ambiguous),
+                }
+            }
+            (Some(reading), None) | (None, Some(reading)) => {
+                let known = *self.decimal.get_or_insert(reading.mark);
+                if known != reading.mark {
+                    return Err(Problem::OtherMark(known));
+                }
+                self.groups |= reading.whole.contains(known.other().char());
+                reading
+            }
+        };
+        reading.write(out);
+        Ok(out)
+    }
+}
+
+/// A number's parts, given its decimal mark.
+struct Reading<'a> {
+    mark: Mark,
+    negative: bool,
+    /// Digits, perhaps in groups.
+    whole: &'a str,
+    fraction: &'a str,
+    exponent: i32,
+}
+
+impl<'a> Reading<'a> {
+    fn of(text: &'a str, mark: Mark) -> Option<Self> {
+        let negative = text.starts_with(['-', '−']);
+        let text = text.strip_prefix(['-', '−', '+']).unwrap_or(text);
+        let (digits, exponent) = match text.split_once(['e', 'E']) {
+            Some((digits, exponent)) => (digits, Some(exponent.parse::<i32>().ok()?)),
+            None => (text, None),
+        };
+        let (whole, fraction) = digits.split_once(mark.char()).unwrap_or((digits, ""));
+        let sound = whole.len() + fraction.len() > 0
+            && all_digits(fraction)
+            && (all_digits(whole) || exponent.is_none() && is_grouped(whole, mark));
+        let exponent = exponent.unwrap_or(0);
+        (sound && exponent.unsigned_abs() <= MAX_EXPONENT).then_some(Self {
+            mark,
+            negative,
+            whole,
+            fraction,
+            exponent,
+        })
+    }
+
+    fn write(&self, out: &mut String) {
+        out.clear();
+        out.extend(self.negative.then_some('-'));
+        let zeros = |count: i32| std::iter::repeat_n('0', count.max(0) as usize);
+        out.extend(zeros(-self.exponent).chain(self.whole.chars().filter(char::is_ascii_digit)));
+        let point = out.len().saturating_add_signed(self.exponent as isize);
+        out.extend(self.fraction.chars().chain(zeros(self.exponent)));
+        out.insert(point, '.');
+    }
+}
+
+fn all_digits(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Whether `whole` is in thousands, like `12,345`, `12 345` or `12'345`.
+fn is_grouped(whole: &str, decimal: Mark) -> bool {
+    let separators = [decimal.other().char(), ' ', '\u{a0}', '\u{202f}', '\'', '’'];
+    let Some(separator) = whole.chars().find(|c| separators.contains(c)) else { return false };
+    let mut groups = whole.split(separator);
+    let leads = |first: &str| (1..=3).contains(&first.len()) && all_digits(first) && !first.starts_with('0');
+    groups.next().is_some_and(leads) && groups.all(|group| group.len() == 3 && all_digits(group))
+}

@@ -1,0 +1,137 @@
+use std::io::Cursor;
+
+use super::*;
+
+const CLEAN: &str = "symbol,price,qty,side,ref\nCOPPER,9101.5,1500,buy,a 1\nOIL,-37.63,0.125,,Zürich\n";
+
+/// The file's trades as standard CSV, or the error.
+fn read(file: impl AsRef<[u8]>, format: &Format) -> String {
+    let rewrite = || -> Result<Vec<u8>> {
+        let ((), mut reader) = Reader::check(|| Ok(Cursor::new(file.as_ref().to_vec())), format, |(), _| {})?;
+        let mut out = Vec::new();
+        let mut writer = Writer::new(&mut out)?;
+        while let Some(trade) = reader.next()? {
+            writer.write(&trade)?;
+        }
+        drop(writer);
+        Ok(out)
+    };
+    rewrite().map_or_else(|error| error.to_string(), |out| String::from_utf8(out).unwrap())
+}
+
+fn prices(texts: &[&str], decimal: Option<Mark>) -> String {
+    let rows: String = texts.iter().map(|price| format!("A;{price};1\n")).collect();
+    let out = read(format!("symbol;price;qty\n{rows}"), &Format { decimal, ..Format::default() });
+    out.replace("symbol,price,qty,side,ref\n", "").replace("A,", "").replace(",1,,\n", " ").trim().into()
+}
+
+#[test]
+fn every_way_of_saving_a_file_gives_the_same_trades() {
+    let semicolons = CLEAN.replace(',', ";");
+    let variants = [
+        CLEAN.to_string(),
+        format!("\u{feff}{CLEAN}"),
+        CLEAN.replace('\n', "\r\n"),
+        CLEAN.replace('\n', "\r"),
+        CLEAN.trim_end().to_string(),
+        CLEAN.replace('\n', "\n\n  \n,,,,\n"),
+        CLEAN.replace('\n', ",\n"),
+        CLEAN.replace(',', "\t"),
+        CLEAN.replace(',', " | "),
+        CLEAN.replace(',', ", ").replace("a 1", "\"a 1\""),
+        CLEAN.replace("symbol,price", " Symbol ,PRICE").replace("buy", "Buy"),
+        CLEAN
+            .replace("9101.5", "9.1015E+03")
+            .replace("0.125", "125e-3")
+            .replace('-', "−")
+            .replace("e−", "e-"),
+        CLEAN.replace("9101.5", "\"9,101.5\"").replace("1500", "\"1,500\""),
+        format!("Trades of 5 \"May\n\nsep=,\nsymbol: all\n{CLEAN}"),
+        semicolons.replace('.', ","),
+        semicolons.replace('.', ",").replace("9101", "9.101").replace("1500", "1.500"),
+        semicolons.replace('.', ",").replace("9101", "9\u{a0}101").replace("1500", "1 500"),
+        "ref,note,qty,price,side,symbol\na 1,\"two\nlines\",1500,9101.5,buy,COPPER\nZürich,,.125,-37.63,,OIL"
+            .into(),
+    ];
+    for file in variants {
+        assert_eq!(read(&file, &Format::default()), CLEAN, "{file:?}");
+    }
+    let utf16: Vec<u8> = format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(read(utf16, &Format::default()), CLEAN);
+}
+
+#[test]
+fn a_legacy_encoding_needs_its_name() {
+    let file = encoding_rs::WINDOWS_1252.encode(CLEAN).0;
+    assert!(read(&file, &Format::default()).starts_with("line 3: the ref is not UTF-8"));
+    assert_eq!(
+        read(&file, &Format { encoding: Some(encoding_rs::WINDOWS_1252), ..Format::default() }),
+        CLEAN
+    );
+}
+
+#[test]
+fn a_ref_is_kept_as_written() {
+    let file = "symbol,price,qty,side,ref\nA,1,1,, 007 \nA,1,1,,\"a,\"\"b\"\"\"\n";
+    assert_eq!(read(file, &Format::default()), file);
+}
+
+#[test]
+fn an_ambiguous_number_is_settled_by_the_file_or_the_user() {
+    assert_eq!(prices(&["14,890", "4399,000"], None), "14.89 4399");
+    assert_eq!(prices(&["14,890", "0,125"], None), "14.89 0.125");
+    assert_eq!(prices(&["14,890", "1,000.5"], None), "14890 1000.5");
+    assert_eq!(prices(&["14.890", "1.000.000"], None), "14890 1000000");
+    assert_eq!(prices(&["14,890"], Some(Mark::Comma)), "14.89");
+    assert_eq!(prices(&["14,890"], Some(Mark::Point)), "14890");
+    for unsettled in [&["14,890", "7"][..], &["14.890"], &["14,890", "14.5"]] {
+        let message = prices(unsettled, None);
+        assert!(message.starts_with("line 2: price") && message.contains("--decimal"), "{message}");
+    }
+    assert!(prices(&["1.5", "1,5"], None).starts_with("line 3: price \"1,5\" does not fit"));
+    assert!(read("symbol,price,qty\nA,1.500,1\n", &Format::default()).ends_with("A,1.5,1,,\n"));
+}
+
+#[test]
+fn columns_can_be_renamed_or_left_out() {
+    let format = |names: &str| Format { columns: Some(names.parse().unwrap()), ..Format::default() };
+    let file = "Ticker,Px,qty,side,id\nA,1,2,B,7\n";
+    assert!(read(file, &format("symbol=ticker,price=Px,side=,ref=id")).ends_with("\nA,1,2,,7\n"));
+    assert!(read(file, &format("symbol=ticker,price=Px,ref=time")).contains("no column is named \"time\""));
+    assert!(read(file, &Format::default()).ends_with("--columns symbol=NAME,price=NAME"));
+}
+
+#[test]
+fn a_bad_row_is_reported_with_its_line_and_cause() {
+    let cases = [
+        ("A,1.0000000001,1,,", "price \"1.0000000001\" has more than 9 decimals"),
+        ("A,1e-10,1,,", "more than 9 decimals"),
+        ("A,1e999999999,1,,", "is not a decimal number"),
+        ("A,NaN,1,,", "price \"NaN\" is not a decimal number"),
+        ("A,,1,,", "price \"\" is not a decimal number"),
+        ("A,1,-1,,", "qty \"-1\" is outside"),
+        ("A,1,1,\u{1b}[2J,", "side \"\\u{1b}[2J\""),
+        (",1,1,,", "the symbol is empty"),
+        ("A,1,5,1,,", "expected 5 fields, found 6"),
+        ("A,1,1", "expected 5 fields, found 3"),
+        ("A,1,1,,\"x", "a quote opens here"),
+        ("A,1,1,,\"x\nA,1,1,,\"y", "a quote opens here"),
+        ("Total,9063.87,1500.125,,", "the total of the rows above"),
+    ];
+    for (row, cause) in cases {
+        let message = read(format!("Title\n{CLEAN}\n{row}\n").replace('\n', "\r\n"), &Format::default());
+        assert!(message.starts_with("line 6: ") && message.contains(cause), "{row:?}: {message}");
+    }
+}
+
+#[test]
+fn a_file_without_one_clear_header_is_refused() {
+    for (file, cause) in [
+        ("", "it is empty"),
+        ("PK\u{3}\u{4}\0\0", "it is not text"),
+        ("symbol,price,qty,Price\n", "two columns are named"),
+        ("A,1,2\nsymbol,price,qty\nB,1,2\n", "line 1: this looks like a trade"),
+    ] {
+        assert!(read(file, &Format::default()).contains(cause), "{file:?}");
+    }
+}

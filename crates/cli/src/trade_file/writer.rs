@@ -1,0 +1,36 @@
+//! Writes trades as standard CSV.
+
+use std::io::{self, BufWriter, Write};
+
+use tickproof_core::Submission;
+
+/// Buffers, so it needs [`Self::flush`] at the end.
+pub struct Writer<W: Write>(BufWriter<W>);
+
+impl<W: Write> Writer<W> {
+    /// Writes the header.
+    pub fn new(out: W) -> io::Result<Self> {
+        let mut out = BufWriter::with_capacity(1 << 16, out);
+        writeln!(out, "{}", super::PARTS.join(","))?;
+        Ok(Self(out))
+    }
+
+    pub fn write(&mut self, trade: &Submission<'_>) -> io::Result<()> {
+        self.text(trade.symbol)?;
+        write!(self.0, ",{},{},{},", trade.price, trade.qty, trade.side.name().unwrap_or(""))?;
+        self.text(trade.reference)?;
+        self.0.write_all(b"\n")
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+
+    fn text(&mut self, text: &str) -> io::Result<()> {
+        if text.contains([',', '"', '\n', '\r']) {
+            write!(self.0, "\"{}\"", text.replace('"', "\"\""))
+        } else {
+            self.0.write_all(text.as_bytes())
+        }
+    }
+}
