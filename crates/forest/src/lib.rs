@@ -1,1 +1,30 @@
 //! Builds, stores and proves the trees that the exchange signs.
+//!
+//! The exchange lays out each epoch's trades once ([`Batch`] to [`Body`]). Every node hashes that body into
+//! its [`Forest`], which yields an immutable [`View`] for each epoch and files history in an [`Archive`].
+//! A [`Prover`] answers a subscriber's [`Stream`] from a view.
+
+mod batch;
+mod body;
+mod checkpoint;
+mod error;
+mod forest;
+mod index;
+mod lane;
+mod prove;
+mod signed_epoch;
+mod state;
+mod store;
+mod tables;
+mod view;
+
+pub use batch::Batch;
+pub use body::{Body, MAX_BODY_BYTES};
+pub use checkpoint::Checkpoint;
+pub use error::{ForestError, Unavailable};
+pub use forest::Forest;
+pub use prove::{Prover, Stream};
+pub use signed_epoch::{MAX_NONCE_ROOTS, SignedEpoch};
+pub use store::{Archive, FileId, Kind, MAX_OPEN_FILES, Retention};
+pub use tickproof_core::proof::node::PAGE_EPOCHS;
+pub use view::View;

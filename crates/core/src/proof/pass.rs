@@ -77,9 +77,14 @@ impl<'a> Pass<'a> {
         })
     }
 
-    /// The first edge that this walk covers.
-    pub fn from(&self) -> u64 {
-        self.from
+    /// The edge at which this walk ends.
+    pub fn to(&self) -> u64 {
+        self.to
+    }
+
+    /// Ends this walk at `edge`, if that is earlier.
+    pub fn end_at(&mut self, edge: u64) {
+        self.to = self.to.min(edge);
     }
 
     /// Whether any of `epochs` is in this walk and in some window.

@@ -1,0 +1,119 @@
+//! A node's growing forest: the newest view, and the archive that its pages go to.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::{Epoch, Feed, Keyring, Nonce, Signer};
+
+use crate::state::State;
+use crate::store::Writer;
+use crate::{Archive, Body, Checkpoint, ForestError, Retention, SignedEpoch, View};
+
+/// Grows by one epoch at a time. A restart resumes at the end of the last page that reached the disk.
+///
+/// Dropping it waits for its files. Drop it before opening another on the same folder.
+pub struct Forest {
+    view: Arc<View>,
+    writer: Writer,
+}
+
+impl Forest {
+    /// Starts at the feed's genesis.
+    pub fn create(dir: impl AsRef<Path>, feed: Feed, retention: Retention) -> Result<Self, ForestError> {
+        Self::start(View::start(Archive::open(dir.as_ref(), feed, retention)?, State::genesis(), None))
+    }
+
+    /// Resumes from the folder's checkpoint. `None` means that it has none, or a damaged one.
+    pub fn open(
+        dir: impl AsRef<Path>,
+        feed: Feed,
+        retention: Retention,
+    ) -> Result<Option<Self>, ForestError> {
+        let archive = Archive::open(dir.as_ref(), feed, retention)?;
+        let opened = archive
+            .read_checkpoint()?
+            .and_then(|checkpoint| checkpoint.open(&mut Keyring::new(feed, 0)).ok());
+        opened.map(|(state, latest)| Self::start(View::start(archive, state, Some(latest)))).transpose()
+    }
+
+    /// Starts from another node's checkpoint. The folder's history files, older or newer, stay in use.
+    pub fn restore(
+        dir: impl AsRef<Path>,
+        retention: Retention,
+        checkpoint: &Checkpoint,
+        keyring: &mut Keyring,
+    ) -> Result<Self, ForestError> {
+        let (state, latest) = checkpoint.open(keyring)?;
+        Self::start(View::start(
+            Archive::open(dir.as_ref(), *keyring.feed(), retention)?,
+            state,
+            Some(latest),
+        ))
+    }
+
+    /// Moves to another node's checkpoint, keeping the archive. Nothing changes if it does not verify.
+    pub fn jump(&mut self, checkpoint: &Checkpoint, keyring: &mut Keyring) -> Result<Arc<View>, ForestError> {
+        let (state, latest) = checkpoint.open(keyring)?;
+        self.writer.flush();
+        self.view = Arc::new(View::start(self.archive().clone(), state, Some(latest)));
+        self.archive().expire(self.view.pages());
+        Ok(self.view())
+    }
+
+    fn start(view: View) -> Result<Self, ForestError> {
+        view.archive.expire(view.pages());
+        Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view) })
+    }
+
+    /// The newest view.
+    pub fn view(&self) -> Arc<View> {
+        self.view.clone()
+    }
+
+    /// Where its history lies.
+    pub fn archive(&self) -> &Arc<Archive> {
+        &self.view.archive
+    }
+
+    /// Adds and signs the next epoch.
+    pub fn extend(
+        &mut self,
+        body: Body,
+        nonces: Vec<Nonce>,
+        signer: &Signer,
+    ) -> Result<Arc<View>, ForestError> {
+        Ok(self.adopt(self.view.extend(body, nonces, signer)?))
+    }
+
+    /// Adds the next epoch, if it rebuilds to its signed head.
+    pub fn follow(
+        &mut self,
+        signed: Arc<SignedEpoch>,
+        keyring: &mut Keyring,
+    ) -> Result<Arc<View>, ForestError> {
+        Ok(self.adopt(self.view.follow(signed, keyring)?))
+    }
+
+    fn adopt(&mut self, view: View) -> Arc<View> {
+        self.view = Arc::new(view);
+        if self.view.end().0.is_multiple_of(PAGE_EPOCHS) {
+            self.writer.write(self.view());
+        }
+        self.view()
+    }
+
+    /// The epoch before which every page that this forest finished is synced to disk.
+    ///
+    /// After a write has failed this is an error for good, although later pages are still written.
+    pub fn durable(&self) -> io::Result<Epoch> {
+        self.writer.durable()
+    }
+
+    /// Waits until every finished page is on disk, and returns [`Self::durable`].
+    pub fn flush(&self) -> io::Result<Epoch> {
+        self.writer.flush();
+        self.durable()
+    }
+}

@@ -1,0 +1,125 @@
+//! Finds a query's lanes, and proves them under the directory.
+
+use std::ops::Range;
+
+use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::merkle;
+use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::proof::plan::{Plan, Scope};
+use tickproof_core::proof::schedule::Schedule;
+
+use super::tree::Walk;
+use crate::Unavailable;
+use crate::state::State;
+
+/// A lane to open, and whether the query wants its trades or only the absence that it proves.
+type Opened = (u32, bool);
+
+/// Where a query's named symbols are. That changes only when the feed gains a symbol.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lanes {
+    /// How many lanes the feed had when these were looked up.
+    resolved_at: usize,
+    /// In the order of lanes.
+    opened: Box<[Opened]>,
+    /// The lanes of the symbols that exist, in the order of names.
+    present: Box<[u32]>,
+}
+
+impl Lanes {
+    pub fn resolve(&mut self, state: &State, plan: &Plan) {
+        let Some(symbols) = plan.symbols.as_ref().filter(|_| self.resolved_at != state.lanes.len()) else {
+            return;
+        };
+        let sorted = &state.names.sorted;
+        let find = |symbol| {
+            let (name, id) = &sorted[sorted.partition_point(|(name, _)| name <= symbol) - 1];
+            (*id, name == symbol)
+        };
+        let mut opened: Vec<Opened> = symbols.iter().map(find).collect();
+        let present = opened.iter().filter(|(_, wanted)| *wanted).map(|(id, _)| *id).collect();
+        // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
+        opened.dedup_by_key(|(id, _)| *id);
+        opened.sort_unstable();
+        *self = Self { resolved_at: state.lanes.len(), opened: opened.into(), present };
+    }
+
+    pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
+        match scope {
+            Scope::Named(_) => self.opened.len(),
+            Scope::Market => 1,
+            Scope::Every => state.lanes.len() - 1,
+        }
+    }
+
+    /// Proves the walk's lanes under the directory, with their trees if `trees` says so.
+    pub fn open(&self, walk: &mut Walk<'_>, trees: bool) -> Result<(), Unavailable> {
+        let lanes = walk.view.state.lanes.len() as u32;
+        let height = merkle::height(lanes);
+        match walk.pass.scope {
+            Scope::Market => subtree(walk, height, 0, &[(0, true)], trees),
+            Scope::Every => {
+                subtree(walk, height, 0, &(1..lanes).map(|id| (id, true)).collect::<Vec<Opened>>(), trees)
+            }
+            Scope::Named(_) => {
+                walk.out.put_varint(self.opened.len() as u64);
+                let mut next = 0;
+                for (id, _) in &self.opened {
+                    walk.out.put_varint((id - next).into());
+                    next = id + 1;
+                }
+                subtree(walk, height, 0, &self.opened, trees)
+            }
+        }
+    }
+
+    /// Opens the held nodes that the windows of an update over `epochs` start in, in the order of names.
+    pub fn split_held(
+        &self,
+        walk: &mut Walk<'_>,
+        schedule: &Schedule,
+        epochs: Range<u64>,
+    ) -> Result<(), Unavailable> {
+        let (before, after) = (schedule.horizon(epochs.start), schedule.horizon(epochs.end));
+        if !before.is_multiple_of(PAGE_EPOCHS) && before / PAGE_EPOCHS == after / PAGE_EPOCHS {
+            // The window already started inside this page, so the subscriber has it epoch by epoch.
+            return Ok(());
+        }
+        let was_cut =
+            |epochs: &Range<u64>| epochs.end > schedule.first || schedule.next_start(epochs.start) <= before;
+        let (view, scope) = (walk.view, walk.pass.scope);
+        let mut split = |id: u32| walk.split_held(id, &was_cut);
+        match scope {
+            Scope::Named(_) => self.present.iter().copied().try_for_each(split),
+            Scope::Market => split(0),
+            Scope::Every => view.state.names.sorted[1..].iter().map(|(_, id)| *id).try_for_each(split),
+        }
+    }
+}
+
+fn subtree(
+    walk: &mut Walk<'_>,
+    height: u32,
+    start: u32,
+    opened: &[Opened],
+    trees: bool,
+) -> Result<(), Unavailable> {
+    let state = &walk.view.state;
+    match (opened, height.checked_sub(1)) {
+        ([], _) => state.directory.node(height, (start >> height) as usize).encode(walk.out),
+        ([(id, wanted), ..], None) => {
+            let lane = &state.lanes[*id as usize];
+            walk.out.put_blob(&lane.label);
+            if *wanted && trees { walk.lane(*id)? } else { lane.root.encode(walk.out) }
+        }
+        (_, Some(height)) => {
+            let middle = start + (1 << height);
+            let (left, right) = opened.split_at(opened.partition_point(|(id, _)| *id < middle));
+            subtree(walk, height, start, left, trees)?;
+            if (middle as usize) < state.lanes.len() {
+                subtree(walk, height, middle, right, trees)?;
+            }
+        }
+    }
+    Ok(())
+}

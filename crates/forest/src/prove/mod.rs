@@ -1,0 +1,88 @@
+//! Makes the updates that `tickproof_core::Subscription` checks.
+
+mod directory;
+mod segment;
+mod stream;
+mod table;
+mod tree;
+
+pub use stream::Stream;
+use tickproof_core::Epoch;
+use tickproof_core::proof::pass::{MAX_RESULTS_PER_UPDATE, Pass, Use};
+use tickproof_core::wire::{Method, Reply, Update};
+
+use self::tree::Walk;
+use crate::{Unavailable, View};
+
+/// What an update of one lane aims to stay under, so that a failover or a live result waits for little.
+const TARGET_BYTES: usize = 256 << 10;
+/// The most results times lanes in one update, which bounds what its leaving edges take.
+const MAX_LANE_RESULTS: u64 = 1024;
+
+/// Scratch space and shared proofs. Keep one for each thread.
+#[derive(Default)]
+pub struct Prover {
+    proof: Vec<u8>,
+    /// Holds what is read from disk.
+    buffer: Vec<u8>,
+    tables: table::Memo,
+}
+
+impl Prover {
+    /// Appends the stream's next update as a frame, proven against the view's head, and advances the stream.
+    /// Returns false if nothing is due. On an error, `out` and `stream` are as they were.
+    pub fn advance(
+        &mut self,
+        view: &View,
+        stream: &mut Stream,
+        id: u32,
+        out: &mut Vec<u8>,
+    ) -> Result<bool, Unavailable> {
+        let (from, end) = (stream.known, view.state.end);
+        if stream.due() >= view.end() {
+            return Ok(false);
+        }
+        self.proof.clear();
+        let (method, to) = if stream.plan.uses_table() {
+            let to = stream.schedule.next_end(from);
+            self.tables.prove(view, &stream.schedule, to, &mut self.proof)?;
+            (Method::Table, to)
+        } else {
+            self.prove_lanes(view, stream)?
+        };
+        Reply::Update(Update { id, method, from: Epoch(from), to: Epoch(to), proof: &self.proof })
+            .encode(out);
+        stream.known = to;
+        stream.has_totals = stream.plan.uses_totals && to == end;
+        Ok(true)
+    }
+
+    fn prove_lanes(&mut self, view: &View, stream: &mut Stream) -> Result<(Method, u64), Unavailable> {
+        let Stream { plan, schedule, known: from, has_totals, lanes } = stream;
+        let (schedule, from, end) = (*schedule, *from, view.state.end);
+        lanes.resolve(&view.state, plan);
+        let count = lanes.count(&view.state, plan.scope(from < schedule.first)).max(1);
+        let results = (MAX_LANE_RESULTS / count as u64).clamp(1, MAX_RESULTS_PER_UPDATE);
+        let limit =
+            if from < schedule.first { schedule.first } else { end.min(from + results * schedule.step) };
+        let to = schedule.last_end(limit).expect("a result is due");
+
+        let pass = Pass::entering(plan, schedule, from, to);
+        let by_totals = *has_totals && to == end && pass.span_use(&(from..to)) == Use::Take;
+        let mut walk = Walk::new(view, pass, &mut self.proof, &mut self.buffer);
+        walk.lane_bytes = TARGET_BYTES / count.isqrt();
+        lanes.open(&mut walk, !by_totals)?;
+        if walk.pass.to() < to && count > 1 {
+            // A lane that ran out of room ended the update early, after others had been proven to the old end.
+            walk.out.clear();
+            walk.lane_bytes = usize::MAX;
+            lanes.open(&mut walk, true)?;
+        }
+        let to = walk.pass.to();
+        if let Some(pass) = Pass::leaving(plan, schedule, from, to) {
+            let mut walk = Walk::new(view, pass, &mut self.proof, &mut self.buffer);
+            lanes.split_held(&mut walk, &schedule, from..to)?;
+        }
+        Ok((if by_totals { Method::Totals } else { Method::Trees }, to))
+    }
+}

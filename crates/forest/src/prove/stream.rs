@@ -1,0 +1,49 @@
+//! A relay's place in one subscription.
+
+use std::sync::Arc;
+
+use tickproof_core::codec::Malformed;
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::proof::schedule::Schedule;
+use tickproof_core::{Cursor, Epoch};
+
+use super::directory::Lanes;
+
+/// A cursor, and what a relay has worked out from it. Any relay can make it again from the cursor.
+#[derive(Clone, Debug)]
+pub struct Stream {
+    pub(super) plan: Arc<Plan>,
+    pub(super) schedule: Schedule,
+    pub(super) known: u64,
+    /// Whether the subscriber is sure to hold its lanes' running totals at `known`.
+    pub(super) has_totals: bool,
+    pub(super) lanes: Lanes,
+}
+
+impl Stream {
+    /// Fails for a cursor that no subscription to this plan can reach.
+    pub fn new(plan: Arc<Plan>, cursor: Cursor) -> Result<Self, Malformed> {
+        let (schedule, known) = (plan.schedule(cursor.first), cursor.known.0);
+        let origin = schedule.start_of(schedule.first);
+        if known < origin || (plan.uses_table() && known != origin && schedule.last_end(known) != Some(known))
+        {
+            return Err(Malformed("the cursor does not fit the query"));
+        }
+        Ok(Self { plan, schedule, known, has_totals: false, lanes: Lanes::default() })
+    }
+
+    /// The query.
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.plan
+    }
+
+    /// The epoch of the next result. A view that holds it has something to send.
+    pub fn due(&self) -> Epoch {
+        Epoch(self.schedule.next_end(self.known) - 1)
+    }
+
+    /// Where the subscriber will be once it has all that was sent.
+    pub fn cursor(&self) -> Cursor {
+        Cursor { first: Epoch(self.schedule.first - 1), known: Epoch(self.known) }
+    }
+}

@@ -1,0 +1,239 @@
+//! Which history files a node has, and reading them through caches.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tickproof_core::codec::Encoded;
+use tickproof_core::proof::node::{PAGE_EPOCHS, Totals};
+use tickproof_core::{Digest, Feed};
+
+use super::blocks::{self, Blocks};
+use super::{FileId, Kind, LaneRecord, PageFile, TradesFile, damaged};
+use crate::{Checkpoint, Unavailable, View};
+
+/// The history files that an archive keeps open: both files of about seven minutes of pages.
+pub const MAX_OPEN_FILES: usize = 256;
+/// Lane records kept parsed, at about 2 KB each: five minutes of a thousand symbols.
+const CACHED_RECORDS: usize = 100_000;
+/// Memory for tables of totals: some hundreds of epochs of a thousand symbols.
+const CACHED_TABLE_BYTES: u64 = 32 << 20;
+const CHECKPOINT: &str = "checkpoint";
+
+/// How much history a node keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retention {
+    /// Epochs whose trades are kept.
+    pub trades_epochs: u64,
+    /// Epochs whose summaries are kept. Never less than `trades_epochs` in effect.
+    pub pages_epochs: u64,
+}
+
+impl Retention {
+    /// Deletes nothing.
+    pub const FOR_EVER: Self = Self { trades_epochs: u64::MAX, pages_epochs: u64::MAX };
+}
+
+/// A folder of history files.
+pub struct Archive {
+    dir: PathBuf,
+    feed: Feed,
+    shelf: Mutex<Shelf>,
+    pages: Cache<u64, Arc<PageFile>>,
+    trades: Cache<u64, Arc<TradesFile>>,
+    records: Cache<(u64, u32), Arc<LaneRecord>>,
+    /// By digest.
+    pub(crate) tables: Cache<Digest, Arc<[Totals]>, TableBytes>,
+}
+
+#[derive(Clone)]
+pub(crate) struct TableBytes;
+
+impl Weighter<Digest, Arc<[Totals]>> for TableBytes {
+    fn weight(&self, _: &Digest, table: &Arc<[Totals]>) -> u64 {
+        128 + size_of_val(&**table) as u64
+    }
+}
+
+struct Shelf {
+    files: BTreeMap<FileId, Stored>,
+    retention: Retention,
+    /// How many pages the feed has finished.
+    pages: u64,
+}
+
+struct Stored {
+    bytes: u64,
+    /// False once a read has failed. The file stays until a good copy replaces it.
+    sound: bool,
+}
+
+impl Shelf {
+    fn oldest(&self, kind: Kind) -> u64 {
+        let Retention { trades_epochs, pages_epochs } = self.retention;
+        let epochs = if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs };
+        self.pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS))
+    }
+
+    fn has(&self, id: FileId) -> bool {
+        self.files.get(&id).is_some_and(|stored| stored.sound)
+    }
+
+    fn absence(&self, id: FileId) -> Unavailable {
+        if id.page < self.oldest(id.kind) { Unavailable::Expired } else { Unavailable::Missing(id) }
+    }
+}
+
+impl Archive {
+    pub(crate) fn open(dir: &Path, feed: Feed, retention: Retention) -> io::Result<Arc<Self>> {
+        fs::create_dir_all(dir)?;
+        let mut files = BTreeMap::new();
+        for entry in fs::read_dir(dir)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if let Some(id) = FileId::from_name(&name) {
+                files.insert(id, Stored { bytes: entry.metadata()?.len(), sound: true });
+            } else if name.starts_with(".tmp") && name.ends_with(".tmp") {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(Arc::new(Self {
+            dir: dir.to_owned(),
+            feed,
+            shelf: Mutex::new(Shelf { files, retention, pages: 0 }),
+            pages: Cache::new(MAX_OPEN_FILES / 2),
+            trades: Cache::new(MAX_OPEN_FILES / 2),
+            records: Cache::new(CACHED_RECORDS),
+            tables: Cache::with_weighter(64, CACHED_TABLE_BYTES, TableBytes),
+        }))
+    }
+
+    /// The feed whose history it holds.
+    pub fn feed(&self) -> &Feed {
+        &self.feed
+    }
+
+    /// The size of its history files.
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.shelf.lock().files.values().map(|stored| stored.bytes).sum()
+    }
+
+    /// Changes how much is kept, from the next page's end on.
+    pub fn set_retention(&self, retention: Retention) {
+        self.shelf.lock().retention = retention;
+    }
+
+    /// The files within the retention that are absent or known to be damaged, in the order to import them.
+    pub fn missing(&self, view: &View) -> Vec<FileId> {
+        let shelf = self.shelf.lock();
+        let pages =
+            (shelf.oldest(Kind::Page)..view.pages()).rev().filter(|page| view.recent_page(*page).is_none());
+        let ids = pages.flat_map(|page| [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page }));
+        ids.filter(|id| !shelf.has(*id) && id.page >= shelf.oldest(id.kind)).collect()
+    }
+
+    /// A file's contents, for another node to import. Reading it whole also finds any damage in it.
+    pub fn export(&self, id: FileId) -> Result<Vec<u8>, Unavailable> {
+        let blocks = self.blocks(id)?;
+        self.checked(id, blocks.read(0..blocks.len()))
+    }
+
+    pub(crate) fn page_file(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
+        let id = FileId { kind: Kind::Page, page };
+        self.pages
+            .get_or_insert_with(&page, || self.checked(id, PageFile::open(self.blocks(id)?)).map(Arc::new))
+    }
+
+    pub(crate) fn trades_file(&self, page: u64) -> Result<Arc<TradesFile>, Unavailable> {
+        let id = FileId { kind: Kind::Trades, page };
+        self.trades.get_or_insert_with(&page, || {
+            self.checked(id, TradesFile::open(page, self.blocks(id)?)).map(Arc::new)
+        })
+    }
+
+    pub(crate) fn record(&self, page: u64, id: u32) -> Result<Arc<LaneRecord>, Unavailable> {
+        self.records.get_or_insert_with(&(page, id), || {
+            let file = self.page_file(page)?;
+            self.checked(file.id(), file.record(id)).map(Arc::new)
+        })
+    }
+
+    fn blocks(&self, id: FileId) -> Result<Blocks, Unavailable> {
+        let absence = Some(self.shelf.lock()).filter(|shelf| !shelf.has(id)).map(|shelf| shelf.absence(id));
+        absence.map_or_else(|| self.checked(id, Blocks::open(&self.dir, &id.to_string(), &self.feed)), Err)
+    }
+
+    /// Passes on what was read from a file, or notes that the file needs replacing.
+    pub(crate) fn checked<T>(&self, id: FileId, read: io::Result<T>) -> Result<T, Unavailable> {
+        read.map_err(|error| {
+            const OUT_OF_DESCRIPTORS: [Option<i32>; 2] = [Some(23), Some(24)];
+            let mut shelf = self.shelf.lock();
+            if let Some(stored) = shelf.files.get_mut(&id).filter(|stored| stored.sound) {
+                tracing::warn!(file = %id, %error, "cannot read a history file");
+                stored.sound = OUT_OF_DESCRIPTORS.contains(&error.raw_os_error());
+            }
+            shelf.absence(id)
+        })
+    }
+
+    pub(super) fn write(&self, id: FileId, contents: &[u8], synced: bool) -> io::Result<()> {
+        let bytes = blocks::write(&self.dir, &id.to_string(), &self.feed, contents, synced)?;
+        self.shelf.lock().files.insert(id, Stored { bytes, sound: true });
+        self.close(id);
+        Ok(())
+    }
+
+    /// Syncs files that were written unsynced and have not expired since, and then the folder.
+    pub(super) fn sync(&self, ids: &[FileId]) -> io::Result<()> {
+        for id in ids.iter().filter(|id| self.shelf.lock().files.contains_key(id)) {
+            fs::File::open(self.dir.join(id.to_string()))?.sync_data()?;
+        }
+        fs::File::open(&self.dir)?.sync_all()
+    }
+
+    pub(super) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        blocks::write(&self.dir, CHECKPOINT, &self.feed, &checkpoint.to_bytes(), true)?;
+        self.sync(&[])
+    }
+
+    /// The stored checkpoint, unless it is absent or damaged.
+    pub(crate) fn read_checkpoint(&self) -> io::Result<Option<Checkpoint>> {
+        let bytes =
+            Blocks::open(&self.dir, CHECKPOINT, &self.feed).and_then(|blocks| blocks.read(0..blocks.len()));
+        match bytes.and_then(|bytes| Checkpoint::from_bytes(&bytes).map_err(damaged)) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
+    }
+
+    /// Deletes what is past the retention now that `pages` pages are finished.
+    pub(crate) fn expire(&self, pages: u64) {
+        let mut shelf = self.shelf.lock();
+        shelf.pages = pages;
+        let mut expired = Vec::new();
+        for kind in [Kind::Page, Kind::Trades] {
+            let range = FileId { kind, page: 0 }..FileId { kind, page: shelf.oldest(kind) };
+            expired.extend(shelf.files.extract_if(range, |_, _| true).map(|(id, _)| id));
+        }
+        drop(shelf);
+        for id in expired {
+            self.close(id);
+            if let Err(error) = fs::remove_file(self.dir.join(id.to_string())) {
+                tracing::warn!(file = %id, %error, "cannot delete an expired history file");
+            }
+        }
+    }
+
+    fn close(&self, id: FileId) {
+        match id.kind {
+            Kind::Page => _ = self.pages.remove(&id.page),
+            Kind::Trades => _ = self.trades.remove(&id.page),
+        }
+    }
+}

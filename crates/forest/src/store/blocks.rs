@@ -1,0 +1,142 @@
+//! Files in which any range can be read and checked on its own.
+//!
+//! A file is a run of 1,024-byte blocks, the last of them shorter. Each ends in a CRC-32 that also covers
+//! the feed, the file's name and the block's number. The contents begin with the format and their length.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use tickproof_core::Feed;
+use tickproof_core::codec::Malformed;
+
+use super::damaged;
+
+const BLOCK_BYTES: usize = 1024;
+const DATA_BYTES: usize = BLOCK_BYTES - 4;
+/// Ends in the version of every file that a forest stores.
+const MAGIC: [u8; 4] = *b"TPD1";
+const PREFIX_BYTES: usize = MAGIC.len() + 8;
+/// Blocks written in one call.
+const BATCH_BLOCKS: usize = 256;
+
+fn seed(feed: &Feed, name: &str) -> u32 {
+    crc32fast::hash(&[&feed.id.0, name.as_bytes()].concat())
+}
+
+fn checksum(seed: u32, block: usize, data: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed ^ block as u32);
+    hasher.update(data);
+    hasher.finalize().to_le_bytes()
+}
+
+/// Writes `contents` as the file `name`, which appears whole or not at all. With `synced`, a power
+/// cut cannot leave it damaged either. Returns its size on disk.
+pub(super) fn write(dir: &Path, name: &str, feed: &Feed, contents: &[u8], synced: bool) -> io::Result<u64> {
+    let len = contents.len();
+    let prefix = [&MAGIC[..], &(len as u64).to_le_bytes()].concat();
+    let mut file = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
+    let (seed, mut blocks, mut buffer) =
+        (seed(feed, name), 0, Vec::with_capacity(BATCH_BLOCKS * BLOCK_BYTES));
+    let mut close_block = |buffer: &mut Vec<u8>| {
+        let sum = checksum(seed, blocks, &buffer[buffer.len() - buffer.len() % BLOCK_BYTES..]);
+        buffer.extend_from_slice(&sum);
+        blocks += 1;
+    };
+    for mut part in [prefix.as_slice(), contents] {
+        while let Some(piece @ [_, ..]) =
+            part.split_off(..part.len().min(DATA_BYTES - buffer.len() % BLOCK_BYTES))
+        {
+            buffer.extend_from_slice(piece);
+            if buffer.len() % BLOCK_BYTES == DATA_BYTES {
+                close_block(&mut buffer);
+            }
+            if buffer.len() == BATCH_BLOCKS * BLOCK_BYTES {
+                file.write_all(&buffer)?;
+                buffer.clear();
+            }
+        }
+    }
+    if !buffer.len().is_multiple_of(BLOCK_BYTES) {
+        close_block(&mut buffer);
+    }
+    file.write_all(&buffer)?;
+    if synced {
+        file.as_file().sync_data()?;
+    }
+    file.persist(dir.join(name))?;
+    Ok((PREFIX_BYTES + len + 4 * blocks) as u64)
+}
+
+/// An open file.
+#[derive(Debug)]
+pub(super) struct Blocks {
+    file: File,
+    seed: u32,
+    disk_bytes: usize,
+    len: usize,
+}
+
+impl Blocks {
+    pub fn open(dir: &Path, name: &str, feed: &Feed) -> io::Result<Self> {
+        let file = File::open(dir.join(name))?;
+        let disk_bytes = file.metadata()?.len() as usize;
+        let len = disk_bytes.saturating_sub(4 * disk_bytes.div_ceil(BLOCK_BYTES) + PREFIX_BYTES);
+        let blocks = Self { file, seed: seed(feed, name), disk_bytes, len };
+        let mut prefix = Vec::new();
+        blocks.read_blocks(0..1, &mut prefix)?;
+        if !prefix.starts_with(&MAGIC) {
+            return Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                format!("{name} was written by a later release"),
+            ));
+        }
+        if !prefix[MAGIC.len()..].starts_with(&(len as u64).to_le_bytes()) {
+            return Err(damaged(Malformed("the file has the wrong length")));
+        }
+        Ok(blocks)
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Fills `buffer` with at least the contents in `range`, and returns where in it they start.
+    pub fn read_around(&self, range: Range<usize>, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        if range.start > range.end || range.end > self.len {
+            return Err(damaged(Malformed("a read past the end")));
+        }
+        let (start, end) = (range.start + PREFIX_BYTES, range.end + PREFIX_BYTES);
+        self.read_blocks(start / DATA_BYTES..end.div_ceil(DATA_BYTES), buffer)?;
+        Ok(start % DATA_BYTES)
+    }
+
+    pub fn read(&self, range: Range<usize>) -> io::Result<Vec<u8>> {
+        let mut buffer = Vec::new();
+        let start = self.read_around(range.clone(), &mut buffer)?;
+        buffer.truncate(start + range.len());
+        buffer.drain(..start);
+        Ok(buffer)
+    }
+
+    fn read_blocks(&self, blocks: Range<usize>, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let start = blocks.start * BLOCK_BYTES;
+        buffer.resize((blocks.end * BLOCK_BYTES).min(self.disk_bytes).saturating_sub(start), 0);
+        self.file.read_exact_at(buffer, start as u64)?;
+        let mut kept = 0;
+        for (block, at) in blocks.zip((0..).step_by(BLOCK_BYTES)) {
+            match buffer[at..buffer.len().min(at + BLOCK_BYTES)].split_last_chunk() {
+                Some((data, sum)) if *sum == checksum(self.seed, block, data) => {
+                    let len = data.len();
+                    buffer.copy_within(at..at + len, kept);
+                    kept += len;
+                }
+                _ => return Err(damaged(Malformed("a block fails its checksum"))),
+            }
+        }
+        buffer.truncate(kept);
+        Ok(())
+    }
+}
