@@ -1,0 +1,197 @@
+//! Restarts, checkpoints, damaged disks and history from other nodes.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tickproof_core::codec::Encoded;
+use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, split_frame};
+use tickproof_core::*;
+use tickproof_forest::*;
+
+const QUERIES: [&str; 4] = [
+    "SELECT * FROM trades WHERE qty > 3 WINDOW 15s EVERY 1s",
+    "SELECT high, vwap FROM trades WHERE symbol IN ('S0', 'S3', 'none') WINDOW 15s",
+    "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 15s EVERY 500ms",
+    "SELECT symbol, low FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 15s EVERY 700ms",
+];
+const EPOCHS: u64 = 8 * PAGE_EPOCHS + 5;
+
+struct Origin {
+    dir: TempDir,
+    feed: Feed,
+    forest: Forest,
+}
+
+fn origin() -> Origin {
+    let root = RootKey::new(&[1; 32]);
+    let feed = Feed { id: Digest([2; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 100_000_000 };
+    let signer =
+        Signer::new(&[3; 32], root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX))
+            .unwrap();
+    let dir = TempDir::new().unwrap();
+    let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
+    let (mut random, mut seq) = (StdRng::seed_from_u64(1), 1);
+    for epoch in (0..EPOCHS).map(Epoch) {
+        let mut batch = Batch::new(Seq(seq));
+        for offset in 0..random.random_range(0..400) {
+            let symbol = format!("S{}", random.random::<u8>().leading_zeros());
+            let (price, qty) =
+                (Price(random.random_range(-3..9)), Qty(random.random_range(0..6) * 1_000_000_000));
+            let trade = Submission {
+                symbol: &symbol,
+                price,
+                qty,
+                side: Side::ALL[offset as usize % 3],
+                reference: "r",
+            };
+            batch.push(feed.start_ns(epoch) + offset, &trade);
+            seq += 1;
+        }
+        forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap();
+    }
+    assert_eq!(forest.flush().unwrap(), Epoch(8 * PAGE_EPOCHS));
+    Origin { dir, feed, forest }
+}
+
+fn catch_up(forest: &mut Forest, origin: &View) {
+    let mut keyring = Keyring::new(*origin.feed(), 0);
+    for epoch in forest.view().end().0..origin.end().0 {
+        forest.follow(origin.epoch(Epoch(epoch)).unwrap(), &mut keyring).unwrap();
+    }
+}
+
+/// Every verified result of every query from epoch 160 on.
+fn answers(view: &View) -> Result<Vec<Answer>, Unavailable> {
+    let head = view.latest().unwrap().check(&mut Keyring::new(*view.feed(), 0)).unwrap();
+    let mut answers = Vec::new();
+    for query in QUERIES {
+        let mut subscription = Subscription::new(view.feed(), &query.parse().unwrap(), Epoch(160)).unwrap();
+        let mut stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor()).unwrap();
+        let mut out = Vec::new();
+        while Prover::default().advance(view, &mut stream, 0, &mut out)? {
+            let frame = split_frame(&out, MAX_REPLY_BYTES).unwrap().unwrap().0;
+            let Ok(Reply::Update(update)) = Reply::decode(frame) else { panic!("not an update") };
+            answers.extend(subscription.apply(&head, &update).unwrap());
+            out.clear();
+        }
+    }
+    assert!(answers.len() > 100);
+    Ok(answers)
+}
+
+fn fill(view: &View, origin: &Archive) {
+    for id in view.archive().missing(view) {
+        view.archive().import(view, id, &origin.export(id).unwrap()).unwrap();
+    }
+}
+
+fn flip(path: &Path, fraction: f64) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = ((bytes.len() - 1) as f64 * fraction) as usize;
+    bytes[at] ^= 4;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_reopened_forest_resumes_at_its_last_page_and_answers_the_same() {
+    let Origin { dir, feed, forest } = origin();
+    let view = forest.view();
+    drop(forest);
+    let mut reopened = Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap();
+    assert_eq!(reopened.view().end(), Epoch(8 * PAGE_EPOCHS));
+    catch_up(&mut reopened, &view);
+    assert_eq!(answers(&reopened.view()).unwrap(), answers(&view).unwrap());
+}
+
+#[test]
+fn a_new_node_starts_from_a_checkpoint_and_fills_in_behind() {
+    let (Origin { feed, forest, dir: _dir }, dir) = (origin(), TempDir::new().unwrap());
+    let checkpoint = Checkpoint::from_bytes(&forest.view().checkpoint().unwrap().to_bytes()).unwrap();
+    let mut new =
+        Forest::restore(&dir, Retention::FOR_EVER, &checkpoint, &mut Keyring::new(feed, 0)).unwrap();
+    catch_up(&mut new, &forest.view());
+    assert!(matches!(answers(&new.view()), Err(Unavailable::Missing(_))));
+    fill(&new.view(), forest.archive());
+    assert_eq!(answers(&new.view()).unwrap(), answers(&forest.view()).unwrap());
+}
+
+#[test]
+fn no_changed_checkpoint_or_file_is_taken() {
+    let (Origin { feed, forest, dir: _dir }, dir) = (origin(), TempDir::new().unwrap());
+    let changed = |bytes: Vec<u8>, stride: usize| {
+        (0..bytes.len())
+            .step_by(stride)
+            .map(move |at| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat())
+    };
+    let mut new = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
+    let (checkpoint, mut keyring) = (forest.view().checkpoint().unwrap(), Keyring::new(feed, 0));
+    for checkpoint in
+        changed(checkpoint.to_bytes(), 1).filter_map(|bytes| Checkpoint::from_bytes(&bytes).ok())
+    {
+        assert!(new.jump(&checkpoint, &mut keyring).is_err());
+    }
+    let view = new.jump(&checkpoint, &mut keyring).unwrap();
+    for id in view.archive().missing(&view).into_iter().take(4) {
+        let (genuine, other) = (
+            forest.archive().export(id).unwrap(),
+            forest.archive().export(FileId { page: 0, ..id }).unwrap(),
+        );
+        for bytes in changed(genuine.clone(), 251).chain([other, Vec::new()]) {
+            assert!(matches!(view.archive().import(&view, id, &bytes), Err(ForestError::Rejected(_))));
+        }
+        view.archive().import(&view, id, &genuine).unwrap();
+    }
+}
+
+#[test]
+fn damage_is_never_served_and_is_healed_from_another_node() {
+    let (good, Origin { dir, feed, forest }) = (origin(), origin());
+    let expected = answers(&good.forest.view()).unwrap();
+    drop(forest);
+    for (kind, fraction) in
+        [Kind::Page, Kind::Trades].into_iter().flat_map(|kind| [0.0, 0.3, 0.9, 1.0].map(|at| (kind, at)))
+    {
+        let id = FileId { kind, page: 4 };
+        flip(&dir.path().join(id.to_string()), fraction);
+        let mut forest = Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap();
+        catch_up(&mut forest, &good.forest.view());
+        let view = forest.view();
+        assert!(
+            answers(&view)
+                .map_or_else(|error| error == Unavailable::Missing(id), |answers| answers == expected)
+        );
+        assert_eq!(view.archive().export(id), Err(Unavailable::Missing(id)));
+        assert_eq!(view.archive().missing(&view), [id]);
+        fill(&view, good.forest.archive());
+        assert_eq!(answers(&view).unwrap(), expected);
+    }
+    flip(&dir.path().join("checkpoint"), 0.5);
+    assert!(Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().is_none());
+}
+
+#[test]
+fn trades_expire_before_summaries() {
+    let (Origin { feed, forest, dir: _dir }, dir) = (origin(), TempDir::new().unwrap());
+    let retention = Retention { trades_epochs: 2 * PAGE_EPOCHS, pages_epochs: 5 * PAGE_EPOCHS };
+    let mut short = Forest::create(&dir, feed, retention).unwrap();
+    catch_up(&mut short, &forest.view());
+    short.flush().unwrap();
+    let kept =
+        |kind| (0..8).filter(|page| short.archive().export(FileId { kind, page: *page }).is_ok()).count();
+    assert_eq!((kept(Kind::Trades), kept(Kind::Page), fs::read_dir(&dir).unwrap().count()), (2, 5, 8));
+    assert_eq!(answers(&short.view()), Err(Unavailable::Expired));
+    assert_eq!(short.archive().missing(&short.view()), []);
+}
+
+#[test]
+fn a_failed_write_is_reported() {
+    let (Origin { feed, forest, dir: _dir }, dir) = (origin(), TempDir::new().unwrap());
+    let mut failing = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
+    drop(dir);
+    catch_up(&mut failing, &forest.view());
+    assert!(failing.flush().is_err());
+}
