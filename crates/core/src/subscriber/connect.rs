@@ -1,0 +1,176 @@
+//! Opens and closes links, and keeps the current one asked for every query.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Subscriber;
+use super::event::{Action, Event, LinkId};
+use super::link::Link;
+use super::slot::Standing;
+use super::timing::{
+    CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, nanos,
+};
+use crate::Digest;
+use crate::wire::{PREAMBLE, Request};
+
+/// Connections tried with no pause between them, since a dead site takes several relays with it.
+const QUICK_ATTEMPTS: u8 = 6;
+
+/// Why a link is given up, which decides how long its relay is left alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fault {
+    Failed,
+    Refused,
+    Lied,
+}
+
+impl Subscriber {
+    /// A connection has ended, or could not be opened.
+    pub fn handle_closed(&mut self, link: LinkId, reason: &str, now: Duration) {
+        let Some(link) = self.find(link) else { return };
+        let Link { relay, has_answered, .. } = &self.links[link];
+        if !has_answered && !self.relays.is_troubled(relay) {
+            self.events.push(Event::Unreachable { relay: relay.clone(), reason: reason.to_owned() });
+        }
+        self.give_up(link, Fault::Failed, reason, nanos(now));
+        self.tick(nanos(now));
+    }
+
+    pub(super) fn find(&self, id: LinkId) -> Option<usize> {
+        self.links.iter().position(|link| link.id == id)
+    }
+
+    pub(super) fn current(&self) -> Option<usize> {
+        self.links.iter().position(|link| link.current)
+    }
+
+    /// Finds a current link when there is none: a probe that is already open, or a new connection.
+    pub(super) fn connect(&mut self, now: Nanos) -> Option<usize> {
+        let best_probe = (0..self.links.len()).max_by_key(|link| self.links[*link].has_answered);
+        let link = match best_probe {
+            Some(link) => link,
+            None if self.is_due(self.connect_at, now) => {
+                let relay = self.relays.pick(|_| false, now, &mut self.random);
+                let relay = relay.inspect_err(|at| self.wake_at = self.wake_at.min(*at)).ok()?;
+                self.attempts = self.attempts.saturating_add(1);
+                self.open(relay, now)
+            }
+            None => return None,
+        };
+        Some(self.make_current(link, now))
+    }
+
+    pub(super) fn open(&mut self, relay: Arc<str>, now: Nanos) -> usize {
+        let link = LinkId(self.next_link);
+        self.next_link = self.next_link.wrapping_add(1);
+        self.links.reserve_exact(1);
+        self.links.push(Link::new(link, relay.clone(), now));
+        self.actions
+            .extend([Action::Connect { link, relay }, Action::Send { link, bytes: PREAMBLE.to_vec() }]);
+        self.send(self.links.len() - 1, &Request::Hello(self.keyring.feed().id));
+        self.links.len() - 1
+    }
+
+    /// Closes all other links, and returns this one's new place.
+    pub(super) fn make_current(&mut self, link: usize, now: Nanos) -> usize {
+        let id = self.links[link].id;
+        self.close_links(|link| link.id != id);
+        let link = &mut self.links[0];
+        link.current = true;
+        for slot in &mut self.slots {
+            let asked = link.streams().iter().any(|stream| stream.query == slot.id);
+            slot.standing = if asked { Standing::Asked } else { Standing::Unasked };
+            slot.asked_again = false;
+            if slot.subscription.is_some() {
+                slot.grant_grace(now);
+            }
+        }
+        self.clock.renew_at = now;
+        self.probing.start_over(now);
+        if let Some(serial) = self.relays.serial() {
+            self.send(0, &Request::Relays(serial));
+        }
+        self.ask_for_datagrams(0);
+        self.announce_switch(0);
+        0
+    }
+
+    /// Reports a switch once the new relay has shown something signed, so that failed tries make no noise.
+    pub(super) fn announce_switch(&mut self, link: usize) {
+        let Link { relay, current, has_answered, .. } = &self.links[link];
+        if let Some(left) = self.left.take_if(|_| *current && *has_answered) {
+            let (from, reason) = *left;
+            self.events.push(Event::Switched { from, to: relay.clone(), reason });
+        }
+    }
+
+    /// Closes a link, and rests its relay.
+    pub(super) fn give_up(&mut self, link: usize, fault: Fault, reason: &str, now: Nanos) {
+        let (id, relay) = (self.links[link].id, self.links[link].relay.clone());
+        let rest = if fault == Fault::Refused { REFUSED_REST } else { FAILED_REST };
+        self.relays.rest(&relay, rest, fault == Fault::Lied, now, &mut self.random);
+        if self.links[link].current {
+            self.left.get_or_insert_with(|| Box::new((relay, reason.to_owned())));
+            self.connect_at = now + self.reconnect_delay(now);
+        }
+        self.close_links(|link| link.id == id);
+    }
+
+    fn reconnect_delay(&mut self, now: Nanos) -> Nanos {
+        if let Some(tries) = self.attempts.checked_sub(QUICK_ATTEMPTS) {
+            return self.random.wait(CONNECT_BACKOFF, tries);
+        }
+        let arrivals = self.slots.iter().map(|slot| slot.due().and_then(|due| self.clock.arrival(due, now)));
+        let spare = arrivals.min().flatten().map_or(0, |arrival| arrival - now - RECONNECT_LEAD);
+        self.random.below(spare.min(RECONNECT_SPREAD))
+    }
+
+    pub(super) fn close_links(&mut self, mut closes: impl FnMut(&Link) -> bool) {
+        let closed = self.links.extract_if(.., |link| closes(link));
+        self.actions.extend(closed.map(|link| Action::Close { link: link.id }));
+        self.links.shrink_to(1);
+    }
+
+    /// Sends the current link the queries and the nonce that are due.
+    pub(super) fn request(&mut self, link: usize, now: Nanos) {
+        for slot in 0..self.slots.len() {
+            if self.is_due(self.slots[slot].ask_at(&self.clock, now), now) {
+                self.ask(link, slot);
+                self.slots[slot].standing = Standing::Asked;
+                self.slots[slot].grant_grace(now);
+            }
+        }
+        let renew_at = if self.links[link].nonce.is_none() { self.clock.renew_at } else { NEVER };
+        if self.is_due(renew_at, now) {
+            self.send_nonce(link, now);
+        }
+    }
+
+    /// Subscribes to a started query from its cursor.
+    pub(super) fn ask(&mut self, link: usize, slot: usize) {
+        let slot = &self.slots[slot];
+        let (query, cursor) =
+            (slot.query.clone(), slot.subscription.as_ref().expect("it has started").cursor());
+        let id = self.links[link].open_stream(slot.id, cursor.known);
+        self.send(link, &Request::Subscribe { id, cursor, query: &query.text });
+    }
+
+    pub(super) fn send_nonce(&mut self, link: usize, now: Nanos) {
+        let nonce = Digest(self.random.bytes());
+        self.links[link].nonce = Some((nonce, now));
+        self.send(link, &Request::Nonce(nonce));
+    }
+
+    /// Requests in a row to one link share a write.
+    pub(super) fn send(&mut self, link: usize, request: &Request<'_>) {
+        let id = self.links[link].id;
+        if let Some(Action::Send { link, bytes }) = self.actions.back_mut()
+            && *link == id
+        {
+            return request.encode(bytes);
+        }
+        let mut bytes = Vec::new();
+        request.encode(&mut bytes);
+        self.actions.push_back(Action::Send { link: id, bytes });
+    }
+}

@@ -1,0 +1,157 @@
+//! Small updates by datagram, with the connection to fall back on.
+//!
+//! A datagram may be lost, repeated, overtaken or forged. So one that does not fit or verify is dropped without
+//! blame, and the update is asked for again over the connection, where a relay answers for what it sends.
+
+use std::time::Duration;
+
+use super::Subscriber;
+use super::event::{Action, LinkId};
+use super::link::{Link, Proven, Stream};
+use super::timing::{KNOCK_BACKOFF, Nanos, nanos};
+use crate::Rejection;
+use crate::wire::{
+    DatagramTag, KNOCK_EVERY, MAX_DATAGRAM_BYTES, Method, Reply, Request, Ticket, Update, knock, split_frame,
+};
+
+#[derive(Debug)]
+pub(super) struct Datagrams {
+    tag: DatagramTag,
+    /// What to knock with, and when.
+    next_knock: Option<(Ticket, Nanos)>,
+    /// Knocks since the last answer.
+    knocks: u8,
+    confirmed: bool,
+    /// Whether the relay has been asked to rewind, so that two tellings of the same epochs may be on their way.
+    rewound: bool,
+}
+
+impl Link {
+    pub(super) fn takes_datagrams(&self) -> bool {
+        self.datagrams.as_ref().is_some_and(|datagrams| datagrams.confirmed)
+    }
+}
+
+impl Subscriber {
+    /// Takes a datagram from the socket that a link knocks with. Pass on the link's waiting bytes first, since
+    /// an update that overtakes them has to be sent again.
+    pub fn handle_datagram(&mut self, link: LinkId, datagram: &[u8], now: Duration) {
+        let now = nanos(now);
+        if let Some(link) = self.find(link).filter(|_| self.wants_bytes())
+            && let Some(datagrams) = &self.links[link].datagrams
+            && let Some(frames) = datagram.strip_prefix(&datagrams.tag)
+        {
+            self.read_datagram(link, frames, now);
+        }
+        if now >= self.wake_at || self.links.len() > 1 {
+            self.tick(now);
+        }
+    }
+
+    /// Stops at the first frame that is no good.
+    fn read_datagram(&mut self, link: usize, mut frames: &[u8], now: Nanos) -> Option<()> {
+        let mut head = None;
+        loop {
+            let (frame, length) = split_frame(frames, MAX_DATAGRAM_BYTES).ok()??;
+            frames = &frames[length..];
+            match Reply::decode(frame).ok()? {
+                Reply::Head(signed) if head.is_none() => {
+                    head = Some(self.verify_head(link, &signed, now).ok()?)
+                }
+                Reply::Update(update) => {
+                    if let Some(stream) = self.links[link].stream(update.id)
+                        && self.apply_unordered(link, stream, &head?, &update, length, now).is_err()
+                    {
+                        self.ask_again(link, stream);
+                    }
+                }
+                Reply::Ticket(ticket) => {
+                    let datagrams = self.links[link].datagrams.as_mut().filter(|state| state.knocks > 0)?;
+                    (datagrams.knocks, datagrams.confirmed) = (0, true);
+                    datagrams.next_knock.as_mut()?.1 = now + self.random.about(nanos(KNOCK_EVERY));
+                    self.send(link, &Request::Confirm(ticket));
+                    self.tick_soon();
+                }
+                _ => return None,
+            }
+        }
+    }
+
+    /// Applies an update that came by either route on a link that takes datagrams.
+    pub(super) fn apply_unordered(
+        &mut self,
+        link: usize,
+        stream: Stream,
+        head: &Proven,
+        update: &Update<'_>,
+        length: usize,
+        now: Nanos,
+    ) -> Result<(), Rejection> {
+        let (slot, known) = self.place(stream);
+        if update.to <= known {
+            return Ok(());
+        }
+        let rewound = self.links[link].datagrams.as_ref().is_some_and(|datagrams| datagrams.rewound);
+        match self.apply(link, slot, head, update, length, now) {
+            Err(Rejection::OutOfPlace { .. }) => self.ask_again(link, stream),
+            // It builds on running totals that came with the other telling.
+            Err(Rejection::Shape(_)) if rewound && update.method == Method::Totals => {
+                self.ask_again(link, stream)
+            }
+            outcome => return outcome,
+        }
+        Ok(())
+    }
+
+    /// The answer comes over the connection, so once for each place is enough.
+    fn ask_again(&mut self, link: usize, stream: Stream) {
+        let (slot, known) = self.place(stream);
+        if let Some(datagrams) = &mut self.links[link].datagrams
+            && !std::mem::replace(&mut self.slots[slot].asked_again, true)
+        {
+            datagrams.rewound = true;
+            self.send(link, &Request::Resend { id: stream.id, known });
+        }
+    }
+
+    pub(super) fn ask_for_datagrams(&mut self, link: usize) {
+        if self.datagrams {
+            let tag = self.random.bytes();
+            let state = Datagrams { tag, next_knock: None, knocks: 0, confirmed: false, rewound: false };
+            self.links[link].datagrams = Some(Box::new(state));
+            self.send(link, &Request::Datagrams(tag));
+        }
+    }
+
+    pub(super) fn read_ticket(&mut self, link: usize, ticket: Ticket, now: Nanos) {
+        if let Some(datagrams) = &mut self.links[link].datagrams {
+            datagrams.next_knock.get_or_insert((ticket, now));
+        }
+    }
+
+    /// Knocks when it is time, and asks again for results that are late.
+    pub(super) fn tend_datagrams(&mut self, link: usize, now: Nanos) {
+        let id = self.links[link].id;
+        let Some(Datagrams { next_knock: Some((ticket, at)), knocks, .. }) =
+            self.links[link].datagrams.as_deref_mut()
+        else {
+            return;
+        };
+        if now >= *at {
+            self.actions.push_back(Action::Knock { link: id, bytes: knock(ticket) });
+            *at = now + self.random.wait(KNOCK_BACKOFF, *knocks);
+            *knocks = knocks.saturating_add(1);
+        }
+        self.wake_at = self.wake_at.min(*at);
+
+        if self.links[link].takes_datagrams() {
+            for stream in 0..self.links[link].streams().len() {
+                let stream = self.links[link].streams()[stream];
+                let slot = &self.slots[self.slot(stream.query)];
+                if !slot.asked_again && self.is_due(slot.repair_at(&self.clock, now), now) {
+                    self.ask_again(link, stream);
+                }
+            }
+        }
+    }
+}

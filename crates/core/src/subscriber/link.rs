@@ -1,0 +1,99 @@
+//! One connection to a relay.
+
+use std::sync::Arc;
+
+use super::datagram::Datagrams;
+use super::event::{LinkId, QueryId};
+use super::timing::{NEVER, Nanos};
+use crate::{Epoch, Nonce, VerifiedHead};
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub id: LinkId,
+    pub relay: Arc<str>,
+    /// Whether it carries the queries. Otherwise it is a probe, which carries at most one, on trial.
+    pub current: bool,
+    /// Bytes that are not yet a whole frame, or that wait for room among the events.
+    pub inbox: Vec<u8>,
+    /// When bytes last came, or it was opened.
+    pub heard_at: Nanos,
+    /// What its next updates are proven against.
+    pub head: Option<Proven>,
+    /// The nonce that it has yet to answer, and when that was made.
+    pub nonce: Option<(Nonce, Nanos)>,
+    /// Whether it has brought a verified head or time.
+    pub has_answered: bool,
+    /// Whether it has brought a verified update.
+    pub has_served: bool,
+    /// Whether it has said, since its last head, that its upstream is quiet.
+    pub stalled: bool,
+    /// When to look for another relay although this one still serves.
+    pub leave_at: Nanos,
+    pub datagrams: Option<Box<Datagrams>>,
+    /// In the order of their ids.
+    streams: Vec<Stream>,
+    next_stream: u32,
+}
+
+/// A verified head, with the signature that a recording needs.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Proven {
+    pub head: VerifiedHead,
+    pub signature: [u8; 64],
+}
+
+/// A query as one relay knows it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Stream {
+    pub id: u32,
+    pub query: QueryId,
+    /// The first epoch that was asked for.
+    pub from: Epoch,
+}
+
+impl Link {
+    pub fn new(id: LinkId, relay: Arc<str>, now: Nanos) -> Self {
+        Self {
+            id,
+            relay,
+            current: false,
+            inbox: Vec::new(),
+            heard_at: now,
+            head: None,
+            nonce: None,
+            has_answered: false,
+            has_served: false,
+            stalled: false,
+            leave_at: NEVER,
+            datagrams: None,
+            streams: Vec::new(),
+            next_stream: 0,
+        }
+    }
+
+    pub fn streams(&self) -> &[Stream] {
+        &self.streams
+    }
+
+    /// The open stream with this id. Frames for a closed one may still be on their way.
+    pub fn stream(&self, id: u32) -> Option<Stream> {
+        self.streams.binary_search_by_key(&id, |stream| stream.id).ok().map(|index| self.streams[index])
+    }
+
+    pub fn has_opened(&self, id: u32) -> bool {
+        id < self.next_stream
+    }
+
+    /// Returns the new stream's id.
+    pub fn open_stream(&mut self, query: QueryId, from: Epoch) -> u32 {
+        self.streams.push(Stream { id: self.next_stream, query, from });
+        self.next_stream += 1;
+        self.next_stream - 1
+    }
+
+    /// Returns the id of the query's stream, if it had one.
+    pub fn close_stream(&mut self, query: QueryId) -> Option<u32> {
+        let index = self.streams.iter().position(|stream| stream.query == query)?;
+        Some(self.streams.remove(index).id)
+    }
+}

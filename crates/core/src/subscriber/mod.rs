@@ -1,0 +1,291 @@
+//! A subscriber as a state machine: it is handed bytes and the time, and yields [`Action`]s and [`Event`]s.
+//!
+//! Results are right, in order and delivered once because each query has one [`Subscription`], which outlives
+//! every connection and moves only by what verifies. They are marked fresh by `clock`. All the rest decides
+//! only whom to ask and when, so a mistake there can cost time but no promise.
+//!
+//! A driver loops:
+//! 1. Take events with [`Subscriber::poll_event`], as the application wants them.
+//! 2. Carry out every [`Subscriber::poll_action`].
+//! 3. Wait for bytes, if it [`Subscriber::wants_bytes`], or until [`Subscriber::poll_timeout`], and pass on what
+//!    happened with a `handle_` method.
+//!
+//! Every `now` is a reading of one monotonic clock, which must keep counting while the machine is suspended.
+//!
+//! [`Subscription`]: crate::Subscription
+
+mod clock;
+mod connect;
+mod datagram;
+mod event;
+mod link;
+mod probe;
+mod random;
+mod receive;
+mod refusal;
+mod relays;
+mod slot;
+mod timing;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use event::{Action, Event, LinkId, QueryId};
+pub use relays::Choice;
+
+use self::clock::Clock;
+use self::event::Events;
+use self::link::Link;
+use self::probe::Probing;
+use self::random::Random;
+use self::relays::Relays;
+use self::slot::Slot;
+use self::timing::{NEVER, Nanos, nanos};
+use crate::recording::Recorder;
+use crate::wire::Request;
+use crate::{Epoch, FeedFile, Keyring, Query, QueryError};
+
+/// What a [`Subscriber`] starts from.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The feed and the keys to trust.
+    pub keyring: Keyring,
+    /// The relays' addresses, which mean something only to the driver.
+    pub relays: Arc<[Arc<str>]>,
+    /// Whether a newer list that the operator has signed replaces them.
+    pub follow_list: bool,
+    /// How to choose among them.
+    pub choice: Choice,
+    /// Whether to ask for small updates by datagram. The driver must then carry out [`Action::Knock`].
+    pub datagrams: bool,
+    /// Whether to keep evidence for [`Subscriber::take_recording`].
+    pub record: bool,
+}
+
+impl Options {
+    /// The operator's relays, chosen at random, with no datagrams and no recording.
+    pub fn new(file: &FeedFile) -> Self {
+        Self {
+            keyring: Keyring::new(file.feed, file.lowest_serial),
+            relays: file.relays.iter().map(|relay| relay.as_str().into()).collect(),
+            follow_list: true,
+            choice: Choice::Spread,
+            datagrams: false,
+            record: false,
+        }
+    }
+}
+
+/// Where a query's results begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// At the present, as the exchange's signed time shows it.
+    Now,
+    /// At this epoch, or at the next that `ALIGNED` allows.
+    At(Epoch),
+}
+
+/// Keeps any number of queries answered through untrusted relays.
+#[derive(Debug)]
+pub struct Subscriber {
+    keyring: Keyring,
+    relays: Relays,
+    clock: Clock,
+    random: Random,
+    /// In the order of their ids.
+    slots: Vec<Slot>,
+    /// At most one is current. The others are probes.
+    links: Vec<Link>,
+    probing: Probing,
+    /// The relay that was left and why, until another has shown a signed head.
+    left: Option<Box<(Arc<str>, String)>>,
+    /// With no current link, when to open one.
+    connect_at: Nanos,
+    /// Links opened since one last brought an update.
+    attempts: u8,
+    /// No timer is due before this. Results only move timers later, so they leave it alone.
+    wake_at: Nanos,
+    events: Events,
+    actions: VecDeque<Action>,
+    recorder: Option<Box<Recorder>>,
+    datagrams: bool,
+    next_query: u32,
+    next_link: u32,
+}
+
+impl Subscriber {
+    /// Nonces derive from `seed`, so freshness is proven only if no relay can guess it.
+    pub fn new(options: Options, seed: [u8; 32]) -> Self {
+        let Options { keyring, relays, follow_list, choice, datagrams, record } = options;
+        let mut random = Random::new(seed);
+        Self {
+            relays: Relays::new(relays, follow_list, choice),
+            clock: Clock::new(keyring.feed()),
+            slots: Vec::new(),
+            links: Vec::new(),
+            probing: Probing::new(&mut random),
+            left: None,
+            connect_at: 0,
+            attempts: 0,
+            wake_at: NEVER,
+            events: Events::default(),
+            actions: VecDeque::new(),
+            recorder: record.then(|| Box::new(Recorder::new(keyring.feed()))),
+            next_query: 0,
+            next_link: 0,
+            keyring,
+            random,
+            datagrams,
+        }
+    }
+
+    /// Adds a query. Fails if its durations do not fit the feed's epochs.
+    pub fn subscribe(
+        &mut self,
+        query: Arc<Query>,
+        start: Start,
+        now: Duration,
+    ) -> Result<QueryId, QueryError> {
+        let (id, now) = (QueryId(self.next_query), nanos(now));
+        let slot = Slot::new(id, query, self.keyring.feed(), now, &self.clock)?;
+        self.next_query += 1;
+        if self.slots.is_empty() {
+            self.slots.reserve_exact(1);
+        }
+        self.slots.push(slot);
+        match (start, self.clock.present(now)) {
+            (Start::At(first), _) | (Start::Now, Some(first)) => self.start(self.slots.len() - 1, first),
+            (Start::Now, None) => self.clock.renew_at = now,
+        }
+        self.tick(now);
+        Ok(id)
+    }
+
+    /// Ends a query, and drops its events that have not been taken.
+    pub fn unsubscribe(&mut self, query: QueryId, now: Duration) {
+        self.events.forget(query);
+        self.remove(query);
+        self.resume(nanos(now));
+        self.tick(nanos(now));
+    }
+
+    /// Runs the timers.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        if nanos(now) >= self.wake_at {
+            self.tick(nanos(now));
+        }
+    }
+
+    /// The next event. A result's freshness is judged at this `now`, so call it only when the application is
+    /// about to use the result.
+    pub fn poll_event(&mut self, now: Duration) -> Option<Event> {
+        let (mut event, now) = (self.events.pop()?, nanos(now));
+        if let Event::Result { query, answer, fresh, .. } = &mut event {
+            *fresh = self.clock.is_fresh(answer.epoch(), now);
+            if let Some(recorder) = &mut self.recorder {
+                recorder.delivered(query.0, answer.epoch());
+            }
+        }
+        self.resume(now);
+        Some(event)
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        let action = self.actions.pop_front();
+        if action.is_none() {
+            self.actions.shrink_to_fit();
+        }
+        action
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        (self.wake_at != NEVER).then(|| Duration::from_nanos(self.wake_at.max(0).cast_unsigned()))
+    }
+
+    /// False while too many events wait. The driver should then stop reading, which pushes back on the relay.
+    pub fn wants_bytes(&self) -> bool {
+        !self.events.is_full()
+    }
+
+    /// Whether no query and no event is left.
+    pub fn is_idle(&self) -> bool {
+        self.slots.is_empty() && self.events.is_empty()
+    }
+
+    /// The relay in use.
+    pub fn relay(&self) -> Option<&Arc<str>> {
+        self.current().map(|link| &self.links[link].relay)
+    }
+
+    /// See [`Keyring::lowest_serial`]. Carry it over a restart, so that retired keys stay retired.
+    pub fn lowest_serial(&self) -> u32 {
+        self.keyring.lowest_serial()
+    }
+
+    /// The next bytes of the [recording](crate::recording), which prove every result taken so far.
+    pub fn take_recording(&mut self) -> Vec<u8> {
+        self.recorder.as_mut().map(|recorder| recorder.take()).unwrap_or_default()
+    }
+
+    /// Does all that is due, and works out when something next is.
+    fn tick(&mut self, now: Nanos) {
+        self.wake_at = NEVER;
+        if self.slots.is_empty() {
+            self.close_links(|_| true);
+            return;
+        }
+        self.mark_stale(now);
+        // While nothing is read, silence says nothing about a relay.
+        if self.wants_bytes()
+            && let Some(link) = self.current().or_else(|| self.connect(now))
+        {
+            self.request(link, now);
+            self.tend_datagrams(link, now);
+            self.probe(link, now);
+        }
+    }
+
+    /// Whether `at` has come. If not, sets the timer for it.
+    fn is_due(&mut self, at: Nanos, now: Nanos) -> bool {
+        if now < at {
+            self.wake_at = self.wake_at.min(at);
+        }
+        now >= at
+    }
+
+    fn mark_stale(&mut self, now: Nanos) {
+        for slot in 0..self.slots.len() {
+            let stale = self.is_due(self.slots[slot].stale_at(&self.clock, now), now);
+            if stale && !self.slots[slot].stale {
+                self.events.push(Event::Stale { query: self.slots[slot].id });
+                self.probing.hurry(now, &mut self.random);
+            }
+            self.slots[slot].stale = stale;
+        }
+    }
+
+    /// Fixes a query's first epoch.
+    fn start(&mut self, slot: usize, first: Epoch) {
+        let slot = &mut self.slots[slot];
+        let first = slot.start(self.keyring.feed(), first);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.query(slot.id.0, first, &slot.query.text);
+        }
+    }
+
+    fn remove(&mut self, query: QueryId) {
+        self.slots.retain(|slot| slot.id != query);
+        for link in 0..self.links.len() {
+            if let Some(stream) = self.links[link].close_stream(query) {
+                self.send(link, &Request::Unsubscribe(stream));
+            }
+        }
+    }
+
+    fn slot(&self, query: QueryId) -> usize {
+        self.slots.binary_search_by_key(&query, |slot| slot.id).expect("streams close with their query")
+    }
+}

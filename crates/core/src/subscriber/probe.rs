@@ -1,0 +1,182 @@
+//! Leaves a relay that is connected but late, and only for one that does better.
+//!
+//! A probe first asks for a head. If that is too old to hold the overdue result, the exchange is the likelier
+//! cause, and the probe is closed. Otherwise it subscribes to the overdue query, and takes over if it delivers.
+//! The current link stays open meanwhile, so a probe can lose nothing.
+
+use super::Subscriber;
+use super::connect::Fault;
+use super::link::Link;
+use super::random::Random;
+use super::slot::{Slot, Standing};
+use super::timing::{
+    CALM, DRAIN_SPREAD, JITTER, NEVER, NEXT_PROBE, Nanos, PATIENCE, PROBE_BACKOFF, STALLED_PATIENCE,
+};
+use crate::Epoch;
+use crate::wire::Request;
+
+/// Probes open at once. A further one replaces the one that has been silent longest.
+const MAX_PROBES: usize = 3;
+
+#[derive(Debug)]
+pub(super) struct Probing {
+    /// No probe starts before this.
+    next_at: Nanos,
+    /// Probes since the last calm spell.
+    round: u8,
+    jitter: Nanos,
+}
+
+impl Probing {
+    pub fn new(random: &mut Random) -> Self {
+        Self { next_at: 0, round: 0, jitter: random.below(JITTER) }
+    }
+
+    /// For a new current link, which may need leaving at once.
+    pub fn start_over(&mut self, now: Nanos) {
+        self.next_at = self.next_at.min(now);
+    }
+
+    /// For a query that has just turned stale.
+    pub fn hurry(&mut self, now: Nanos, random: &mut Random) {
+        self.next_at = self.next_at.min(now + random.below(JITTER));
+    }
+
+    fn back_off(&mut self, now: Nanos, random: &mut Random) {
+        self.next_at = now + random.wait(PROBE_BACKOFF, self.round);
+    }
+}
+
+impl Subscriber {
+    /// Probes while the `current` link is in trouble, and stops when it is not.
+    pub(super) fn probe(&mut self, current: usize, now: Nanos) {
+        if !self.relays.list().contains(&self.links[current].relay) {
+            self.plan_to_leave(current, now);
+        }
+        let link = &self.links[current];
+        let overdue_at =
+            self.slots.iter().map(|slot| self.overdue_at(slot, link, now)).min().unwrap_or(NEVER);
+        let nonce_overdue_at = self.nonce_overdue_at(link);
+        if !self.is_due(overdue_at.min(nonce_overdue_at).min(link.leave_at), now) {
+            return self.close_links(|link| !link.current);
+        }
+        if !self.is_due(self.probing.next_at, now) {
+            return;
+        }
+        // As a last resort, it may be the connection that is dead and not the relay.
+        let may_redial = now >= nonce_overdue_at || self.slots.iter().any(|slot| slot.stale);
+        if self.links.len() > MAX_PROBES {
+            let probes = (0..self.links.len()).filter(|link| *link != current);
+            let quietest = probes.min_by_key(|link| self.links[*link].heard_at).expect("there are probes");
+            self.give_up(quietest, Fault::Failed, "", now);
+        }
+        let mut pick = |redial: bool| {
+            let taken =
+                |relay: &_| self.links.iter().any(|link| link.relay == *relay && !(redial && link.current));
+            self.relays.pick(taken, now, &mut self.random)
+        };
+        match pick(false).or_else(|at| if may_redial { pick(true) } else { Err(at) }) {
+            Ok(relay) => {
+                let probe = self.open(relay, now);
+                self.send(probe, &Request::Probe);
+                let waits_for_time = self.slots.iter().any(|slot| slot.subscription.is_none());
+                if waits_for_time || now >= nonce_overdue_at || self.clock.present(now).is_none() {
+                    self.send_nonce(probe, now);
+                }
+                self.count_probe(now);
+            }
+            // Every other relay rests or has a silent probe, which gets another chance on a new connection.
+            Err(rested_at) => {
+                self.probing.back_off(now, &mut self.random);
+                self.probing.next_at = self.probing.next_at.min(rested_at);
+                let silent = |link: &Link| !link.current && now - link.heard_at > PROBE_BACKOFF.longest;
+                self.close_links(silent);
+            }
+        }
+        self.is_due(self.probing.next_at, now);
+    }
+
+    fn count_probe(&mut self, now: Nanos) {
+        let probing = &mut self.probing;
+        if now > probing.next_at + CALM {
+            (probing.round, probing.jitter) = (0, self.random.below(JITTER));
+        }
+        if usize::from(probing.round) < MAX_PROBES {
+            probing.next_at = now + NEXT_PROBE;
+        } else {
+            probing.back_off(now, &mut self.random);
+        }
+        probing.round = probing.round.saturating_add(1);
+    }
+
+    fn overdue_at(&self, slot: &Slot, current: &Link, now: Nanos) -> Nanos {
+        let jitter = self.probing.jitter;
+        let postponed = if current.stalled { STALLED_PATIENCE + 2 * jitter } else { 0 };
+        slot.overdue_at(PATIENCE + postponed, &self.clock, now) + jitter
+    }
+
+    fn nonce_overdue_at(&self, current: &Link) -> Nanos {
+        let patience = self.clock.prompt() + STALLED_PATIENCE + self.probing.jitter;
+        current.nonce.map_or(NEVER, |(_, made)| made + patience)
+    }
+
+    /// For a relay that is draining or no longer listed.
+    pub(super) fn plan_to_leave(&mut self, link: usize, now: Nanos) {
+        if self.links[link].leave_at == NEVER {
+            self.links[link].leave_at = now + self.random.below(DRAIN_SPREAD);
+        }
+    }
+
+    /// A probe has shown its relay's newest epoch. Puts it on trial with the most overdue query that it could
+    /// answer, if there is one.
+    pub(super) fn judge_head(&mut self, probe: usize, newest: Epoch, now: Nanos) {
+        let Some(current) = self.current().map(|link| &self.links[link]) else { return };
+        let could_answer = |slot: &Slot| {
+            let Some(due) = slot.due() else { return false };
+            now >= current.leave_at
+                || matches!(slot.standing, Standing::Refused { .. })
+                || (due <= newest && now >= self.overdue_at(slot, current, now))
+        };
+        let trial = (0..self.slots.len())
+            .filter(|slot| could_answer(&self.slots[*slot]))
+            .min_by_key(|slot| self.overdue_at(&self.slots[*slot], current, now));
+        self.probing.back_off(now, &mut self.random);
+        match trial {
+            Some(slot) => self.ask(probe, slot),
+            None if self.links[probe].nonce.is_none() => self.give_up(probe, Fault::Failed, "", now),
+            None => {}
+        }
+    }
+
+    /// A probe has answered its nonce. It takes over from a link that has failed to.
+    pub(super) fn judge_time(&mut self, probe: usize, was_awaited: bool, now: Nanos) {
+        let Some(current) = self.current().map(|link| &self.links[link]) else { return };
+        if was_awaited || now >= self.nonce_overdue_at(current) {
+            self.take_over(probe, "it did not prove the time", now);
+        } else if self.links[probe].streams().is_empty() && self.links[probe].head.is_some() {
+            self.give_up(probe, Fault::Failed, "", now);
+        }
+    }
+
+    /// A probe has delivered what the current link has not. Returns its new place.
+    pub(super) fn win_trial(&mut self, probe: usize, slot: usize, now: Nanos) -> usize {
+        let reason = match self.slots[slot].standing {
+            _ if self.is_leaving(now) => "it is leaving the network",
+            Standing::Refused { .. } => "it refused a query",
+            _ => "a result was overdue",
+        };
+        self.take_over(probe, reason, now)
+    }
+
+    pub(super) fn is_leaving(&self, now: Nanos) -> bool {
+        self.current().is_some_and(|link| now >= self.links[link].leave_at)
+    }
+
+    fn take_over(&mut self, probe: usize, reason: &str, now: Nanos) -> usize {
+        let id = self.links[probe].id;
+        if let Some(current) = self.current() {
+            self.give_up(current, Fault::Failed, reason, now);
+        }
+        self.make_current(self.find(id).expect("only the current link was closed"), now)
+    }
+}

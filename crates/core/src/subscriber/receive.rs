@@ -1,0 +1,258 @@
+//! Turns a relay's frames into verified results.
+
+use std::time::Duration;
+
+use super::Subscriber;
+use super::connect::Fault;
+use super::event::{Event, LinkId};
+use super::link::{Proven, Stream};
+use super::timing::{Nanos, SECOND, nanos};
+use crate::codec::Malformed;
+use crate::wire::{MAX_REPLY_BYTES, Reply, Request, Update, split_frame};
+use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof};
+
+impl Subscriber {
+    /// Takes the next bytes of a connection, cut anywhere.
+    pub fn handle_bytes(&mut self, link: LinkId, bytes: &[u8], now: Duration) {
+        let now = nanos(now);
+        if let Some(index) = self.find(link) {
+            self.links[index].heard_at = now;
+            self.read(link, bytes, now);
+        }
+        if now >= self.wake_at {
+            self.tick(now);
+        }
+    }
+
+    /// Carries on reading once the application has taken enough events.
+    pub(super) fn resume(&mut self, now: Nanos) {
+        if self.events.reopen() {
+            self.slots.iter_mut().for_each(|slot| slot.grant_grace(now));
+            for link in self.links.iter().map(|link| link.id).collect::<Vec<_>>() {
+                self.read(link, &[], now);
+            }
+            self.tick(now);
+        }
+    }
+
+    /// Has [`Self::tick`] run before control returns to the driver.
+    pub(super) fn tick_soon(&mut self) {
+        self.wake_at = 0;
+    }
+
+    fn read(&mut self, id: LinkId, bytes: &[u8], now: Nanos) {
+        let Some(link) = self.find(id) else { return };
+        let mut inbox = std::mem::take(&mut self.links[link].inbox);
+        if inbox.is_empty() {
+            let used = self.read_frames(id, bytes, now);
+            inbox = bytes[used..].to_vec();
+        } else {
+            inbox.extend_from_slice(bytes);
+            match self.read_frames(id, &inbox, now) {
+                0 => {}
+                used => inbox = inbox[used..].to_vec(),
+            }
+        }
+        if let Some(link) = self.find(id) {
+            self.links[link].inbox = inbox;
+        }
+    }
+
+    /// Returns how many bytes it used.
+    fn read_frames(&mut self, id: LinkId, bytes: &[u8], now: Nanos) -> usize {
+        let mut used = 0;
+        while let Some(link) = self.find(id).filter(|_| self.wants_bytes()) {
+            let outcome = match split_frame(&bytes[used..], MAX_REPLY_BYTES) {
+                Ok(None) => break,
+                Ok(Some((frame, length))) => {
+                    used += length;
+                    self.read_frame(link, frame, length, now)
+                }
+                Err(malformed) => Err(malformed.into()),
+            };
+            if let Err(rejection) = outcome {
+                // An honest relay can still be on the old key just after another has shown the new one.
+                let fault =
+                    if matches!(rejection, Rejection::RetiredKey(_)) { Fault::Failed } else { Fault::Lied };
+                self.events.push(Event::Rejected { relay: self.links[link].relay.clone(), rejection });
+                self.give_up(link, fault, &rejection.to_string(), now);
+                self.tick_soon();
+            }
+        }
+        used
+    }
+
+    /// An error leaves the links as they were.
+    fn read_frame(&mut self, link: usize, frame: &[u8], length: usize, now: Nanos) -> Result<(), Rejection> {
+        let reply = Reply::decode(frame)?;
+        if !matches!(reply, Reply::Head(_) | Reply::Update(_)) || self.links.len() > 1 {
+            self.tick_soon();
+        }
+        match reply {
+            Reply::Delegation(delegation) => self.read_delegation(&delegation)?,
+            Reply::Head(signed) => {
+                let proven = self.verify_head(link, &signed, now)?;
+                let state = &mut self.links[link];
+                if state.head.replace(proven).is_none() && !state.current {
+                    self.judge_head(link, proven.head.epoch(), now);
+                }
+            }
+            Reply::Update(update) => self.read_update(link, &update, length, now)?,
+            Reply::Time { spread, proof } => self.read_time(link, spread, &proof, now)?,
+            Reply::Refused { id, refusal, reason } => self.read_refusal(link, id, refusal, reason, now),
+            Reply::Relays(list) => self.relays.offer(&list, self.keyring.feed())?,
+            Reply::Stalled => self.links[link].stalled = true,
+            Reply::Ticket(ticket) => self.read_ticket(link, ticket, now),
+        }
+        Ok(())
+    }
+
+    fn read_delegation(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
+        if delegation.serial >= self.keyring.lowest_serial() {
+            self.keyring.admit(delegation)?;
+            if let Some(recorder) = &mut self.recorder {
+                recorder.delegation(delegation);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn verify_head(
+        &mut self,
+        link: usize,
+        signed: &SignedHead,
+        now: Nanos,
+    ) -> Result<Proven, Rejection> {
+        let head = self.keyring.verify(signed)?;
+        // A head that moves the clock forward or ends a stall brings timers forward.
+        if self.clock.saw_head(head.epoch(), now) | std::mem::take(&mut self.links[link].stalled) {
+            self.tick_soon();
+        }
+        self.links[link].has_answered = true;
+        self.announce_switch(link);
+        Ok(Proven { head, signature: signed.signature })
+    }
+
+    fn read_time(&mut self, link: usize, spread: u8, proof: &TimeProof, now: Nanos) -> Result<(), Rejection> {
+        let (nonce, made) = self.links[link].nonce.take().ok_or(Rejection::WrongNonce)?;
+        let epoch = match proof.verify(&mut self.keyring, nonce) {
+            // The key changed while the answer was on its way.
+            Err(Rejection::RetiredKey(_)) if self.links[link].current => {
+                self.clock.renew_at = now + self.clock.prompt();
+                return Ok(());
+            }
+            outcome => outcome?.epoch(),
+        };
+        self.clock.saw_nonce(epoch, made, now, &mut self.random);
+        self.links[link].has_answered = true;
+        self.announce_switch(link);
+
+        let mut was_awaited = false;
+        for slot in 0..self.slots.len() {
+            if self.slots[slot].subscription.is_none() {
+                // The advice is unproven, so it may delay a first result by less than a step and a second.
+                let phases =
+                    i64::from(spread).min(self.slots[slot].step as i64).min(SECOND / self.clock.span(1));
+                let phase = self.random.below(phases).cast_unsigned();
+                self.start(slot, Epoch(epoch.0 + phase));
+                was_awaited = true;
+            }
+        }
+        if !self.links[link].current {
+            self.judge_time(link, was_awaited, now);
+        }
+        Ok(())
+    }
+
+    fn read_update(
+        &mut self,
+        link: usize,
+        update: &Update<'_>,
+        length: usize,
+        now: Nanos,
+    ) -> Result<(), Rejection> {
+        let state = &self.links[link];
+        let Some(stream) = state.stream(update.id) else {
+            return if state.has_opened(update.id) { Ok(()) } else { Err(Malformed("no such query").into()) };
+        };
+        let proven = state.head.ok_or(Malformed("an update before any head"))?;
+        let (slot, known) = self.place(stream);
+        if state.takes_datagrams() {
+            self.apply_unordered(link, stream, &proven, update, length, now)
+        } else if state.current || known == stream.from {
+            self.apply(link, slot, &proven, update, length, now)
+        } else {
+            // The current link has moved on since this trial began, so the update fits nowhere. The probe still
+            // wins if it is ahead, or else a relay that lags steadily would be kept.
+            if self.is_leaving(now) || (known < update.to && update.to <= proven.head.epoch().next()) {
+                self.links[link].close_stream(stream.query);
+                self.send(link, &Request::Unsubscribe(stream.id));
+                self.win_trial(link, slot, now);
+            } else {
+                self.give_up(link, Fault::Failed, "", now);
+            }
+            Ok(())
+        }
+    }
+
+    /// A stream's slot, and the first epoch that it knows nothing of.
+    pub(super) fn place(&self, stream: Stream) -> (usize, Epoch) {
+        let slot = self.slot(stream.query);
+        (
+            slot,
+            self.slots[slot]
+                .subscription
+                .as_ref()
+                .expect("only started queries are asked for")
+                .cursor()
+                .known,
+        )
+    }
+
+    /// The one way in which a result comes to be.
+    pub(super) fn apply(
+        &mut self,
+        mut link: usize,
+        slot: usize,
+        proven: &Proven,
+        update: &Update<'_>,
+        length: usize,
+        now: Nanos,
+    ) -> Result<(), Rejection> {
+        let head = *proven.head.head();
+        if head.serial < self.keyring.lowest_serial() {
+            return Err(Rejection::RetiredKey(head.serial));
+        }
+        let subscription =
+            self.slots[slot].subscription.as_mut().expect("only started queries are asked for");
+        let answers = subscription.apply(&proven.head, update)?;
+        let was_joining = update.from <= subscription.cursor().first;
+
+        if !self.links[link].current {
+            link = self.win_trial(link, slot, now);
+        }
+        let relay = &mut self.links[link];
+        if !std::mem::replace(&mut relay.has_served, true) {
+            self.relays.forgive(&relay.relay);
+            self.attempts = 0;
+        }
+        let slot = &mut self.slots[slot];
+        slot.bytes = slot.bytes.saturating_add(length as u32);
+        // A query that was stale, joining or under repair may now have an earlier timer.
+        if slot.stale || slot.asked_again || was_joining {
+            self.wake_at = 0;
+        }
+        slot.advanced(self.clock.span(update.to.0 - update.from.0), now);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.update(
+                &SignedHead { head, signature: proven.signature },
+                Update { id: slot.id.0, ..*update },
+            );
+        }
+        for answer in answers {
+            let (relay, bytes) = (relay.relay.clone(), std::mem::take(&mut slot.bytes));
+            self.events.push(Event::Result { query: slot.id, answer, fresh: false, relay, bytes });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! One query: its verified state, and when it counts as overdue or stale.
+
+use std::sync::Arc;
+
+use super::clock::Clock;
+use super::event::QueryId;
+use super::timing::{
+    CATCH_UP_PACE, FIRST_WINDOW_PACE, FRESH_FOR, JOIN_GRACE, NEVER, Nanos, REPAIR_AFTER, RESUME_GRACE,
+    STALE_PAST_STEP,
+};
+use crate::proof::plan::Plan;
+use crate::{Epoch, Feed, Query, QueryError, Subscription};
+
+#[derive(Debug)]
+pub(super) struct Slot {
+    pub id: QueryId,
+    pub query: Arc<Query>,
+    /// `None` until signed time has shown where the present is.
+    pub subscription: Option<Subscription>,
+    /// Epochs between results.
+    pub step: u64,
+    pub standing: Standing,
+    /// Whether the application has been told that it is stale.
+    pub stale: bool,
+    /// Whether a resend has been asked for since the last update.
+    pub asked_again: bool,
+    /// The bytes of its updates since its last result.
+    pub bytes: u32,
+    /// Refusals since the last update.
+    pub refusals: u8,
+    /// Of the relays that refused, those which said that waiting will not help.
+    pub refused_for_good: Vec<Arc<str>>,
+    added_at: Nanos,
+    advanced_at: Nanos,
+    /// However late its next result is, it is not overdue before this.
+    grace: Nanos,
+}
+
+/// How a query stands with the current relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Unasked,
+    Asked,
+    Refused { retry_at: Nanos },
+}
+
+impl Slot {
+    pub fn new(
+        id: QueryId,
+        query: Arc<Query>,
+        feed: &Feed,
+        now: Nanos,
+        clock: &Clock,
+    ) -> Result<Self, QueryError> {
+        Ok(Self {
+            id,
+            step: Plan::new(feed, &query)?.step,
+            query,
+            subscription: None,
+            standing: Standing::Unasked,
+            stale: false,
+            asked_again: false,
+            bytes: 0,
+            refusals: 0,
+            refused_for_good: Vec::new(),
+            added_at: now,
+            advanced_at: now,
+            grace: now + clock.prompt(),
+        })
+    }
+
+    /// Returns the epoch of the first result.
+    pub fn start(&mut self, feed: &Feed, first: Epoch) -> Epoch {
+        let subscription = Subscription::new(feed, &self.query, first).expect("its plan was made before");
+        self.subscription.insert(subscription).due()
+    }
+
+    pub fn due(&self) -> Option<Epoch> {
+        self.subscription.as_ref().map(Subscription::due)
+    }
+
+    fn is_joining(&self) -> bool {
+        self.subscription.as_ref().map(Subscription::cursor).is_none_or(|cursor| cursor.known <= cursor.first)
+    }
+
+    /// When to ask the current relay for it.
+    pub fn ask_at(&self, clock: &Clock, now: Nanos) -> Nanos {
+        match self.standing {
+            Standing::Unasked if self.subscription.is_none() => NEVER,
+            // With no bound its first results could not be shown fresh, so it waits a little for one.
+            Standing::Unasked if now >= clock.expiry() => self.added_at + clock.prompt(),
+            Standing::Unasked => now,
+            Standing::Asked => NEVER,
+            Standing::Refused { retry_at } => retry_at,
+        }
+    }
+
+    fn longest_grace(&self) -> Nanos {
+        if self.is_joining() { JOIN_GRACE } else { RESUME_GRACE }
+    }
+
+    /// Gives a relay time to start on it.
+    pub fn grant_grace(&mut self, now: Nanos) {
+        self.grace = now + self.longest_grace();
+    }
+
+    /// Notes a verified update that covered `span`. A relay that gains on the feed quickly enough earns grace
+    /// faster than it uses it up, and one that only keeps pace or trickles does not.
+    pub fn advanced(&mut self, span: Nanos, now: Nanos) {
+        let pace = if self.is_joining() { FIRST_WINDOW_PACE } else { CATCH_UP_PACE };
+        self.grace = (self.grace.max(now - JOIN_GRACE) + span / pace).min(now + self.longest_grace());
+        (self.advanced_at, self.asked_again, self.refusals) = (now, false, 0);
+        self.refused_for_good = Vec::new();
+    }
+
+    /// When its next result is later than `patience` allows.
+    pub fn overdue_at(&self, patience: Nanos, clock: &Clock, now: Nanos) -> Nanos {
+        match (self.standing, self.due().and_then(|due| clock.arrival(due, now))) {
+            (Standing::Refused { .. }, _) => 0,
+            // It waits for a nonce, which has its own timer.
+            _ if self.subscription.is_none() => NEVER,
+            (_, Some(arrival)) => self.grace.max(arrival + patience),
+            (_, None) => self.grace,
+        }
+    }
+
+    /// When to take it that the datagram with its next result was lost. A relay that is behind or catching up
+    /// is late with everything, so the time since its last update counts too.
+    pub fn repair_at(&self, clock: &Clock, now: Nanos) -> Nanos {
+        let arrival = self.due().and_then(|due| clock.arrival(due, now));
+        arrival.map_or(NEVER, |arrival| arrival.max(self.advanced_at) + REPAIR_AFTER)
+    }
+
+    /// When it turns stale, unless a result comes first.
+    pub fn stale_at(&self, clock: &Clock, now: Nanos) -> Nanos {
+        let due_end = self.due().and_then(|due| clock.earliest_end(due, now));
+        let allowed = (FRESH_FOR - clock.span(self.step)).max(STALE_PAST_STEP);
+        let stale_at = due_end.map_or(0, |end| (end + allowed).min(clock.expiry()));
+        if self.is_joining() { stale_at.max(self.added_at + FRESH_FOR) } else { stale_at }
+    }
+}

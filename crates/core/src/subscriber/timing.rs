@@ -1,0 +1,91 @@
+//! Every span of time that a subscriber goes by.
+
+use std::time::Duration;
+
+/// A reading of the driver's clock, a span, or exchange time since the genesis.
+pub(super) type Nanos = i64;
+
+/// Later than any real time, and small enough that a few can be added.
+pub(super) const NEVER: Nanos = 1 << 61;
+const MS: Nanos = 1_000_000;
+pub(super) const SECOND: Nanos = 1000 * MS;
+
+pub(super) fn nanos(time: Duration) -> Nanos {
+    time.as_nanos().min(NEVER as u128) as Nanos
+}
+
+// Freshness.
+
+/// The promise: a fresh result's window ended at most this long ago.
+pub(super) const FRESH_FOR: Nanos = 2 * SECOND;
+/// How long a query with a long step may be overdue before it is stale.
+pub(super) const STALE_PAST_STEP: Nanos = SECOND;
+/// How long a nonce's bound holds.
+pub(super) const BOUND_LASTS: Nanos = 240 * SECOND;
+/// How far two clocks may drift apart in that time: 250 parts in a million.
+pub(super) const DRIFT: Nanos = BOUND_LASTS / 4000;
+/// The age at which a bound gives way to a higher one from a prompt answer.
+pub(super) const BOUND_YIELDS: Nanos = 100 * SECOND;
+/// The age at which it gives way to any, so that a slow link is never left without.
+pub(super) const BOUND_YIELDS_TO_ANY: Nanos = 170 * SECOND;
+/// Between nonces: from half of this to all of it.
+pub(super) const RENEWAL: Nanos = 70 * SECOND;
+/// Beyond two epochs, the round trip of a nonce that still counts as prompt.
+pub(super) const PROMPT: Nanos = 300 * MS;
+
+// Leaving a relay that says nothing.
+
+/// How much later than the relay's best a result may be before another relay is probed.
+pub(super) const PATIENCE: Nanos = 300 * MS;
+/// A random part of this is added, so that a relay's subscribers do not all probe at once.
+pub(super) const JITTER: Nanos = 200 * MS;
+/// Added after a notice that the upstream has stalled, with twice more the jitter. It outlasts an election,
+/// and leaves half a second to move before anything is stale.
+pub(super) const STALLED_PATIENCE: Nanos = 600 * MS;
+/// What a relay gets to answer a resume, or to go on with a catch-up.
+pub(super) const RESUME_GRACE: Nanos = 400 * MS;
+/// What it gets for each piece of a first window, which may have to come from disk.
+pub(super) const JOIN_GRACE: Nanos = SECOND;
+/// A catch-up is fast enough at this many times the feed's own pace.
+pub(super) const CATCH_UP_PACE: Nanos = 4;
+/// The same for a first window: five minutes of it in three seconds.
+pub(super) const FIRST_WINDOW_PACE: Nanos = 100;
+/// How long a silent probe holds up the next. Relays often fail a site at a time.
+pub(super) const NEXT_PROBE: Nanos = 150 * MS;
+/// Between probes that find nothing better.
+pub(super) const PROBE_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 8 * SECOND };
+/// This long without a probe resets that backoff.
+pub(super) const CALM: Nanos = 5 * SECOND;
+/// Subscribers leave a draining relay at a random time within this.
+pub(super) const DRAIN_SPREAD: Nanos = 2 * SECOND;
+
+// Reconnecting.
+
+/// A displaced subscriber with time to spare reconnects up to this much later, so that those due go first.
+pub(super) const RECONNECT_SPREAD: Nanos = SECOND;
+/// How long before its next result it reconnects at the latest.
+pub(super) const RECONNECT_LEAD: Nanos = 100 * MS;
+/// Between connections, once the first few have failed.
+pub(super) const CONNECT_BACKOFF: Backoff = Backoff { first: 20 * MS, longest: 400 * MS };
+/// Before a relay that failed is tried again.
+pub(super) const FAILED_REST: Backoff = Backoff { first: 100 * MS, longest: 2 * SECOND };
+/// The same after a refusal: longer, since each try adds to its load.
+pub(super) const REFUSED_REST: Backoff = Backoff { first: 250 * MS, longest: 8 * SECOND };
+/// How long a proven liar is not used, unless every relay is one. After that it is still the last choice.
+pub(super) const SHUN: Nanos = 30 * SECOND;
+/// How long any other failure counts against a relay.
+pub(super) const GRUDGE: Nanos = 60 * SECOND;
+
+// Datagrams.
+
+/// How much later than the relay's best a result may be before its datagram counts as lost.
+pub(super) const REPAIR_AFTER: Nanos = 150 * MS;
+/// Between knocks that get no answer.
+pub(super) const KNOCK_BACKOFF: Backoff = Backoff { first: 500 * MS, longest: 60 * SECOND };
+
+/// A wait that doubles with each try.
+#[derive(Clone, Copy)]
+pub(super) struct Backoff {
+    pub first: Nanos,
+    pub longest: Nanos,
+}
