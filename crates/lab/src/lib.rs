@@ -2,5 +2,6 @@
 
 pub mod cluster;
 pub mod liar;
+pub mod load;
 pub mod market;
 pub mod oracle;
