@@ -7,6 +7,7 @@ mod commands;
 mod exit;
 mod logging;
 mod progress;
+mod seconds;
 mod signals;
 mod trade_file;
 

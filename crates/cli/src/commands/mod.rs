@@ -1,6 +1,7 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod generate;
 mod publish;
 mod up;
 
@@ -26,4 +27,5 @@ macro_rules! commands {
 commands! {
     Up => up,
     Publish => publish,
+    Generate => generate,
 }
