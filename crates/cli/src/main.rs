@@ -8,6 +8,7 @@ mod exit;
 mod logging;
 mod progress;
 mod seconds;
+mod show;
 mod signals;
 mod trade_file;
 

@@ -1,1 +1,198 @@
-//! An async stream of verified sliding-window results.
+//! An async stream of verified sliding-window results, on Tokio.
+//!
+//! ```no_run
+//! use tickproof_client::{Client, Event};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let mut client = Client::new(&tickproof_client::load_feed("feed.toml")?);
+//! client.subscribe("SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s")?;
+//! while let Some(event) = client.next().await {
+//!     if let Event::Result { answer, fresh, .. } = event {
+//!         println!("epoch {}, fresh: {fresh}: {:?}", answer.epoch(), answer.content());
+//!     }
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Every decision is made by [`tickproof_core::subscriber`]. This crate adds sockets, a clock and randomness.
+
+mod clock;
+mod connection;
+mod cursor;
+mod dial;
+mod feed_file;
+mod first;
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+pub use cursor::{CursorError, CursorFile};
+pub use dial::TrustError;
+pub use feed_file::{LoadError, load_feed};
+pub use first::First;
+use tickproof_core::subscriber::{Action, Subscriber};
+pub use tickproof_core::subscriber::{Choice, Event, Options, QueryId, Start};
+pub use tickproof_core::wire::Refusal;
+pub use tickproof_core::{
+    Answer, Change, Column, Content, Decimal, Epoch, FeedFile, Query, QueryError, Rejection, Row, Rows,
+    Trade, Value,
+};
+use tokio::time::{Instant, Sleep};
+
+use crate::connection::Connection;
+use crate::dial::Dialer;
+
+/// How much is read from a connection at once.
+const READ_BYTES: usize = 64 * 1024;
+/// Tokio's timers stop while the machine is suspended, so none is trusted for longer than this.
+const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+
+/// Keeps queries answered through untrusted relays, and yields each result once and in order.
+///
+/// It spawns no task, and works only while it is polled. An application that pauses loses nothing: the results
+/// wait at the relay, and those that have aged are marked as not fresh.
+pub struct Client {
+    subscriber: Subscriber,
+    dialer: Dialer,
+    connections: Vec<Connection>,
+    timer: Option<Pin<Box<Sleep>>>,
+    buffer: Box<[u8]>,
+}
+
+impl Client {
+    /// A client of the operator's relays, which takes small updates by datagram where that works.
+    pub fn new(feed: &FeedFile) -> Self {
+        Self::with(Options { datagrams: true, ..Options::new(feed) })
+    }
+
+    /// A client with other relays or settings. An address is `host:port`, or `tls://host:port`.
+    pub fn with(options: Options) -> Self {
+        Self {
+            subscriber: Subscriber::new(options, rand::random()),
+            dialer: Dialer::default(),
+            connections: Vec::new(),
+            timer: None,
+            buffer: vec![0; READ_BYTES].into(),
+        }
+    }
+
+    /// Trusts these PEM certificates for `tls://` relays, in place of the system's.
+    pub fn trust(&mut self, pem: &[u8]) -> Result<(), TrustError> {
+        self.dialer.trust(pem)
+    }
+
+    /// Adds a query whose results start now. Queries may be added and removed at any time.
+    pub fn subscribe(&mut self, query: &str) -> Result<QueryId, QueryError> {
+        self.subscribe_from(query, Start::Now)
+    }
+
+    /// Adds a query whose results begin at `start`. To resume after a restart, start at the epoch of the last
+    /// result plus the query's step.
+    pub fn subscribe_from(&mut self, query: &str, start: Start) -> Result<QueryId, QueryError> {
+        self.subscriber.subscribe(Arc::new(query.parse()?), start, clock::now())
+    }
+
+    /// Ends a query. No further event is about it.
+    pub fn unsubscribe(&mut self, query: QueryId) {
+        self.subscriber.unsubscribe(query, clock::now());
+    }
+
+    /// The next event, or `None` while there is no query. Cancelling this loses nothing.
+    #[allow(clippy::should_implement_trait, reason = "it is what `StreamExt::next` would be")]
+    pub async fn next(&mut self) -> Option<Event> {
+        poll_fn(|context| self.poll_event(context)).await
+    }
+
+    /// An event that has already been verified, with no waiting and no reading.
+    pub fn try_next(&mut self) -> Option<Event> {
+        self.subscriber.poll_event(clock::now())
+    }
+
+    /// Whether a result that was taken earlier is still fresh.
+    pub fn is_fresh(&self, answer: &Answer) -> bool {
+        self.subscriber.is_fresh(answer.epoch(), clock::now())
+    }
+
+    /// Signing keys below this serial are retired. Put it in the [`FeedFile`] after a restart.
+    pub fn lowest_serial(&self) -> u32 {
+        self.subscriber.lowest_serial()
+    }
+
+    /// With [`Options::record`], the next bytes of a recording of the results taken so far.
+    pub fn take_recording(&mut self) -> Vec<u8> {
+        self.subscriber.take_recording()
+    }
+
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Option<Event>> {
+        loop {
+            self.act(context);
+            if let Some(event) = self.try_next() {
+                return Poll::Ready(Some(event));
+            }
+            if self.subscriber.is_idle() {
+                return Poll::Ready(None);
+            }
+            // Timers come last, so that a relay is not blamed for what waits in its socket.
+            if !self.receive(context) && self.poll_timer(context).is_pending() {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    /// Carries out the subscriber's actions, and writes what the sockets take.
+    fn act(&mut self, context: &mut Context<'_>) {
+        while let Some(action) = self.subscriber.poll_action() {
+            let connection = |link| self.connections.iter().position(|connection| connection.link == link);
+            match action {
+                Action::Connect { link, relay } => {
+                    self.connections.push(Connection::new(link, self.dialer.dial(relay)))
+                }
+                Action::Send { link, bytes } => {
+                    connection(link).into_iter().for_each(|index| self.connections[index].send(&bytes));
+                }
+                Action::Knock { link, bytes } => {
+                    connection(link).into_iter().for_each(|index| self.connections[index].knock(&bytes));
+                }
+                Action::Close { link } => self.connections.retain(|connection| connection.link != link),
+            }
+        }
+        self.connections.iter_mut().for_each(|connection| connection.flush(context));
+    }
+
+    /// Passes on one read from each connection, and returns whether anything happened.
+    fn receive(&mut self, context: &mut Context<'_>) -> bool {
+        let mut happened = false;
+        self.connections.retain_mut(|connection| {
+            let outcome = connection.poll_receive(context, &mut self.buffer, &mut self.subscriber);
+            happened |= outcome.is_ready();
+            let Poll::Ready(Err(error)) = outcome else { return true };
+            self.subscriber.handle_closed(connection.link, &error.to_string(), clock::now());
+            false
+        });
+        happened
+    }
+
+    fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let Some(at) = self.subscriber.poll_timeout() else { return Poll::Pending };
+        let wait = at.saturating_sub(clock::now());
+        if !wait.is_zero() {
+            let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(wait)));
+            timer.as_mut().reset(Instant::now() + wait.min(LONGEST_SLEEP));
+            std::task::ready!(timer.as_mut().poll(context));
+        }
+        self.subscriber.handle_timeout(clock::now());
+        Poll::Ready(())
+    }
+}
+
+impl futures_core::Stream for Client {
+    type Item = Event;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Event>> {
+        self.get_mut().poll_event(context)
+    }
+}

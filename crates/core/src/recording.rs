@@ -2,7 +2,8 @@
 //!
 //! It opens with [`MAGIC`] and the feed's id. Then come frames as on the wire: the delegations, heads and updates
 //! that verified, a frame that introduces each query, and one for each result that the application took. A
-//! recording proves its results, and neither when they arrived nor that no more followed.
+//! recording proves its results, and neither when they arrived nor that no more followed. Recordings
+//! of one feed may be joined end to end.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,6 +23,25 @@ const DELIVERED: u8 = 129;
 /// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
 const MAX_UNDELIVERED: usize = 8192;
 
+/// How a recording of `feed` starts.
+pub fn header(feed: &Feed) -> Vec<u8> {
+    [&MAGIC[..], &feed.id.0].concat()
+}
+
+/// How many of `bytes` are whole headers and frames, with no check of what those hold.
+pub fn whole_frames(bytes: &[u8]) -> Result<usize, Malformed> {
+    let mut used = 0;
+    loop {
+        let rest = &bytes[used..];
+        let length = match rest.starts_with(&MAGIC) {
+            true => rest.get(..HEADER_BYTES).map(<[u8]>::len),
+            false => split_frame(rest, MAX_REPLY_BYTES)?.map(|(_, length)| length),
+        };
+        let Some(length) = length else { return Ok(used) };
+        used += length;
+    }
+}
+
 /// Writes a recording.
 #[derive(Debug)]
 pub(crate) struct Recorder {
@@ -37,7 +57,7 @@ fn checksum(first: Epoch, text: &str) -> Digest {
 
 impl Recorder {
     pub fn new(feed: &Feed) -> Self {
-        Self { out: [&MAGIC[..], &feed.id.0].concat(), delegations: Vec::new(), head: None }
+        Self { out: header(feed), delegations: Vec::new(), head: None }
     }
 
     pub fn take(&mut self) -> Vec<u8> {
@@ -156,7 +176,9 @@ impl Replay {
     }
 
     fn read_next(&mut self, bytes: &[u8], entries: &mut Vec<Entry>) -> Result<Option<usize>, RecordingError> {
-        if self.checked_bytes == 0 {
+        // No frame starts like a header, since there is no kind `P`.
+        if self.checked_bytes == 0 || bytes.starts_with(&MAGIC) {
+            self.queries.clear();
             let Some(header) = bytes.get(..HEADER_BYTES) else { return Ok(None) };
             let feed = header.strip_prefix(&MAGIC).ok_or(RecordingError::NotRecording)?;
             return if feed == self.keyring.feed().id.0 {

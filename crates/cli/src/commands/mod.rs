@@ -4,6 +4,8 @@
 mod generate;
 mod publish;
 mod up;
+mod verify;
+mod watch;
 
 macro_rules! commands {
     ($($variant:ident => $module:ident,)*) => {
@@ -27,5 +29,7 @@ macro_rules! commands {
 commands! {
     Up => up,
     Publish => publish,
+    Watch => watch,
+    Verify => verify,
     Generate => generate,
 }

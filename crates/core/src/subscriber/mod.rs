@@ -191,6 +191,11 @@ impl Subscriber {
         Some(event)
     }
 
+    /// Whether a result for `epoch` is fresh at `now`, for an application that has held one for a while.
+    pub fn is_fresh(&self, epoch: Epoch, now: Duration) -> bool {
+        self.clock.is_fresh(epoch, nanos(now))
+    }
+
     /// The next thing for the driver to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         let action = self.actions.pop_front();

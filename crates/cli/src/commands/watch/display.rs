@@ -1,0 +1,72 @@
+//! Standard output in the form that suits it: JSON, a live screen or plain lines.
+
+use std::io::{self, IsTerminal, Write};
+use std::time::Duration;
+
+use tickproof_client::Event;
+use tokio::time::Instant;
+
+use crate::output::Stdout;
+use crate::show::{Screen, lines, notice};
+
+/// The shortest time between two drawings.
+const FRAME: Duration = Duration::from_millis(50);
+
+pub enum Display {
+    Json(Vec<u8>),
+    Lines(Vec<u8>),
+    Live { screen: Screen, drawn_at: Instant, changed: bool },
+}
+
+impl Display {
+    pub fn new(json: bool, queries: &[String]) -> Self {
+        if json {
+            Self::Json(Vec::new())
+        } else if io::stdout().is_terminal() && std::env::var_os("TERM").is_none_or(|term| term != "dumb") {
+            Self::Live { screen: Screen::new(queries), drawn_at: Instant::now(), changed: true }
+        } else {
+            Self::Lines(Vec::new())
+        }
+    }
+
+    pub fn show(&mut self, event: Event) -> io::Result<()> {
+        let out = match self {
+            Self::Live { screen, changed, .. } => {
+                screen.note(event);
+                *changed = true;
+                return Ok(());
+            }
+            // It changes nothing for a reader of the results, and is for whoever wonders why there are none.
+            _ if matches!(event, Event::Unreachable { .. }) => {
+                errln!("{}", notice(&event).unwrap_or_default());
+                return Ok(());
+            }
+            Self::Json(out) => {
+                tickproof_json::write_event(out, &event);
+                out.push(b'\n');
+                out
+            }
+            Self::Lines(out) => {
+                lines::write_event(out, &event);
+                out
+            }
+        };
+        Stdout.write_all(out).inspect(|()| out.clear())
+    }
+
+    /// Completes when the screen should be drawn again.
+    pub async fn wants_refresh(&self) {
+        match self {
+            Self::Live { drawn_at, changed: true, .. } => tokio::time::sleep_until(*drawn_at + FRAME).await,
+            _ => std::future::pending().await,
+        }
+    }
+
+    pub fn refresh(&mut self) -> io::Result<()> {
+        if let Self::Live { screen, drawn_at, changed } = self {
+            screen.draw()?;
+            (*drawn_at, *changed) = (Instant::now(), false);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,208 @@
+//! `tickproof watch`: subscribes, and prints verified results.
+
+mod display;
+mod record;
+
+use std::fs;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tickproof_client::{
+    Choice, Client, CursorFile, Event, FeedFile, First, Options, Query, Start, load_feed,
+};
+use tickproof_core::proof::plan::Plan;
+use tokio::sync::oneshot;
+
+use self::display::Display;
+use self::record::RecordFile;
+use crate::exit::{BadInput, Interrupted};
+use crate::signals;
+
+/// Events that share one saving of the cursor, and so the most that a kill can make a resume repeat.
+const MAX_BATCH: usize = 64;
+/// How long after a signal a write to a full pipe may still hold up the exit.
+const LAST_WRITE: Duration = Duration::from_secs(2);
+
+/// Subscribe to queries and print their verified results
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tickproof watch --feed D/feed.toml \"SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 5m\"
+  tickproof watch --feed D/feed.toml --json \"SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s\"")]
+pub struct Args {
+    /// The feed's public file
+    #[arg(long, value_name = "FILE")]
+    feed: PathBuf,
+    /// A relay to use in place of the feed's, as HOST:PORT or tls://HOST:PORT. Several are tried in order
+    #[arg(long = "relay", value_name = "ADDR", value_parser = relay_address)]
+    relays: Vec<String>,
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
+    /// The first result: an epoch, or when its window ends, as 2027-01-05T13:00:00Z or in Unix nanoseconds
+    #[arg(long, value_name = "EPOCH|TIME")]
+    from: Option<First>,
+    /// Save the place in this file, and resume from it if it exists
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// End after this many results of each query
+    #[arg(long, value_name = "N")]
+    count: Option<NonZeroU64>,
+    /// Write the proofs to this file, for `tickproof verify`
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+    /// Trust these PEM certificates for tls:// relays, in place of the system's
+    #[arg(long, value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+    /// Take every update over TCP
+    #[arg(long)]
+    no_datagrams: bool,
+    /// The queries, each in quotes
+    #[arg(required = true, value_name = "QUERY")]
+    queries: Vec<String>,
+}
+
+fn relay_address(text: &str) -> Result<String, &'static str> {
+    match text.strip_prefix("tls://").unwrap_or(text).rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(text.into())
+        }
+        _ => Err("expected HOST:PORT or tls://HOST:PORT"),
+    }
+}
+
+fn bad_input(error: impl ToString) -> BadInput {
+    BadInput(error.to_string())
+}
+
+struct Watch {
+    client: Client,
+    display: Display,
+    cursor: Option<CursorFile>,
+    record: Option<RecordFile>,
+    /// How many results each query still owes.
+    owed: Vec<u64>,
+    ended: usize,
+}
+
+// The one worker waits for signals, even while this thread is stuck in a write.
+#[tokio::main(worker_threads = 1)]
+pub async fn run(args: Args) -> Result<()> {
+    let (stop, (stopping, mut stopped)) = (signals::stop()?, oneshot::channel());
+    tokio::spawn(async move {
+        stop.await;
+        let _ = stopping.send(());
+        tokio::time::sleep(LAST_WRITE).await;
+        std::process::exit(130);
+    });
+    let mut watch = Watch::new(&args)?;
+    let interrupted = loop {
+        tokio::select! {
+            biased;
+            _ = &mut stopped => break true,
+            () = watch.display.wants_refresh() => watch.display.refresh()?,
+            event = watch.client.next() => match event {
+                Some(event) => watch.deliver(event)?,
+                None => break false,
+            },
+        }
+    };
+    watch.display.refresh()?;
+    watch.record.as_ref().map(RecordFile::sync).transpose()?;
+    if watch.ended > 0 {
+        bail!("no relay would serve {} of the {} queries", watch.ended, args.queries.len());
+    }
+    if interrupted && args.count.is_some() { Err(Interrupted.into()) } else { Ok(()) }
+}
+
+impl Watch {
+    /// Checks all input before it touches a file.
+    fn new(args: &Args) -> Result<Self> {
+        let mut file = load_feed(&args.feed).map_err(bad_input)?;
+        for query in &args.queries {
+            query.parse().and_then(|query: Query| Plan::new(&file.feed, &query)).map_err(bad_input)?;
+        }
+        let open = |path: &PathBuf| {
+            CursorFile::open(path, &file.feed, &args.queries)
+                .map_err(|error| BadInput(format!("--cursor {}: {error}", path.display())))
+        };
+        let cursor = args.cursor.as_ref().map(open).transpose()?;
+        file.lowest_serial = file.lowest_serial.max(cursor.as_ref().map_or(0, CursorFile::lowest_serial));
+
+        let mut client = client(args, &file)?;
+        let from = args.from.map(|from| from.epoch(&file.feed));
+        for (number, query) in args.queries.iter().enumerate() {
+            let first = cursor.as_ref().and_then(|cursor| cursor.next_epoch(number)).or(from);
+            client.subscribe_from(query, first.map_or(Start::Now, Start::At))?;
+        }
+        let resumes = cursor
+            .as_ref()
+            .is_some_and(|cursor| (0..args.queries.len()).any(|query| cursor.next_epoch(query).is_some()));
+        let record =
+            args.record.as_deref().map(|path| RecordFile::open(path, &file.feed, resumes)).transpose()?;
+        let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
+        Ok(Self { client, display: Display::new(args.json, &args.queries), cursor, record, owed, ended: 0 })
+    }
+
+    /// Puts out `first` and the events that are ready behind it.
+    ///
+    /// The proofs are written before their results, and the cursor takes effect after them. So a kill at any
+    /// line can repeat this batch on a resume, and can skip nothing.
+    fn deliver(&mut self, first: Event) -> Result<()> {
+        let (mut batch, mut next) = (Vec::new(), Some(first));
+        while let Some(event) = next {
+            self.account(&event);
+            batch.push(event);
+            next = if batch.len() < MAX_BATCH { self.client.try_next() } else { None };
+        }
+        if let Some(record) = &mut self.record {
+            record.append(&self.client.take_recording())?;
+        }
+        if let Some(cursor) = &mut self.cursor {
+            cursor.prepare(self.client.lowest_serial()).context("cannot save the cursor")?;
+        }
+        for mut event in batch {
+            // The disk or the reader may have kept it waiting.
+            if let Event::Result { answer, fresh, .. } = &mut event {
+                *fresh &= self.client.is_fresh(answer);
+            }
+            self.display.show(event)?;
+        }
+        self.cursor.as_mut().map_or(Ok(()), CursorFile::commit).context("cannot save the cursor")
+    }
+
+    fn account(&mut self, event: &Event) {
+        match event {
+            Event::Result { query, answer, .. } => {
+                let owed = &mut self.owed[query.0 as usize];
+                if let Some(cursor) = &mut self.cursor {
+                    cursor.advance(query.0 as usize, answer.epoch());
+                }
+                *owed -= 1;
+                if *owed == 0 {
+                    self.client.unsubscribe(*query);
+                }
+            }
+            Event::Ended { .. } => self.ended += 1,
+            _ => {}
+        }
+    }
+}
+
+fn client(args: &Args, file: &FeedFile) -> Result<Client> {
+    let mut options =
+        Options { datagrams: !args.no_datagrams, record: args.record.is_some(), ..Options::new(file) };
+    if !args.relays.is_empty() {
+        options.relays = args.relays.iter().map(|relay| relay.as_str().into()).collect();
+        (options.choice, options.follow_list) = (Choice::InOrder, false);
+    } else if file.relays.is_empty() {
+        bail!(BadInput(format!("{} lists no relay; name one with --relay HOST:PORT", args.feed.display())));
+    }
+    let mut client = Client::with(options);
+    if let Some(path) = &args.tls_ca {
+        let trusted = fs::read(path).map_err(bad_input).and_then(|pem| client.trust(&pem).map_err(bad_input));
+        trusted.with_context(|| format!("--tls-ca {}", path.display()))?;
+    }
+    Ok(client)
+}

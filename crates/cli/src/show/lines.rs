@@ -1,0 +1,71 @@
+//! Plain lines for a pipe or a file. Each stands alone, so `grep` and `awk` work on them.
+
+use std::io::Write;
+
+use tickproof_client::{Answer, Content, Event, Trade};
+use tickproof_json::write_decimal;
+
+use super::{cell, harmless, notice, timestamp};
+
+const IN_MEMORY: &str = "a Vec takes any write";
+
+/// Appends an event's lines.
+pub fn write_event(out: &mut Vec<u8>, event: &Event) {
+    match event {
+        Event::Result { query, answer, fresh, .. } => {
+            write_result(out, query.0, answer, if *fresh { "fresh" } else { "stale" });
+        }
+        _ => writeln!(out, "# {}", notice(event).unwrap_or_default()).expect(IN_MEMORY),
+    }
+}
+
+/// Appends a line for each row, or for a window of trades one for its size and one for each that entered.
+pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) {
+    let prefix = format!("{:.3} {mark} query={query} epoch={}", timestamp(answer.end_ns()), answer.epoch());
+    match answer.content() {
+        Content::Rows(rows) if rows.iter().len() == 0 => writeln!(out, "{prefix} rows=0").expect(IN_MEMORY),
+        Content::Rows(rows) => {
+            for row in rows.iter() {
+                out.extend_from_slice(prefix.as_bytes());
+                row.values().for_each(|(column, value)| write_field(out, column.name(), &cell(value)));
+                out.push(b'\n');
+            }
+        }
+        Content::Trades(change) => {
+            let (size, expired, added) = (change.size, change.expired, change.added.len());
+            writeln!(out, "{prefix} size={size} expired={expired} added={added}").expect(IN_MEMORY);
+            for trade in &change.added {
+                out.extend_from_slice(prefix.as_bytes());
+                write_trade(out, trade);
+            }
+        }
+    }
+}
+
+fn write_trade(out: &mut Vec<u8>, trade: &Trade) {
+    write!(out, " seq={} time={:.9}", trade.seq.0, timestamp(trade.time_ns)).expect(IN_MEMORY);
+    write_field(out, "symbol", &harmless(&trade.symbol));
+    out.extend_from_slice(b" price=");
+    write_decimal(out, trade.price.into());
+    out.extend_from_slice(b" qty=");
+    write_decimal(out, trade.qty.into());
+    if let Some(side) = trade.side.name() {
+        write_field(out, "side", side);
+    }
+    if !trade.reference.is_empty() {
+        write_field(out, "ref", &harmless(&trade.reference));
+    }
+    out.push(b'\n');
+}
+
+/// Quotes a value that could otherwise pass for further fields.
+fn write_field(out: &mut Vec<u8>, name: &str, value: &str) {
+    for part in [" ", name, "="] {
+        out.extend_from_slice(part.as_bytes());
+    }
+    if value.contains(|character: char| character.is_whitespace() || matches!(character, '"' | '=')) {
+        write!(out, "{value:?}").expect(IN_MEMORY);
+    } else {
+        out.extend_from_slice(value.as_bytes());
+    }
+}

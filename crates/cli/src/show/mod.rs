@@ -1,0 +1,53 @@
+//! Results and notices for people to read: a live [`Screen`] in a terminal, and [`lines`] elsewhere.
+
+pub mod lines;
+mod screen;
+
+use std::borrow::Cow;
+
+use jiff::Timestamp;
+pub use screen::Screen;
+use tickproof_client::{Event, Value};
+use tickproof_json::is_harmless;
+
+/// Someone else's text, with whatever a terminal would obey written as an escape.
+pub fn harmless(text: &str) -> Cow<'_, str> {
+    if text.chars().all(is_harmless) {
+        return text.into();
+    }
+    let shown = |character: char| match is_harmless(character) {
+        true => character.to_string(),
+        false => character.escape_default().to_string(),
+    };
+    text.chars().map(shown).collect()
+}
+
+/// Any event but a result, as a harmless sentence.
+pub fn notice(event: &Event) -> Option<String> {
+    let text = match event {
+        Event::Result { .. } => return None,
+        Event::Stale { query } => format!("stale: query {} has no fresh result", query.0),
+        Event::Ended { query, reason } => format!("ended: query {}: {reason}", query.0),
+        Event::Rejected { relay, rejection } => format!("rejected a message from {relay}: {rejection}"),
+        Event::Refused { relay, query: None, reason, .. } => format!("refused by {relay}: {reason}"),
+        Event::Refused { relay, query: Some(query), reason, .. } => {
+            format!("refused by {relay}: query {}: {reason}", query.0)
+        }
+        Event::Unreachable { relay, reason } => format!("cannot reach {relay}: {reason}"),
+        Event::Switched { from, to, reason } => format!("switched from {from} to {to}: {reason}"),
+    };
+    Some(harmless(&text).into_owned())
+}
+
+fn timestamp(time_ns: u64) -> Timestamp {
+    Timestamp::from_nanosecond(time_ns.into()).expect("64 bits of nanoseconds end in 2554")
+}
+
+fn cell(value: Value<'_>) -> Cow<'_, str> {
+    match value {
+        Value::Null => "null".into(),
+        Value::Symbol(symbol) => harmless(symbol),
+        Value::Count(count) => count.to_string().into(),
+        Value::Decimal(decimal) => decimal.to_string().into(),
+    }
+}

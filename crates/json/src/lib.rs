@@ -1,0 +1,164 @@
+//! The JSON form of a subscriber's events, for the command line and for bindings to other languages.
+//!
+//! Decimals and nanoseconds are strings, since a JSON number would lose digits in most readers. The output has
+//! no line break and nothing that a terminal would obey.
+
+mod text;
+
+pub use text::{is_harmless, write_decimal};
+use tickproof_core::subscriber::Event;
+use tickproof_core::wire::Refusal;
+use tickproof_core::{Answer, Change, Content, Rows, Trade, Value};
+
+use crate::text::{write_integer, write_string};
+
+/// Appends an event as one JSON object.
+pub fn write_event(out: &mut Vec<u8>, event: &Event) {
+    let kind = match event {
+        Event::Result { query, answer, fresh, relay, .. } => {
+            return write_result(out, query.0, answer, *fresh, Some(relay));
+        }
+        Event::Stale { .. } => "stale",
+        Event::Ended { .. } => "ended",
+        Event::Rejected { .. } => "rejected",
+        Event::Refused { .. } => "refused",
+        Event::Unreachable { .. } => "unreachable",
+        Event::Switched { .. } => "switched",
+    };
+    out.extend_from_slice(br#"{"event":"#);
+    write_string(out, kind);
+    if let Some(query) = event.query() {
+        integer_field(out, "query", query.0.into());
+    }
+    let mut field = |name, value: &str| string_field(out, name, value);
+    match event {
+        Event::Result { .. } | Event::Stale { .. } => {}
+        Event::Ended { reason, .. } => field("reason", reason),
+        Event::Rejected { relay, rejection } => {
+            field("relay", relay);
+            field("reason", &rejection.to_string());
+        }
+        Event::Refused { relay, refusal, reason, .. } => {
+            field("relay", relay);
+            field("refusal", refusal_name(*refusal));
+            field("reason", reason);
+        }
+        Event::Unreachable { relay, reason } => {
+            field("relay", relay);
+            field("reason", reason);
+        }
+        Event::Switched { from, to, reason } => {
+            field("from", from);
+            field("to", to);
+            field("reason", reason);
+        }
+    }
+    out.push(b'}');
+}
+
+/// Appends a `result` event. One from a recording has no relay.
+pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, fresh: bool, relay: Option<&str>) {
+    out.extend_from_slice(br#"{"event":"result""#);
+    integer_field(out, "query", query.into());
+    integer_field(out, "epoch", answer.epoch().0);
+    out.extend_from_slice(br#","end_ns":""#);
+    write_integer(out, answer.end_ns());
+    out.extend_from_slice(if fresh { br#"","fresh":true"# } else { br#"","fresh":false"# });
+    if let Some(relay) = relay {
+        string_field(out, "relay", relay);
+    }
+    match answer.content() {
+        Content::Rows(rows) => write_rows(out, rows),
+        Content::Trades(change) => write_change(out, change),
+    }
+    out.push(b'}');
+}
+
+fn refusal_name(refusal: Refusal) -> &'static str {
+    match refusal {
+        Refusal::Busy => "busy",
+        Refusal::OverLimit => "over_limit",
+        Refusal::HistoryGone => "history_gone",
+        Refusal::Invalid => "invalid",
+        Refusal::Draining => "draining",
+    }
+}
+
+fn write_rows(out: &mut Vec<u8>, rows: &Rows) {
+    write_name(out, b',', "rows");
+    write_list(out, rows.iter(), |out, row| {
+        for (index, (column, value)) in row.values().enumerate() {
+            write_name(out, if index == 0 { b'{' } else { b',' }, column.name());
+            match value {
+                Value::Null => out.extend_from_slice(b"null"),
+                Value::Symbol(symbol) => write_string(out, symbol),
+                Value::Count(count) => write_integer(out, count),
+                Value::Decimal(decimal) => {
+                    out.push(b'"');
+                    write_decimal(out, decimal);
+                    out.push(b'"');
+                }
+            }
+        }
+        out.push(b'}');
+    });
+}
+
+fn write_change(out: &mut Vec<u8>, change: &Change) {
+    if change.reset {
+        out.extend_from_slice(br#","reset":true"#);
+    }
+    integer_field(out, "size", change.size);
+    integer_field(out, "expired", change.expired);
+    write_name(out, b',', "added");
+    write_list(out, change.added.iter(), write_trade);
+}
+
+fn write_trade(out: &mut Vec<u8>, trade: &Trade) {
+    out.extend_from_slice(br#"{"seq":"#);
+    write_integer(out, trade.seq.0);
+    out.extend_from_slice(br#","time_ns":""#);
+    write_integer(out, trade.time_ns);
+    out.extend_from_slice(br#"","symbol":"#);
+    write_string(out, &trade.symbol);
+    out.extend_from_slice(br#","price":""#);
+    write_decimal(out, trade.price.into());
+    out.extend_from_slice(br#"","qty":""#);
+    write_decimal(out, trade.qty.into());
+    out.extend_from_slice(br#"","side":"#);
+    match trade.side.name() {
+        Some(side) => write_string(out, side),
+        None => out.extend_from_slice(b"null"),
+    }
+    if !trade.reference.is_empty() {
+        string_field(out, "ref", &trade.reference);
+    }
+    out.push(b'}');
+}
+
+fn write_list<T>(out: &mut Vec<u8>, items: impl Iterator<Item = T>, write: impl Fn(&mut Vec<u8>, T)) {
+    out.push(b'[');
+    for (index, item) in items.enumerate() {
+        if index > 0 {
+            out.push(b',');
+        }
+        write(out, item);
+    }
+    out.push(b']');
+}
+
+fn write_name(out: &mut Vec<u8>, before: u8, name: &str) {
+    out.extend_from_slice(&[before, b'"']);
+    out.extend_from_slice(name.as_bytes());
+    out.extend_from_slice(b"\":");
+}
+
+fn integer_field(out: &mut Vec<u8>, name: &str, value: u64) {
+    write_name(out, b',', name);
+    write_integer(out, value);
+}
+
+fn string_field(out: &mut Vec<u8>, name: &str, value: &str) {
+    write_name(out, b',', name);
+    write_string(out, value);
+}
