@@ -56,6 +56,11 @@ impl View {
         Epoch(self.state.end)
     }
 
+    /// Every symbol that has traded.
+    pub fn symbols(&self) -> impl Iterator<Item = &str> {
+        self.state.lanes[1..].iter().map(|lane| &*lane.name)
+    }
+
     /// The newest epoch, unless this is the genesis.
     pub fn latest(&self) -> Option<&Arc<SignedEpoch>> {
         self.latest.as_ref()

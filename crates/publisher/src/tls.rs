@@ -21,6 +21,15 @@ const PROTOCOL: &[u8] = b"tickproof-exchange/1";
 /// The name in every node's certificate, for callers that take any node.
 pub const ANY_NODE: &str = "node.tickproof.invalid";
 
+/// The cryptography behind every TLS connection.
+#[allow(
+    deprecated,
+    reason = "ring lacks post-quantum key exchange, and builds in seconds with a C compiler alone"
+)]
+pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
 /// Whom a certificate was issued to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Identity {
@@ -91,7 +100,7 @@ impl Caller {
     /// Fails if the credentials do not parse.
     pub fn new(credentials: &Credentials, identity: Identity) -> io::Result<Self> {
         let (roots, chain, key) = credentials.parse()?;
-        let mut config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+        let mut config = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
             .map_err(io::Error::other)?;
@@ -117,11 +126,10 @@ impl Answerer {
     /// Fails if the credentials do not parse.
     pub fn new(credentials: &Credentials) -> io::Result<Self> {
         let (roots, chain, key) = credentials.parse()?;
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider())
             .build()
             .map_err(io::Error::other)?;
-        let mut config = ServerConfig::builder_with_provider(provider)
+        let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
             .map_err(io::Error::other)?;

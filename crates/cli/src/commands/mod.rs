@@ -1,8 +1,13 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod exchange;
 mod generate;
+mod init;
+mod keys;
+mod members;
 mod publish;
+mod publishers;
 mod up;
 mod verify;
 mod watch;
@@ -32,4 +37,9 @@ commands! {
     Watch => watch,
     Verify => verify,
     Generate => generate,
+    Init => init,
+    Exchange => exchange,
+    Keys => keys,
+    Publishers => publishers,
+    Members => members,
 }

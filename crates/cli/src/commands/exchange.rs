@@ -1,0 +1,34 @@
+//! `tickproof exchange`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tickproof_exchange::{Node, NodeFile, Options};
+
+use crate::exit::BadInput;
+use crate::signals;
+
+/// Run one exchange node
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's node.toml, from `init`
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Start without the members that do not answer. Use it once, and only if they are stopped and this
+    /// node or one that answers has every acknowledged trade: otherwise trades are lost and epochs signed twice
+    #[arg(long)]
+    vouch: bool,
+}
+
+// Signing and serving the feed have threads of their own. These replicate and take trades.
+#[tokio::main(worker_threads = 4)]
+pub async fn run(Args { config, vouch }: Args) -> Result<()> {
+    let stop = signals::stop()?;
+    let file = NodeFile::load(&config).map_err(|error| BadInput(format!("{error:#}")))?;
+    let node = Node::start(file, Options { vouch, ..Options::default() }).await?;
+    tokio::select! {
+        error = node.failure() => return Err(error),
+        () = stop => node.stop().await,
+    }
+    Ok(())
+}

@@ -1,0 +1,45 @@
+//! `tickproof keys`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use tickproof_exchange::{DEFAULT_KEY_LIFE, Operator};
+
+const DAY_S: u64 = 24 * 3600;
+
+/// Change the exchange's signing key
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Switch every node to a new signing key, between two epochs of the live feed
+    Rotate {
+        /// operator.toml, from `init`
+        #[arg(long, value_name = "FILE")]
+        operator: PathBuf,
+        /// How long the new key may sign. The feed halts if it is not replaced by then
+        #[arg(long, default_value_t = DEFAULT_KEY_LIFE.as_secs() / DAY_S, value_parser = clap::value_parser!(u64).range(1..=36_500))]
+        days: u64,
+        /// Also make the feed.toml beside operator.toml refuse all earlier keys, as after a leak
+        #[arg(long)]
+        retire: bool,
+    },
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let Action::Rotate { operator, days, retire } = args.action;
+    let operator = Operator::load(operator)?;
+    let serial = operator.rotate_key(Duration::from_secs(days * DAY_S)).await?;
+    outln!("key {serial} signs from now on, for up to {days} days")?;
+    if retire {
+        operator.retire_keys_below(serial)?;
+        outln!("feed.toml now refuses earlier keys: hand it to relays and subscribers")?;
+    }
+    Ok(())
+}

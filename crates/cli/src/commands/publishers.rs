@@ -1,0 +1,51 @@
+//! `tickproof publishers`
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tickproof_exchange::Operator;
+
+/// Say who may publish trades
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Args)]
+struct Which {
+    /// operator.toml, from `init`
+    #[arg(long, value_name = "FILE")]
+    operator: PathBuf,
+    /// The publisher's name. The one that `init` makes is `first`
+    name: String,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Let a new publisher publish, and write its file
+    Add {
+        #[command(flatten)]
+        which: Which,
+        /// The secret file to create, for `publish --to`
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// End a publisher's connections and refuse its file from now on
+    Revoke(Which),
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    match args.action {
+        Action::Add { which: Which { operator, name }, out } => {
+            Operator::load(operator)?.add_publisher(&name, &out).await?;
+            outln!("{name} can publish with {}", out.display())?;
+        }
+        Action::Revoke(Which { operator, name }) => {
+            Operator::load(operator)?.revoke_publisher(&name).await?;
+            outln!("{name} can no longer publish")?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,109 @@
+//! What a node does for its operator.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tickproof_core::Keyring;
+
+use crate::command::{Command, Outcome};
+use crate::node::Shared;
+use crate::peer::{Member, NodeId};
+use crate::vault::WrappedKey;
+
+/// Every order is answered by the [`NodeStatus`] after it. All but the first are for the leader.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Status,
+    AddPublisher { name: String, id: u64 },
+    RevokePublisher { name: String },
+    Rotate(WrappedKey),
+    ReplaceMember { old: NodeId, new: NodeId, member: Member },
+}
+
+/// One node's view of itself and of the exchange.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node's number.
+    pub id: NodeId,
+    /// Whether it takes itself for the leader. A leader that is not `waiting` takes trades.
+    pub leading: bool,
+    /// Whether it has caught up and serves the feed.
+    pub serving: bool,
+    /// Why it does not do its work at present.
+    pub waiting: Option<String>,
+    /// Raft's term, which rises with every election.
+    pub term: u64,
+    /// The first epoch that it has not signed.
+    pub next_epoch: u64,
+    /// Trades committed since the genesis.
+    pub trades: u64,
+    /// The memory that the replicated log takes.
+    pub log_bytes: u64,
+    /// Files of history that it has yet to fetch from other members.
+    pub missing_files: u64,
+    /// The signing key's serial; 0 until the node has any history.
+    pub key_serial: u32,
+    /// The last epoch that this key may sign.
+    pub key_last_epoch: u64,
+    /// The members' addresses by number.
+    pub members: BTreeMap<NodeId, Member>,
+    /// The number for a new member.
+    pub unused_node_id: NodeId,
+    /// The publishers' names.
+    pub publishers: Vec<String>,
+}
+
+impl NodeStatus {
+    pub(crate) fn of(shared: &Shared) -> Self {
+        let Shared { id, consensus, .. } = shared;
+        let leading = *consensus.leader().borrow() == Some(*id);
+        let obstacle = shared.door.borrow().as_ref().err().filter(|_| leading).cloned();
+        let waiting = consensus.waiting().or(obstacle);
+        let members = consensus.members().borrow().addresses.clone();
+        let (next_epoch, missing_files) = (shared.signed.borrow().0, shared.outlet.missing_files());
+        let (term, log_bytes) = (consensus.elections(), consensus.log_bytes() as u64);
+        let ledger = shared.ledger.lock();
+        Self {
+            id: *id,
+            leading,
+            serving: shared.outlet.is_serving(),
+            waiting,
+            term,
+            next_epoch,
+            trades: ledger.trades,
+            log_bytes,
+            missing_files,
+            key_serial: ledger.delegation.map_or(0, |key| key.serial),
+            key_last_epoch: ledger.delegation.map_or(0, |key| key.last.0),
+            members,
+            unused_node_id: ledger.unused_node_id(),
+            publishers: ledger.streams.publishers(),
+        }
+    }
+}
+
+pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<NodeStatus> {
+    match order {
+        Order::Status => {}
+        Order::AddPublisher { name, id } => commit(shared, Command::AddPublisher { name, id }).await?,
+        Order::RevokePublisher { name } => commit(shared, Command::RevokePublisher { name }).await?,
+        Order::Rotate(key) => {
+            // Once committed, a key that does not open or verify would stop every node.
+            Keyring::new(shared.feed, 0).admit(key.signer(&shared.vault_key)?.delegation())?;
+            commit(shared, Command::Rotate(key)).await?;
+        }
+        Order::ReplaceMember { old, new, member } => {
+            ensure!(old != new && !shared.ledger.lock().is_retired(new), "exchange-{new} cannot join again");
+            shared.consensus.replace_member(old, new, member).await?;
+        }
+    }
+    Ok(NodeStatus::of(shared))
+}
+
+async fn commit(shared: &Shared, command: Command) -> Result<()> {
+    match shared.consensus.commit(command).await? {
+        Outcome::Done => Ok(()),
+        Outcome::Refused(reason) => bail!(reason),
+    }
+}

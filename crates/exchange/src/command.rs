@@ -1,0 +1,69 @@
+//! What the replicated log says.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tickproof_core::{Epoch, Nonce};
+use tickproof_publisher::protocol::{Open, Rows};
+
+use crate::peer::NodeId;
+use crate::vault::WrappedKey;
+
+/// One entry of the log. Applying the same entries gives every node the same heads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Adds to the open epoch, if that is `epoch`.
+    Add { epoch: Epoch, batches: Vec<Stamped>, nonce_roots: Vec<Nonce> },
+    /// Closes and signs the epochs before `until`, but none past the end of a page.
+    Seal { until: Epoch },
+    /// Gives a publisher's stream a writer.
+    Open { publisher: u64, open: Open },
+    /// Changes nothing; being committed without `node` is its whole point.
+    Boot { node: NodeId, boot: u64 },
+    /// Lets the holder of a certificate publish.
+    AddPublisher { name: String, id: u64 },
+    /// Stops it.
+    RevokePublisher { name: String },
+    /// The key signs from the open epoch on.
+    Rotate(WrappedKey),
+}
+
+/// A publisher's batch with its exchange time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamped {
+    pub(crate) time_ns: u64,
+    pub(crate) writer: u64,
+    pub(crate) rows: Rows,
+}
+
+/// What applying a command did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Done,
+    /// Nothing, for this reason.
+    Refused(String),
+}
+
+impl Command {
+    /// The size of the parts that can be large.
+    pub(crate) fn payload_bytes(&self) -> usize {
+        let Self::Add { batches, nonce_roots, .. } = self else { return 0 };
+        let trades: usize = batches.iter().map(|batch| batch.rows.trades.len()).sum();
+        trades + size_of_val(batches.as_slice()) + size_of_val(nonce_roots.as_slice())
+    }
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Add { epoch, batches, .. } => write!(f, "{} batches for epoch {epoch}", batches.len()),
+            other => write!(f, "{other:?}"),
+        }
+    }
+}
+
+impl From<Result<(), String>> for Outcome {
+    fn from(result: Result<(), String>) -> Self {
+        result.map_or_else(Self::Refused, |()| Self::Done)
+    }
+}

@@ -1,0 +1,82 @@
+//! The `raft` folder of a node's data, and its small files that are replaced whole.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::host::Host;
+
+/// Starts a replaced file, and stands for the version of everything in the folder.
+const FORMAT: &[u8; 8] = b"tpraft01";
+
+/// Where damaged files are kept for the operator.
+const DAMAGED: &str = "damaged";
+
+#[derive(Clone)]
+pub(crate) struct Folder {
+    pub(super) path: PathBuf,
+    pub(super) host: Arc<dyn Host>,
+    feed_id: Vec<u8>,
+}
+
+impl Folder {
+    pub(crate) fn open(data_dir: &Path, feed_id: &[u8], host: Arc<dyn Host>) -> Result<Self> {
+        let path = data_dir.join("raft");
+        fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        File::open(data_dir)?.sync_all()?;
+        Ok(Self { path, host, feed_id: feed_id.to_vec() })
+    }
+
+    /// Replaces a file durably. A crash leaves the old contents or the new.
+    pub(super) fn replace(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let mut bytes = postcard::to_extend(value, [FORMAT, self.feed_id.as_slice()].concat())?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let (path, draft) = (self.path.join(name), self.path.join(format!("{name}.new")));
+        let write = || {
+            let file = File::create(&draft)?;
+            self.host.write(&draft, &file, &bytes)?;
+            self.host.sync(&draft, &file)?;
+            fs::rename(&draft, &path)?;
+            self.sync()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Reads a replaced file; `None` if it is missing or damaged. An intact file of another version or
+    /// another feed is an error, since it is somebody's data.
+    pub(super) fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let path = self.path.join(name);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            other => other.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let intact =
+            bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
+        let Some((body, _)) = intact.filter(|(body, _)| body.len() > FORMAT.len()) else {
+            tracing::warn!(path = %path.display(), "a file is damaged");
+            return Ok(None);
+        };
+        ensure!(body.starts_with(FORMAT), "{} has a format that this version cannot read", path.display());
+        let value = body[FORMAT.len()..].strip_prefix(self.feed_id.as_slice());
+        let value = value.with_context(|| format!("{} belongs to another feed", path.display()))?;
+        Ok(Some(postcard::from_bytes(value).with_context(|| format!("cannot decode {}", path.display()))?))
+    }
+
+    /// Copies a file aside before it is cut or removed. If no other member has what it held, an
+    /// operator may still repair it.
+    pub(super) fn keep_damaged(&self, path: &Path) -> io::Result<()> {
+        let aside = self.path.join(DAMAGED);
+        fs::create_dir_all(&aside)?;
+        fs::copy(path, aside.join(path.file_name().unwrap_or_default())).map(drop)
+    }
+
+    /// Makes the creation, renaming and removal of files durable.
+    pub(super) fn sync(&self) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()
+    }
+}

@@ -1,0 +1,112 @@
+//! Applies committed entries to the [`Replica`], and compacts the log behind it.
+
+use std::io;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::EntryPayload;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use tokio::sync::watch;
+
+use super::log::Log;
+use super::snapshots::Snapshots;
+use super::types::{LogId, Raft, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::command::Outcome;
+use crate::replica::{PendingImage, Replica};
+
+/// While the log is smaller than this, the page before the snapshot stays in it, so that a follower
+/// that is a moment behind is not sent a snapshot.
+const ROOMY_LOG_BYTES: usize = 768 << 20;
+
+/// The latest page end. If the disk is slower than the feed, some are passed over.
+pub(super) type PageEnd = Option<(SnapshotMeta, PendingImage)>;
+
+pub(crate) struct Machine {
+    replica: Replica,
+    applied: SnapshotMeta,
+    snapshots: Snapshots,
+    page_end: watch::Sender<PageEnd>,
+}
+
+impl Machine {
+    /// Starts empty; openraft then installs the snapshot from disk as it would a leader's.
+    pub(super) fn new(replica: Replica, snapshots: Snapshots, page_end: watch::Sender<PageEnd>) -> Self {
+        Self { replica, applied: SnapshotMeta::default(), snapshots, page_end }
+    }
+}
+
+fn fatal(error: anyhow::Error) -> io::Error {
+    io::Error::other(format!("{error:#}"))
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Snapshots;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.applied.last_log_id = Some(entry.log_id);
+            let outcome = match entry.payload {
+                EntryPayload::Blank => Outcome::Done,
+                EntryPayload::Normal(command) => self.replica.apply(command).await.map_err(fatal)?,
+                EntryPayload::Membership(membership) => {
+                    self.replica.set_members(membership.nodes().map(|(id, _)| *id).collect());
+                    self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                    Outcome::Done
+                }
+            };
+            if let Some(image) = self.replica.take_image() {
+                self.page_end.send_replace(Some((self.applied.clone(), image)));
+            }
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+            // A long backlog must not keep heartbeats from this thread.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Snapshots {
+        self.snapshots.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Bytes) -> io::Result<()> {
+        self.replica.restore(&image).await.map_err(fatal)?;
+        self.applied = meta.clone();
+        self.snapshots.save_in_background(meta.clone(), image).await.map_err(fatal)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.snapshots.current())
+    }
+}
+
+/// Saves a snapshot once a page's files are durable, and only then drops the entries that made them.
+pub(super) async fn compact(
+    raft: &Raft,
+    log: &Log,
+    snapshots: &Snapshots,
+    mut page_ends: watch::Receiver<PageEnd>,
+) -> Result<()> {
+    while page_ends.changed().await.is_ok() {
+        let Some((meta, pending)) = page_ends.borrow_and_update().clone() else { continue };
+        let Some(image) = pending.durable().await? else { continue };
+        let (previous, latest) = (snapshots.meta().last_log_id, meta.last_log_id);
+        snapshots.save_in_background(meta, image).await?;
+        raft.trigger().snapshot().await?;
+        raft.wait(None).metrics(|metrics| metrics.snapshot >= latest, "the snapshot is known").await?;
+        if let Some(through) = if log.bytes() < ROOMY_LOG_BYTES { previous } else { latest } {
+            raft.trigger().purge_log(through.index).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,162 @@
+//! What a starting node must learn before it takes part in Raft.
+//!
+//! Raft relies on every node remembering its votes and its entries, and a node cannot tell that its
+//! disk is an old copy. So every start finds a [`Floor`] that covers whatever earlier runs of this node
+//! may have promised. `docs/exchange.md` has the argument, and `tests/exchange/model.rs` checks it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::Consensus;
+use super::network::{Message, ask};
+use super::types::{Ballot, LogId, Members};
+use crate::peer::{Member, NodeId, Peer};
+
+/// How long a member has to answer in one round.
+const ANSWER_TIME: Duration = Duration::from_millis(500);
+
+/// The pause after a round that settled nothing.
+const RETRY: Duration = Duration::from_millis(50);
+
+/// A node that was vouched for still gives the others this long to answer.
+const VOUCH_GRACE: Duration = Duration::from_secs(3);
+
+/// What a member says about itself, even while it recovers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Standing {
+    /// Random, and new at every start.
+    pub(super) boot: u64,
+    pub(super) ballot: Option<Ballot>,
+    pub(super) last: Option<LogId>,
+    /// False while it knows that its disk lost something.
+    pub(super) whole: bool,
+    pub(super) leading: bool,
+    pub(super) members: Members,
+}
+
+/// The node supports no lower ballot, and votes for no candidate, itself included, whose log ends lower.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Floor {
+    pub(super) ballot: Option<Ballot>,
+    pub(super) last: Option<LogId>,
+}
+
+/// The standings heard in one round, this node's among them.
+type Round = BTreeMap<NodeId, Standing>;
+
+/// The membership in the most advanced log.
+fn members(round: &Round) -> Option<&Members> {
+    let with_history = round.values().filter(|standing| standing.last.is_some());
+    with_history.max_by_key(|standing| standing.last).map(|standing| &standing.members)
+}
+
+fn highest(round: &Round) -> Floor {
+    Floor {
+        ballot: round.values().map(|standing| standing.ballot).max().flatten(),
+        last: round.values().map(|standing| standing.last).max().flatten(),
+    }
+}
+
+/// The floor that two consecutive rounds establish, or why they do not.
+///
+/// Every voter must answer: one left out may be the leader, about to commit an entry on the strength
+/// of this node's forgotten copy. None may restart between the rounds: that leader could commit and
+/// then lose its own disk, all between the answers of a single round.
+fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
+    let members =
+        members(round).ok_or("no member that answers has any history, and only `init` starts one")?;
+    let voters_where = |test: &dyn Fn(&NodeId) -> bool| {
+        members.voters.iter().filter(|id| test(id)).map(|id| format!("exchange-{id}")).collect::<Vec<_>>()
+    };
+    let silent = voters_where(&|id| !round.contains_key(id));
+    if !silent.is_empty() {
+        return Err(format!(
+            "no answer from {}, which may hold trades that this node acknowledged and no longer has; \
+             if that is certainly not so, restart this node with --vouch",
+            silent.join(", ")
+        ));
+    }
+    let lost = voters_where(&|id| !round[id].whole);
+    if lost.len() >= members.majority {
+        return Err(format!(
+            "the disks of {} are empty or damaged, so acknowledged trades may be lost; restore one, \
+             or restart this node with --vouch to go on from what is left",
+            lost.join(", ")
+        ));
+    }
+    match voters_where(&|id| earlier.get(id).is_none_or(|before| before.boot != round[id].boot)).is_empty() {
+        true => Ok(highest(round)),
+        false => Err("asking the other members how far their logs go".into()),
+    }
+}
+
+/// Asks the members for their standings, round after round.
+pub(super) struct Survey<'a> {
+    consensus: &'a Consensus,
+    peers: BTreeMap<NodeId, Peer>,
+    round: Round,
+}
+
+impl<'a> Survey<'a> {
+    /// `seeds` are the members that the node's configuration names; the others are learnt.
+    pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>) -> Self {
+        let mut survey = Self { consensus, peers: BTreeMap::new(), round: Round::new() };
+        survey.meet(seeds);
+        survey
+    }
+
+    fn meet(&mut self, addresses: &BTreeMap<NodeId, Member>) {
+        for (&id, address) in addresses.iter().filter(|(id, _)| **id != self.consensus.id) {
+            self.peers.entry(id).or_insert_with(|| self.consensus.dialer.peer(id, address));
+        }
+    }
+
+    /// Runs one more round.
+    pub(super) async fn next_round(&mut self) -> Result<Floor, String> {
+        let answers = join_all(self.peers.iter_mut().map(|(&id, peer)| async move {
+            ask(peer, Message::Standing, ANSWER_TIME).await.ok().map(|standing| (id, standing))
+        }));
+        let mut round: Round = answers.await.into_iter().flatten().collect();
+        round.insert(self.consensus.id, self.consensus.standing());
+        if let Some(members) = members(&round) {
+            self.meet(&members.addresses);
+        }
+        let earlier = std::mem::replace(&mut self.round, round);
+        floor(&earlier, &self.round)
+    }
+
+    /// Finds a floor, however long that takes. Raft must not be running on this node.
+    pub(super) async fn first_floor(&mut self, vouched: bool) -> Floor {
+        let started = Instant::now();
+        self.next_round().await.ok();
+        loop {
+            let reason = match self.next_round().await {
+                Ok(floor) => return floor,
+                Err(reason) => reason,
+            };
+            if let Some(floor) = self.commit_boot().await {
+                return floor;
+            }
+            if vouched && started.elapsed() > VOUCH_GRACE && members(&self.round).is_some() {
+                tracing::warn!(reason, "going on only because the operator vouched");
+                return highest(&self.round);
+            }
+            self.consensus.wait_because(Some(reason));
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    /// Has a leader commit this run's boot id. This node takes no entries yet, so a majority without it
+    /// then holds an entry that is later than anything its earlier runs voted for or stored.
+    async fn commit_boot(&mut self) -> Option<Floor> {
+        let leaders = self.round.iter().filter(|(_, standing)| standing.leading);
+        let (leader, _) = leaders.max_by_key(|(_, standing)| standing.ballot)?;
+        let message = Message::Boot(self.consensus.boot);
+        let entry: LogId = ask(self.peers.get_mut(leader)?, message, ANSWER_TIME).await.ok()?;
+        Some(Floor { ballot: Some(entry.leader_id), last: Some(entry) })
+    }
+}

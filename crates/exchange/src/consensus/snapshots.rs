@@ -1,0 +1,62 @@
+//! The one snapshot that a node keeps: the replica as it was at the end of a page.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use openraft::RaftSnapshotBuilder;
+use parking_lot::Mutex;
+
+use super::folder::Folder;
+use super::types::{Snapshot, SnapshotMeta, Types};
+
+const SNAPSHOT_FILE: &str = "snapshot";
+
+/// A handle on the durable snapshot. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Snapshots {
+    /// Locked for the whole of a write.
+    folder: Arc<Mutex<Folder>>,
+    current: Arc<Mutex<Option<Snapshot>>>,
+}
+
+impl Snapshots {
+    pub(super) fn open(folder: Folder) -> Result<Self> {
+        let current = folder.read(SNAPSHOT_FILE)?.map(|(meta, snapshot)| Snapshot { meta, snapshot });
+        Ok(Self { folder: Arc::new(Mutex::new(folder)), current: Arc::new(Mutex::new(current)) })
+    }
+
+    pub(super) fn current(&self) -> Option<Snapshot> {
+        self.current.lock().clone()
+    }
+
+    /// The current snapshot's place in the log; the default if there is no snapshot.
+    pub(super) fn meta(&self) -> SnapshotMeta {
+        self.current().map(|snapshot| snapshot.meta).unwrap_or_default()
+    }
+
+    /// Makes `image` the durable snapshot, unless a later one was saved meanwhile. Blocks.
+    pub(super) fn save(&self, meta: SnapshotMeta, image: Bytes) -> Result<()> {
+        let folder = self.folder.lock();
+        if meta.last_log_id > self.meta().last_log_id {
+            folder.replace(SNAPSHOT_FILE, &(&meta, &image))?;
+            *self.current.lock() = Some(Snapshot { meta, snapshot: image });
+        }
+        Ok(())
+    }
+
+    pub(super) async fn save_in_background(&self, meta: SnapshotMeta, image: Bytes) -> Result<()> {
+        let snapshots = self.clone();
+        tokio::task::spawn_blocking(move || snapshots.save(meta, image)).await?
+    }
+}
+
+/// Snapshots can be taken only at page ends, so building one means telling openraft of the latest.
+impl RaftSnapshotBuilder<Types> for Snapshots {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        self.current().ok_or_else(|| io::Error::other("there is no snapshot yet"))
+    }
+}

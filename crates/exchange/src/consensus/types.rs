@@ -1,0 +1,54 @@
+//! openraft's types as this exchange instantiates them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Command, Outcome};
+use crate::peer::{Member, NodeId};
+
+openraft::declare_raft_types!(pub(crate) Types: D = Command, R = Outcome, Node = Member);
+
+pub(super) type Raft = openraft::Raft<Types, super::machine::Machine>;
+pub(super) type Entry = alias::EntryOf<Types>;
+pub(super) type LogId = alias::LogIdOf<Types>;
+pub(super) type Vote = alias::VoteOf<Types>;
+/// A term and a candidate. Ballots are totally ordered, and a node supports none below one that it has seen.
+pub(super) type Ballot = alias::LeaderIdOf<Types>;
+pub(super) type Membership = alias::MembershipOf<Types>;
+pub(super) type StoredMembership = alias::StoredMembershipOf<Types>;
+pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(super) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+
+/// Who the exchange's nodes are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Members {
+    /// Voters, and a replacement that is still catching up.
+    pub(crate) addresses: BTreeMap<NodeId, Member>,
+    /// While a member is being replaced, those before and those after.
+    pub(crate) voters: BTreeSet<NodeId>,
+    /// The fewest voters that can commit. Zero if the membership is not known yet.
+    pub(crate) majority: usize,
+}
+
+impl From<&Membership> for Members {
+    fn from(membership: &Membership) -> Self {
+        let majorities = membership.get_joint_config().iter().map(|voters| voters.len() / 2 + 1);
+        Self {
+            addresses: membership.nodes().map(|(id, node)| (*id, node.clone())).collect(),
+            voters: membership.voter_ids().collect(),
+            majority: majorities.min().unwrap_or(0),
+        }
+    }
+}
+
+/// About what an entry costs in memory and on the wire.
+pub(super) fn entry_bytes(entry: &Entry) -> usize {
+    let payload = match &entry.payload {
+        openraft::EntryPayload::Normal(command) => command.payload_bytes(),
+        _ => 0,
+    };
+    size_of::<Entry>() + payload
+}

@@ -1,0 +1,163 @@
+//! The configuration files of nodes and of the operator.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tickproof_core::{Feed, FeedFile};
+use tickproof_forest::Retention;
+use tickproof_publisher::PublisherFile;
+use tickproof_publisher::tls::{Credentials, Identity};
+
+use crate::authority::Authority;
+use crate::peer::{Member, NodeId};
+use crate::topology::NodeAddresses;
+use crate::vault::Secret;
+
+pub(crate) const FEED_FILE: &str = "feed.toml";
+
+/// A publisher's default wait for a leader: long enough for a machine to restart.
+const PATIENCE_S: u64 = 120;
+
+/// `node.toml`: all that one node needs besides its data. It is secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    /// The node's number.
+    pub id: NodeId,
+    /// Its data folder. In the file, a relative path starts at the file's folder.
+    pub data_dir: PathBuf,
+    /// Seconds after which it deletes trades; by default it never does.
+    pub retention_s: Option<u64>,
+    pub(crate) vault_key: Secret,
+    /// What it binds, and where others reach it.
+    pub addresses: NodeAddresses,
+    pub(crate) feed: Feed,
+    /// Whom it asks at a start. It learns of later members from these.
+    pub(crate) members: BTreeMap<NodeId, Member>,
+    pub(crate) tls: Credentials,
+}
+
+impl NodeFile {
+    /// Reads the file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut file: Self = read_toml(path)?;
+        file.data_dir = path.with_file_name("").join(&file.data_dir);
+        Ok(file)
+    }
+
+    pub(crate) fn retention(&self) -> Retention {
+        let Some(seconds) = self.retention_s else { return Retention::FOR_EVER };
+        let trades_epochs = seconds.saturating_mul(1_000_000_000).div_ceil(self.feed.epoch_ns);
+        // Summaries outlast trades as they do on a relay, whose 24-hour windows are filled from here.
+        Retention { trades_epochs, pages_epochs: trades_epochs.saturating_mul(20) }
+    }
+}
+
+/// Where one node's files were written.
+#[derive(Clone, Debug)]
+pub struct NodeFiles {
+    /// `exchange-` and its number.
+    pub name: String,
+    /// Its `node.toml`.
+    pub config: PathBuf,
+    /// Its data folder.
+    pub data_dir: PathBuf,
+    /// Its TLS address.
+    pub address: String,
+}
+
+/// `operator.toml`: the secrets that reach no node.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct OperatorFile {
+    pub(crate) root_key: Secret,
+    pub(crate) vault_key: Secret,
+    pub(crate) retention_s: Option<u64>,
+    pub(crate) authority: Authority,
+    pub(crate) feed: Feed,
+    pub(crate) members: BTreeMap<NodeId, Member>,
+}
+
+pub(crate) fn node_dir(dir: &Path, id: NodeId) -> PathBuf {
+    dir.join(format!("exchange-{id}"))
+}
+
+impl OperatorFile {
+    /// Writes `dir/exchange-ID/node.toml`.
+    pub(crate) fn write_node(&self, dir: &Path, id: NodeId, addresses: &NodeAddresses) -> Result<NodeFiles> {
+        let file = NodeFile {
+            id,
+            data_dir: "data".into(),
+            retention_s: self.retention_s,
+            vault_key: self.vault_key.clone(),
+            addresses: addresses.clone(),
+            feed: self.feed,
+            members: self.members.clone(),
+            tls: self.authority.issue(Identity::Node(id))?,
+        };
+        let dir = node_dir(dir, id);
+        fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let config = dir.join("node.toml");
+        create_secret(&config, &file)?;
+        let (name, address) = (format!("exchange-{id}"), addresses.address.clone());
+        Ok(NodeFiles { name, config, data_dir: dir.join(file.data_dir), address })
+    }
+
+    /// Writes a publisher's file, and returns the number that the exchange must be told.
+    pub(crate) fn write_publisher(&self, path: &Path) -> Result<u64> {
+        // TOML's integers are signed.
+        let id = rand::random::<u64>() >> 1;
+        let nodes = self.members.values().map(|member| member.address.clone()).collect();
+        let tls = self.authority.issue(Identity::Publisher(id))?;
+        create_secret(path, &PublisherFile { id, nodes, patience_s: PATIENCE_S, tls })?;
+        Ok(id)
+    }
+}
+
+/// Errors name the file and the line, and never quote it, since it may be secret.
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    toml::from_str(&text).map_err(|error| {
+        let line = error
+            .span()
+            .map_or(0, |span| text.bytes().take(span.start).filter(|byte| *byte == b'\n').count());
+        anyhow!("{}, line {}: {}", path.display(), line + 1, error.message())
+    })
+}
+
+/// Writes a new file that only its owner can read. It never overwrites one.
+pub(crate) fn create_secret(path: &Path, contents: &impl Serialize) -> Result<()> {
+    create(path, &toml::to_string(contents)?, 0o600)
+}
+
+pub(crate) fn replace_secret(path: &Path, contents: &impl Serialize) -> Result<()> {
+    replace(path, &toml::to_string(contents)?, 0o600)
+}
+
+pub(crate) fn replace_feed_file(dir: &Path, feed: &FeedFile) -> Result<()> {
+    replace(&dir.join(FEED_FILE), &feed.to_string(), 0o644)
+}
+
+fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        File::open(path.with_file_name("."))?.sync_all()
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let draft = path.with_extension(format!("{:08x}", rand::random::<u32>()));
+    create(&draft, text, mode)?;
+    fs::rename(&draft, path)
+        .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
+        .with_context(|| format!("cannot replace {}", path.display()))
+}

@@ -1,0 +1,146 @@
+//! Starts a feed: its keys, its configuration files and each node's first snapshot.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Digest, Epoch, FORMAT_VERSION, Feed, FeedFile, PublicKey, RootKey, Signer};
+use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
+
+use crate::authority::Authority;
+use crate::consensus::{Consensus, Folder};
+use crate::files::{self, FEED_FILE, NodeFiles, OperatorFile};
+use crate::host::{Host, RealHost};
+use crate::ledger::{Ledger, OpenEpoch};
+use crate::sealer::FOREST_DIR;
+use crate::topology::Topology;
+use crate::vault::{Secret, WrappedKey};
+
+/// How long a signing key may sign, unless the operator says otherwise: a year, with time to spare.
+pub const DEFAULT_KEY_LIFE: Duration = Duration::from_secs(400 * 24 * 3600);
+
+/// The name of the publisher that `publisher.toml` is for.
+const FIRST_PUBLISHER: &str = "first";
+
+/// Writes `feed.toml`, `publisher.toml`, `operator.toml` and a folder for each node into `dir`.
+/// Nothing else starts a history, and no existing file is overwritten.
+pub fn init(dir: &Path, topology: &Topology) -> Result<Vec<NodeFiles>> {
+    init_with_history(dir, topology, |_, _, _| Ok(()))
+}
+
+/// Like [`init`], but first lets `write_history` extend the forest by whole pages that end in the past.
+/// Every node starts from them.
+pub fn init_with_history(
+    dir: &Path,
+    topology: &Topology,
+    write_history: impl FnOnce(&Feed, &mut Forest, &Signer) -> Result<()>,
+) -> Result<Vec<NodeFiles>> {
+    topology.check()?;
+    let [operator_path, publisher_path] = ["operator.toml", "publisher.toml"].map(|name| dir.join(name));
+    let node_dirs = (0..topology.exchange.len() as u64).map(|id| files::node_dir(dir, id));
+    for path in
+        [dir.join(FEED_FILE), operator_path.clone(), publisher_path.clone()].into_iter().chain(node_dirs)
+    {
+        ensure!(
+            !path.exists(),
+            "{} exists already, and a new feed needs a folder without one",
+            path.display()
+        );
+    }
+    let (now_ns, epoch_ns) = (RealHost.wall_ns(), topology.epoch_ms * 1_000_000);
+    let genesis_ns = topology.genesis_ns.unwrap_or(now_ns) / epoch_ns * epoch_ns;
+    let root_key = Secret::random();
+    let feed = Feed {
+        id: Digest(rand::random()),
+        root_key: RootKey::new(&root_key.0).public(),
+        genesis_ns,
+        epoch_ns,
+    };
+    let operator = OperatorFile {
+        root_key,
+        vault_key: Secret::random(),
+        retention_s: topology.retention_s,
+        authority: Authority::generate()?,
+        feed,
+        members: (0..).zip(topology.exchange.iter().map(|node| node.member())).collect(),
+    };
+    let nodes = (0..).zip(&topology.exchange).map(|(id, addresses)| operator.write_node(dir, id, addresses));
+    let nodes = nodes.collect::<Result<Vec<_>>>()?;
+
+    let key = operator.new_signing_key(1, Epoch(0), DEFAULT_KEY_LIFE);
+    let forest_dir = nodes[0].data_dir.join(FOREST_DIR);
+    let mut forest = Forest::create(&forest_dir, feed, Retention::FOR_EVER)?;
+    write_history(&feed, &mut forest, &key.signer(&operator.vault_key)?)?;
+    forest.flush()?;
+    let view = forest.view();
+    drop(forest);
+    ensure!(view.end().0.is_multiple_of(PAGE_EPOCHS), "history must be whole pages of {PAGE_EPOCHS} epochs");
+    ensure!(
+        view.end() <= feed.epoch_at(RealHost.wall_ns()).unwrap_or_default(),
+        "history must end in the past"
+    );
+
+    let mut ledger = Ledger::default();
+    ledger.open = OpenEpoch::new(view.end());
+    ledger.trades = view.latest().map_or(0, |epoch| epoch.details.trade_count);
+    ledger.key = Some(key);
+    ledger.set_members(operator.members.keys().copied().collect());
+    let publisher = operator.write_publisher(&publisher_path)?;
+    ledger.streams.add_publisher(FIRST_PUBLISHER.into(), publisher).map_err(anyhow::Error::msg)?;
+    let checkpoint = view.checkpoint().map(|checkpoint| checkpoint.to_bytes());
+    let image = crate::replica::image(&postcard::to_stdvec(&ledger)?, checkpoint.as_deref())?;
+    for node in &nodes[1..] {
+        link_tree(&forest_dir, &node.data_dir.join(FOREST_DIR))
+            .context("cannot share the history among the nodes")?;
+    }
+    for node in &nodes {
+        let folder = Folder::open(&node.data_dir, &feed.id.0, Arc::new(RealHost))?;
+        Consensus::create(folder, &operator.members, image.clone())?;
+    }
+
+    files::create_secret(&operator_path, &operator)?;
+    let upstreams = topology.exchange.iter().map(|node| node.feed.clone()).collect();
+    let relays = topology.relays.clone();
+    // Written last, so that its presence means that all the rest is there.
+    files::replace_feed_file(
+        dir,
+        &FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 1, upstreams, relays },
+    )?;
+    Ok(nodes)
+}
+
+impl OperatorFile {
+    /// Makes a key that may sign from epoch `first` until `life` from now.
+    pub(crate) fn new_signing_key(&self, serial: u32, first: Epoch, life: Duration) -> WrappedKey {
+        let until_ns = RealHost.wall_ns().saturating_add(life.as_nanos().try_into().unwrap_or(u64::MAX));
+        let last = self.feed.epoch_at(until_ns).unwrap_or_default().max(first);
+        let secret = Secret::random();
+        let delegation = RootKey::new(&self.root_key.0).delegate(
+            &self.feed,
+            serial,
+            PublicKey::of(&secret.0),
+            first,
+            last,
+        );
+        WrappedKey::wrap(&self.vault_key, &secret, &delegation)
+    }
+}
+
+/// The forest never changes a file in place, so nodes on one disk can share them.
+fn link_tree(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if entry.file_type()?.is_dir() {
+            link_tree(&from, &to)?;
+        } else if fs::hard_link(&from, &to).is_err() {
+            fs::copy(&from, &to)?;
+            fs::File::open(&to)?.sync_all()?;
+        }
+    }
+    fs::File::open(to)?.sync_all()
+}

@@ -1,0 +1,122 @@
+//! The replicated state apart from the trades themselves. It is a pure function of the log.
+
+mod streams;
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use tickproof_core::{Delegation, Epoch, Feed, MAX_SYMBOLS, Symbol};
+use tickproof_forest::{Batch, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
+use tickproof_publisher::Ack;
+use tickproof_publisher::protocol::Rows;
+
+pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
+use crate::command::Stamped;
+use crate::peer::NodeId;
+use crate::vault::WrappedKey;
+
+/// The most that a trade takes in an epoch's body, beyond the bytes that it was submitted in.
+const BODY_BYTES_PER_TRADE: usize = 36;
+
+/// What an epoch's trades may take of its body. The rest is for the segments' own bytes.
+const BODY_BUDGET: usize = MAX_BODY_BYTES - 160 * MAX_SYMBOLS;
+
+/// The epoch that takes trades, and how full it is.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct OpenEpoch {
+    pub(crate) epoch: Epoch,
+    body_bytes: usize,
+    nonce_roots: usize,
+}
+
+impl OpenEpoch {
+    pub(crate) fn new(epoch: Epoch) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+
+    /// Makes room for the rows, unless they must wait for the next epoch.
+    pub(crate) fn admit_rows(&mut self, rows: &Rows) -> bool {
+        let bytes = self.body_bytes + rows.trades.len() + rows.count as usize * BODY_BYTES_PER_TRADE;
+        (bytes <= BODY_BUDGET).then(|| self.body_bytes = bytes).is_some()
+    }
+
+    /// Makes room for one more root, if there is any.
+    pub(crate) fn admit_nonce_root(&mut self) -> bool {
+        (self.nonce_roots < MAX_NONCE_ROOTS).then(|| self.nonce_roots += 1).is_some()
+    }
+}
+
+/// Its default stands in until a snapshot is installed.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub(crate) open: OpenEpoch,
+    /// Trades so far, which is also the last sequence number.
+    pub(crate) trades: u64,
+    pub(crate) streams: Streams,
+    pub(crate) key: Option<WrappedKey>,
+    /// What `key` may sign.
+    #[serde(skip)]
+    pub(crate) delegation: Option<Delegation>,
+    /// A snapshot has them in its checkpoint.
+    #[serde(skip)]
+    pub(crate) symbols: FxHashSet<Symbol>,
+    last_time_ns: u64,
+    members: BTreeSet<NodeId>,
+    /// Former members, whose certificates no longer count.
+    retired: BTreeSet<NodeId>,
+}
+
+impl Ledger {
+    /// Sequences a batch into `open`, unless its stream does not expect it.
+    pub(crate) fn add(&mut self, feed: &Feed, batch: &Stamped, open: &mut Batch) -> Result<()> {
+        let Stamped { time_ns, writer, rows } = batch;
+        // Even an ignored batch counts, as it did for the leader that made room for it.
+        let admitted = self.open.admit_rows(rows);
+        let Some(stream) = self.streams.expecting(*writer, rows.first_row) else { return Ok(()) };
+        if !admitted || !has_room_for_symbols(&self.symbols, rows) {
+            let limit =
+                if admitted { format!("its {MAX_SYMBOLS} symbols") } else { "an epoch's size".into() };
+            stream.refusal =
+                Some(format!("the batch at row {} would take the feed past {limit}", rows.first_row));
+            return Ok(());
+        }
+        let epoch = self.open.epoch;
+        let time_ns = (*time_ns).max(self.last_time_ns).clamp(feed.start_ns(epoch), feed.end_ns(epoch) - 1);
+        for trade in rows.submissions() {
+            let trade = trade?;
+            if !self.symbols.contains(trade.symbol) {
+                self.symbols.insert(trade.symbol.into());
+            }
+            open.push(time_ns, &trade);
+        }
+        let (first_row, count) = (rows.first_row, u64::from(rows.count));
+        stream.record(Ack { first_row, count, first_seq: self.trades + 1, time_ns, epoch: epoch.0 });
+        self.trades += count;
+        self.last_time_ns = time_ns;
+        Ok(())
+    }
+
+    pub(crate) fn set_members(&mut self, members: BTreeSet<NodeId>) {
+        self.retired.extend(self.members.difference(&members));
+        self.members = members;
+    }
+
+    pub(crate) fn is_retired(&self, node: NodeId) -> bool {
+        self.retired.contains(&node)
+    }
+
+    /// The lowest number above that of every node that ever was a member.
+    pub(crate) fn unused_node_id(&self) -> NodeId {
+        self.members.union(&self.retired).max().map_or(0, |highest| highest + 1)
+    }
+}
+
+fn has_room_for_symbols(symbols: &FxHashSet<Symbol>, rows: &Rows) -> bool {
+    let new = || {
+        let names = rows.submissions().map_while(Result::ok).map(|trade| trade.symbol);
+        names.filter(|name| !symbols.contains(*name)).collect::<FxHashSet<_>>().len()
+    };
+    symbols.len() + rows.count as usize <= MAX_SYMBOLS || symbols.len() + new() <= MAX_SYMBOLS
+}

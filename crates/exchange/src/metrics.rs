@@ -1,0 +1,54 @@
+//! Prometheus metrics and the readiness check.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tickproof_core::Epoch;
+use tickproof_ops::{Endpoint, Registry, counter, gauge};
+
+use crate::admin::NodeStatus;
+use crate::node::Shared;
+
+pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
+    let mut registry = Registry::with_prefix("tickproof");
+
+    let mut count = |name, help, read: fn(&NodeStatus) -> u64| {
+        let shared = shared.clone();
+        counter(&mut registry, name, help, move || read(&NodeStatus::of(&shared)));
+    };
+    count("exchange_trades", "Trades committed since the genesis", |status| status.trades);
+    count("exchange_epochs", "Epochs signed since the genesis", |status| status.next_epoch);
+    count("exchange_elections", "Raft's term", |status| status.term);
+
+    let mut show = |name, help, read: fn(&Shared, &NodeStatus) -> f64| {
+        let shared = shared.clone();
+        gauge(&mut registry, name, help, move || read(&shared, &NodeStatus::of(&shared)));
+    };
+    show("exchange_leading", "1 on the leader", |_, status| status.leading.into());
+    show("exchange_waiting", "1 while the node does not do its work", |_, status| {
+        status.waiting.is_some().into()
+    });
+    show("exchange_log_bytes", "Memory that the replicated log takes", |_, status| status.log_bytes as f64);
+    show("exchange_missing_files", "History files still to fetch", |_, status| status.missing_files as f64);
+    show("exchange_key_serial", "The signing key's serial", |_, status| status.key_serial.into());
+    show(
+        "exchange_key_end_seconds",
+        "Unix time at which the signing key's delegation ends",
+        |shared, status| shared.feed.end_ns(Epoch(status.key_last_epoch)) as f64 / 1e9,
+    );
+    show(
+        "exchange_clock_offset_seconds",
+        "This clock minus exchange time; NaN without a majority",
+        |shared, _| {
+            let own_ns = shared.dialer.host.wall_ns();
+            shared
+                .clock
+                .now_ns()
+                .map_or(f64::NAN, |agreed_ns| own_ns.wrapping_sub(agreed_ns).cast_signed() as f64 / 1e9)
+        },
+    );
+
+    let shared = shared.clone();
+    let ready = move || NodeStatus::of(&shared).waiting.map_or(Ok(()), Err);
+    Endpoint::start(address, registry, ready).with_context(|| format!("cannot serve metrics on {address}"))
+}

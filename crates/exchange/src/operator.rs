@@ -1,0 +1,160 @@
+//! Looks after a running exchange with the secrets in `operator.toml`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures_util::future::join_all;
+use tickproof_core::{Epoch, Feed, FeedFile, RootKey};
+use tickproof_publisher::link::connect_tcp;
+use tickproof_publisher::tls::{Caller, Identity};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::admin::{NodeStatus, Order};
+use crate::files::{self, FEED_FILE, NodeFile, NodeFiles, OperatorFile};
+use crate::peer::NodeId;
+use crate::topology::NodeAddresses;
+
+/// How long a node has to report its status.
+const STATUS_TIME: Duration = Duration::from_secs(1);
+
+/// How long an order waits for an election.
+const LEADER_TIME: Duration = Duration::from_secs(10);
+
+/// How long the leader has to carry out an order, which may include a new member's catching up.
+const ORDER_TIME: Duration = Duration::from_secs(600);
+
+/// The operator's handle on an exchange.
+pub struct Operator {
+    path: PathBuf,
+    file: OperatorFile,
+    caller: Caller,
+}
+
+impl Operator {
+    /// Reads `operator.toml`. The folder that holds it is where `feed.toml` and new nodes' files are kept.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let file: OperatorFile = files::read_toml(path.as_ref())?;
+        let caller = Caller::new(&file.authority.issue(Identity::Operator)?, Identity::Operator)?;
+        Ok(Self { path: path.as_ref().into(), file, caller })
+    }
+
+    /// The feed that the exchange signs.
+    pub fn feed(&self) -> &Feed {
+        &self.file.feed
+    }
+
+    /// The key that subscribers pin.
+    pub fn root_key(&self) -> RootKey {
+        RootKey::new(&self.file.root_key.0)
+    }
+
+    /// Each member's address and status, in the order of their numbers.
+    pub async fn status(&self) -> Vec<(String, Result<NodeStatus>)> {
+        let asking = self.file.members.values().map(|member| async {
+            (member.address.clone(), self.send(&member.address, &Order::Status, STATUS_TIME).await)
+        });
+        join_all(asking).await
+    }
+
+    /// The node that takes trades at present, if any does.
+    pub async fn leader(&self) -> Option<NodeId> {
+        self.elected().await.filter(|(_, status)| status.waiting.is_none()).map(|(_, status)| status.id)
+    }
+
+    /// Writes a new publisher's file to `path`, and lets it publish.
+    pub async fn add_publisher(&self, name: &str, path: &Path) -> Result<()> {
+        let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+        if !(1..=64).contains(&name.len()) || !name.chars().all(plain) {
+            bail!("a publisher's name has 1 to 64 letters, digits, dots, hyphens and underscores");
+        }
+        let (leader, status) = self.wait_for_leader().await?;
+        if status.publishers.iter().any(|known| known == name) {
+            bail!("there is a publisher {name:?} already");
+        }
+        let id = self.file.write_publisher(path)?;
+        self.send(&leader, &Order::AddPublisher { name: name.into(), id }, ORDER_TIME).await.map(drop)
+    }
+
+    /// Ends a publisher's connections and refuses its certificate from now on.
+    pub async fn revoke_publisher(&self, name: &str) -> Result<()> {
+        let (leader, _) = self.wait_for_leader().await?;
+        self.send(&leader, &Order::RevokePublisher { name: name.into() }, ORDER_TIME).await.map(drop)
+    }
+
+    /// Switches all nodes, between two epochs, to a new signing key that lasts for `life`. Returns its serial.
+    pub async fn rotate_key(&self, life: Duration) -> Result<u32> {
+        let (leader, status) = self.wait_for_leader().await?;
+        let key = self.file.new_signing_key(status.key_serial + 1, Epoch(status.next_epoch), life);
+        Ok(self.send(&leader, &Order::Rotate(key), ORDER_TIME).await?.key_serial)
+    }
+
+    /// Makes `feed.toml` refuse every signing key below `serial`.
+    pub fn retire_keys_below(&self, serial: u32) -> Result<()> {
+        self.edit_feed_file(|feed| feed.lowest_serial = serial)
+    }
+
+    /// Writes the files of a node that is to replace a member. It starts with no data.
+    pub async fn prepare_member(&self, addresses: &NodeAddresses) -> Result<NodeFiles> {
+        addresses.check()?;
+        let (dir, (_, status)) = (self.dir(), self.wait_for_leader().await?);
+        let id = (status.unused_node_id..).find(|id| !files::node_dir(&dir, *id).exists());
+        self.file.write_node(&dir, id.context("no number is free")?, addresses)
+    }
+
+    /// Waits for the running node `new` to catch up, and gives it the place of `old`, which can never
+    /// return. Updates `operator.toml` and `feed.toml`. If interrupted, it can be repeated.
+    pub async fn replace_member(&mut self, old: NodeId, new: NodeId) -> Result<()> {
+        let member = NodeFile::load(&files::node_dir(&self.dir(), new).join("node.toml"))?.addresses.member();
+        let running = self.send(&member.address, &Order::Status, STATUS_TIME).await.map(|status| status.id);
+        if running.with_context(|| format!("exchange-{new} must be running at {}", member.address))? != new {
+            bail!("another node than exchange-{new} runs at {}", member.address);
+        }
+        // The new node may be the leader by the time that this is repeated.
+        self.file.members.insert(new, member.clone());
+        let (leader, _) = self.wait_for_leader().await?;
+        self.send(&leader, &Order::ReplaceMember { old, new, member }, ORDER_TIME).await?;
+        self.file.members.remove(&old);
+        files::replace_secret(&self.path, &self.file)?;
+        self.edit_feed_file(|feed| {
+            feed.upstreams = self.file.members.values().map(|member| member.feed.clone()).collect()
+        })
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.path.with_file_name("")
+    }
+
+    fn edit_feed_file(&self, edit: impl FnOnce(&mut FeedFile)) -> Result<()> {
+        let mut feed = files::read_toml(&self.dir().join(FEED_FILE))?;
+        edit(&mut feed);
+        files::replace_feed_file(&self.dir(), &feed)
+    }
+
+    /// The node with the latest claim to lead.
+    async fn elected(&self) -> Option<(String, NodeStatus)> {
+        let answers =
+            self.status().await.into_iter().filter_map(|(address, status)| Some((address, status.ok()?)));
+        answers.filter(|(_, status)| status.leading && status.serving).max_by_key(|(_, status)| status.term)
+    }
+
+    async fn wait_for_leader(&self) -> Result<(String, NodeStatus)> {
+        let deadline = Instant::now() + LEADER_TIME;
+        while Instant::now() < deadline {
+            if let Some(leader) = self.elected().await {
+                return Ok(leader);
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        bail!("the exchange has no leader; `tickproof status` says what each node waits for")
+    }
+
+    async fn send(&self, address: &str, order: &Order, limit: Duration) -> Result<NodeStatus> {
+        let exchange = async {
+            let mut link = self.caller.call(connect_tcp(address).await?, None).await?;
+            link.outgoing.send(order).await?;
+            link.incoming.receive::<Result<NodeStatus, String>>().await?.map_err(|refusal| anyhow!(refusal))
+        };
+        timeout(limit, exchange).await.context("no answer in time")?
+    }
+}

@@ -1,0 +1,197 @@
+//! The leader's one writer: stamps what arrives with exchange time, and closes epochs as they end.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use tickproof_core::{Epoch, Nonce};
+use tickproof_publisher::protocol::Rows;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::command::{Command, Outcome, Stamped};
+use crate::consensus::{MAX_LOG_BYTES, Term};
+use crate::ledger::OpenEpoch;
+use crate::node::Shared;
+use crate::replica::page_end;
+
+/// Times are rounded up to this grid, on which they pack into few bytes.
+const TIME_GRID_NS: u64 = 100_000;
+
+/// Stamped batches are gathered for this long into one entry. They wait for their epoch's end anyway,
+/// so this saves fsyncs and delays nothing.
+const GATHER_NS: u64 = 5_000_000;
+
+/// An entry is proposed as soon as it is this large, so that little is left to replicate at an epoch's end.
+const ENTRY_BYTES: usize = 256 << 10;
+
+/// Bytes and entries proposed and not yet applied. Beyond either, publishers wait.
+const IN_FLIGHT_BYTES: usize = 16 << 20;
+const IN_FLIGHT_ENTRIES: usize = 64;
+
+/// Batches, and lists of nonce roots, that may wait for the sequencer.
+const QUEUE: usize = 64;
+
+/// The feed may be this far ahead of a new leader's idea of the time before it says that something is wrong.
+const AHEAD_NS: u64 = 1_000_000_000;
+
+/// The pause before a leader that could not sequence tries again.
+const RETRY: Duration = Duration::from_millis(5);
+
+/// The way in to the sequencer. Its channels close when this spell of leading ends; what was sent
+/// through them may or may not have been committed.
+#[derive(Clone)]
+pub(crate) struct Door {
+    /// A writer and its checked rows.
+    pub(crate) rows: mpsc::Sender<(u64, Rows)>,
+    pub(crate) nonce_roots: mpsc::Sender<Vec<Nonce>>,
+}
+
+/// Sequences whenever this node leads, and otherwise keeps the reason in [`Shared::door`].
+pub(crate) async fn run(shared: &Shared) {
+    let mut leader = shared.consensus.leader();
+    loop {
+        let known = *leader.borrow_and_update();
+        let reason = match known {
+            Some(id) if id == shared.id => tokio::select! {
+                Err(reason) = Tenure::run(shared) => reason,
+                _ = leader.changed() => continue,
+            },
+            Some(id) => format!("exchange-{id} leads"),
+            None => "no leader is elected".into(),
+        };
+        let before = shared.door.send_replace(Err(reason.clone()));
+        if known != Some(shared.id) {
+            leader.changed().await.ok();
+            continue;
+        }
+        if before.err().is_none_or(|before| before != reason) {
+            tracing::warn!(reason, "taking no trades");
+        }
+        sleep(RETRY).await;
+    }
+}
+
+/// One unbroken spell of sequencing.
+struct Tenure<'a> {
+    shared: &'a Shared,
+    term: Term,
+    /// The ledger's open epoch as it will be once everything proposed and drafted is applied.
+    open: OpenEpoch,
+    draft: Draft,
+    in_flight: FuturesUnordered<BoxFuture<'static, (Option<Outcome>, usize)>>,
+    in_flight_bytes: usize,
+}
+
+/// What is stamped and not yet proposed.
+#[derive(Default)]
+struct Draft {
+    batches: Vec<Stamped>,
+    nonce_roots: Vec<Nonce>,
+    bytes: usize,
+    due_ns: Option<u64>,
+}
+
+impl Tenure<'_> {
+    /// Ends with the reason why this node cannot go on.
+    async fn run(shared: &Shared) -> Result<Infallible, String> {
+        let open = || shared.ledger.lock().open;
+        exchange_time(shared, open().epoch)?;
+        let term = timeout(Duration::from_secs(1), shared.consensus.lead()).await.ok().and_then(Result::ok);
+        let term = term.ok_or(OUT_OF_TOUCH)?;
+        let (draft, in_flight) = Default::default();
+        let mut tenure = Tenure { shared, term, open: open(), draft, in_flight, in_flight_bytes: 0 };
+
+        let (rows, mut rows_in) = mpsc::channel(QUEUE);
+        let (nonce_roots, mut roots_in) = mpsc::channel(QUEUE);
+        drop(shared.door.send_replace(Ok(Door { rows, nonce_roots })));
+        let (mut waiting_rows, mut waiting_roots) = (None, VecDeque::new());
+        loop {
+            // Read after whatever waits has arrived, so that nothing is stamped before its arrival.
+            let now_ns = exchange_time(shared, tenure.open.epoch)?;
+            let stamp_ns = now_ns.next_multiple_of(TIME_GRID_NS);
+            tenure.close_ended_epochs(now_ns).await;
+            let end_ns = shared.feed.end_ns(tenure.open.epoch);
+            if stamp_ns < end_ns && tenure.has_room() {
+                tenure.stamp(stamp_ns, &mut waiting_rows, &mut waiting_roots);
+            }
+            if tenure.draft.bytes >= ENTRY_BYTES || tenure.draft.due_ns.is_some_and(|due| due <= now_ns) {
+                tenure.propose_draft().await;
+            }
+            let wake_ns = tenure.draft.due_ns.map_or(end_ns, |due| due.min(end_ns));
+            tokio::select! {
+                biased;
+                Some((outcome, bytes)) = tenure.in_flight.next() => match outcome.ok_or(OUT_OF_TOUCH)? {
+                    Outcome::Done => tenure.in_flight_bytes -= bytes,
+                    Outcome::Refused(reason) => return Err(reason),
+                },
+                Some(roots) = roots_in.recv(), if waiting_roots.is_empty() => waiting_roots = roots.into(),
+                Some(rows) = rows_in.recv(), if waiting_rows.is_none() => waiting_rows = Some(rows),
+                () = sleep(Duration::from_nanos(wake_ns.saturating_sub(now_ns).max(1))) => {}
+            }
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.in_flight_bytes < IN_FLIGHT_BYTES && self.in_flight.len() < IN_FLIGHT_ENTRIES
+    }
+
+    /// Closes every epoch that ended by `now_ns`, as far as the key and the limit on entries allow.
+    /// After an outage, nothing is stamped until this has caught up, so those epochs stay empty.
+    async fn close_ended_epochs(&mut self, now_ns: u64) {
+        let signable = self.shared.ledger.lock().delegation.map_or(Epoch(0), |key| key.last.next());
+        let target = self.shared.feed.epoch_at(now_ns).unwrap_or_default().min(signable);
+        while self.open.epoch < target && self.in_flight.len() <= IN_FLIGHT_ENTRIES {
+            self.propose_draft().await;
+            let until = target.min(page_end(self.open.epoch));
+            self.propose(Command::Seal { until }).await;
+            self.open = OpenEpoch::new(until);
+        }
+    }
+
+    /// Moves into the draft what the open epoch has room for.
+    fn stamp(&mut self, time_ns: u64, rows: &mut Option<(u64, Rows)>, nonce_roots: &mut VecDeque<Nonce>) {
+        let log_has_room = || self.shared.consensus.log_bytes() < MAX_LOG_BYTES;
+        if let Some((writer, rows)) = rows.take_if(|(_, rows)| log_has_room() && self.open.admit_rows(rows)) {
+            self.draft.bytes += rows.trades.len();
+            self.draft.batches.push(Stamped { time_ns, writer, rows });
+        }
+        self.draft
+            .nonce_roots
+            .extend(std::iter::from_fn(|| nonce_roots.pop_front_if(|_| self.open.admit_nonce_root())));
+        if !self.draft.batches.is_empty() || !self.draft.nonce_roots.is_empty() {
+            self.draft.due_ns.get_or_insert(time_ns + GATHER_NS);
+        }
+    }
+
+    async fn propose_draft(&mut self) {
+        if let Draft { batches, nonce_roots, due_ns: Some(_), .. } = std::mem::take(&mut self.draft) {
+            self.propose(Command::Add { epoch: self.open.epoch, batches, nonce_roots }).await;
+        }
+    }
+
+    async fn propose(&mut self, command: Command) {
+        let bytes = command.payload_bytes();
+        let outcome = self.shared.consensus.propose(self.term, command).await;
+        self.in_flight_bytes += bytes;
+        self.in_flight.push(Box::pin(async move { (outcome.await, bytes) }));
+    }
+}
+
+const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a majority";
+
+/// The time, or why `open` cannot be worked on.
+fn exchange_time(shared: &Shared, open: Epoch) -> Result<u64, String> {
+    let now_ns =
+        shared.clock.now_ns().ok_or("no majority of the members is in touch with clocks that agree")?;
+    if now_ns + AHEAD_NS < shared.feed.start_ns(open) {
+        return Err(format!("epoch {open} is next, and by the members' clocks it has not begun"));
+    }
+    match shared.ledger.lock().delegation {
+        Some(key) if key.covers(open) => Ok(now_ns),
+        _ => Err("the signing key's delegation has ended: run `tickproof keys rotate`".into()),
+    }
+}

@@ -1,0 +1,108 @@
+//! The node's TLS port: authenticates each caller, and serves it as what it proved to be.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use serde::Serialize;
+use tickproof_publisher::link::{Link, Outgoing};
+use tickproof_publisher::tls::{Answerer, Identity};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::node::Shared;
+use crate::peer::{MAX_MESSAGE_BYTES, NodeId, Request};
+use crate::{admin, ingest};
+
+/// How long a caller has for its handshake, and then for its first request.
+pub(crate) const GREETING_TIME: Duration = Duration::from_secs(5);
+
+/// Handshakes under way. Beyond this the oldest is dropped, so that strangers who connect and say
+/// nothing cannot keep members out.
+const MAX_HANDSHAKES: usize = 512;
+
+/// Authenticated connections, well within a process's open files.
+const MAX_CONNECTIONS: usize = 4096;
+
+/// A member's connection that is idle for this long is closed. Those in use carry heartbeats.
+const IDLE_TIME: Duration = Duration::from_secs(3600);
+
+pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer: Answerer) {
+    let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
+    let mut recent = std::collections::VecDeque::new();
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((socket, from)) => {
+                    socket.set_nodelay(true).ok();
+                    let answerer = answerer.clone();
+                    let handshake = async move { (from, answerer.answer(Box::new(socket)).await) };
+                    recent.push_back(handshakes.spawn(timeout(GREETING_TIME, handshake)));
+                    if recent.len() > MAX_HANDSHAKES && let Some(oldest) = recent.pop_front() {
+                        oldest.abort();
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            },
+            Some(finished) = handshakes.join_next() => match finished {
+                Ok(Ok((_, Ok((identity, link))))) if connections.len() < MAX_CONNECTIONS => {
+                    connections.spawn(serve(shared.clone(), identity, link));
+                }
+                Ok(Ok((from, Err(error)))) => tracing::debug!(%from, %error, "a handshake failed"),
+                _ => {}
+            },
+            Some(_) = connections.join_next() => {}
+        }
+    }
+}
+
+async fn serve(shared: Arc<Shared>, identity: Identity, link: Link) {
+    match identity {
+        Identity::Node(id) => drop(serve_member(&shared, id, link).await),
+        Identity::Publisher(id) => ingest::serve(&shared, id, link).await,
+        Identity::Operator => drop(serve_operator(&shared, link).await),
+    }
+}
+
+async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Result<()> {
+    link.incoming.allow(MAX_MESSAGE_BYTES);
+    loop {
+        let request = timeout(IDLE_TIME, link.incoming.receive()).await??;
+        let outgoing = &mut link.outgoing;
+        if shared.ledger.lock().is_retired(from) {
+            return reply::<()>(outgoing, Err(anyhow!("exchange-{from} has been replaced"))).await;
+        }
+        match request {
+            Request::Consensus(message) => {
+                reply(outgoing, shared.consensus.answer(from, message).await).await?
+            }
+            Request::Clock => reply(outgoing, Ok(shared.dialer.host.wall_ns())).await?,
+            Request::NonceRoots(roots) => reply(outgoing, take_nonce_roots(shared, roots)).await?,
+        }
+    }
+}
+
+/// Queues roots for the open epoch, if this node is sequencing and has room.
+pub(crate) fn take_nonce_roots(shared: &Shared, roots: Vec<tickproof_core::Nonce>) -> Result<()> {
+    let door = shared.door.borrow().clone().map_err(|reason| anyhow!(reason))?;
+    ensure!(door.nonce_roots.try_send(roots).is_ok(), "too many nonce roots are waiting");
+    Ok(())
+}
+
+async fn serve_operator(shared: &Shared, mut link: Link) -> io::Result<()> {
+    let order = timeout(GREETING_TIME, link.incoming.receive()).await??;
+    tokio::select! {
+        answer = admin::obey(shared, order) => reply(&mut link.outgoing, answer).await,
+        // The operator has given up.
+        _ = link.incoming.receive::<()>() => Ok(()),
+    }
+}
+
+async fn reply<T: Serialize>(outgoing: &mut Outgoing, answer: Result<T>) -> io::Result<()> {
+    outgoing.send(&answer.map_err(|error| format!("{error:#}"))).await
+}

@@ -1,0 +1,109 @@
+//! `topology.toml`: what an operator decides before a feed starts.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::peer::Member;
+
+/// Shorter epochs leave no time to commit. With longer ones, no result could stay fresh.
+const EPOCH_MS: std::ops::RangeInclusive<u64> = 10..=1000;
+
+/// Each further member slows every commit, and a restart must hear from all of them.
+const MAX_NODES: usize = 9;
+
+/// The machines and settings of a new feed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Topology {
+    /// The length of an epoch. It must divide a second.
+    pub epoch_ms: u64,
+    /// When epoch 0 starts, rounded down to a whole epoch; by default now.
+    pub genesis_ns: Option<u64>,
+    /// Seconds after which the nodes delete trades; by default they never do.
+    pub retention_s: Option<u64>,
+    /// The relays that `feed.toml` lists, as `host:port`.
+    pub relays: Vec<String>,
+    /// The exchange nodes, which are numbered from 0.
+    pub exchange: Vec<NodeAddresses>,
+}
+
+impl Default for Topology {
+    fn default() -> Self {
+        Self { epoch_ms: 100, genesis_ns: None, retention_s: None, relays: Vec::new(), exchange: Vec::new() }
+    }
+}
+
+/// One node's addresses, each as `host:port`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddresses {
+    /// Where members, publishers and the operator reach it, by TLS.
+    pub address: String,
+    /// Where relays fetch the feed.
+    pub feed: String,
+    /// Where it serves metrics and health checks, if anywhere.
+    pub metrics: Option<String>,
+    /// What it binds for `address`, if that is something else.
+    pub listen: Option<String>,
+    /// What it binds for `feed`, if that is something else.
+    pub feed_listen: Option<String>,
+}
+
+impl NodeAddresses {
+    /// A node that binds the addresses that it is reached at, and serves no metrics.
+    pub fn new(address: impl Into<String>, feed: impl Into<String>) -> Self {
+        Self { address: address.into(), feed: feed.into(), metrics: None, listen: None, feed_listen: None }
+    }
+
+    pub(crate) fn member(&self) -> Member {
+        Member { address: self.address.clone(), feed: self.feed.clone() }
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        let optional = [&self.metrics, &self.listen, &self.feed_listen].into_iter().flatten();
+        [&self.address, &self.feed].into_iter().chain(optional).try_for_each(|address| check_address(address))
+    }
+}
+
+impl Topology {
+    /// Reads and checks a topology file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let topology: Self = files::read_toml(path)?;
+        topology.check().map(|()| topology)
+    }
+
+    pub(crate) fn check(&self) -> Result<()> {
+        ensure!(
+            EPOCH_MS.contains(&self.epoch_ms) && 1000u64.is_multiple_of(self.epoch_ms),
+            "epoch_ms must divide 1000 and be at least {}",
+            EPOCH_MS.start()
+        );
+        ensure!(
+            self.retention_s != Some(0),
+            "retention_s must be positive; leave it out to keep every trade"
+        );
+        ensure!(
+            (1..=MAX_NODES).contains(&self.exchange.len()),
+            "list 1 to {MAX_NODES} [[exchange]] nodes; 3 or 5 are usual"
+        );
+        self.exchange.iter().try_for_each(NodeAddresses::check)?;
+        self.relays.iter().try_for_each(|address| check_address(address))?;
+        let mut seen = BTreeSet::new();
+        for address in self.exchange.iter().flat_map(|node| [&node.address, &node.feed]).chain(&self.relays) {
+            ensure!(seen.insert(address), "{address} is listed twice");
+        }
+        Ok(())
+    }
+}
+
+fn check_address(address: &str) -> Result<()> {
+    let parts = address.rsplit_once(':');
+    let valid =
+        parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0));
+    ensure!(valid, "{address:?} is not an address such as exchange-0.example.com:7000");
+    Ok(())
+}
