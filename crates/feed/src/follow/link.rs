@@ -1,0 +1,79 @@
+//! One connection to a source: it moves frames, and decides nothing.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::BufReader;
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+
+use super::driver::Input;
+use crate::wire::{self, Hello, Request};
+
+/// Requests waiting for the socket. A source that takes none is soon left, so more are dropped.
+const MAX_QUEUED_REQUESTS: usize = 128;
+/// An idle link says that it is alive this often.
+const PING_EVERY: Duration = Duration::from_secs(1);
+
+/// Names a link. Never reused.
+pub(super) type LinkId = u64;
+
+/// Dropping it closes the connection.
+pub(super) struct Link {
+    requests: mpsc::Sender<Request>,
+    task: AbortHandle,
+}
+
+impl Link {
+    pub fn open(id: LinkId, address: Arc<str>, hello: Hello, inputs: mpsc::Sender<Input>) -> Self {
+        let (requests, queued) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let task = tokio::spawn(async move {
+            if let Err(error) = carry(id, &address, hello, queued, &inputs).await {
+                let _ = inputs.send(Input::Closed(id, error)).await;
+            }
+        });
+        Self { requests, task: task.abort_handle() }
+    }
+
+    pub fn send(&self, request: Request) {
+        let _ = self.requests.try_send(request);
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn carry(
+    id: LinkId,
+    address: &str,
+    hello: Hello,
+    mut queued: mpsc::Receiver<Request>,
+    inputs: &mpsc::Sender<Input>,
+) -> io::Result<()> {
+    let (reader, mut writer) = wire::connect(address, hello).await?.into_split();
+    let read = async {
+        let mut reader = BufReader::new(reader);
+        while inputs
+            .send(Input::Frame(id, wire::read_frame(&mut reader, wire::MAX_LINK_BYTES).await?))
+            .await
+            .is_ok()
+        {}
+        Ok(())
+    };
+    let write = async {
+        while let Some(request) = timeout(PING_EVERY, queued.recv()).await.unwrap_or(Some(Request::Ping)) {
+            wire::write_frame(&mut writer, &request.frame()).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        ended = read => ended,
+        ended = write => ended,
+    }
+}

@@ -1,0 +1,168 @@
+//! Decides when a missing epoch is late, and whom to ask for it.
+//!
+//! Lateness is measured from another source's announcement of the same epoch, not from a clock. So a parent
+//! that is dead, frozen, lying or merely slow is caught alike, and an exchange that pauses sets nothing off.
+
+use std::time::Duration;
+
+use tickproof_core::Epoch;
+use tokio::time::Instant;
+
+use super::link::LinkId;
+use super::sources::{ADRIFT, Source, Sources};
+use crate::wire::Request;
+
+/// How long a parent may trail a peer, beside the time that the epoch's bytes take.
+const PEER_PATIENCE: Duration = Duration::from_millis(25);
+/// How long it may trail an anchor: two hops more, and the exchange's egress is dearer.
+const ANCHOR_PATIENCE: Duration = Duration::from_millis(50);
+/// Each relay adds its own part of this, so that the first to pull can feed the others.
+const ANCHOR_JITTER: Duration = Duration::from_millis(30);
+/// How long a pull may take, beside the time that its bytes take.
+const PULL_PATIENCE: Duration = Duration::from_millis(50);
+/// The rate allowed for: a parent's 1 Gbit/s, shared among its followers.
+const BYTES_PER_S: f64 = 12e6;
+/// The most time allowed for one epoch's bytes, since their announced number is unsigned.
+const MAX_BYTES_TIME: Duration = Duration::from_millis(120);
+/// How long a source that lacked an epoch, or sat on a pull, is not asked again.
+const DECLINE_PAUSE: Duration = Duration::from_millis(200);
+/// Epochs in one pull.
+const MAX_PULL_EPOCHS: u64 = 32;
+
+pub(super) struct Puller {
+    jitter: Duration,
+    /// The length of the last epoch taken.
+    last_bytes: u64,
+    pending: Option<Pending>,
+    /// After a pull has failed, the next goes to an anchor.
+    failed: bool,
+    /// Since when every epoch has had to be pulled from an anchor.
+    pub unfed_since: Option<Instant>,
+}
+
+struct Pending {
+    link: LinkId,
+    to: Epoch,
+    deadline: Instant,
+}
+
+/// The epochs that a relay lacks and has room for.
+#[derive(Clone, Copy)]
+pub(super) struct Gap {
+    pub from: Epoch,
+    pub to: Epoch,
+}
+
+pub(super) enum Step {
+    /// Nothing is missing that anybody has.
+    Idle,
+    WaitUntil(Instant),
+    Pulled(Instant),
+}
+
+fn time_for(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_S).min(MAX_BYTES_TIME)
+}
+
+impl Puller {
+    pub fn new() -> Self {
+        let jitter = ANCHOR_JITTER.mul_f64(rand::random());
+        Self { jitter, last_bytes: 0, pending: None, failed: false, unfed_since: None }
+    }
+
+    /// The link that a pull is waiting on.
+    pub fn pending(&self) -> Option<LinkId> {
+        self.pending.as_ref().map(|pending| pending.link)
+    }
+
+    /// Notes that `link` was first with an epoch of `bytes`.
+    pub fn took(&mut self, link: LinkId, source: &Source, bytes: usize, now: Instant) {
+        self.last_bytes = bytes as u64;
+        self.failed = false;
+        let pull = self.pending.as_mut().filter(|pending| pending.link == link);
+        self.unfed_since = (pull.is_some() && source.anchor).then(|| self.unfed_since.unwrap_or(now));
+        if let Some(pending) = pull {
+            pending.deadline += time_for(self.last_bytes);
+        }
+    }
+
+    /// Notes that `link` will not answer.
+    pub fn declined(&mut self, link: LinkId) {
+        self.failed |= self.pending.take_if(|pending| pending.link == link).is_some();
+    }
+
+    /// Asks for the start of `gap` if it is time to.
+    pub fn step(&mut self, sources: &mut Sources, parent: Option<LinkId>, gap: Gap, now: Instant) -> Step {
+        if let Some(pending) = self.pending.take().filter(|pending| pending.to > gap.from) {
+            if now < pending.deadline {
+                return Step::WaitUntil(self.pending.insert(pending).deadline);
+            }
+            self.failed = true;
+            if let Some(source) = sources.links.get_mut(&pending.link) {
+                source.declined_at = Some(now);
+                if !source.anchor {
+                    sources.shun(pending.link, now);
+                }
+            }
+        }
+        if gap.from >= gap.to {
+            return Step::Idle;
+        }
+        let sizes = sources.iter().filter(|(_, source)| source.anchor);
+        let bytes = sizes.filter_map(|(_, source)| source.announced(gap.from)).map(|word| word.bytes).min();
+        let bytes_time = time_for(bytes.unwrap_or(self.last_bytes));
+        let due = |(id, source)| Some((self.due(sources, source, parent, gap.from, bytes_time, now)?, id));
+        let mut candidates: Vec<(Instant, LinkId)> = sources.iter().filter_map(due).collect();
+        let Some(&(first_due, _)) = candidates.iter().min() else { return Step::Idle };
+        candidates.retain(|(due, _)| *due <= now);
+        let rank = |id: &LinkId| {
+            let source = &sources.links[id];
+            (
+                sources.is_shunned(&source.address, now),
+                source.anchor != self.failed,
+                Some(*id) != parent,
+                source.luck,
+            )
+        };
+        let Some(link) = candidates.into_iter().map(|(_, id)| id).min_by_key(rank) else {
+            return Step::WaitUntil(first_due);
+        };
+        let source = &sources.links[&link];
+        let to = gap.to.min(source.end()).min(Epoch(gap.from.0 + MAX_PULL_EPOCHS));
+        source.link.send(Request::Want { from: gap.from, to });
+        let deadline = now + PULL_PATIENCE + bytes_time;
+        self.pending = Some(Pending { link, to, deadline });
+        Step::Pulled(deadline)
+    }
+
+    /// From when `source` may be asked for `epoch`, if it has it.
+    fn due(
+        &self,
+        sources: &Sources,
+        source: &Source,
+        parent: Option<LinkId>,
+        epoch: Epoch,
+        bytes_time: Duration,
+        now: Instant,
+    ) -> Option<Instant> {
+        let announced_at = source.announced(epoch)?.at;
+        if !source.anchor && sources.is_shunned(&source.address, now) {
+            return None;
+        }
+        // A parent sends in order, so one that is past the epoch will not push it.
+        let parent = parent.and_then(|id| sources.links.get(&id));
+        let push_coming = parent.is_some_and(|parent| parent.end() <= epoch);
+        let will_have_it = |(_, peer): (LinkId, &Source)| {
+            let fed = peer.depth() < ADRIFT && sources.is_current(peer);
+            !peer.anchor && fed && peer.end() <= epoch && !sources.is_shunned(&peer.address, now)
+        };
+        let patience = match source.anchor {
+            true if push_coming || sources.iter().any(will_have_it) => {
+                ANCHOR_PATIENCE + self.jitter + bytes_time
+            }
+            false if push_coming => PEER_PATIENCE + bytes_time,
+            _ => Duration::ZERO,
+        };
+        Some(source.declined_at.map_or(announced_at, |at| at + DECLINE_PAUSE).max(announced_at + patience))
+    }
+}

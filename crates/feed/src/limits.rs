@@ -1,0 +1,31 @@
+//! What a node gives to those that follow it.
+
+/// A feed server's limits. A *listed* caller is an exchange node or a relay on the operator's list, and
+/// all others are *strangers*, who share one allowance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Followers that are pushed whole epochs. Egress is this many copies of the feed.
+    pub slots: usize,
+    /// Connections of all kinds.
+    pub connections: usize,
+    /// Connections from strangers.
+    pub strangers: usize,
+    /// Epochs and checkpoints on request, for each listed caller and for all strangers together.
+    pub pull_bytes_per_s: u64,
+    /// History files for all listed callers together. Strangers get a quarter as much again.
+    pub history_bytes_per_s: u64,
+}
+
+impl Limits {
+    /// For an exchange node. Three nodes feed 12 relays, which feed 120 more.
+    pub const EXCHANGE: Self = Self {
+        slots: 4,
+        connections: 4096,
+        strangers: 128,
+        pull_bytes_per_s: 64 << 20,
+        history_bytes_per_s: 256 << 20,
+    };
+
+    /// For a relay, whose descriptors are mostly for subscribers.
+    pub const RELAY: Self = Self { slots: 10, connections: 256, strangers: 64, ..Self::EXCHANGE };
+}
