@@ -72,6 +72,11 @@ impl Clock {
         self.slow_answers = if prompt { 0 } else { self.slow_answers.saturating_add(1) };
     }
 
+    /// Starts over, after local time has jumped.
+    pub fn forget(&mut self, now: Nanos) {
+        (self.bound, self.floor, self.renew_at) = (None, None, now);
+    }
+
     fn bound(&self, now: Nanos) -> Option<Nanos> {
         self.bound.filter(|bound| now - bound.made < BOUND_LASTS).map(|bound| bound.offset)
     }

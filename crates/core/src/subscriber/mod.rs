@@ -177,6 +177,13 @@ impl Subscriber {
         }
     }
 
+    /// For a driver whose clock stops in suspend, once it sees that it may have. No result is fresh until a new
+    /// nonce has been answered. `now` must include the longest time that can have been missed.
+    pub fn handle_clock_jump(&mut self, now: Duration) {
+        self.clock.forget(nanos(now));
+        self.tick(nanos(now));
+    }
+
     /// The next event. A result's freshness is judged at this `now`, so call it only when the application is
     /// about to use the result.
     pub fn poll_event(&mut self, now: Duration) -> Option<Event> {
