@@ -1,1 +1,3 @@
 //! The untrusted relay: answers subscribers' queries with proofs.
+
+pub mod websocket;
