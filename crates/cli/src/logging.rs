@@ -17,7 +17,7 @@ pub struct Args {
         global = true,
         value_name = "FILTER",
         env = "TICKPROOF_LOG",
-        default_value = "error,tickproof=info"
+        default_value = "error,openraft=off,tickproof=info"
     )]
     log: String,
     /// Log one JSON object a line

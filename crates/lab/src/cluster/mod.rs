@@ -1,3 +1,278 @@
 //! A whole network on one machine, each node in its own process.
+//!
+//! Every call blocks. Nodes end with the [`Cluster`], or with this process if that ends first.
 
+mod layout;
 pub mod lifeline;
+mod ports;
+mod probe;
+mod process;
+mod spec;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tickproof_core::FeedFile;
+use tickproof_exchange::{NodeFiles, Operator, Topology};
+
+pub use self::layout::Layout;
+use self::ports::Ports;
+use self::process::Process;
+pub use self::process::{NodeInfo, Role};
+pub use self::spec::Spec;
+use crate::liar::{self, Mode};
+
+/// How long nodes may take to serve. Relays that start behind minutes of a full-rate feed need most of it.
+const READY_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long nodes get to stop cleanly before they are killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(20);
+
+/// A node, by its role and number from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Node {
+    /// An exchange node.
+    Exchange(usize),
+    /// A relay.
+    Relay(usize),
+}
+
+/// A running cluster. Methods panic if given a node that it does not have.
+pub struct Cluster {
+    dir: PathBuf,
+    feed_file: FeedFile,
+    operator: Operator,
+    exchange_count: usize,
+    liars: BTreeSet<usize>,
+    /// The exchange's nodes, then the relays.
+    processes: Mutex<Vec<Process>>,
+    _ports: Ports,
+    _lock: File,
+}
+
+impl Cluster {
+    /// Creates the cluster or reopens its folder, and returns once every node serves.
+    pub fn start(spec: &Spec) -> Result<Self> {
+        Self::start_with(spec, |dir, topology| tickproof_exchange::init(dir, &topology))
+    }
+
+    /// Like [`Self::start`], but `init` creates a new folder's feed, and may give it a history.
+    pub fn start_with(
+        spec: &Spec,
+        init: impl FnOnce(&Path, Topology) -> Result<Vec<NodeFiles>>,
+    ) -> Result<Self> {
+        let cluster = Self::launch(spec, init)?;
+        cluster.wait_ready()?;
+        Ok(cluster)
+    }
+
+    fn launch(spec: &Spec, init: impl FnOnce(&Path, Topology) -> Result<Vec<NodeFiles>>) -> Result<Self> {
+        let dir = fs::create_dir_all(&spec.dir).and_then(|()| fs::canonicalize(&spec.dir));
+        let dir = dir.with_context(|| format!("cannot create {}", spec.dir.display()))?;
+        let lock = File::create(dir.join("cluster.lock"))?;
+        lock.try_lock().map_err(|_| anyhow!("the cluster in {} is already running", dir.display()))?;
+
+        let mut ports = Ports::new(spec.base_port);
+        let layout = match Layout::load(&dir)? {
+            Some(layout) => {
+                layout.reserve(&mut ports);
+                layout
+            }
+            None => Layout::create(&dir, spec, &mut ports, init)?,
+        };
+        let cluster = Self {
+            feed_file: fs::read_to_string(dir.join("feed.toml"))?.parse()?,
+            operator: Operator::load(dir.join("operator.toml"))?,
+            exchange_count: layout.exchange.len(),
+            liars: spec.liars.keys().copied().collect(),
+            processes: Mutex::new(spec.processes(&dir, &layout)?),
+            dir,
+            _ports: ports,
+            _lock: lock,
+        };
+        cluster.processes.lock().iter_mut().try_for_each(Process::start)?;
+        cluster.write_nodes()?;
+        Ok(cluster)
+    }
+
+    /// The public description of the feed, as it was at the start.
+    pub fn feed_file(&self) -> FeedFile {
+        self.feed_file.clone()
+    }
+
+    /// Where `feed.toml` is.
+    pub fn feed_path(&self) -> PathBuf {
+        self.dir.join("feed.toml")
+    }
+
+    /// Where `publisher.toml` is.
+    pub fn publisher_path(&self) -> PathBuf {
+        self.dir.join("publisher.toml")
+    }
+
+    /// What `nodes.json` lists: the exchange's nodes, then the relays in order.
+    pub fn nodes(&self) -> Vec<NodeInfo> {
+        self.processes.lock().iter().map(|process| process.info.clone()).collect()
+    }
+
+    /// One node's entry.
+    pub fn node(&self, node: Node) -> NodeInfo {
+        self.with(node, |process| process.info.clone())
+    }
+
+    /// The nodes that ended, other than by [`Self::kill`] or [`Self::wipe`].
+    pub fn exited(&self) -> Vec<(String, ExitStatus)> {
+        let exit = |process: &mut Process| Some((process.info.name.clone(), process.exit_status()?));
+        self.processes.lock().iter_mut().filter_map(exit).collect()
+    }
+
+    /// Ends a node with SIGKILL.
+    pub fn kill(&self, node: Node) -> Result<()> {
+        self.with(node, Process::kill)
+    }
+
+    /// Freezes a node. Its connections stay open.
+    pub fn pause(&self, node: Node) -> Result<()> {
+        self.with(node, |process| process.signal(Signal::STOP))
+    }
+
+    /// Wakes a paused node.
+    pub fn resume(&self, node: Node) -> Result<()> {
+        self.with(node, |process| process.signal(Signal::CONT))
+    }
+
+    /// Kills a node and erases its data.
+    pub fn wipe(&self, node: Node) -> Result<()> {
+        self.kill(node)?;
+        let data_dir = self.node(node).data_dir;
+        let erased = fs::remove_dir_all(&data_dir).and_then(|()| fs::create_dir(&data_dir));
+        erased.with_context(|| format!("cannot erase {}", data_dir.display()))
+    }
+
+    /// Runs a dead node's `argv` again, without waiting for it to serve.
+    pub fn restart(&self, node: Node) -> Result<()> {
+        self.with(node, Process::start)?;
+        self.write_nodes()
+    }
+
+    /// Tells one of [`Spec::liars`] to lie in this way, or with `None` to stop.
+    pub fn lie(&self, relay: usize, mode: Option<Mode>) -> Result<()> {
+        ensure!(self.liars.contains(&relay), "relay {relay} was not started as one that can lie");
+        write_orders(&self.dir, relay, mode)
+    }
+
+    /// How many lies a relay has told.
+    pub fn lies_told(&self, relay: usize) -> u64 {
+        liar::told(&orders_path(&self.dir, relay))
+    }
+
+    /// Waits until an exchange node leads.
+    pub fn leader(&self) -> Result<Node> {
+        self.wait_for("the exchange has no leader", || {
+            let statuses = probe::exchange(&self.operator)?.into_iter().filter_map(|(_, status)| status.ok());
+            let leader = statuses.filter(|status| status.leading).max_by_key(|status| status.next_epoch);
+            Ok(Node::Exchange(leader.context("no node that answers leads")?.id as usize))
+        })
+    }
+
+    /// Waits until every node serves, other than those that were killed or paused.
+    pub fn wait_ready(&self) -> Result<()> {
+        let wanted = |role| -> Vec<NodeInfo> {
+            let processes = self.processes.lock();
+            let wanted = processes.iter().filter(|process| process.is_wanted() && process.info.role == role);
+            wanted.map(|process| process.info.clone()).collect()
+        };
+        self.wait_for("the exchange is not ready", || {
+            let wanted = wanted(Role::Exchange);
+            for (address, status) in probe::exchange(&self.operator)? {
+                if let Some(node) = wanted.iter().find(|node| node.address == address) {
+                    let status = status.with_context(|| node.name.clone())?;
+                    ensure!(status.serving, "{}: {}", node.name, status.waiting.unwrap_or_default());
+                }
+            }
+            Ok(())
+        })?;
+        std::thread::scope(|scope| {
+            let wait = |relay: NodeInfo| {
+                let problem = format!("{} is not ready", relay.name);
+                scope.spawn(move || {
+                    self.wait_for(&problem, || probe::relay(&relay.address, &self.feed_file.feed))
+                })
+            };
+            let waits: Vec<_> = wanted(Role::Relay).into_iter().map(wait).collect();
+            waits.into_iter().try_for_each(|wait| wait.join().map_err(|_| anyhow!("a probe panicked"))?)
+        })
+    }
+
+    /// Repeats `attempt` until it succeeds, a node dies by itself or the time is up.
+    fn wait_for<T>(&self, problem: &str, attempt: impl Fn() -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        loop {
+            let outcome = attempt();
+            for process in self.processes.lock().iter_mut() {
+                if let Some(status) = process.exit_status() {
+                    bail!("{} stopped ({status}); {}", process.info.name, process.last_words());
+                }
+            }
+            if outcome.is_ok() || Instant::now() > deadline {
+                return outcome.with_context(|| format!("{problem} after {} s", READY_TIMEOUT.as_secs()));
+            }
+            sleep(POLL);
+        }
+    }
+
+    fn with<T>(&self, node: Node, act: impl FnOnce(&mut Process) -> T) -> T {
+        let mut processes = self.processes.lock();
+        let (exchange, relays) = processes.split_at_mut(self.exchange_count);
+        act(match node {
+            Node::Exchange(number) => &mut exchange[number],
+            Node::Relay(number) => &mut relays[number],
+        })
+    }
+
+    fn write_nodes(&self) -> Result<()> {
+        // Locked while writing, so that the file ends up with the latest of two restarts.
+        let processes = self.processes.lock();
+        let nodes: Vec<_> = processes.iter().map(|process| &process.info).collect();
+        replace_file(&self.dir.join("nodes.json"), &(serde_json::to_string_pretty(&nodes)? + "\n"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let processes = self.processes.get_mut();
+        for process in processes.iter_mut() {
+            // SIGTERM would make a relay wait for its subscribers to move, and there is nowhere to move to.
+            let _ = process.signal(Signal::INT).and_then(|()| process.signal(Signal::CONT));
+        }
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while processes.iter_mut().any(Process::is_alive) && Instant::now() < deadline {
+            sleep(POLL);
+        }
+        for process in processes {
+            let _ = process.kill();
+        }
+    }
+}
+
+fn orders_path(dir: &Path, relay: usize) -> PathBuf {
+    dir.join(format!("relay-{relay}/orders"))
+}
+
+fn write_orders(dir: &Path, relay: usize, mode: Option<Mode>) -> Result<()> {
+    replace_file(&orders_path(dir, relay), &mode.map_or("honest".into(), |mode| mode.to_string()))
+}
+
+/// A reader sees the old text or the new, never a part.
+fn replace_file(path: &Path, text: &str) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, path));
+    written.with_context(|| format!("cannot write {}", path.display()))
+}

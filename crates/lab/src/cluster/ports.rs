@@ -1,0 +1,82 @@
+//! Loopback ports that stay a cluster's own while its nodes are down.
+//!
+//! Nodes get even ports, and the cluster listens on the odd one above each. Another cluster that draws the
+//! same pair fails to bind that, even when the node has not started or has been killed.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+use anyhow::{Context, Result, bail};
+
+/// Below the ports that kernels give to outgoing connections.
+const PAIRS: Range<u16> = 5_000..16_000;
+
+/// Draws before concluding that the range is used up.
+const ATTEMPTS: usize = 1_000;
+
+/// Hands out addresses, and keeps them reserved until it is dropped.
+pub(super) struct Ports {
+    /// With a base port, the next in the row.
+    next: Option<u32>,
+    guards: Vec<TcpListener>,
+}
+
+impl Ports {
+    pub(super) fn new(base: Option<u16>) -> Self {
+        Self { next: base.map(u32::from), guards: Vec::new() }
+    }
+
+    /// An address on which nothing listens.
+    pub(super) fn take(&mut self) -> Result<String> {
+        let port = match &mut self.next {
+            Some(next) => {
+                let port = u16::try_from(*next).ok().filter(|port| *port > 0);
+                let port = port.context("the base port leaves too few ports between 1 and 65535")?;
+                *next += 1;
+                check_free(port).with_context(|| format!("cannot use port {port}"))?;
+                port
+            }
+            None => self.draw()?,
+        };
+        Ok(format!("{}:{port}", Ipv4Addr::LOCALHOST))
+    }
+
+    /// Reserves an address that an earlier run drew, as far as that is still possible.
+    pub(super) fn keep(&mut self, address: &str) {
+        let port = address.rsplit(':').next().and_then(|port| port.parse::<u16>().ok());
+        self.guards.extend(port.and_then(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port | 1)).ok()));
+    }
+
+    fn draw(&mut self) -> Result<u16> {
+        for _ in 0..ATTEMPTS {
+            let port = 2 * rand::random_range(PAIRS);
+            if let Ok(guard) = TcpListener::bind((Ipv4Addr::LOCALHOST, port | 1))
+                && check_free(port).is_ok()
+            {
+                self.guards.push(guard);
+                return Ok(port);
+            }
+        }
+        bail!("found no free port on {}", Ipv4Addr::LOCALHOST)
+    }
+}
+
+/// Relays use one number for both TCP and UDP.
+fn check_free(port: u16) -> std::io::Result<()> {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
+    UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn clusters_never_share_a_port() {
+        let mut clusters = [Ports::new(None), Ports::new(None)];
+        let addresses: HashSet<_> = (0..400).map(|i| clusters[i % 2].take().unwrap()).collect();
+        assert_eq!(addresses.len(), 400);
+    }
+}

@@ -1,0 +1,48 @@
+//! Asks nodes whether they serve.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use tickproof_core::wire::{MAX_REPLY_BYTES, PREAMBLE, Reply, Request, split_frame};
+use tickproof_core::{Digest, Feed};
+use tickproof_exchange::{NodeStatus, Operator};
+
+/// Enough for a nonce to reach the exchange and come back signed, on a busy machine.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Succeeds if the relay gets a new nonce signed, which shows that it follows the live feed.
+pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
+    let mut socket = TcpStream::connect(address)?;
+    socket.set_read_timeout(Some(ANSWER_TIMEOUT + Duration::from_nanos(feed.epoch_ns) * 2))?;
+    let mut request = PREAMBLE.to_vec();
+    Request::Hello(feed.id).encode(&mut request);
+    Request::Nonce(Digest(rand::random())).encode(&mut request);
+    socket.write_all(&request)?;
+    let (mut received, mut chunk) = (Vec::new(), [0; 4096]);
+    loop {
+        while let Some((frame, length)) = split_frame(&received, MAX_REPLY_BYTES)? {
+            match Reply::decode(frame)? {
+                Reply::Time { .. } => return Ok(()),
+                Reply::Refused { reason, .. } => bail!("it refuses: {reason}"),
+                _ => drop(received.drain(..length)),
+            }
+        }
+        let length = socket.read(&mut chunk).map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => anyhow!("it has not caught up with the feed"),
+            _ => error.into(),
+        })?;
+        ensure!(length > 0, "it closed the connection");
+        received.extend_from_slice(&chunk[..length]);
+    }
+}
+
+/// Each exchange node's address and answer. Uses a thread of its own, so callers may be inside a runtime.
+pub(super) fn exchange(operator: &Operator) -> Result<Vec<(String, Result<NodeStatus>)>> {
+    let ask = || {
+        Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(operator.status()))
+    };
+    thread::scope(|scope| scope.spawn(ask).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+}

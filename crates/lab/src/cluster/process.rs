@@ -1,0 +1,108 @@
+//! One node's process.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+
+use super::lifeline;
+
+/// How much of a log an error quotes.
+const TAIL_LINES: usize = 8;
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Sequences and signs.
+    Exchange,
+    /// Serves subscribers.
+    Relay,
+}
+
+/// One entry of `nodes.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// `exchange-0`, `relay-0` and so on.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// The process that was last started for it.
+    pub pid: u32,
+    /// Where publishers or subscribers reach it.
+    pub address: String,
+    /// Data alone, so that erasing it is a lost disk.
+    pub data_dir: PathBuf,
+    /// The command that starts it, from any folder.
+    pub argv: Vec<String>,
+}
+
+pub(super) struct Process {
+    pub(super) info: NodeInfo,
+    log: PathBuf,
+    /// `None` while the node is down on purpose.
+    child: Option<Child>,
+    paused: bool,
+}
+
+impl Process {
+    pub(super) fn new(info: NodeInfo, log: PathBuf) -> Self {
+        Self { info, log, child: None, paused: false }
+    }
+
+    pub(super) fn start(&mut self) -> Result<()> {
+        ensure!(!self.is_alive(), "{} is already running", self.info.name);
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        let mut command = Command::new(&self.info.argv[0]);
+        command.args(&self.info.argv[1..]).stdout(log.try_clone()?).stderr(log);
+        let child = lifeline::attach(&mut command).spawn();
+        let child = child.with_context(|| format!("cannot run {}", self.info.argv[0]))?;
+        (self.info.pid, self.child, self.paused) = (child.id(), Some(child), false);
+        Ok(())
+    }
+
+    /// How it ended, if it ended without [`Self::kill`]. Reaps it.
+    pub(super) fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.as_mut()?.try_wait().ok()?
+    }
+
+    pub(super) fn is_alive(&mut self) -> bool {
+        self.child.is_some() && self.exit_status().is_none()
+    }
+
+    /// Whether it was left running, and so should answer.
+    pub(super) fn is_wanted(&self) -> bool {
+        self.child.is_some() && !self.paused
+    }
+
+    /// Only an unreaped child is signalled, so the id cannot be another process's by now.
+    pub(super) fn signal(&mut self, signal: Signal) -> Result<()> {
+        let alive = self.is_alive();
+        let child = self.child.as_ref().filter(|_| alive);
+        let child = child.with_context(|| format!("{} is not running", self.info.name))?;
+        kill_process(Pid::from_child(child), signal)?;
+        self.paused = signal == Signal::STOP;
+        Ok(())
+    }
+
+    /// Returns once the process has gone.
+    pub(super) fn kill(&mut self) -> Result<()> {
+        if let Some(mut child) = self.child.take() {
+            child.kill()?;
+            child.wait()?;
+        }
+        Ok(())
+    }
+
+    /// The node's name and the end of its log, for an error message.
+    pub(super) fn last_words(&self) -> String {
+        let log = fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        let tail = &lines[lines.len().saturating_sub(TAIL_LINES)..];
+        format!("{} ends:\n  {}", self.log.display(), tail.join("\n  "))
+    }
+}

@@ -1,0 +1,97 @@
+//! What cluster to run, and the command line of each of its nodes.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+
+use super::layout::Layout;
+use super::process::{NodeInfo, Process, Role};
+use super::{orders_path, write_orders};
+use crate::liar::Mode;
+
+/// A local cluster's settings. When a folder is reopened, its [`Layout`] overrides those that it holds.
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// The `tickproof` executable.
+    pub program: PathBuf,
+    /// Where keys, configs, logs and data go.
+    pub dir: PathBuf,
+    /// How many exchange nodes.
+    pub exchange: usize,
+    /// How many relays.
+    pub relays: usize,
+    /// The relays that can lie, with how each starts. `None` is honest for now.
+    pub liars: BTreeMap<usize, Option<Mode>>,
+    /// Relays take one port each from here, then exchange nodes two each. By default, free ones are drawn.
+    pub base_port: Option<u16>,
+    /// The length of an epoch.
+    pub epoch_ms: u64,
+    /// How long the exchange keeps trades. By default, for ever.
+    pub retention_s: Option<u64>,
+    /// More arguments for every relay.
+    pub relay_args: Vec<String>,
+}
+
+impl Spec {
+    /// Three exchange nodes, four honest relays and epochs of 100 ms.
+    pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
+        Self {
+            program: program.into(),
+            dir: dir.into(),
+            exchange: 3,
+            relays: 4,
+            liars: BTreeMap::new(),
+            base_port: None,
+            epoch_ms: 100,
+            retention_s: None,
+            relay_args: Vec::new(),
+        }
+    }
+
+    /// The nodes, not yet started: the exchange's, then the relays. `dir` is absolute.
+    pub(super) fn processes(&self, dir: &Path, layout: &Layout) -> Result<Vec<Process>> {
+        let relays = &layout.topology.relays;
+        if let Some(liar) = self.liars.keys().find(|liar| **liar >= relays.len()) {
+            bail!("there is no relay {liar} to lie: the cluster has {}, counted from 0", relays.len());
+        }
+        let program = text(&std::path::absolute(&self.program)?)?;
+        let process = |name: &str, role, address: &str, data_dir, args: Vec<String>| {
+            let argv = [vec![program.clone()], args].concat();
+            let info = NodeInfo { name: name.into(), role, pid: 0, address: address.into(), data_dir, argv };
+            Process::new(info, dir.join(name).join("log"))
+        };
+        let mut processes = Vec::new();
+        for (files, node) in layout.exchange.iter().zip(&layout.topology.exchange) {
+            let args = vec!["exchange".into(), "--config".into(), text(&dir.join(&files.config))?];
+            processes.push(process(
+                &files.name,
+                Role::Exchange,
+                &node.address,
+                dir.join(&files.data_dir),
+                args,
+            ));
+        }
+        for (number, address) in relays.iter().enumerate() {
+            let name = format!("relay-{number}");
+            let data_dir = dir.join(&name).join("data");
+            fs::create_dir_all(&data_dir)?;
+            let mut args = vec!["relay".into()];
+            if let Some(mode) = self.liars.get(&number) {
+                write_orders(dir, number, *mode)?;
+                args = vec!["liar".into(), "--orders".into(), text(&orders_path(dir, number))?];
+            }
+            let (feed, data) = (text(&dir.join("feed.toml"))?, text(&data_dir)?);
+            args.extend(["--feed", &feed, "--dir", &data, "--listen", address].map(String::from));
+            args.extend_from_slice(&self.relay_args);
+            processes.push(process(&name, Role::Relay, address, data_dir, args));
+        }
+        Ok(processes)
+    }
+}
+
+fn text(path: &Path) -> Result<String> {
+    let text = path.to_str().with_context(|| format!("{} is not UTF-8, which JSON needs", path.display()))?;
+    Ok(text.into())
+}
