@@ -1,6 +1,6 @@
 //! Standard output that a reader may close, as `head` does.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 
 /// `println!` that returns an error where that would panic.
 macro_rules! outln {
@@ -39,6 +39,11 @@ impl Write for Stdout {
     fn flush(&mut self) -> io::Result<()> {
         io::stdout().flush().map_err(mark)
     }
+}
+
+/// Whether standard output is a terminal that can be redrawn.
+pub fn is_terminal() -> bool {
+    io::stdout().is_terminal() && std::env::var_os("TERM").is_none_or(|term| term != "dumb")
 }
 
 /// Whether `error` came from writing to [`Stdout`] after its reader had left.

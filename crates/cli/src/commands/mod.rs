@@ -1,6 +1,7 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod demo;
 mod exchange;
 mod generate;
 mod init;
@@ -32,6 +33,7 @@ macro_rules! commands {
 
 // In the order of `--help`.
 commands! {
+    Demo => demo,
     Up => up,
     Publish => publish,
     Watch => watch,

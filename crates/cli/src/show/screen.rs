@@ -57,6 +57,11 @@ impl Screen {
             self.notices.push_front(format!("{} {notice}", jiff::Timestamp::now().strftime("%T")));
             self.notices.truncate(KEPT_NOTICES);
         }
+        self.update(event);
+    }
+
+    /// Like [`Self::note`], for a caller that words its own notices.
+    pub fn update(&mut self, event: Event) {
         let Some(panel) = event.query().and_then(|query| self.panels.get_mut(query.0 as usize)) else {
             return;
         };
@@ -90,7 +95,8 @@ impl Screen {
         Stdout.flush()
     }
 
-    fn lines(&self, height: usize) -> Vec<String> {
+    /// The drawing, in at most `height` lines.
+    pub fn lines(&self, height: usize) -> Vec<String> {
         // Short tables take what they need, and the others share the rest.
         let mut room = height.saturating_sub(self.notices.len() + FRAME_LINES * self.panels.len());
         let mut order: Vec<usize> = (0..self.panels.len()).collect();

@@ -1,12 +1,12 @@
 //! Standard output in the form that suits it: JSON, a live screen or plain lines.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::time::Duration;
 
 use tickproof_client::Event;
 use tokio::time::Instant;
 
-use crate::output::Stdout;
+use crate::output::{Stdout, is_terminal};
 use crate::show::{Screen, lines, notice};
 
 /// The shortest time between two drawings.
@@ -22,7 +22,7 @@ impl Display {
     pub fn new(json: bool, queries: &[String]) -> Self {
         if json {
             Self::Json(Vec::new())
-        } else if io::stdout().is_terminal() && std::env::var_os("TERM").is_none_or(|term| term != "dumb") {
+        } else if is_terminal() {
             Self::Live { screen: Screen::new(queries), drawn_at: Instant::now(), changed: true }
         } else {
             Self::Lines(Vec::new())
