@@ -9,6 +9,7 @@ mod keys;
 mod members;
 mod publish;
 mod publishers;
+mod relay;
 mod up;
 mod verify;
 mod watch;
@@ -35,6 +36,7 @@ macro_rules! commands {
 commands! {
     Demo => demo,
     Up => up,
+    Relay => relay,
     Publish => publish,
     Watch => watch,
     Verify => verify,
