@@ -1,7 +1,11 @@
 //! Synthetic markets, lying relays, the oracle and benchmarks.
 
+pub mod bench;
 pub mod cluster;
 pub mod liar;
 pub mod load;
 pub mod market;
 pub mod oracle;
+pub mod peers;
+pub mod swarm;
+pub mod workload;

@@ -1,6 +1,7 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod bench;
 mod demo;
 mod exchange;
 mod generate;
@@ -41,6 +42,7 @@ commands! {
     Watch => watch,
     Verify => verify,
     Generate => generate,
+    Bench => bench,
     Init => init,
     Exchange => exchange,
     Keys => keys,

@@ -5,7 +5,7 @@
 //! SIGCONT to an orphaned group with a stopped member.
 
 use std::os::unix::process::CommandExt;
-use std::process::{self, Command, Stdio};
+use std::process::{self, Child, Command, ExitStatus, Stdio};
 use std::{env, io, thread};
 
 /// In the environment and not in the arguments, so that a node's `argv` also runs on its own.
@@ -14,6 +14,12 @@ const VARIABLE: &str = "TICKPROOF_LIFELINE";
 /// Makes a `tickproof` command last only as long as its `Child`'s `stdin` stays open.
 pub fn attach(command: &mut Command) -> &mut Command {
     command.env(VARIABLE, "1").stdin(Stdio::piped()).process_group(0)
+}
+
+/// Waits for an attached child to end by itself. `Child::wait` alone would close the lifeline first.
+pub fn wait(child: &mut Child) -> io::Result<ExitStatus> {
+    let _lifeline = child.stdin.take();
+    child.wait()
 }
 
 /// The child's side. Does nothing unless the parent called [`attach`].

@@ -138,6 +138,12 @@ impl Cluster {
         self.with(node, Process::kill)
     }
 
+    /// Ends several nodes at the same moment. One after another, each would first wait for the last to go.
+    pub fn kill_together(&self, nodes: &[Node]) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.with(*node, |process| process.signal(Signal::KILL)))?;
+        nodes.iter().try_for_each(|node| self.kill(*node))
+    }
+
     /// Freezes a node. Its connections stay open.
     pub fn pause(&self, node: Node) -> Result<()> {
         self.with(node, |process| process.signal(Signal::STOP))

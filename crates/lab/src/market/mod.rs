@@ -78,6 +78,16 @@ impl Market {
         arrivals::count_before(self.seed, self.spec.rate as f64, ms) + extra
     }
 
+    /// The millisecond of trade number `index`, which counts from 0 at millisecond 0.
+    pub fn ms_of(&self, index: i64) -> i64 {
+        let (mut low, mut high) = (0, (index / self.spec.rate as i64 + 1) * 1000);
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            *if self.count_before(middle) <= index { &mut low } else { &mut high } = middle;
+        }
+        low
+    }
+
     /// Appends the trades of one millisecond, in order.
     pub fn slice(&self, ms: i64, out: &mut Vec<Fill>) {
         let mut random = Random::keyed(self.seed, ms as u64);

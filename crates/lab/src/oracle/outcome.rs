@@ -90,7 +90,7 @@ impl Outcome {
         }
     }
 
-    pub(super) fn fingerprint(&self) -> u64 {
+    pub(crate) fn fingerprint(&self) -> u64 {
         match self {
             Self::Cells(cells) => hash_all(cells.iter().map(|cell| match cell {
                 Cell::Null => Value::Null,

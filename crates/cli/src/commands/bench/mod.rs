@@ -1,0 +1,193 @@
+//! `tickproof bench`.
+
+mod spread;
+
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{env, fs, thread};
+
+use anyhow::{Result, ensure};
+use humantime::parse_duration;
+use tickproof_lab::bench::local::{self, Audience};
+use tickproof_lab::bench::report::Report;
+use tickproof_lab::cluster::Spec;
+use tickproof_lab::peers::Peer;
+use tickproof_lab::workload::{Target, Workload};
+
+use crate::exit::{BadInput, Interrupted};
+use crate::signals;
+
+/// Subscribers that one relay is given by default, which leaves it room under a limit of 20,000 open files.
+const SUBSCRIBERS_PER_RELAY: u64 = 18_000;
+
+/// Run a workload against a local cluster, and check every result
+///
+/// Exits with 1 if a promise was broken or a fault hit nothing. The subcommands spread a run over machines.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    part: Option<spread::Part>,
+    #[command(flatten)]
+    workload: Option<WorkloadArgs>,
+    #[command(flatten)]
+    audience: Option<AudienceArgs>,
+    /// Relays [default: one for each 18,000 subscribers, and one for each that a fault hits]
+    #[arg(long, value_name = "N")]
+    relays: Option<usize>,
+    /// Afterwards, send as many bytes on the same schedule through these: floor, nats, valkey
+    #[arg(long, value_name = "PEERS", value_delimiter = ',')]
+    against: Vec<Peer>,
+    /// Exchange nodes
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    exchange: usize,
+    /// The length of an epoch
+    #[arg(long, value_name = "T", default_value = "100ms", value_parser = parse_duration)]
+    epoch: Duration,
+    /// How long the exchange keeps trades [default: for ever]
+    #[arg(long, value_name = "T", value_parser = parse_duration)]
+    retention: Option<Duration>,
+    /// An argument for every relay, such as --relay-arg=--keep-trades=6m. Repeatable
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    relay_arg: Vec<String>,
+    /// Keep the cluster's data and logs in this new folder [default: a temporary one]
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+    /// End with the report as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+struct WorkloadArgs {
+    /// The workload file
+    workload: PathBuf,
+    /// How long to measure, in place of the workload's
+    #[arg(long, value_name = "T", value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// How much feed exists beforehand, in place of the workload's
+    #[arg(long, value_name = "T", value_parser = parse_duration)]
+    history: Option<Duration>,
+    /// Trades a second, in place of the workload's
+    #[arg(long, value_name = "N")]
+    rate: Option<u64>,
+    /// In place of the workload's
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+}
+
+#[derive(clap::Args)]
+struct AudienceArgs {
+    /// Subscribers in the whole run, each on its own connection
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=100_000_000))]
+    subscribers: u64,
+    /// How long before the start they begin to connect [default: 3s and 1s for each 2,000, up to 60s]
+    #[arg(long, value_name = "T", value_parser = parse_duration)]
+    ramp: Option<Duration>,
+    /// Threads that verify live updates [default: one for each 1,000 subscribers, up to the cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroU64>,
+    /// Have them ask for small updates by datagram
+    #[arg(long)]
+    datagrams: bool,
+}
+
+impl WorkloadArgs {
+    fn load(&self) -> Result<Workload> {
+        let mut workload = Workload::load(&self.workload).map_err(bad_input)?;
+        workload.duration = self.duration.unwrap_or(workload.duration);
+        workload.history = self.history.unwrap_or(workload.history);
+        workload.market.rate = self.rate.unwrap_or(workload.market.rate);
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.check().map_err(bad_input).map(|()| workload)
+    }
+}
+
+impl AudienceArgs {
+    /// For a machine that plays one of `parts`.
+    fn audience(&self, parts: u64) -> Audience {
+        let Self { subscribers, datagrams, .. } = *self;
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+        let threads =
+            self.threads.map_or((subscribers / parts).div_ceil(1000).clamp(1, cores), NonZeroU64::get);
+        let ramp = self.ramp.unwrap_or(Duration::from_millis((3000 + subscribers / 2).min(60_000)));
+        Audience { subscribers, ramp, threads, datagrams }
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    if let Some(part) = args.part {
+        return part.run();
+    }
+    let (Some(workload), Some(audience)) = (&args.workload, &args.audience) else {
+        return Err(BadInput("name a workload and --subscribers".into()).into());
+    };
+    let (workload, audience) = (workload.load()?, audience.audience(1));
+    args.against.iter().try_for_each(|peer| peer.check_installed()).map_err(bad_input)?;
+    let temporary = tempfile::Builder::new().prefix("tickproof-bench-").tempdir()?;
+    let dir = args.dir.unwrap_or_else(|| temporary.path().join("cluster"));
+    if fs::read_dir(&dir).is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(BadInput(format!("{} is not empty, and a run needs a new feed", dir.display())).into());
+    }
+    let spec = Spec {
+        exchange: args.exchange,
+        relays: args.relays.unwrap_or_else(|| relays_for(&workload, audience.subscribers)),
+        epoch_ms: args.epoch.as_millis() as u64,
+        retention_s: args.retention.map(|retention| retention.as_secs()),
+        relay_args: args.relay_arg,
+        ..Spec::new(env::current_exe()?, dir)
+    };
+    let report = until_interrupted(move || {
+        let progress = |stage: &str| errln!("{stage}");
+        let (program, dir) = (spec.program.clone(), spec.dir.clone());
+        let mut outcome = local::run(workload, spec, audience, &progress)?;
+        for peer in args.against {
+            errln!("measuring {peer}");
+            match peer.measure(&program, &dir, &outcome, audience.threads) {
+                Ok(report) => drop(outcome.report.peers.insert(peer.to_string(), report)),
+                Err(error) => outcome.report.failures.push(format!("cannot measure {peer}: {error:#}")),
+            }
+        }
+        Ok(outcome.report)
+    })?;
+    print(&report, args.json)
+}
+
+fn relays_for(workload: &Workload, subscribers: u64) -> usize {
+    let on_relays = workload.fault.iter().filter(|fault| fault.target == Target::Relay);
+    let hit: usize =
+        on_relays.clone().map(|fault| fault.relays.len().max(fault.count as usize)).max().unwrap_or(0);
+    let for_good =
+        on_relays.clone().filter(|fault| fault.lasts.is_none()).map(|fault| fault.count as usize).sum();
+    let named = on_relays.flat_map(|fault| &fault.relays).max().map_or(0, |last| last + 1);
+    named.max(subscribers.div_ceil(SUBSCRIBERS_PER_RELAY).max(1) as usize + hit.max(for_good))
+}
+
+/// Returns early at a signal, so that temporary folders are removed. Child processes end with this one.
+#[tokio::main(flavor = "current_thread")]
+async fn until_interrupted<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (stop, (done, outcome)) = (signals::stop()?, tokio::sync::oneshot::channel());
+    thread::spawn(|| done.send(work()));
+    tokio::select! {
+        outcome = outcome => outcome?,
+        () = stop => Err(Interrupted.into()),
+    }
+}
+
+fn print(report: &Report, json: bool) -> Result<()> {
+    if json {
+        errln!("{report}");
+        outln!("{}", serde_json::to_string(report)?)?;
+    } else {
+        outln!("{report}")?;
+    }
+    ensure!(report.failures.is_empty(), "the run failed: {}", report.failures[0]);
+    Ok(())
+}
+
+fn bad_input(error: anyhow::Error) -> anyhow::Error {
+    BadInput(format!("{error:#}")).into()
+}

@@ -1,0 +1,150 @@
+//! The subcommands of `tickproof bench`, each of which plays one machine's part in a run.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+use humantime::parse_duration;
+use tickproof_core::FeedFile;
+use tickproof_lab::bench::faults;
+use tickproof_lab::bench::meter::{Metered, Role};
+use tickproof_lab::bench::run::{Run, SECOND};
+use tickproof_lab::bench::spread::{self, Slack};
+use tickproof_lab::{peers, swarm};
+use tickproof_publisher::PublisherFile;
+
+use super::{AudienceArgs, WorkloadArgs, bad_input};
+use crate::exit::BadInput;
+
+#[derive(clap::Subcommand)]
+pub enum Part {
+    /// Publish a workload's market to a deployed cluster, then hand the acknowledgements to the swarms
+    Load {
+        #[command(flatten)]
+        run: RunArgs,
+        /// The cluster's publisher.toml
+        #[arg(long, value_name = "FILE")]
+        to: PathBuf,
+        /// Where swarms fetch the acknowledgements
+        #[arg(long, value_name = "ADDR")]
+        listen: String,
+        /// How long after the run they may do so
+        #[arg(long, value_name = "T", default_value = "2m", value_parser = parse_duration)]
+        linger: Duration,
+    },
+    /// Play one part of a workload's subscribers against a deployed cluster, and check their results
+    Swarm {
+        #[command(flatten)]
+        run: RunArgs,
+        #[command(flatten)]
+        audience: AudienceArgs,
+        /// This machine's part, from 0
+        #[arg(long, value_name = "I")]
+        part: u64,
+        /// How many machines share the subscribers
+        #[arg(long, value_name = "N")]
+        parts: u64,
+        /// The --listen address of `bench load`
+        #[arg(long, value_name = "ADDR")]
+        ledger: String,
+        /// How far from its time in the workload a fault may be injected
+        #[arg(long, value_name = "T", default_value = "2s", value_parser = parse_duration)]
+        fault_slack: Duration,
+        /// How far this clock may be ahead of the exchange's before a fresh result counts as stale
+        #[arg(long, value_name = "T", default_value = "100ms", value_parser = parse_duration)]
+        clock_slack: Duration,
+    },
+    /// Measure the CPU and memory of this machine's nodes during a run
+    Meter {
+        #[command(flatten)]
+        run: RunArgs,
+        /// A relay's process id. Repeatable
+        #[arg(long, value_name = "PID", required_unless_present = "exchange")]
+        relay: Vec<u32>,
+        /// An exchange node's process id. Repeatable
+        #[arg(long, value_name = "PID")]
+        exchange: Vec<u32>,
+        /// The data folder of each --relay, in the same order, to measure its size
+        #[arg(long, value_name = "D")]
+        relay_dir: Vec<PathBuf>,
+    },
+    /// Make one report of the files that load, swarm and meter wrote
+    Merge {
+        /// The files
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// End with the report as one line of JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// One process of a swarm
+    #[command(hide = true)]
+    Seats { orders: PathBuf },
+    /// A peer's server
+    #[command(hide = true)]
+    Peer { orders: PathBuf },
+    /// A peer's publisher and subscribers
+    #[command(hide = true)]
+    Listeners { orders: PathBuf },
+}
+
+/// What must be the same on every machine, and where this one's part goes.
+#[derive(clap::Args)]
+pub struct RunArgs {
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    /// The cluster's feed.toml
+    #[arg(long, value_name = "FILE")]
+    feed: PathBuf,
+    /// When the measurement starts, in seconds since 1970
+    #[arg(long, value_name = "TIME", value_parser = clap::value_parser!(u64).range(..10_000_000_000))]
+    start: u64,
+    /// Where to write this machine's part of the report
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+impl RunArgs {
+    fn load(&self) -> Result<Run> {
+        let mut workload = self.workload.load()?;
+        let read = || anyhow::Ok(fs::read_to_string(&self.feed)?.parse::<FeedFile>()?);
+        let feed =
+            read().with_context(|| format!("cannot read {}", self.feed.display())).map_err(bad_input)?;
+        faults::aim(&mut workload, feed.relays.len()).map_err(bad_input)?;
+        Run::new(workload, feed, self.start * SECOND).map_err(bad_input)
+    }
+}
+
+impl Part {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Load { run, to, listen, linger } => {
+                let listener =
+                    TcpListener::bind(&listen).with_context(|| format!("cannot listen on {listen}"))?;
+                spread::load(&run.load()?, &PublisherFile::load(&to)?, listener, linger, &run.out)
+            }
+            Self::Swarm { part, parts, .. } if part >= parts => {
+                Err(BadInput("--part counts from 0, and must be less than --parts".into()).into())
+            }
+            Self::Swarm { run: args, audience, part, parts, ledger, fault_slack, clock_slack } => {
+                let (run, slack) = (args.load()?, Slack { fault: fault_slack, clock: clock_slack });
+                let crowd = audience.audience(parts).crowd(run.start_ns, part, parts);
+                spread::swarm(&run, &crowd, &env::current_exe()?, &ledger, slack, &args.out)
+            }
+            Self::Meter { run, relay, exchange, relay_dir } => {
+                let mut dirs = relay_dir.into_iter();
+                let relays =
+                    relay.into_iter().map(|pid| Metered { role: Role::Relay, pid, data_dir: dirs.next() });
+                let nodes =
+                    exchange.into_iter().map(|pid| Metered { role: Role::Exchange, pid, data_dir: None });
+                spread::meter(&run.load()?, &relays.chain(nodes).collect::<Vec<_>>(), &run.out)
+            }
+            Self::Merge { files, json } => super::print(&spread::merge(&files).map_err(bad_input)?, json),
+            Self::Seats { orders } => swarm::serve_orders(&orders),
+            Self::Peer { orders } => peers::serve(&orders),
+            Self::Listeners { orders } => peers::serve_listeners(&orders),
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Turns what subscribers saw into waits, displacements and broken promises.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use anyhow::Result;
+use tickproof_core::Epoch;
+
+use super::faults::Hit;
+use super::ledger::Ledger;
+use super::run::{MS, Run, SECOND};
+use super::tally::{Cost, Tally};
+use super::waits::FOR_EVER_NS;
+use crate::oracle::{Delivery, Oracle};
+use crate::swarm::{Arrival, Crowd, Track, Visit};
+
+/// A class is held while its 99th percentile wait is within this.
+pub const HELD_NS: u64 = 250 * MS;
+/// The promised bound on a fresh result's age. It is also how long a subscriber may go unserved.
+const FRESH_NS: u64 = 2 * SECOND;
+
+/// What the judge must know besides the record.
+pub struct Judge<'a> {
+    /// The run.
+    pub run: &'a Run,
+    /// Its faults.
+    pub hits: &'a [Hit],
+    /// How far this machine's clock may be ahead of the exchange's.
+    pub clock_error_ns: u64,
+}
+
+/// A result after the first that was owed within the measured span, delivered or not.
+#[derive(Clone, Copy)]
+struct Owed {
+    end_ns: u64,
+    wait_ns: u64,
+}
+
+/// What went wrong for one subscriber.
+#[derive(Default)]
+struct Fate {
+    refused: bool,
+    unserved: bool,
+    /// It missed a result, or never caught up after a fault.
+    dropped: bool,
+}
+
+impl Judge<'_> {
+    /// Everything but the comparison with the oracle.
+    pub fn tally(&self, crowd: &Crowd, visits: &[Visit]) -> Tally {
+        let workload = &self.run.workload;
+        let mut tally = Tally {
+            groups: vec![Default::default(); workload.subscribers.len()],
+            faults: vec![Default::default(); workload.fault.len()],
+            late_by_second: vec![0; workload.duration.as_secs_f64().ceil() as usize],
+            ..Tally::default()
+        };
+        let [mut refused, mut unserved, mut dropped, mut joined] = [(); 4].map(|()| HashSet::new());
+        for visit in visits {
+            let fate = self.visit(visit, &mut tally);
+            joined.insert(visit.seat);
+            refused.extend(fate.refused.then_some(visit.seat));
+            unserved.extend(fate.unserved.then_some(visit.seat));
+            dropped.extend(fate.dropped.then_some(visit.seat));
+        }
+        for seat in crowd.seats() {
+            let group = &mut tally.groups[workload.group_of(seat, crowd.subscribers)];
+            let failed = [&refused, &unserved, &dropped].iter().any(|seats| seats.contains(&seat));
+            group.subscribers += 1;
+            group.sound += u64::from(joined.contains(&seat) && !failed);
+        }
+        (tally.counts.refused, tally.counts.unserved) = (refused.len() as u64, unserved.len() as u64);
+        tally
+    }
+
+    /// Compares every result with what follows from the seed and the acknowledgements.
+    ///
+    /// The oracle does not say whose result was bad, so one is enough for nobody here to count as held.
+    pub fn check(&self, ledger: &Ledger, visits: &[Visit], tally: &mut Tally) -> Result<()> {
+        let feed = &self.run.feed.feed;
+        let oracle = Oracle::new(feed);
+        ledger.replay(&self.run.market()?, feed, |_, trades| oracle.record(trades.iter().copied()));
+        let tracks = visits.iter().flat_map(|visit| &visit.tracks);
+        let deliveries: Vec<_> =
+            tracks.map(|track| Delivery { query: &track.query, results: &track.seen }).collect();
+        let verdict = oracle.check(&deliveries)?;
+        let counts = &mut tally.counts;
+        (counts.checked, counts.wrong, counts.repeated) = (verdict.checked, verdict.wrong, verdict.repeated);
+        counts.skipped += verdict.skipped;
+        if verdict.wrong + verdict.skipped + verdict.repeated > 0 {
+            tally.groups.iter_mut().for_each(|group| group.sound = 0);
+        }
+        tally.examples.extend(verdict.examples);
+        Ok(())
+    }
+
+    fn visit(&self, visit: &Visit, tally: &mut Tally) -> Fate {
+        tally.counts.rejections += visit.rejections;
+        tally.counts.refusals += visit.refusals_ns.len() as u64;
+        tally.counts.switches += visit.stints.len().saturating_sub(1) as u64;
+        for complaint in &visit.complaints {
+            *tally.complaints.entry(complaint.clone()).or_default() += 1;
+        }
+        let troubles = self.troubles(visit, tally);
+        let timed = !self.run.workload.subscribers[visit.group].slow_reader;
+        let (mut fate, mut longest_ns) = (Fate::default(), vec![None; tally.faults.len()]);
+        for track in &visit.tracks {
+            self.count(visit, track, timed, tally, &mut fate);
+            let owed = self.owed(visit, track);
+            let missing = owed.iter().filter(|result| result.wait_ns == FOR_EVER_NS).count();
+            tally.counts.skipped += missing as u64;
+            fate.dropped |= missing > 0;
+            if timed {
+                let mut disturbed = vec![false; owed.len()];
+                for (fault, trouble_ns) in &troubles {
+                    let (results, recovered) = episode(&owed, trouble_ns, self.step_ns(track));
+                    let longest = owed[results.clone()].iter().map(|result| result.wait_ns).max();
+                    longest_ns[*fault] = longest_ns[*fault].max(longest);
+                    disturbed[results].fill(true);
+                    fate.dropped |= !recovered;
+                }
+                for (result, _) in owed.iter().zip(disturbed).filter(|(_, disturbed)| !disturbed) {
+                    tally.groups[visit.group].waits.record(result.wait_ns, 1);
+                    let second = (result.end_ns - self.run.start_ns) / SECOND;
+                    tally.late_by_second[second as usize] += u64::from(result.wait_ns > HELD_NS);
+                }
+            }
+        }
+        for (fault, longest_ns) in tally.faults.iter_mut().zip(&longest_ns) {
+            longest_ns.inspect(|wait_ns| fault.longest_waits.record(*wait_ns, 1));
+        }
+        longest_ns.into_iter().flatten().max().inspect(|wait_ns| tally.failover.record(*wait_ns, 1));
+        fate
+    }
+
+    /// When each fault was hitting this subscriber's relay or the exchange.
+    fn troubles(&self, visit: &Visit, tally: &mut Tally) -> Vec<(usize, Range<u64>)> {
+        let mut troubles = Vec::new();
+        for Hit { fault, relay, span_ns } in self.hits {
+            let ends_ns = visit.stints.iter().skip(1).map(|stint| stint.since_ns).chain([u64::MAX]);
+            for (stint, end_ns) in visit.stints.iter().zip(ends_ns) {
+                let (from_ns, to_ns) = (stint.since_ns.max(span_ns.start), end_ns.min(span_ns.end));
+                if relay.is_none_or(|relay| relay == stint.relay) && from_ns <= to_ns {
+                    troubles.push((*fault, from_ns..to_ns));
+                    tally.faults[*fault].left += u64::from(relay.is_some() && end_ns < span_ns.end);
+                }
+            }
+        }
+        troubles
+    }
+
+    /// Counts a track's results and their costs, and judges its start and its refusals.
+    fn count(&self, visit: &Visit, track: &Track, timed: bool, tally: &mut Tally, fate: &mut Fate) {
+        let (span, group) = (self.run.span(), &mut tally.groups[visit.group]);
+        let mut arrived_ns = Vec::with_capacity(track.seen.len());
+        for (place, (end_ns, arrival)) in self.results(track).enumerate() {
+            let wait_ns = u64::from(arrival.wait_us) * 1000;
+            tally.counts.results += 1;
+            tally.counts.stale += u64::from(!arrival.fresh);
+            tally.counts.unmarked_stale +=
+                u64::from(arrival.fresh && wait_ns > FRESH_NS + self.clock_error_ns);
+            let cost = Cost { results: 1, bytes: arrival.bytes.into(), verify_ns: arrival.verify_ns.into() };
+            if place == 0 {
+                group.first += cost;
+            } else if span.contains(&end_ns) {
+                group.live += cost;
+            }
+            arrived_ns.push(end_ns + wait_ns);
+        }
+        // Whether nothing came for too long after a moment at which the subscriber wanted service.
+        let neglected = |since_ns: u64| {
+            let deadline_ns = since_ns.max(span.start) + self.step_ns(track) + FRESH_NS;
+            match arrived_ns.iter().find(|arrived_ns| **arrived_ns >= since_ns) {
+                Some(arrived_ns) => timed && *arrived_ns > deadline_ns,
+                None => arrived_ns.is_empty() || deadline_ns < visit.until_ns,
+            }
+        };
+        fate.refused |= visit.refusals_ns.iter().any(|refused_ns| neglected(*refused_ns));
+        if visit.joined_ns < span.start {
+            // Or else the waits of the results before its first would count nowhere.
+            let first_end_ns = self.results(track).next().map_or(u64::MAX, |(end_ns, _)| end_ns);
+            fate.unserved |= first_end_ns > span.start + self.step_ns(track) + FRESH_NS;
+        } else if timed {
+            let wait_ns =
+                arrived_ns.first().map_or(FOR_EVER_NS, |first_ns| first_ns.saturating_sub(visit.joined_ns));
+            group.first_results.record(wait_ns, 1);
+        }
+        fate.unserved |= arrived_ns.is_empty();
+    }
+
+    fn owed(&self, visit: &Visit, track: &Track) -> Vec<Owed> {
+        let delivered =
+            |(end_ns, arrival): (u64, Arrival)| Owed { end_ns, wait_ns: u64::from(arrival.wait_us) * 1000 };
+        let mut owed: Vec<_> = self.results(track).map(delivered).collect();
+        if let Some(last) = owed.last().copied() {
+            let ends_ns = (last.end_ns..visit.until_ns).step_by(self.step_ns(track) as usize).skip(1);
+            owed.extend(ends_ns.map(|end_ns| Owed { end_ns, wait_ns: FOR_EVER_NS }));
+            owed.drain(..usize::from(visit.joined_ns >= self.run.start_ns));
+        }
+        owed.retain(|result| self.run.span().contains(&result.end_ns));
+        owed
+    }
+
+    fn results(&self, track: &Track) -> impl Iterator<Item = (u64, Arrival)> {
+        let end_ns = |epoch: Epoch| self.run.feed.feed.end_ns(epoch);
+        track.seen.iter().zip(&track.arrivals).map(move |(seen, arrival)| (end_ns(seen.epoch), *arrival))
+    }
+
+    fn step_ns(&self, track: &Track) -> u64 {
+        track.step * self.run.feed.feed.epoch_ns
+    }
+}
+
+/// The results that a trouble disturbed: from the first that had not arrived when it began, to the first prompt
+/// one whose window ended after it. Also whether the subscriber caught up, or left too soon to tell.
+fn episode(owed: &[Owed], trouble_ns: &Range<u64>, step_ns: u64) -> (Range<usize>, bool) {
+    let first = owed.iter().position(|result| result.end_ns + result.wait_ns >= trouble_ns.start);
+    let over_before = |result: &Owed| result.end_ns > trouble_ns.end.saturating_add(step_ns + FRESH_NS);
+    let Some(first) = first.filter(|first| !over_before(&owed[*first])) else { return (0..0, true) };
+    match owed[first..].iter().position(|result| result.end_ns > trouble_ns.end && result.wait_ns <= HELD_NS)
+    {
+        Some(caught_up) => (first..first + caught_up + 1, true),
+        None => (first..owed.len(), !owed.last().is_some_and(over_before)),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,130 @@
+use tickproof_core::{Digest, FORMAT_VERSION, Feed, FeedFile, PublicKey};
+
+use super::*;
+use crate::bench::ledger::Entry;
+use crate::bench::publish::Published;
+use crate::bench::report::Report;
+use crate::oracle::Seen;
+use crate::swarm::Stint;
+
+const QUERY: &str = "SELECT count, vwap FROM trades WINDOW 1s";
+
+/// Ten seconds from 10 s after the genesis, with one fault on relay 0.
+fn run() -> Run {
+    let workload = format!(
+        "duration = '10s'\nmarket.rate = 100\nsubscribers = [{{ share = 1, query = '{QUERY}' }}]
+         fault = [{{ at = '5s', do = 'kill', target = 'relay' }}]"
+    );
+    let feed = Feed { id: Digest([0; 32]), root_key: PublicKey([0; 32]), genesis_ns: 0, epoch_ns: 100 * MS };
+    let feed =
+        FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 1, upstreams: vec![], relays: vec![] };
+    Run::new(workload.parse().unwrap(), feed, 10 * SECOND).unwrap()
+}
+
+/// The report on one subscriber whose right and prompt results, for epochs 90 to 198, are spoilt by `plant`.
+fn report(hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
+    let (run, mut ledger) = (run(), Ledger::default());
+    for epoch in 0..200 {
+        ledger.push(Entry {
+            index: epoch * 10,
+            count: 10,
+            first_seq: epoch * 10 + 1,
+            time_ns: epoch * 100 * MS,
+        });
+    }
+    let oracle = Oracle::new(&run.feed.feed);
+    ledger.replay(&run.market().unwrap(), &run.feed.feed, |_, trades| oracle.record(trades.iter().copied()));
+    let epochs: Vec<_> = (90..199).map(Epoch).collect();
+    let outcomes = epochs.iter().zip(oracle.expected(QUERY, &epochs).unwrap());
+    let seen =
+        outcomes.map(|(epoch, outcome)| Seen { epoch: *epoch, fingerprint: outcome.fingerprint() }).collect();
+    let arrivals = vec![Arrival { wait_us: 2000, fresh: true, ..Arrival::default() }; epochs.len()];
+    let mut visits = [Visit {
+        joined_ns: 9 * SECOND,
+        until_ns: 20 * SECOND,
+        tracks: vec![Track { query: QUERY.into(), step: 1, seen, arrivals }],
+        stints: vec![Stint { relay: 0, since_ns: 9 * SECOND }],
+        ..Visit::default()
+    }];
+    plant(&mut visits[0]);
+    let crowd = Crowd { subscribers: 1, part: 0, parts: 1, ramp_ns: 0..0, threads: 1, datagrams: false };
+    let judge = Judge { run: &run, hits, clock_error_ns: 0 };
+    let mut tally = judge.tally(&crowd, &visits);
+    judge.check(&ledger, &visits, &mut tally).unwrap();
+    Report::new(&run, &Published::default(), &tally, &[])
+}
+
+fn broken(plant: impl FnOnce(&mut Track)) -> Vec<(&'static str, u64)> {
+    let report = report(&[], |visit| plant(&mut visit.tracks[0]));
+    let broken: Vec<_> = report.promises().into_iter().filter(|(_, count)| *count > 0).collect();
+    assert_eq!(report.failures.is_empty(), broken.is_empty());
+    broken
+}
+
+fn cut(track: &mut Track, places: Range<usize>) {
+    track.seen.drain(places.clone());
+    track.arrivals.drain(places);
+}
+
+/// Holds up the results from 15 s on by a second, until 16 s or for good, and moves the subscriber meanwhile.
+fn fail_over(visit: &mut Visit, recovers: bool) {
+    visit.stints.push(Stint { relay: 1, since_ns: 15_500 * MS });
+    for (late, arrival) in (0..).zip(&mut visit.tracks[0].arrivals[59..]) {
+        arrival.wait_us = if recovers { 1_000_000u32.saturating_sub(late * 100_000) } else { 1_000_000 };
+    }
+}
+
+fn hit(relay: usize) -> [Hit; 1] {
+    [Hit { fault: 0, relay: Some(relay), span_ns: 15 * SECOND..u64::MAX }]
+}
+
+#[test]
+fn a_clean_record_passes() {
+    let report = report(&[], |_| {});
+    assert_eq!((report.held, report.counts.checked, report.wait_ms.max), (1, 109, Some(2.0)));
+    assert_eq!(report.failures, [""; 0]);
+}
+
+#[test]
+fn each_planted_violation_fails_the_run() {
+    assert_eq!(broken(|track| track.seen[50].fingerprint ^= 1), [("wrong", 1)]);
+    assert_eq!(broken(|track| cut(track, 50..52)), [("skipped", 2)]);
+    assert_eq!(broken(|track| cut(track, 106..109)), [("skipped", 3)]);
+    assert_eq!(broken(|track| track.arrivals[50].wait_us = 2_000_001), [("unmarked_stale", 1)]);
+    let repeat = |track: &mut Track| {
+        track.seen.insert(50, track.seen[50]);
+        track.arrivals.insert(50, track.arrivals[50]);
+    };
+    assert_eq!(broken(repeat), [("repeated", 1)]);
+}
+
+#[test]
+fn an_undelivered_result_waits_for_ever() {
+    let report = report(&[], |visit| cut(&mut visit.tracks[0], 106..109));
+    assert_eq!((report.held, report.wait_ms.p99), (0, Some(1e9)));
+}
+
+#[test]
+fn a_subscriber_who_is_let_in_late_is_not_held() {
+    let report = report(&[], |visit| {
+        visit.refusals_ns.push(9 * SECOND);
+        cut(&mut visit.tracks[0], 0..50);
+    });
+    assert_eq!((report.held, report.counts.refused, report.counts.unserved), (0, 1, 1));
+}
+
+#[test]
+fn only_a_fault_on_its_own_relay_excuses_a_wait() {
+    let displaced = report(&hit(0), |visit| fail_over(visit, true));
+    assert_eq!((displaced.held, displaced.faults[0].left), (1, 1));
+    assert_eq!(displaced.wait_ms.max.map(f64::round), Some(100.0), "it had caught up at the wait of 200 ms");
+    assert_eq!(displaced.failover_wait_ms.unwrap().max.map(f64::round), Some(1000.0));
+
+    let undisturbed = report(&hit(2), |visit| fail_over(visit, true));
+    assert_eq!((undisturbed.held, undisturbed.faults[0].displaced), (0, 0));
+}
+
+#[test]
+fn a_subscriber_who_never_catches_up_is_not_held() {
+    assert_eq!(report(&hit(0), |visit| fail_over(visit, false)).held, 0);
+}

@@ -1,0 +1,20 @@
+//! Runs a workload against a cluster, and reports what it cost and whether every promise held.
+//!
+//! A run has three parts that share only a [`run::Run`]: the load generator (`publish`, with its `audit` of the
+//! exchange), the swarm with its `judge`, and the [`meter`]. [`local`] plays all three against a cluster of its
+//! own, and [`spread`] plays one on each machine.
+
+mod audit;
+pub mod faults;
+mod history;
+mod judge;
+mod ledger;
+pub mod local;
+pub mod meter;
+mod publish;
+pub mod report;
+pub mod run;
+pub mod spread;
+mod tally;
+mod text;
+pub(crate) mod waits;

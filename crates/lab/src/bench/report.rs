@@ -1,0 +1,226 @@
+//! The figures and the verdict of a run.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::judge::HELD_NS;
+use super::meter::{Role, Usage};
+use super::publish::Published;
+use super::run::{MS, Run};
+use super::tally::{Cost, Counts, GroupTally, Tally};
+use super::waits::{Quantiles, Waits};
+use crate::workload::{Action, Target};
+
+/// Complaints and examples shown, which is enough to start looking.
+const MAX_SHOWN: usize = 10;
+
+/// What `bench --json` prints. `docs/benchmarking.md` defines each field.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "the manual is their one definition")]
+pub struct Report {
+    pub subscribers: u64,
+    pub held: u64,
+    pub duration_s: f64,
+    pub epoch_ms: u64,
+    pub relays: usize,
+    pub trades_per_second: u64,
+    pub ack_ms: Quantiles,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub lost: u64,
+    pub signed_twice: u64,
+    pub late_signed: u64,
+    pub results_per_second: u64,
+    pub bytes_per_subscriber_second: Option<f64>,
+    pub wait_ms: Quantiles,
+    pub first_result_ms: Quantiles,
+    pub failover_wait_ms: Option<Quantiles>,
+    pub late_by_second: Vec<u64>,
+    pub groups: Vec<GroupReport>,
+    pub faults: Vec<FaultReport>,
+    pub relay_cpu_cores: f64,
+    pub relay_kernel_cores: f64,
+    pub relay_rss_mb: u64,
+    pub relay_rss_mb_by_second: Vec<u64>,
+    pub relay_disk_mb_by_second: Vec<u64>,
+    pub subscribers_per_core: Option<f64>,
+    pub exchange_cpu_cores: f64,
+    pub exchange_rss_mb: u64,
+    pub swarm_cpu_cores: f64,
+    pub swarm_rss_mb: u64,
+    pub shared: &'static str,
+    pub complaints: BTreeMap<String, u64>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub peers: BTreeMap<String, PeerReport>,
+    /// Why the run fails. It passes if there is nothing here.
+    pub failures: Vec<String>,
+}
+
+/// One `[[subscribers]]`.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "as for the report")]
+pub struct GroupReport {
+    pub query: String,
+    pub subscribers: u64,
+    pub held: u64,
+    pub wait_ms: Quantiles,
+    pub first_result_ms: Quantiles,
+    pub bytes_per_result: Option<f64>,
+    pub first_result_bytes: Option<f64>,
+    pub verify_us: Option<f64>,
+}
+
+/// One `[[fault]]`.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "as for the report")]
+pub struct FaultReport {
+    pub at_s: f64,
+    #[serde(rename = "do")]
+    pub action: Action,
+    pub target: Target,
+    pub displaced: u64,
+    pub left: u64,
+    pub failover_wait_ms: Quantiles,
+}
+
+/// What it cost a broker to deliver as many bytes on the same schedule.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "as for the report")]
+pub struct PeerReport {
+    pub cpu_cores: f64,
+    pub rss_mb: u64,
+    pub wait_ms: Quantiles,
+    pub results_per_second: u64,
+    pub bytes_per_subscriber_second: Option<f64>,
+}
+
+impl Report {
+    /// Works out the figures, and notes every broken promise as a failure.
+    pub fn new(run: &Run, published: &Published, tally: &Tally, usages: &[Usage]) -> Self {
+        let (workload, seconds) = (&run.workload, run.workload.duration.as_secs_f64());
+        let group = |(spec, group): (&crate::workload::Group, _)| GroupReport::new(&spec.query, group);
+        let groups: Vec<_> = workload.subscribers.iter().zip(&tally.groups).map(group).collect();
+        let mut all = GroupTally::default();
+        tally.groups.iter().for_each(|group| all += group.clone());
+        let of = |role| usages.iter().filter(move |usage| usage.role == role);
+        let cores =
+            |role| rounded(of(role).fold(0.0, |sum, usage| sum + usage.user_s + usage.kernel_s) / seconds);
+        let peak_mb = |role| of(role).map(|usage| usage.peak_rss_mb).max().unwrap_or(0);
+        let largest = |series: fn(&Usage) -> &[u64]| {
+            let at = |second| of(Role::Relay).filter_map(|usage| series(usage).get(second).copied()).max();
+            (0..).map_while(at).collect()
+        };
+        let held = groups.iter().map(|group| group.held).sum();
+        let faults = workload.fault.iter().zip(&tally.faults).map(|(fault, tally)| FaultReport {
+            at_s: fault.at.as_secs_f64(),
+            action: fault.action,
+            target: fault.target,
+            displaced: tally.longest_waits.count(),
+            left: tally.left,
+            failover_wait_ms: tally.longest_waits.quantiles(),
+        });
+        let mut complaints = Vec::from_iter(tally.complaints.clone());
+        complaints.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+        let mut report = Self {
+            subscribers: all.subscribers,
+            held,
+            duration_s: seconds,
+            epoch_ms: run.feed.feed.epoch_ns / MS,
+            relays: run.feed.relays.len(),
+            trades_per_second: (published.acknowledged as f64 / seconds) as u64,
+            ack_ms: published.ack_waits.quantiles(),
+            counts: tally.counts,
+            lost: published.findings.lost,
+            signed_twice: published.findings.signed_twice,
+            late_signed: published.findings.late_signed,
+            results_per_second: (all.live.results as f64 / seconds) as u64,
+            bytes_per_subscriber_second: ratio(all.live.bytes as f64 / seconds, all.subscribers as f64),
+            wait_ms: all.waits.quantiles(),
+            first_result_ms: all.first_results.quantiles(),
+            failover_wait_ms: (!workload.fault.is_empty()).then(|| tally.failover.quantiles()),
+            late_by_second: tally.late_by_second.clone(),
+            groups,
+            faults: faults.collect(),
+            relay_cpu_cores: cores(Role::Relay),
+            relay_kernel_cores: rounded(
+                of(Role::Relay).fold(0.0, |sum, usage| sum + usage.kernel_s) / seconds,
+            ),
+            relay_rss_mb: peak_mb(Role::Relay),
+            relay_rss_mb_by_second: largest(|usage| &usage.rss_mb),
+            relay_disk_mb_by_second: largest(|usage| &usage.disk_mb),
+            subscribers_per_core: ratio(held as f64, cores(Role::Relay)).map(f64::round),
+            exchange_cpu_cores: cores(Role::Exchange),
+            exchange_rss_mb: peak_mb(Role::Exchange),
+            swarm_cpu_cores: cores(Role::Swarm),
+            swarm_rss_mb: peak_mb(Role::Swarm),
+            shared: "the subscribers of one process check a byte-identical signature once",
+            complaints: complaints.into_iter().take(MAX_SHOWN).collect(),
+            peers: BTreeMap::new(),
+            failures: Vec::new(),
+        };
+        report.note_failures();
+        report.failures.extend(tally.examples.iter().take(MAX_SHOWN).cloned());
+        report
+    }
+
+    /// The count of each kind of broken promise.
+    pub fn promises(&self) -> [(&'static str, u64); 7] {
+        let Counts { wrong, skipped, repeated, unmarked_stale, .. } = self.counts;
+        [
+            ("wrong", wrong),
+            ("skipped", skipped),
+            ("repeated", repeated),
+            ("unmarked_stale", unmarked_stale),
+            ("lost", self.lost),
+            ("signed_twice", self.signed_twice),
+            ("late_signed", self.late_signed),
+        ]
+    }
+
+    /// Fails the run because one of its faults, counted from 0, had no effect that could be seen.
+    pub fn missed(&mut self, fault: usize) {
+        self.failures
+            .push(format!("[[fault]] number {} hit nothing, so the run proves nothing of it", fault + 1));
+    }
+
+    fn note_failures(&mut self) {
+        let broken = self.promises().into_iter().filter(|(_, count)| *count > 0);
+        self.failures.extend(broken.map(|(name, count)| format!("a promise is broken: {name} = {count}")));
+        let Counts { results, checked, .. } = self.counts;
+        if self.subscribers > 0 && results == 0 {
+            self.failures.push("no result was delivered".into());
+        } else if checked < results {
+            self.failures.push(format!("only {checked} of {results} results were checked"));
+        }
+    }
+}
+
+impl GroupReport {
+    fn new(query: &str, tally: &GroupTally) -> Self {
+        let mean = |total: u64, cost: Cost| ratio(total as f64, cost.results as f64);
+        Self {
+            query: query.into(),
+            subscribers: tally.subscribers,
+            held: if is_prompt(&tally.waits) { tally.sound } else { 0 },
+            wait_ms: tally.waits.quantiles(),
+            first_result_ms: tally.first_results.quantiles(),
+            bytes_per_result: mean(tally.live.bytes, tally.live),
+            first_result_bytes: mean(tally.first.bytes, tally.first),
+            verify_us: mean(tally.live.verify_ns / 1000, tally.live),
+        }
+    }
+}
+
+fn is_prompt(waits: &Waits) -> bool {
+    waits.quantiles().p99.is_none_or(|p99| p99 <= (HELD_NS / MS) as f64)
+}
+
+/// To three decimals, or `None` if `whole` is zero.
+pub(crate) fn ratio(part: f64, whole: f64) -> Option<f64> {
+    (whole > 0.0).then(|| rounded(part / whole))
+}
+
+pub(crate) fn rounded(value: f64) -> f64 {
+    (value * 1e3).round() / 1e3
+}

@@ -1,0 +1,113 @@
+//! Counts and histograms of what subscribers saw, in a form that adds up across machines.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+
+use derive_more::AddAssign;
+use serde::{Deserialize, Serialize};
+
+use super::waits::Waits;
+
+/// All that is kept of some subscribers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// Over all groups.
+    pub counts: Counts,
+    /// For each `[[subscribers]]`.
+    pub groups: Vec<GroupTally>,
+    /// For each `[[fault]]`.
+    pub faults: Vec<FaultTally>,
+    /// Each displaced subscriber's longest wait, over all faults.
+    pub failover: Waits,
+    /// For each second of the run, by when windows ended: undisturbed waits past the limit.
+    pub late_by_second: Vec<u64>,
+    /// How many subscribers complained of each thing.
+    pub complaints: BTreeMap<String, u64>,
+    /// A few broken promises, in words.
+    pub examples: Vec<String>,
+}
+
+/// The report's counts of results and events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, AddAssign, Serialize, Deserialize)]
+pub struct Counts {
+    /// Subscribers who were refused and not served promptly elsewhere.
+    pub refused: u64,
+    /// Subscribers who, refused or not, had no first result in time.
+    pub unserved: u64,
+    /// Results delivered, those before the measured span included.
+    pub results: u64,
+    /// Results compared with the oracle.
+    pub checked: u64,
+    /// Results that differ from the oracle's.
+    pub wrong: u64,
+    /// Results that were due and never came.
+    pub skipped: u64,
+    /// Results that came twice or out of order.
+    pub repeated: u64,
+    /// Results marked fresh that were over 2 s old.
+    pub unmarked_stale: u64,
+    /// Results delivered late and marked so.
+    pub stale: u64,
+    /// Messages that failed verification.
+    pub rejections: u64,
+    /// Refusals, whatever came of them.
+    pub refusals: u64,
+    /// Moves from one relay to another.
+    pub switches: u64,
+}
+
+/// One class of subscribers.
+#[derive(Clone, Debug, Default, AddAssign, Serialize, Deserialize)]
+pub struct GroupTally {
+    /// How many there are.
+    pub subscribers: u64,
+    /// Those who are held if the class's waits are short enough.
+    pub sound: u64,
+    /// Undisturbed waits.
+    pub waits: Waits,
+    /// From joining during the run to a first result.
+    pub first_results: Waits,
+    /// Results in the measured span, other than first ones.
+    pub live: Cost,
+    /// First results.
+    pub first: Cost,
+}
+
+/// What some results cost their subscribers.
+#[derive(Clone, Copy, Debug, Default, AddAssign, Serialize, Deserialize)]
+pub struct Cost {
+    /// How many results.
+    pub results: u64,
+    /// Bytes read.
+    pub bytes: u64,
+    /// Time in the state machine.
+    pub verify_ns: u64,
+}
+
+/// What one fault did to subscribers.
+#[derive(Clone, Debug, Default, AddAssign, Serialize, Deserialize)]
+pub struct FaultTally {
+    /// The longest wait of each that it displaced.
+    pub longest_waits: Waits,
+    /// How many left a relay while it was hit.
+    pub left: u64,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.counts += other.counts;
+        self.failover += other.failover;
+        add_each(&mut self.groups, other.groups);
+        add_each(&mut self.faults, other.faults);
+        add_each(&mut self.late_by_second, other.late_by_second);
+        for (complaint, count) in other.complaints {
+            *self.complaints.entry(complaint).or_default() += count;
+        }
+        self.examples.extend(other.examples);
+    }
+}
+
+fn add_each<T: AddAssign + Default>(sums: &mut Vec<T>, others: Vec<T>) {
+    sums.resize_with(sums.len().max(others.len()), T::default);
+    sums.iter_mut().zip(others).for_each(|(sum, other)| *sum += other);
+}

@@ -1,0 +1,79 @@
+//! A report for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::report::Report;
+use super::waits::{FOR_EVER_NS, Quantiles};
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let counts = &self.counts;
+        let mut line = |label: &str, text: String| writeln!(f, "{label:<14}{text}");
+        let (held, refused, unserved) = (self.held, counts.refused, counts.unserved);
+        line(
+            "subscribers",
+            format!("{}: {held} held, {refused} refused, {unserved} unserved", self.subscribers),
+        )?;
+        line("trades", format!("{}/s, acknowledged in {}", self.trades_per_second, self.ack_ms))?;
+        let (results, checked, stale, rate) =
+            (counts.results, counts.checked, counts.stale, self.results_per_second);
+        line("results", format!("{results} ({rate}/s): {checked} checked, {stale} marked stale"))?;
+        line("promises", self.promises().map(|(name, count)| format!("{count} {name}")).join(", "))?;
+        line("wait", self.wait_ms.to_string())?;
+        line("first result", self.first_result_ms.to_string())?;
+        for fault in &self.faults {
+            let what = format!("{:?} {:?} at {} s", fault.action, fault.target, fault.at_s).to_lowercase();
+            line(
+                "fault",
+                format!("{what}: {} displaced, longest wait {}", fault.displaced, fault.failover_wait_ms),
+            )?;
+        }
+        let (cores, kernel, per_core) =
+            (self.relay_cpu_cores, self.relay_kernel_cores, self.subscribers_per_core);
+        let (rss, per_core) = (self.relay_rss_mb, number(per_core));
+        line(
+            "relays",
+            format!("{cores} cores ({kernel} in the kernel), {rss} MiB, {per_core} subscribers a core"),
+        )?;
+        line("bytes", format!("{} a second for each subscriber", number(self.bytes_per_subscriber_second)))?;
+        for (name, peer) in &self.peers {
+            let (bytes, rate) = (number(peer.bytes_per_subscriber_second), peer.results_per_second);
+            line(
+                name,
+                format!("{} cores, {rate}/s, {bytes} B/s each, wait {}", peer.cpu_cores, peer.wait_ms),
+            )?;
+        }
+        line("exchange", format!("{} cores, {} MiB", self.exchange_cpu_cores, self.exchange_rss_mb))?;
+        line("swarm", format!("{} cores, {} MiB; {}", self.swarm_cpu_cores, self.swarm_rss_mb, self.shared))?;
+        for (complaint, count) in &self.complaints {
+            line("complaint", format!("{count} × {complaint}"))?;
+        }
+        for failure in &self.failures {
+            line("FAILED", failure.clone())?;
+        }
+        writeln!(f, "\n    held  p99 ms  first p99   B/result    first B  verify µs  query")?;
+        for group in &self.groups {
+            let (wait, first) = (milliseconds(group.wait_ms.p99), milliseconds(group.first_result_ms.p99));
+            let [bytes, first_bytes, verify] =
+                [group.bytes_per_result, group.first_result_bytes, group.verify_us].map(number);
+            let (held, query) = (group.held, group.query.replace(char::is_control, " "));
+            writeln!(f, "{held:>8}{wait:>8}{first:>11}{bytes:>11}{first_bytes:>11}{verify:>11}  {query}")?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Quantiles {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let [p50, p99, max] = [self.p50, self.p99, self.max].map(milliseconds);
+        write!(f, "p50 {p50}, p99 {p99}, max {max} ms")
+    }
+}
+
+fn milliseconds(value: Option<f64>) -> String {
+    if value.is_some_and(|ms| ms * 1e6 >= FOR_EVER_NS as f64) { "∞".into() } else { number(value) }
+}
+
+fn number(value: Option<f64>) -> String {
+    value.map_or("-".into(), |value| format!("{value:.0$}", usize::from(value < 10.0)))
+}

@@ -1,0 +1,89 @@
+//! Histograms of waits, which can be saved and added together.
+
+use std::ops::AddAssign;
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+/// Stands for the wait of a result that never came: a billion milliseconds.
+pub const FOR_EVER_NS: u64 = 1_000_000_000_000_000;
+
+/// Microseconds, to three figures, rounded up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Waits(Histogram<u64>);
+
+/// Milliseconds; null where nothing was measured.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Quantiles {
+    /// The median.
+    pub p50: Option<f64>,
+    /// The 99th percentile.
+    pub p99: Option<f64>,
+    /// The longest.
+    pub max: Option<f64>,
+}
+
+impl Waits {
+    /// Adds `count` waits of one length.
+    pub fn record(&mut self, wait_ns: u64, count: u64) {
+        if count > 0 {
+            self.0.saturating_record_n(wait_ns.min(FOR_EVER_NS) / 1000, count);
+        }
+    }
+
+    /// How many waits it holds.
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
+    /// The summary that reports show.
+    pub fn quantiles(&self) -> Quantiles {
+        let at = |quantile| {
+            (!self.0.is_empty())
+                .then(|| self.0.value_at_quantile(quantile).min(FOR_EVER_NS / 1000) as f64 / 1e3)
+        };
+        Quantiles { p50: at(0.5), p99: at(0.99), max: at(1.0) }
+    }
+}
+
+impl Default for Waits {
+    fn default() -> Self {
+        Self(Histogram::new_with_max(FOR_EVER_NS / 1000, 3).expect("the bounds are valid"))
+    }
+}
+
+impl AddAssign for Waits {
+    fn add_assign(&mut self, other: Self) {
+        self.0 += other.0;
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Waits {
+    fn from(buckets: Vec<(u64, u64)>) -> Self {
+        let mut waits = Self::default();
+        buckets.into_iter().for_each(|(us, count)| waits.record(us.saturating_mul(1000), count));
+        waits
+    }
+}
+
+impl From<Waits> for Vec<(u64, u64)> {
+    fn from(waits: Waits) -> Self {
+        waits.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saved_histograms_add_up_and_keep_endless_waits() {
+        let (mut quick, mut lost) = (Waits::default(), Waits::default());
+        assert_eq!(quick.quantiles().max, None);
+        quick.record(2_000_000, 98);
+        lost.record(FOR_EVER_NS, 2);
+        quick += serde_json::from_str::<Waits>(&serde_json::to_string(&lost).unwrap()).unwrap();
+        assert_eq!(quick.quantiles(), Quantiles { p50: Some(2.0), p99: Some(1e9), max: Some(1e9) });
+    }
+}

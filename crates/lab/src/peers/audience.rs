@@ -1,0 +1,151 @@
+//! A peer's publisher and subscribers.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::thread;
+
+use anyhow::{Context, Result};
+use mio::{Events, Poll, Token};
+use serde::{Deserialize, Serialize};
+
+use super::dialect::{self, Item};
+use super::{CONNECT_EVERY_NS, Orders, Peer};
+use crate::bench::run::{Clock, MS};
+use crate::bench::waits::{FOR_EVER_NS, Waits};
+use crate::swarm::Link;
+
+/// How long before its first frame a subscription starts, and after its last it ends.
+const MARGIN_NS: u64 = 250 * MS;
+
+/// What subscribers received of the frames that they were owed.
+#[derive(Default, derive_more::AddAssign, Serialize, Deserialize)]
+pub struct Heard {
+    pub frames: u64,
+    pub bytes: u64,
+    /// From each frame's tick.
+    pub waits: Waits,
+}
+
+struct Listener {
+    seat: usize,
+    link: Link,
+    /// The start of an item whose end has not come.
+    partial: Vec<u8>,
+}
+
+/// Plays the whole script.
+pub fn play(orders: &Orders) -> Result<Heard> {
+    let clock = Clock::start();
+    thread::scope(|scope| {
+        let listen = |thread| scope.spawn(move || listen(orders, clock, thread));
+        let threads: Vec<_> = (0..orders.threads as usize).map(listen).collect();
+        if orders.peer != Peer::Floor {
+            publish(orders, clock).context("cannot publish")?;
+        }
+        let mut heard = Heard::default();
+        for thread in threads {
+            heard += thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        }
+        Ok(heard)
+    })
+}
+
+/// Sends each tick's frames in one pipelined write, made ready before the tick.
+fn publish(orders: &Orders, clock: Clock) -> io::Result<()> {
+    clock.sleep_until(orders.connect_ns);
+    let mut socket = TcpStream::connect(orders.address)?;
+    socket.set_nodelay(true)?;
+    socket.write_all(&dialect::greeting(orders.peer, 0))?;
+    let mut replies = socket.try_clone()?;
+    thread::spawn(move || io::copy(&mut replies, &mut io::sink()));
+    for (tick, frames) in (0..).zip(&orders.script.ticks) {
+        // NATS drops a client that leaves its pings unanswered.
+        let mut out = if orders.peer == Peer::Nats { b"PONG\r\n".into() } else { Vec::new() };
+        frames
+            .iter()
+            .for_each(|(topic, length)| dialect::put_frame(&mut out, orders.peer, *topic, tick, *length));
+        clock.sleep_until(orders.time_ns(tick));
+        socket.write_all(&out)?;
+    }
+    Ok(())
+}
+
+/// Plays one thread's share of the seats.
+fn listen(orders: &Orders, clock: Clock, thread: usize) -> Result<Heard> {
+    let (mut poll, mut listeners, mut changes, mut owed) = (Poll::new()?, Vec::new(), Vec::new(), 0);
+    for (seat, interests) in
+        orders.script.seats.iter().enumerate().skip(thread).step_by(orders.threads as usize)
+    {
+        clock.sleep_until(orders.connect_ns + seat as u64 * CONNECT_EVERY_NS);
+        let (place, mut link) = (listeners.len(), Link::open(orders.address, seat as u64)?);
+        link.register(poll.registry(), Token(place))?;
+        link.send(&dialect::greeting(orders.peer, seat as u32))?;
+        listeners.push(Listener { seat, link, partial: Vec::new() });
+        for interest in interests {
+            // A subscription starts before the measured span and outlasts it, unless that would bring it others' frames.
+            let ticks = &orders.script.ticks;
+            let is_used =
+                |ticks: &[BTreeMap<u32, u32>]| ticks.iter().any(|tick| tick.contains_key(&interest.topic));
+            let from_ns = if is_used(&ticks[..interest.first as usize]) {
+                orders.time_ns(interest.first) - MARGIN_NS
+            } else {
+                0
+            };
+            changes.push((from_ns, place, interest.topic, true));
+            if is_used(&ticks[interest.last as usize + 1..]) {
+                changes.push((orders.time_ns(interest.last) + MARGIN_NS, place, interest.topic, false));
+            }
+            owed += orders.script.frames(*interest).count() as u64;
+        }
+    }
+    changes.sort_unstable_by_key(|change| std::cmp::Reverse(change.0));
+
+    let (mut heard, mut events, mut buffer) =
+        (Heard::default(), Events::with_capacity(1024), vec![0; 64 << 10]);
+    let end_ns = orders.time_ns(orders.script.ticks.len() as u32);
+    let last_ns = |heard: &Heard| if heard.frames < owed { orders.deadline_ns() } else { end_ns };
+    while clock.now_ns() < last_ns(&heard) {
+        while let Some((_, place, topic, starts)) = changes.pop_if(|change| change.0 <= clock.now_ns()) {
+            listeners[place].link.send(dialect::subscription(orders.peer, topic, starts).as_bytes())?;
+        }
+        let wake_ns = changes.last().map_or(u64::MAX, |change| change.0).min(last_ns(&heard));
+        poll.poll(&mut events, Some(clock.until(wake_ns)))?;
+        for event in &events {
+            listeners[event.token().0].read(orders, clock, &mut buffer, &mut heard)?;
+        }
+    }
+    heard.waits.record(FOR_EVER_NS, owed.saturating_sub(heard.frames));
+    // Closing thousands of connections costs the server time, which must fall after the measured span.
+    clock.sleep_until(end_ns + MARGIN_NS);
+    Ok(heard)
+}
+
+impl Listener {
+    fn read(&mut self, orders: &Orders, clock: Clock, buffer: &mut [u8], heard: &mut Heard) -> Result<()> {
+        self.link.send(&[])?;
+        let mut count = buffer.len();
+        while count == buffer.len() {
+            count = self.link.receive(buffer)?;
+            self.partial.extend_from_slice(&buffer[..count]);
+        }
+        let mut rest = &self.partial[..];
+        while let Some((item, used)) = dialect::split_item(rest)? {
+            rest = &rest[used..];
+            let interests = &orders.script.seats[self.seat];
+            match item {
+                Item::Ping => self.link.send(b"PONG\r\n")?,
+                Item::Frame { topic, tick, length }
+                    if interests.iter().any(|i| i.topic == topic && (i.first..=i.last).contains(&tick)) =>
+                {
+                    heard.frames += 1;
+                    heard.bytes += length as u64;
+                    heard.waits.record(clock.now_ns().saturating_sub(orders.time_ns(tick)), 1);
+                }
+                Item::Frame { .. } | Item::Other => {}
+            }
+        }
+        self.partial.drain(..self.partial.len() - rest.len());
+        Ok(())
+    }
+}

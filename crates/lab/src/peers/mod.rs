@@ -1,0 +1,200 @@
+//! What delivery alone costs: a finished run's frames, replayed through servers that prove nothing.
+//!
+//! Each relay is replaced by one server, with a process that publishes to it and plays its subscribers.
+
+mod audience;
+mod dialect;
+mod floor;
+mod script;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::{env, fmt, fs, str::FromStr};
+
+use anyhow::{Result, ensure};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+
+use crate::bench::local::Outcome;
+use crate::bench::meter::{self, Metered, Role};
+use crate::bench::report::{PeerReport, ratio, rounded};
+use crate::bench::run::{Clock, MS, SECOND};
+use crate::cluster::lifeline;
+use audience::Heard;
+use script::Script;
+
+/// The time between new connections to one server, slow enough for its backlog.
+const CONNECT_EVERY_NS: u64 = 200_000;
+/// Time for a server to start before the first connection, and to settle after the last.
+const SETTLE_NS: u64 = 1500 * MS;
+
+/// A server to compare with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Peer {
+    /// A bare loop of TCP writes.
+    Floor,
+    /// Core NATS, without JetStream.
+    Nats,
+    /// Valkey's publish and subscribe, without persistence.
+    Valkey,
+}
+
+/// What one server's processes are to do.
+#[derive(Serialize, Deserialize)]
+struct Orders {
+    peer: Peer,
+    address: SocketAddr,
+    script: Script,
+    /// When the first subscriber connects.
+    connect_ns: u64,
+    /// When the script's time begins.
+    start_ns: u64,
+    threads: u64,
+}
+
+/// A child process that is killed when dropped.
+struct Running(Child);
+
+impl Peer {
+    /// Fails, saying what to install, if its server is not on the `PATH`.
+    pub fn check_installed(self) -> Result<()> {
+        let Some(name) = self.server_name() else { return Ok(()) };
+        let found =
+            env::split_paths(&env::var_os("PATH").unwrap_or_default()).any(|dir| dir.join(name).is_file());
+        ensure!(found, "--against {self} needs {name} on the PATH");
+        Ok(())
+    }
+
+    /// Replays what `outcome`'s subscribers were sent. `program` is the `tickproof` binary.
+    pub fn measure(
+        self,
+        program: &Path,
+        scratch: &Path,
+        outcome: &Outcome,
+        threads: u64,
+    ) -> Result<PeerReport> {
+        let dir = tempfile::tempdir_in(scratch)?;
+        let (servers, subscribers) = (outcome.run.feed.relays.len() as u64, outcome.report.subscribers);
+        let scripts: Vec<_> = (0..servers).map(|server| Script::new(outcome, server, servers)).collect();
+        let connect_ns = Clock::start().now_ns() + SETTLE_NS;
+        let start_ns = connect_ns + subscribers.div_ceil(servers) * CONNECT_EVERY_NS + SETTLE_NS;
+        let mut running = Vec::new();
+        for (number, script) in scripts.into_iter().enumerate() {
+            let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+            let orders = Orders {
+                peer: self,
+                address,
+                script,
+                connect_ns,
+                start_ns,
+                threads: threads.div_ceil(servers),
+            };
+            let path = dir.path().join(format!("{number}.orders"));
+            fs::write(&path, postcard::to_stdvec(&orders)?)?;
+            let server = own(program, "peer", &path).spawn()?;
+            running.push((Running(server), Running(own(program, "listeners", &path).spawn()?), path));
+        }
+        let duration = outcome.run.workload.duration;
+        let metered = |(server, ..): &(Running, _, _)| Metered {
+            role: Role::Relay,
+            pid: server.0.id(),
+            data_dir: None,
+        };
+        let span = start_ns..start_ns + duration.as_nanos() as u64;
+        let usages = meter::measure(span, || running.iter().map(metered).collect(), |_| {});
+        let mut heard = Heard::default();
+        for (_, Running(listeners), path) in &mut running {
+            ensure!(lifeline::wait(listeners)?.success(), "the subscribers of {self} failed");
+            heard += postcard::from_bytes(&fs::read(heard_path(path))?)?;
+        }
+        let seconds = duration.as_secs_f64();
+        Ok(PeerReport {
+            cpu_cores: rounded(
+                usages.iter().map(|usage| usage.user_s + usage.kernel_s).sum::<f64>() / seconds,
+            ),
+            rss_mb: usages.iter().map(|usage| usage.peak_rss_mb).max().unwrap_or(0),
+            wait_ms: heard.waits.quantiles(),
+            results_per_second: (heard.frames as f64 / seconds) as u64,
+            bytes_per_subscriber_second: ratio(heard.bytes as f64 / seconds, subscribers as f64),
+        })
+    }
+
+    fn server_name(self) -> Option<&'static str> {
+        [None, Some("nats-server"), Some("valkey-server")][self as usize]
+    }
+}
+
+/// The child's side of a peer: becomes its server.
+pub fn serve(path: &Path) -> Result<()> {
+    let orders: Orders = postcard::from_bytes(&fs::read(path)?)?;
+    let (host, port, clients) = (orders.address.ip(), orders.address.port(), orders.script.seats.len() + 8);
+    let (flag, settings) = match orders.peer {
+        Peer::Floor => return floor::serve(&orders),
+        Peer::Nats => (Some("-c"), format!("listen: \"{host}:{port}\"\nmax_payload: 64MB\n")),
+        Peer::Valkey => {
+            (None, format!("bind {host}\nport {port}\nsave \"\"\nmaxclients {clients}\ntcp-backlog 4096\n"))
+        }
+    };
+    let config = path.with_extension("conf");
+    fs::write(&config, settings)?;
+    // Another program holds no lifeline.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let mut server = Command::new(orders.peer.server_name().unwrap_or_default());
+    server
+        .args(flag)
+        .arg(config)
+        .current_dir(path.with_file_name(""))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null());
+    Err(server.exec().into())
+}
+
+/// The child's side of any peer: its publisher and subscribers.
+pub fn serve_listeners(orders: &Path) -> Result<()> {
+    let heard = audience::play(&postcard::from_bytes(&fs::read(orders)?)?)?;
+    Ok(fs::write(heard_path(orders), postcard::to_stdvec(&heard)?)?)
+}
+
+fn own(program: &Path, part: &str, orders: &Path) -> Command {
+    let mut command = Command::new(program);
+    lifeline::attach(command.args(["bench", part]).arg(orders));
+    command
+}
+
+fn heard_path(orders: &Path) -> PathBuf {
+    orders.with_extension("heard")
+}
+
+impl Orders {
+    fn time_ns(&self, tick: u32) -> u64 {
+        self.start_ns + u64::from(tick) * self.script.epoch_ns
+    }
+
+    /// After this, what has not come counts as never coming.
+    fn deadline_ns(&self) -> u64 {
+        self.time_ns(self.script.ticks.len() as u32) + 5 * SECOND
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(["floor", "nats", "valkey"][*self as usize])
+    }
+}
+
+impl FromStr for Peer {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let peer = [Self::Floor, Self::Nats, Self::Valkey].into_iter().find(|peer| peer.to_string() == text);
+        peer.ok_or("the peers are floor, nats and valkey")
+    }
+}

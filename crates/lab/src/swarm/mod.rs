@@ -1,0 +1,111 @@
+//! Many simulated subscribers, each the real state machine on its own connection.
+//!
+//! Within a process they share only the check of byte-identical signatures.
+
+mod link;
+mod processes;
+mod record;
+mod seat;
+mod worker;
+
+use std::collections::HashMap;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tickproof_core::subscriber::Options;
+
+use crate::bench::run::{Clock, Run};
+use crate::market::Market;
+use crate::workload::Template;
+pub(crate) use link::Link;
+pub use processes::{Swarm, serve_orders};
+pub use record::{Arrival, Stint, Track, Visit};
+use seat::Seat;
+use worker::Worker;
+
+/// Some or all of a run's subscribers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Crowd {
+    /// How many there are in the whole run.
+    pub subscribers: u64,
+    /// These are the ones whose number leaves this remainder when divided by `parts`.
+    pub part: u64,
+    /// Into how many parts the whole is split.
+    pub parts: u64,
+    /// When those without a `join` connect.
+    pub ramp_ns: Range<u64>,
+    /// Threads for live updates. As many again verify first windows.
+    pub threads: u64,
+    /// Whether they ask for small updates by datagram.
+    pub datagrams: bool,
+}
+
+impl Crowd {
+    /// The numbers of its subscribers.
+    pub fn seats(&self) -> impl Iterator<Item = u64> + use<> {
+        (self.part..self.subscribers).step_by(self.parts as usize)
+    }
+
+    fn split(&self, pieces: u64) -> impl Iterator<Item = Self> {
+        let (parts, threads) = (self.parts * pieces, self.threads.div_ceil(pieces));
+        (0..pieces).map(move |piece| Self {
+            part: self.part + piece * self.parts,
+            parts,
+            threads,
+            ..self.clone()
+        })
+    }
+}
+
+/// What the threads of one process share.
+struct Scene {
+    run: Run,
+    crowd: Crowd,
+    clock: Clock,
+    market: Market,
+    templates: Vec<Template>,
+    options: Options,
+    /// Each relay's place in the feed file, and its address.
+    relays: HashMap<Arc<str>, (usize, SocketAddr)>,
+}
+
+/// Plays a crowd in this process until the run is over.
+fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
+    let market = run.market()?;
+    let templates = run.workload.subscribers.iter().map(|group| Template::new(group, &market));
+    let resolve = |(place, relay): (usize, &String)| {
+        let address = relay.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+        Ok((relay.as_str().into(), (place, address.with_context(|| format!("cannot resolve {relay}"))?)))
+    };
+    let options = Options::new(&run.feed);
+    let scene = Arc::new(Scene {
+        templates: templates.collect::<Result<_>>()?,
+        relays: run.feed.relays.iter().enumerate().map(resolve).collect::<Result<_>>()?,
+        options: Options {
+            keyring: options.keyring.sharing(Arc::default()),
+            follow_list: false,
+            datagrams: crowd.datagrams,
+            ..options
+        },
+        clock: Clock::start(),
+        market,
+        run,
+        crowd,
+    });
+    let (outcomes_in, outcomes) = mpsc::channel();
+    for share in scene.crowd.split(scene.crowd.threads) {
+        for worker in Worker::pair(share.seats().map(|number| Seat::new(&scene, number)).collect())? {
+            let (scene, outcomes) = (scene.clone(), outcomes_in.clone());
+            thread::Builder::new().name("swarm".into()).spawn(move || outcomes.send(worker.run(&scene)))?;
+        }
+    }
+    drop(outcomes_in);
+    outcomes.into_iter().try_fold(Vec::new(), |mut all, visits| {
+        all.extend(visits?);
+        Ok(all)
+    })
+}

@@ -1,0 +1,74 @@
+//! Splits a crowd over as many processes as the limit on open files needs.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
+
+use super::{Crowd, Visit, play};
+use crate::bench::meter::{Metered, Role};
+use crate::bench::run::Run;
+use crate::cluster::lifeline;
+
+/// Files that a subscriber may hold at once, on average: a connection and a datagram socket, twice while it probes.
+const FILES_PER_SEAT: u64 = 4;
+
+/// Running swarm processes, which end with this process.
+pub struct Swarm {
+    children: Vec<(Child, PathBuf)>,
+    _dir: TempDir,
+}
+
+impl Swarm {
+    /// Starts `program bench seats ORDERS` for each share of the crowd. Their files go in `scratch`.
+    pub fn start(program: &Path, scratch: &Path, run: &Run, crowd: &Crowd) -> Result<Self> {
+        let dir = tempfile::tempdir_in(scratch)?;
+        let processes = (crowd.seats().count() as u64).div_ceil(seats_per_process()).max(1);
+        let start = |share: Crowd| {
+            let orders = dir.path().join(format!("{}.json", share.part));
+            fs::write(&orders, serde_json::to_vec(&(run, &share))?)?;
+            let child = lifeline::attach(Command::new(program).args(["bench", "seats"]).arg(&orders)).spawn();
+            Ok((child.with_context(|| format!("cannot run {}", program.display()))?, visits_path(&orders)))
+        };
+        Ok(Self { children: crowd.split(processes).map(start).collect::<Result<_>>()?, _dir: dir })
+    }
+
+    /// Its processes, for the meter.
+    pub fn metered(&self) -> Vec<Metered> {
+        self.children
+            .iter()
+            .map(|(child, _)| Metered { role: Role::Swarm, pid: child.id(), data_dir: None })
+            .collect()
+    }
+
+    /// Waits for the last subscriber to leave, and returns what all saw.
+    pub fn finish(mut self) -> Result<Vec<Visit>> {
+        let mut visits = Vec::new();
+        for (child, path) in &mut self.children {
+            let status = lifeline::wait(child)?;
+            ensure!(status.success(), "a swarm process failed: {status}");
+            visits.extend(postcard::from_bytes::<Vec<Visit>>(&fs::read(path)?)?);
+        }
+        Ok(visits)
+    }
+}
+
+/// The child's side: plays the crowd that the file `orders` names, and writes what it saw beside it.
+pub fn serve_orders(orders: &Path) -> Result<()> {
+    let (run, crowd) = serde_json::from_slice(&fs::read(orders)?)?;
+    let visits = play(run, crowd)?;
+    Ok(postcard::to_io(&visits, BufWriter::new(File::create(visits_path(orders))?))?.flush()?)
+}
+
+fn visits_path(orders: &Path) -> PathBuf {
+    orders.with_extension("visits")
+}
+
+/// The limit on open files is taken as it is.
+fn seats_per_process() -> u64 {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(1 << 20);
+    (files.saturating_sub(100) / FILES_PER_SEAT).max(1)
+}

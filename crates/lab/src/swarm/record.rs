@@ -1,0 +1,63 @@
+//! What simulated subscribers saw, kept raw so that judging it costs nothing during the run.
+
+use serde::{Deserialize, Serialize};
+
+use crate::oracle::Seen;
+
+/// One subscriber, from joining to leaving. Times are nanoseconds since 1970.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Visit {
+    /// The place in the swarm that it filled.
+    pub seat: u64,
+    /// Which `[[subscribers]]` it belongs to.
+    pub group: usize,
+    /// When it subscribed.
+    pub joined_ns: u64,
+    /// It was owed every result whose window ended before this.
+    pub until_ns: u64,
+    /// Its queries.
+    pub tracks: Vec<Track>,
+    /// The relays that it used, in order.
+    pub stints: Vec<Stint>,
+    /// When relays refused it.
+    pub refusals_ns: Vec<u64>,
+    /// How many messages failed verification.
+    pub rejections: u64,
+    /// The first few things that it complained of, in words that are the same for the same trouble.
+    pub complaints: Vec<String>,
+}
+
+/// A subscriber's time with one relay, which lasts until the next stint.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stint {
+    /// The relay's place in the feed file.
+    pub relay: usize,
+    /// When it turned to that relay.
+    pub since_ns: u64,
+}
+
+/// One query's results.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Track {
+    /// The query.
+    pub query: String,
+    /// Epochs between results.
+    pub step: u64,
+    /// What each result said.
+    pub seen: Vec<Seen>,
+    /// How each result came.
+    pub arrivals: Vec<Arrival>,
+}
+
+/// How one result came. Bytes and time are all that its subscriber spent since its last result.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Arrival {
+    /// From the end of its window until it was verified.
+    pub wait_us: u32,
+    /// Bytes read, heads and time proofs included.
+    pub bytes: u32,
+    /// Time in the state machine.
+    pub verify_ns: u32,
+    /// Whether it was marked fresh.
+    pub fresh: bool,
+}

@@ -1,0 +1,284 @@
+//! A place in the swarm, filled by one subscriber after another.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use mio::{Registry, Token};
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::subscriber::{Action, Event, LinkId, Start, Subscriber};
+use tickproof_core::{Epoch, Query};
+
+use super::Scene;
+use super::link::Link;
+use super::record::{Arrival, Stint, Track, Visit};
+use crate::bench::run::SECOND;
+use crate::market::Random;
+use crate::oracle::Seen;
+
+/// How long a subscriber that is due to leave waits for the results that it is owed.
+const PATIENCE_NS: u64 = 15 * SECOND;
+/// The shortest and longest spell for which a slow reader stops, and for which it then reads.
+const SPELL_NS: (u64, u64) = (2 * SECOND, 6 * SECOND);
+/// Complaints kept for each subscriber: enough to show why it was not served.
+const MAX_COMPLAINTS: usize = 4;
+
+/// A worker's means, lent to a seat for one turn.
+pub struct Turn<'a> {
+    pub scene: &'a Scene,
+    pub registry: &'a Registry,
+    pub token: Token,
+    pub buffer: &'a mut [u8],
+}
+
+pub struct Seat {
+    number: u64,
+    group: usize,
+    random: Random,
+    /// When the next subscriber joins.
+    join_ns: u64,
+    guest: Option<Box<Guest>>,
+}
+
+struct Guest {
+    subscriber: Subscriber,
+    links: Vec<(LinkId, Link)>,
+    relay: Option<Arc<str>>,
+    visit: Visit,
+    /// Queries that have had no result yet.
+    unanswered: usize,
+    /// Spent since the last result.
+    bytes: u64,
+    verify_ns: u64,
+    /// A slow reader's next or present spell of not reading.
+    nap_ns: std::ops::Range<u64>,
+}
+
+impl Seat {
+    pub fn new(scene: &Scene, number: u64) -> Self {
+        let (run, crowd) = (&scene.run, &scene.crowd);
+        let group = run.workload.group_of(number, crowd.subscribers);
+        let mut random = Random::keyed(run.workload.seed.rotate_left(32) ^ 0x5ea7, number);
+        let join_ns = match run.workload.subscribers[group].join {
+            Some(span) => run.start_ns + span.draw_ns(&mut random),
+            None => random.between(crowd.ramp_ns.start, crowd.ramp_ns.end),
+        };
+        Self { number, group, random, join_ns, guest: None }
+    }
+
+    /// Whether every query has had its first result, so that only small updates are to come.
+    pub fn is_live(&self) -> bool {
+        self.guest.as_ref().is_some_and(|guest| guest.unanswered == 0)
+    }
+
+    /// When it next needs a turn if nothing arrives, or `None` once its part in the run is over.
+    pub fn deadline_ns(&self, scene: &Scene, now_ns: u64) -> Option<u64> {
+        let Some(guest) = &self.guest else {
+            return Some(self.join_ns).filter(|join_ns| *join_ns < scene.run.span().end);
+        };
+        if guest.nap_ns.contains(&now_ns) {
+            return Some(guest.nap_ns.end);
+        }
+        let leave_ns = guest.visit.until_ns + if now_ns < guest.visit.until_ns { 0 } else { PATIENCE_NS };
+        Some(guest.subscriber.poll_timeout().map_or(leave_ns, |at| leave_ns.min(at.as_nanos() as u64)))
+    }
+
+    pub fn links(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.guest.iter_mut().flat_map(|guest| &mut guest.links).map(|(_, link)| link)
+    }
+
+    /// Joins, reads a buffer from each link if `readable`, and leaves, as each is due. Says whether more may be waiting.
+    pub fn take_turn(
+        &mut self,
+        turn: &mut Turn<'_>,
+        readable: bool,
+        visits: &mut Vec<Visit>,
+    ) -> Result<bool> {
+        let (scene, now_ns) = (turn.scene, turn.scene.clock.now_ns());
+        if self.guest.is_none() && now_ns >= self.join_ns {
+            self.guest = Some(Box::new(self.admit(scene, now_ns)?));
+        }
+        let Some(guest) = self.guest.as_mut().filter(|guest| !guest.nap_ns.contains(&now_ns)) else {
+            return Ok(false);
+        };
+        let woke = now_ns >= guest.nap_ns.end;
+        if woke {
+            guest.nap_ns = next_nap(&mut self.random, now_ns, guest.visit.until_ns);
+        }
+        let timed_out = guest.subscriber.poll_timeout().is_some_and(|at| at.as_nanos() as u64 <= now_ns);
+        // What has arrived is read before a timeout can blame the relay for the swarm's own delay.
+        let more = (readable || woke || timed_out) && guest.read(turn)?;
+        if timed_out {
+            guest.subscriber.handle_timeout(Duration::from_nanos(scene.clock.now_ns()));
+        }
+        guest.drain(turn)?;
+        if guest.may_leave(scene, now_ns) {
+            self.join_ns = if guest.visit.until_ns < scene.run.span().end { now_ns } else { u64::MAX };
+            visits.extend(self.guest.take().map(|guest| guest.visit));
+        }
+        Ok(more)
+    }
+
+    fn admit(&mut self, scene: &Scene, now_ns: u64) -> Result<Guest> {
+        let (run, random) = (&scene.run, &mut self.random);
+        let group = &run.workload.subscribers[self.group];
+        let mut subscriber = Subscriber::new(scene.options.clone(), rand::random());
+        let mut tracks = Vec::new();
+        for _ in 0..group.per_connection {
+            let text = scene.templates[self.group].draw(&scene.market, run.market_ms(now_ns), random);
+            let query: Query = text.parse()?;
+            tracks.push(Track {
+                query: text,
+                step: Plan::new(&run.feed.feed, &query)?.step,
+                ..Track::default()
+            });
+            subscriber.subscribe(Arc::new(query), Start::Now, Duration::from_nanos(now_ns))?;
+        }
+        let leaves_ns = group.stay.map_or(u64::MAX, |stay| now_ns.max(run.start_ns) + stay.draw_ns(random));
+        let until_ns = leaves_ns.min(run.span().end);
+        let (seat, unanswered) = (self.number, tracks.len());
+        Ok(Guest {
+            subscriber,
+            links: Vec::with_capacity(1),
+            relay: None,
+            visit: Visit { seat, group: self.group, joined_ns: now_ns, until_ns, tracks, ..Visit::default() },
+            unanswered,
+            bytes: 0,
+            verify_ns: 0,
+            nap_ns: next_nap(random, now_ns, if group.slow_reader { until_ns } else { 0 }),
+        })
+    }
+}
+
+/// A spell of not reading that ends before `until_ns`, or else one that never comes.
+fn next_nap(random: &mut Random, now_ns: u64, until_ns: u64) -> std::ops::Range<u64> {
+    let from_ns = now_ns + random.between(SPELL_NS.0, SPELL_NS.1);
+    let to_ns = until_ns.min(from_ns + random.between(SPELL_NS.0, SPELL_NS.1));
+    if from_ns < to_ns { from_ns..to_ns } else { u64::MAX..u64::MAX }
+}
+
+impl Guest {
+    fn read(&mut self, turn: &mut Turn<'_>) -> Result<bool> {
+        let (clock, mut more) = (turn.scene.clock, false);
+        for place in (0..self.links.len()).rev() {
+            let (id, link) = &mut self.links[place];
+            let id = *id;
+            let mut hand_over = |handle: fn(&mut Subscriber, LinkId, &[u8], Duration), bytes: &[u8]| {
+                let before_ns = clock.now_ns();
+                handle(&mut self.subscriber, id, bytes, Duration::from_nanos(before_ns));
+                self.verify_ns += clock.now_ns() - before_ns;
+                self.bytes += bytes.len() as u64;
+            };
+            match link.send(&[]).and_then(|()| link.receive(turn.buffer)) {
+                Ok(count) => {
+                    if count > 0 {
+                        hand_over(Subscriber::handle_bytes, &turn.buffer[..count]);
+                    }
+                    more |= count == turn.buffer.len();
+                    while let Some(count) = link.receive_datagram(turn.buffer) {
+                        hand_over(Subscriber::handle_datagram, &turn.buffer[..count]);
+                    }
+                }
+                Err(error) => self.lose(id, &error, clock.now_ns())?,
+            }
+        }
+        Ok(more)
+    }
+
+    /// Records every event and carries out every action.
+    fn drain(&mut self, turn: &Turn<'_>) -> Result<()> {
+        loop {
+            let now_ns = turn.scene.clock.now_ns();
+            while let Some(event) = self.subscriber.poll_event(Duration::from_nanos(now_ns)) {
+                self.record(event, now_ns);
+            }
+            if let Some(relay) = self.subscriber.relay().filter(|relay| self.relay.as_ref() != Some(relay)) {
+                let place = turn.scene.relays.get(relay).map_or(usize::MAX, |(place, _)| *place);
+                self.visit.stints.push(Stint { relay: place, since_ns: now_ns });
+                self.relay = Some(relay.clone());
+            }
+            let (id, outcome) = match self.subscriber.poll_action() {
+                None => return Ok(()),
+                Some(Action::Connect { link, relay }) => (link, self.connect(link, &relay, turn)),
+                Some(Action::Send { link, bytes }) => {
+                    (link, self.link(link).map_or(Ok(()), |link| link.send(&bytes)))
+                }
+                Some(Action::Knock { link, bytes }) => (
+                    link,
+                    self.link(link).map_or(Ok(()), |link| link.knock(&bytes, turn.registry, turn.token)),
+                ),
+                Some(Action::Close { link }) => {
+                    self.links.retain(|(id, _)| *id != link);
+                    continue;
+                }
+            };
+            outcome.or_else(|error| self.lose(id, &error, now_ns))?;
+        }
+    }
+
+    fn link(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.links.iter_mut().find(|(open, _)| *open == id).map(|(_, link)| link)
+    }
+
+    fn connect(&mut self, id: LinkId, relay: &str, turn: &Turn<'_>) -> io::Result<()> {
+        let (_, address) =
+            turn.scene.relays.get(relay).ok_or_else(|| io::Error::other("not in the feed file"))?;
+        let mut link = Link::open(*address, self.visit.seat)?;
+        link.register(turn.registry, turn.token)?;
+        self.links.push((id, link));
+        Ok(())
+    }
+
+    /// Running out of files is the swarm's failure, and must not pass for the relay's.
+    fn lose(&mut self, id: LinkId, error: &io::Error, now_ns: u64) -> Result<()> {
+        anyhow::ensure!(error.raw_os_error() != Some(libc::EMFILE), "a swarm process ran out of files");
+        self.links.retain(|(link, _)| *link != id);
+        self.subscriber.handle_closed(id, &error.to_string(), Duration::from_nanos(now_ns));
+        Ok(())
+    }
+
+    fn record(&mut self, event: Event, now_ns: u64) {
+        let complaint = match event {
+            Event::Result { query, answer, fresh, .. } => {
+                let narrow = |value: u64| u32::try_from(value).unwrap_or(u32::MAX);
+                let track = &mut self.visit.tracks[query.0 as usize];
+                self.unanswered -= usize::from(track.seen.is_empty());
+                track.seen.push(Seen::of(&answer));
+                track.arrivals.push(Arrival {
+                    wait_us: narrow(now_ns.saturating_sub(answer.end_ns()) / 1000),
+                    bytes: narrow(std::mem::take(&mut self.bytes)),
+                    verify_ns: narrow(std::mem::take(&mut self.verify_ns)),
+                    fresh,
+                });
+                return;
+            }
+            Event::Refused { reason, .. } => {
+                self.visit.refusals_ns.push(now_ns);
+                format!("refused: {reason}")
+            }
+            Event::Rejected { rejection, .. } => {
+                self.visit.rejections += 1;
+                format!("rejected: {rejection}")
+            }
+            Event::Stale { .. } => "turned stale".into(),
+            Event::Ended { reason, .. } => format!("ended: {reason}"),
+            Event::Unreachable { reason, .. } => format!("unreachable: {reason}"),
+            Event::Switched { reason, .. } => format!("switched: {reason}"),
+        };
+        let complaint = complaint.replace(|c: char| c.is_ascii_digit() || c.is_control(), "#");
+        if self.visit.complaints.len() < MAX_COMPLAINTS && !self.visit.complaints.contains(&complaint) {
+            self.visit.complaints.push(complaint);
+        }
+    }
+
+    /// It leaves once its time is up and it has all that it is owed, or has run out of patience.
+    fn may_leave(&self, scene: &Scene, now_ns: u64) -> bool {
+        let (feed, until_ns) = (&scene.run.feed.feed, self.visit.until_ns);
+        let paid = |track: &Track| match track.seen.last() {
+            Some(last) => feed.end_ns(Epoch(last.epoch.0 + track.step)) >= until_ns,
+            None => false,
+        };
+        now_ns >= until_ns && (now_ns >= until_ns + PATIENCE_NS || self.visit.tracks.iter().all(paid))
+    }
+}

@@ -1,0 +1,145 @@
+//! One thread's event loop over its seats.
+//!
+//! Workers come in pairs. One verifies first windows, which can take many milliseconds, and the other live
+//! updates, so that the swarm's own queueing does not show as a relay's delay. Seats pass between the two.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::Result;
+use mio::{Events, Poll, Token, Waker};
+use slab::Slab;
+
+use super::Scene;
+use super::record::Visit;
+use super::seat::{Seat, Turn};
+
+/// The most that one subscriber reads before the others get a turn.
+const TURN_BYTES: usize = 32 << 10;
+/// How soon an idle worker notices that the run is over.
+const IDLE: Duration = Duration::from_millis(100);
+const WAKER: Token = Token(usize::MAX);
+
+pub struct Worker {
+    /// Whether it keeps the seats that are live, or the rest.
+    keeps_live: bool,
+    poll: Poll,
+    places: Slab<Place>,
+    timers: BinaryHeap<Reverse<(u64, usize)>>,
+    /// Seats that may have bytes to read, with whether a relay has hung up on them.
+    readable: VecDeque<(usize, bool)>,
+    inbox: mpsc::Receiver<Seat>,
+    partner: (mpsc::Sender<Seat>, Waker),
+    /// Seats of the pair that are not finished.
+    unfinished: Arc<AtomicUsize>,
+    visits: Vec<Visit>,
+}
+
+struct Place {
+    seat: Seat,
+    /// The earliest of its entries in `timers`. The others are void.
+    armed_ns: u64,
+}
+
+impl Worker {
+    /// Two workers that share `seats`.
+    pub fn pair(seats: Vec<Seat>) -> Result<[Self; 2]> {
+        let unfinished = Arc::new(AtomicUsize::new(seats.len()));
+        let (joining, live) = (Poll::new()?, Poll::new()?);
+        let ((to_joining, joining_inbox), (to_live, live_inbox)) = (mpsc::channel(), mpsc::channel());
+        seats.into_iter().for_each(|seat| drop(to_joining.send(seat)));
+        let to_joining = (to_joining, Waker::new(joining.registry(), WAKER)?);
+        let to_live = (to_live, Waker::new(live.registry(), WAKER)?);
+        let worker = |keeps_live, poll, inbox, partner| Self {
+            keeps_live,
+            poll,
+            places: Slab::new(),
+            timers: BinaryHeap::new(),
+            readable: VecDeque::new(),
+            inbox,
+            partner,
+            unfinished: unfinished.clone(),
+            visits: Vec::new(),
+        };
+        Ok([worker(false, joining, joining_inbox, to_live), worker(true, live, live_inbox, to_joining)])
+    }
+
+    /// Runs until the pair's last subscriber has left.
+    pub fn run(mut self, scene: &Scene) -> Result<Vec<Visit>> {
+        let (mut events, mut buffer) = (Events::with_capacity(1024), vec![0; TURN_BYTES]);
+        while self.unfinished.load(Ordering::Relaxed) > 0 {
+            while let Ok(mut seat) = self.inbox.try_recv() {
+                let entry = self.places.vacant_entry();
+                let key = entry.key();
+                seat.links().try_for_each(|link| link.register(self.poll.registry(), Token(key)))?;
+                entry.insert(Place { seat, armed_ns: u64::MAX });
+                self.readable.push_back((key, false));
+            }
+            let next_timer = self.timers.peek().map_or(IDLE, |Reverse((at_ns, _))| scene.clock.until(*at_ns));
+            let timeout = if self.readable.is_empty() { next_timer.min(IDLE) } else { Duration::ZERO };
+            match self.poll.poll(&mut events, Some(timeout)) {
+                Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
+                outcome => outcome?,
+            }
+            self.readable.extend(events.iter().map(|event| (event.token().0, event.is_read_closed())));
+            for _ in 0..self.readable.len() {
+                let Some((key, hung_up)) = self.readable.pop_front() else { break };
+                let more = self.turn(scene, key, true, &mut buffer)?;
+                // The end of a stream shows only to a read after its last bytes, and is announced once.
+                if more || hung_up {
+                    self.readable.push_back((key, more && hung_up));
+                }
+            }
+            self.fire_timers(scene, &mut buffer)?;
+        }
+        Ok(self.visits)
+    }
+
+    fn fire_timers(&mut self, scene: &Scene, buffer: &mut [u8]) -> Result<()> {
+        let now_ns = scene.clock.now_ns();
+        while let Some(Reverse((at_ns, key))) =
+            self.timers.peek().copied().filter(|timer| timer.0.0 <= now_ns)
+        {
+            self.timers.pop();
+            if let Some(place) = self.places.get_mut(key).filter(|place| place.armed_ns == at_ns) {
+                place.armed_ns = u64::MAX;
+                if self.turn(scene, key, false, buffer)? {
+                    self.readable.push_back((key, true));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a seat its turn, then retires it, hands it over or sets its timer.
+    fn turn(&mut self, scene: &Scene, key: usize, readable: bool, buffer: &mut [u8]) -> Result<bool> {
+        let Some(place) = self.places.get_mut(key) else { return Ok(false) };
+        let registry = self.poll.registry();
+        let turn = &mut Turn { scene, registry, token: Token(key), buffer };
+        let started_ns = scene.clock.now_ns();
+        let more = place.seat.take_turn(turn, readable, &mut self.visits)?;
+        match place.seat.deadline_ns(scene, started_ns) {
+            None => {
+                self.places.remove(key);
+                self.unfinished.fetch_sub(1, Ordering::Relaxed);
+            }
+            Some(_) if place.seat.is_live() != self.keeps_live => {
+                place.seat.links().try_for_each(|link| link.deregister(registry))?;
+                self.partner
+                    .0
+                    .send(self.places.remove(key).seat)
+                    .map_err(|_| anyhow::anyhow!("a worker died"))?;
+                self.partner.1.wake()?;
+            }
+            Some(deadline_ns) if deadline_ns < place.armed_ns => {
+                place.armed_ns = deadline_ns;
+                self.timers.push(Reverse((deadline_ns, key)));
+            }
+            Some(_) => {}
+        }
+        Ok(more)
+    }
+}
