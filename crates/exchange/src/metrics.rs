@@ -11,6 +11,7 @@ use crate::node::Shared;
 
 pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
     let mut registry = Registry::with_prefix("tickproof");
+    shared.outlet.server.register(&mut registry);
 
     let mut count = |name, help, read: fn(&NodeStatus) -> u64| {
         let shared = shared.clone();

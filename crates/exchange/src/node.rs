@@ -96,7 +96,7 @@ impl Node {
 
         let halt = Halt::default();
         let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
-        let (outlet, nonce_roots) = Outlet::start();
+        let (outlet, nonce_roots) = Outlet::start(feed, data_dir)?;
         let shared = Arc::new(Shared {
             id,
             feed,
@@ -117,6 +117,7 @@ impl Node {
         let offer = Box::new(move |view: Arc<View>| {
             (options.on_view)(&view);
             let end = view.end();
+            node.outlet.server.publish(view);
             // Acknowledgements follow from this, so it comes last.
             node.signed.send_replace(end);
         });
@@ -133,11 +134,16 @@ impl Node {
         );
 
         let mut work = JoinSet::new();
-        let node = shared.clone();
+        let (node, feed_listen) =
+            (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
         work.spawn(halt.clone().on_error(async move {
             node.consensus.caught_up().await;
-            node.outlet.listen();
-            tokio::join!(sequencer::run(&node), outlet::forward_nonce_roots(&node, nonce_roots),);
+            let port = node.outlet.listen(&feed_listen)?;
+            tokio::join!(
+                sequencer::run(&node),
+                outlet::forward_nonce_roots(&node, nonce_roots),
+                outlet::fill_history(&node, port),
+            );
             Ok(())
         }));
         Ok(Self {

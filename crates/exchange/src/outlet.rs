@@ -1,9 +1,15 @@
-//! Passes relays' nonce roots to the leader. The feed is not served yet.
+//! The node's feed server: offers signed epochs to relays, passes their nonce roots to the leader, and
+//! fetches missing history from the other members.
 
+use std::net::TcpListener;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tickproof_core::Nonce;
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tickproof_core::{FORMAT_VERSION, Feed, FeedFile, Nonce};
+use tickproof_feed::{Filler, Limits, Server};
 use tokio::sync::mpsc;
 
 use crate::node::Shared;
@@ -17,16 +23,28 @@ const WAITING_ROOTS: usize = 256;
 const FORWARD_TIME: Duration = Duration::from_millis(200);
 
 pub(crate) struct Outlet {
+    pub(crate) server: Server,
+    filler: Mutex<Option<Filler>>,
     serving: AtomicBool,
 }
 
 impl Outlet {
-    pub(crate) fn start() -> (Self, mpsc::Receiver<Nonce>) {
-        (Self { serving: AtomicBool::new(false) }, mpsc::channel(WAITING_ROOTS).1)
+    /// Returns the nonce roots that relays send, for [`forward_nonce_roots`].
+    pub(crate) fn start(feed: Feed, data_dir: &Path) -> Result<(Self, mpsc::Receiver<Nonce>)> {
+        let (roots, roots_in) = mpsc::channel(WAITING_ROOTS);
+        let file =
+            FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 0, upstreams: vec![], relays: vec![] };
+        let server = Server::start(&file, data_dir, Limits::EXCHANGE, move |root| _ = roots.try_send(root))?;
+        Ok((Self { server, filler: Mutex::default(), serving: AtomicBool::new(false) }, roots_in))
     }
 
-    pub(crate) fn listen(&self) {
+    /// Starts to answer relays, and returns the port.
+    pub(crate) fn listen(&self, address: &str) -> Result<u16> {
+        let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let port = listener.local_addr()?.port();
+        self.server.listen(listener)?;
         self.serving.store(true, Ordering::Relaxed);
+        Ok(port)
     }
 
     pub(crate) fn is_serving(&self) -> bool {
@@ -34,7 +52,21 @@ impl Outlet {
     }
 
     pub(crate) fn missing_files(&self) -> u64 {
-        0
+        self.filler.lock().as_ref().map_or(0, |filler| filler.missing() as u64)
+    }
+}
+
+/// Keeps the history complete, from whoever the other members are.
+pub(crate) async fn fill_history(shared: &Shared, own_feed_port: u16) {
+    let mut members = shared.consensus.members();
+    loop {
+        let mut others = members.borrow_and_update().addresses.clone();
+        others.remove(&shared.id);
+        let sources = others.into_values().map(|member| member.feed).collect();
+        *shared.outlet.filler.lock() = Some(shared.outlet.server.fill(sources, own_feed_port));
+        if members.changed().await.is_err() {
+            return;
+        }
     }
 }
 
