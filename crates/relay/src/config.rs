@@ -6,6 +6,8 @@ use std::time::Duration;
 use tickproof_core::FeedFile;
 use tickproof_forest::Retention;
 
+use crate::TlsIdentity;
+
 /// All that a relay needs, none of it a secret of the exchange's.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -19,17 +21,56 @@ pub struct Config {
     pub keep_trades: Duration,
     /// How long summaries are kept: by default the longest window of all, and an hour to resume.
     pub keep_summaries: Duration,
-    /// Threads that serve connections.
+    /// Threads that send live updates. Twice as many, at a lower priority, prove first windows.
     pub threads: usize,
+    /// Whether subscribers may have small updates by datagram, from the listener's port.
+    pub datagrams: bool,
+    /// Live updates a second within an epoch's burst, since networks drop bursts. 0 sends them all at once.
+    pub pace: u64,
+    /// Lets subscribers use TLS on the listener's port.
+    pub tls: Option<TlsIdentity>,
     /// What subscribers may use.
     pub limits: Limits,
 }
 
-/// What subscribers may use of a relay.
+/// What subscribers may use of a relay. Past a limit it refuses or delays, and never sends less.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections.
+    /// Connections with a query. The limit on open files lowers this.
     pub subscribers: usize,
+    /// Open files, if fewer than the process may have.
+    pub files: usize,
+    /// Queries in all, where a long list of symbols counts as several. Each takes under a kilobyte.
+    pub queries: usize,
+    /// Queries on one connection, which share a write and so delay one another.
+    pub queries_per_connection: usize,
+    /// One query's bytes a second. The default admits every trade of a busy symbol, but not of the market.
+    pub query_bytes_per_second: u64,
+    /// Bytes a second to all subscribers together.
+    pub bytes_per_second: Option<u64>,
+    /// Proofs in memory that sockets have not taken yet.
+    pub buffered_bytes: usize,
+    /// The share of a thread's time, or of `bytes_per_second`, that live updates may take before new
+    /// subscribers are refused. Those who resume are admitted up to half as much again.
+    pub load: f64,
+    /// History on disk. The oldest goes early to stay below it.
+    pub disk_bytes: Option<u64>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            subscribers: usize::MAX,
+            files: usize::MAX,
+            queries: 250_000,
+            queries_per_connection: 1024,
+            query_bytes_per_second: 2 << 20,
+            bytes_per_second: None,
+            buffered_bytes: 256 << 20,
+            load: 0.6,
+            disk_bytes: None,
+        }
+    }
 }
 
 impl Config {
@@ -42,7 +83,10 @@ impl Config {
             keep_trades: Duration::from_secs(75 * 60),
             keep_summaries: Duration::from_secs(25 * 3600),
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(4),
-            limits: Limits { subscribers: 19_000 },
+            datagrams: true,
+            pace: 200_000,
+            tls: None,
+            limits: Limits::default(),
         }
     }
 

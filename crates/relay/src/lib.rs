@@ -1,10 +1,26 @@
 //! The untrusted relay: follows the feed, and answers subscribers' queries with proofs.
+//!
+//! The `door` accepts sockets and deals them to the `worker`s, each an event loop that sends its own
+//! connections' live updates. Whatever may take long, such as a first window, is proven in the `backlog`.
+//! A relay keeps nothing about a subscriber that a cursor cannot restore.
 
+mod admission;
+mod backlog;
+mod budget;
 mod config;
 mod connection;
-mod hub;
+mod datagram;
+mod disk;
+mod door;
+mod link;
+mod mail;
+mod metrics;
+mod pace;
+mod quota;
 mod relay;
 pub mod websocket;
+mod worker;
 
 pub use config::{Config, Limits};
+pub use link::TlsIdentity;
 pub use relay::Relay;

@@ -1,64 +1,69 @@
-//! Starts and stops a relay.
+//! Starts, drains and stops a relay.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
 
-use anyhow::Result;
-use tickproof_feed::Follower;
+use anyhow::{Context, Result, ensure};
+use mio::{Poll, Waker};
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tickproof_feed::{Event, Follower};
 use tickproof_forest::View;
 use tickproof_ops::Registry;
-use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
 
-use crate::Config;
-use crate::connection::Connection;
-use crate::hub::Hub;
+use crate::admission::Admission;
+use crate::backlog::{self, Backlog};
+use crate::budget::Budget;
+use crate::disk::DiskLimit;
+use crate::door::Door;
+use crate::mail::{Mail, Mailbox};
+use crate::metrics::{self, Metrics};
+use crate::worker::Worker;
+use crate::{Config, datagram};
 
-/// A running relay, on threads of its own. Dropping it stops it.
+/// A running relay, on threads of its own. Dropping it stops it at once.
 pub struct Relay {
     address: SocketAddr,
-    hub: Arc<Hub>,
+    shared: Arc<Shared>,
     follower: Arc<Follower>,
-    runtime: Option<Runtime>,
+    close_door: Waker,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What all of a relay's threads see.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub admission: Admission,
+    pub budget: Budget,
+    pub backlog: Backlog,
+    pub mailboxes: Vec<Arc<Mailbox>>,
+    pub udp: Option<UdpSocket>,
+    pub metrics: Metrics,
 }
 
 impl Relay {
     /// Follows the feed, and serves subscribers and downstream relays on `listener`.
     pub fn start(config: Config, listener: TcpListener) -> Result<Self> {
-        let (address, feed) = (listener.local_addr()?, config.feed.feed);
-        let hub = Arc::new(Hub::default());
-        let following = tickproof_feed::Config {
-            retention: config.retention(),
-            upstreams: config.upstreams,
-            ..tickproof_feed::Config::new(config.feed, config.dir, address.port())
-        };
-        let events = hub.clone();
-        let follower = Arc::new(Follower::start(following, move |event| events.handle(event))?);
-        let runtime = Builder::new_multi_thread().worker_threads(config.threads).enable_all().build()?;
-        listener.set_nonblocking(true)?;
-        let _entered = runtime.enter();
-        let listener = tokio::net::TcpSocket::from_std_stream(std::os::fd::OwnedFd::from(listener).into())
-            .listen(4096)?;
-        let kept = (hub.clone(), follower.clone());
-        let seats = Arc::new(Semaphore::new(config.limits.subscribers));
-        runtime.spawn(async move {
-            loop {
-                let Ok((socket, peer)) = listener.accept().await else {
-                    tokio::time::sleep(Duration::from_millis(10)).await;
-                    continue;
-                };
-                let connection = Connection::new(feed, hub.clone(), follower.clone());
-                let seat = seats.clone().try_acquire_owned();
-                tokio::spawn(async move {
-                    if let Err(error) = connection.run(socket, seat.is_ok()).await {
-                        tracing::debug!(%peer, %error, "connection closed");
-                    }
-                    drop(seat);
-                });
-            }
-        });
-        Ok(Self { address, hub: kept.0, follower: kept.1, runtime: Some(runtime) })
+        ensure!((1..=255).contains(&config.threads), "a relay takes 1 to 255 threads");
+        let address = listener.local_addr()?;
+        let polls = (0..config.threads).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
+        let shared = Arc::new(Shared::new(config, address, &polls)?);
+        let (door, close_door) =
+            Door::new(listener, shared.admission.max_sockets).context("cannot set up the listener")?;
+        let follower = Arc::new(follow(&shared, address.port())?);
+        let mut relay = Self { address, shared, follower, close_door, threads: Vec::new() };
+        for (index, poll) in polls.into_iter().enumerate() {
+            let follower = relay.follower.clone();
+            relay
+                .spawn("relay-live", move |shared| Worker::new(index as u8, poll, shared, &follower).run())?;
+        }
+        for _ in 0..relay.shared.backlog.threads {
+            relay.spawn("relay-backlog", backlog::run)?;
+        }
+        relay.spawn("relay-door", |shared| door.run(shared))?;
+        Ok(relay)
     }
 
     /// Where it listens.
@@ -68,25 +73,99 @@ impl Relay {
 
     /// The newest epoch that it has rebuilt, and all before.
     pub fn view(&self) -> Option<Arc<View>> {
-        self.hub.view.read().clone()
+        self.shared.backlog.view()
+    }
+
+    /// How many connections have a query.
+    pub fn subscribers(&self) -> usize {
+        self.shared.admission.seats.used()
+    }
+
+    /// Refuses new queries and asks subscribers to move. Each is served until it has.
+    pub fn drain(&self) {
+        self.shared.admission.draining.store(true, Relaxed);
+        self.shared.tell_workers(|| Mail::Drain);
     }
 
     /// Adds its metrics.
     pub fn register(&self, registry: &mut Registry) {
         self.follower.register(registry);
+        metrics::register(&self.shared, registry);
     }
 
     /// A check that says why subscribers should not be sent here, if so.
     pub fn readiness(&self) -> impl Fn() -> Result<(), String> + Send + Sync + use<> {
-        let follower = self.follower.clone();
-        move || follower.ready()
+        let (shared, follower) = (self.shared.clone(), self.follower.clone());
+        move || {
+            if shared.admission.draining.load(Relaxed) { Err("draining".into()) } else { follower.ready() }
+        }
+    }
+
+    fn spawn(&mut self, name: &str, body: impl FnOnce(&Shared) + Send + 'static) -> Result<()> {
+        let shared = self.shared.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || body(&shared))?);
+        Ok(())
     }
 }
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+        let _ = self.close_door.wake();
+        self.shared.tell_workers(|| Mail::Stop);
+        self.shared.backlog.stop();
+        for thread in self.threads.drain(..) {
+            if thread.join().is_err() && !thread::panicking() {
+                panic!("a thread of the relay panicked");
+            }
         }
     }
+}
+
+impl Shared {
+    fn new(config: Config, address: SocketAddr, polls: &[Poll]) -> Result<Self> {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let bind = || {
+            let warn = |error: &_| tracing::warn!(%address, %error, "no UDP port, so all updates go by TCP");
+            datagram::bind(address).inspect_err(warn).ok()
+        };
+        Ok(Self {
+            admission: Admission::new(config.limits, files),
+            budget: Budget::new(&config.feed.feed, config.limits.query_bytes_per_second),
+            backlog: Backlog::new(2 * config.threads),
+            mailboxes: polls
+                .iter()
+                .map(|poll| Mailbox::new(poll.registry()).map(Arc::new))
+                .collect::<Result<_, _>>()?,
+            udp: config.datagrams.then(bind).flatten(),
+            metrics: Metrics::new(config.threads),
+            config,
+        })
+    }
+
+    fn tell_workers(&self, mail: impl Fn() -> Mail) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(mail()));
+    }
+}
+
+fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
+    let config = &shared.config;
+    let disk = config.limits.disk_bytes.map(|bytes| Mutex::new(DiskLimit::new(bytes, config.retention())));
+    let following = tickproof_feed::Config {
+        retention: config.retention(),
+        upstreams: config.upstreams.clone(),
+        ..tickproof_feed::Config::new(config.feed.clone(), config.dir.clone(), port)
+    };
+    let shared = shared.clone();
+    let handle = move |event| match event {
+        Event::View(view) => {
+            shared.tell_workers(|| Mail::View(view.clone()));
+            shared.backlog.set_view(view.clone());
+            disk.iter().for_each(|disk| disk.lock().enforce(&view));
+        }
+        Event::Stalled(stalled) => shared.tell_workers(|| Mail::Stalled(stalled)),
+        Event::Relays(list) => shared.tell_workers(|| Mail::Relays(list.clone())),
+        // A query that lacks a file tries again at every epoch.
+        Event::Filled => {}
+    };
+    Ok(Follower::start(following, handle)?)
 }

@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use tickproof_ops::{Endpoint, Registry};
-use tickproof_relay::{Config, Relay};
+use tickproof_relay::{Config, Relay, TlsIdentity};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::signals;
 
@@ -31,6 +33,18 @@ pub struct Args {
     /// Refuse subscribers past this many [default: what the limit on open files allows]
     #[arg(long, value_name = "N")]
     max_subscribers: Option<usize>,
+    /// Refuse a query that needs more bytes a second than this [default: 2MiB]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    max_query_bytes: Option<u64>,
+    /// Send subscribers at most this many bytes a second in all, such as 100MB
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    max_bytes: Option<u64>,
+    /// Let the oldest history go early to keep it under this size, such as 20GiB
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    max_disk: Option<u64>,
+    /// Refuse new subscribers while live updates take more of a thread than this [default: 60]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
+    max_load: Option<u8>,
     /// How long to keep single trades [default: 75m]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     keep_trades: Option<Duration>,
@@ -40,6 +54,21 @@ pub struct Args {
     /// Threads that send live updates [default: one a core, up to 4]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
+    /// Live updates a second within an epoch's burst; 0 sends them all at once [default: 200000]
+    #[arg(long, value_name = "N")]
+    pace: Option<u64>,
+    /// Send every update by TCP, and leave the UDP port closed
+    #[arg(long)]
+    no_datagrams: bool,
+    /// Also accept TLS, with this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// How long SIGTERM waits for subscribers to move to other relays. Ctrl-C stops at once
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration)]
+    drain: Duration,
 }
 
 impl Args {
@@ -50,17 +79,46 @@ impl Args {
         config.keep_trades = self.keep_trades.unwrap_or(config.keep_trades);
         config.keep_summaries = self.keep_summaries.unwrap_or(config.keep_summaries);
         config.threads = self.threads.map_or(config.threads, usize::from);
-        config.limits.subscribers = self.max_subscribers.unwrap_or(config.limits.subscribers);
+        config.pace = self.pace.unwrap_or(config.pace);
+        config.datagrams = !self.no_datagrams;
+        if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
+            config.tls = Some(TlsIdentity::load(chain, key)?);
+        }
+        let limits = &mut config.limits;
+        limits.subscribers = self.max_subscribers.unwrap_or(limits.subscribers);
+        limits.query_bytes_per_second = self.max_query_bytes.unwrap_or(limits.query_bytes_per_second);
+        limits.load = self.max_load.map_or(limits.load, |percent| f64::from(percent) / 100.0);
+        (limits.bytes_per_second, limits.disk_bytes) = (self.max_bytes, self.max_disk);
         Ok(config)
     }
 
-    /// Serves the relay's metrics until a signal asks it to stop.
+    /// Serves the relay's metrics until a signal asks it to stop, and drains it if that was SIGTERM.
     pub async fn supervise(&self, relay: &Relay) -> Result<()> {
-        let stop = signals::stop()?;
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let _endpoint = self.metrics.as_ref().map(|address| serve_metrics(address, relay)).transpose()?;
-        stop.await;
+        tokio::select! {
+            _ = interrupt.recv() => return Ok(()),
+            _ = terminate.recv() => relay.drain(),
+        }
+        tracing::info!(subscribers = relay.subscribers(), "draining");
+        let empty = async {
+            while relay.subscribers() > 0 {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! {
+            () = signals::stop()? => {}
+            _ = tokio::time::timeout(self.drain, empty) => {}
+        }
+        tracing::info!(subscribers = relay.subscribers(), "stopping");
         Ok(())
     }
+}
+
+fn bytes(text: &str) -> Result<u64, &'static str> {
+    let size = text.parse::<ByteSize>().ok().map(|size| size.0).filter(|bytes| *bytes > 0);
+    size.ok_or("expected a size above zero, such as 500kB or 20GiB")
 }
 
 fn serve_metrics(address: &str, relay: &Relay) -> Result<Endpoint> {

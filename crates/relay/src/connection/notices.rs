@@ -1,0 +1,74 @@
+//! What a connection is told besides updates.
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tickproof_core::TimeProof;
+use tickproof_core::wire::{Refusal, Reply, Ticket};
+
+use super::{Connection, End, Stage, refuse};
+use crate::admission::Declined;
+use crate::worker::Context;
+
+impl Connection {
+    /// Passes on that the feed has stalled, any newer list of relays, and that this one is draining.
+    pub fn inform(&mut self, cx: &mut Context) -> Result<(), End> {
+        if self.cold.stage != Stage::Greeted || self.link.is_blocked() {
+            return Ok(());
+        }
+        if cx.stalled {
+            Reply::Stalled.encode(&mut cx.out);
+        }
+        self.put_relays(cx);
+        if cx.shared.admission.draining.load(Relaxed) {
+            refuse(None, &Declined(Refusal::Draining, "this relay is about to stop".into()), cx);
+        }
+        Ok(())
+    }
+
+    pub fn tell_time(&mut self, proof: TimeProof, spread: u8, cx: &mut Context) -> Result<(), End> {
+        self.cold.nonces -= 1;
+        self.put_delegation(cx);
+        Reply::Time { spread, proof: Box::new(proof) }.encode(&mut cx.out);
+        Ok(())
+    }
+
+    pub fn knock(&mut self, ticket: &Ticket, from: SocketAddr, cx: &mut Context) -> Result<(), End> {
+        if let Some(route) = &mut self.route
+            && let Some(challenge) = route.knock(ticket, from, cx.now)
+        {
+            let mut frame = Vec::new();
+            Reply::Ticket(challenge).encode(&mut frame);
+            cx.datagrams.push(from, &route.tag, &frame);
+        }
+        Ok(())
+    }
+
+    pub(super) fn put_relays(&mut self, cx: &mut Context) {
+        if let (Some(known), Some(list)) = (&mut self.cold.relays, &cx.relays)
+            && list.serial > *known
+        {
+            *known = list.serial;
+            Reply::Relays(Box::new((**list).clone())).encode(&mut cx.out);
+        }
+    }
+
+    /// Puts the current delegation, unless this connection has had it.
+    #[inline]
+    pub(super) fn put_delegation(&mut self, cx: &mut Context) {
+        if let Some(newest) = &cx.newest
+            && newest.delegation_number != self.delegation_number
+        {
+            self.delegation_number = newest.delegation_number;
+            Reply::Delegation(newest.delegation).encode(&mut cx.out);
+        }
+    }
+
+    #[inline]
+    pub(super) fn put_head(&mut self, cx: &mut Context) {
+        self.put_delegation(cx);
+        if let Some(newest) = &cx.newest {
+            cx.out.extend_from_slice(&newest.head);
+        }
+    }
+}

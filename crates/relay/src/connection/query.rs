@@ -1,0 +1,127 @@
+//! One query of a connection: where it stands, and who proves its next update.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::{Cursor, Epoch};
+use tickproof_forest::Stream;
+
+use crate::admission::{Class, Declined};
+use crate::budget::{Budget, Spending};
+use crate::quota::Claim;
+
+/// A worker proves updates that reach back at most this far, since older epochs may be on disk.
+const MAX_LIVE_EPOCHS: u64 = 32;
+/// A step that takes longer than this holds up too many others.
+const COSTLY_STEP: Duration = Duration::from_millis(1);
+/// Costly steps in a row that move a query to the backlog. One alone may be the scheduler's doing.
+const MAX_STRIKES: u8 = 3;
+
+pub(super) struct Served {
+    pub id: u32,
+    pub stream: Stream,
+    /// Whether the backlog is proving its next update, from a copy of the stream.
+    pub away: bool,
+    /// Nothing is sent before the view of this epoch: the budget is spent, or a file is being fetched.
+    pub not_before: Epoch,
+    /// From this epoch on, the connection alone carries the updates, without a gap.
+    pub unconfirmed: Epoch,
+    /// Whether it has an update among the frames about to be sent.
+    pub just_proven: bool,
+    /// Whether the next update must take the connection.
+    pub reliable: bool,
+    /// Whether it is a join that has yet to be tried against the byte budget.
+    pub unweighed: bool,
+    strikes: u8,
+    arrival: Class,
+    /// The view's end at its arrival. What came before is history, which the budget does not count.
+    arrived: Epoch,
+    spending: Spending,
+    _claim: Claim,
+}
+
+impl Served {
+    pub fn new(
+        id: u32,
+        plan: Arc<Plan>,
+        cursor: Cursor,
+        arrival: Class,
+        arrived: Epoch,
+        claim: Claim,
+    ) -> Result<Self, Declined> {
+        Ok(Self {
+            id,
+            stream: Stream::new(plan, cursor).map_err(Declined::invalid)?,
+            away: false,
+            not_before: Epoch(0),
+            unconfirmed: Epoch(0),
+            just_proven: false,
+            reliable: true,
+            unweighed: arrival == Class::Join,
+            strikes: 0,
+            arrival,
+            arrived,
+            spending: Spending::default(),
+            _claim: claim,
+        })
+    }
+
+    /// The epoch whose view lets it send more. None does while it is away.
+    #[inline]
+    pub fn due(&self) -> Epoch {
+        if self.away { Epoch::MAX } else { self.stream.due().max(self.not_before) }
+    }
+
+    /// Whether its next update is quick enough for a worker to prove.
+    #[inline]
+    pub fn is_quick(&self, end: Epoch) -> bool {
+        let Cursor { first, known } = self.stream.cursor();
+        known > first && known.0 + MAX_LIVE_EPOCHS >= end.0 && self.strikes < MAX_STRIKES
+    }
+
+    /// How urgent its next update is.
+    pub fn class(&self, end: Epoch) -> Class {
+        let Cursor { first, known } = self.stream.cursor();
+        match known > first {
+            true if known.0 + self.stream.plan().step + MAX_LIVE_EPOCHS >= end.0 => Class::Live,
+            _ if known <= self.arrived || known <= first => self.arrival,
+            _ => Class::Resume,
+        }
+    }
+
+    /// Counts an update of `bytes` from `before`, which took `cost` to prove. Says whether the next must wait.
+    #[inline]
+    pub fn account(
+        &mut self,
+        before: Cursor,
+        bytes: usize,
+        cost: Duration,
+        budget: &Budget,
+        end: Epoch,
+    ) -> bool {
+        if before.known <= before.first {
+            return false;
+        }
+        self.strikes = if cost > COSTLY_STEP { self.strikes.saturating_add(1) } else { 0 };
+        if before.known >= self.arrived {
+            self.not_before = budget.charge(&mut self.spending, bytes, end);
+        }
+        self.not_before >= end
+    }
+
+    /// Makes sure that the update from `known` comes over the connection. Says whether a datagram was missed.
+    pub fn resend(&mut self, known: Epoch) -> Result<bool, Declined> {
+        self.reliable = true;
+        let sent = self.stream.cursor().known;
+        let missed = known < self.unconfirmed && known != sent;
+        if missed {
+            // Anything sent so far may still arrive, and leave the subscriber in the middle of a new update.
+            self.unconfirmed = self.unconfirmed.max(sent.next());
+            let stream = Stream::new(self.stream.plan().clone(), Cursor { known, ..self.stream.cursor() });
+            // A job that is under way is void.
+            (self.stream, self.away) = (stream.map_err(Declined::invalid)?, false);
+        }
+        Ok(missed)
+    }
+}

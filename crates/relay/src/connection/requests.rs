@@ -1,0 +1,143 @@
+//! Reads and answers a subscriber's requests.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::wire::{self, MAX_REQUEST_BYTES, Refusal, Reply, Request};
+use tickproof_core::{Cursor, Query};
+
+use super::query::Served;
+use super::{Connection, End, Stage, refuse};
+use crate::admission::{Class, Declined};
+use crate::datagram::Route;
+use crate::metrics::Count;
+use crate::worker::Context;
+
+/// Requests a second, beyond four for each query allowed: enough to subscribe, repair and end them all.
+const SPARE_REQUESTS: usize = 100;
+/// Nonces that one connection may have unanswered. A subscriber needs one.
+const MAX_NONCES: u8 = 4;
+/// What a result is taken to cost until it has been measured.
+const GUESSED_RESULT_COST: Duration = Duration::from_micros(8);
+/// The same for each further query of a connection, which shares the write.
+const GUESSED_SHARED_RESULT_COST: Duration = Duration::from_micros(2);
+
+impl Connection {
+    /// Reads once and handles the requests that are complete. Says whether more may wait.
+    pub(super) fn read_requests(&mut self, cx: &mut Context) -> Result<bool, End> {
+        let tls = cx.shared.config.tls.as_ref().map(|identity| &identity.0);
+        let more = self.link.receive(&mut cx.scratch[..], &mut self.cold.partial, tls)? || self.cold.hung_up;
+        let mut used = 0;
+        if self.cold.stage == Stage::Preamble {
+            match self.cold.partial.first_chunk() {
+                None => return Ok(more),
+                Some(&tickproof_feed::PREAMBLE) if self.link.is_bare() => return Err(End::Feed),
+                Some(&wire::PREAMBLE) => (self.cold.stage, used) = (Stage::Hello, wire::PREAMBLE.len()),
+                Some(_) => {
+                    return Err(Declined::invalid("this relay speaks another protocol or version").into());
+                }
+            }
+        }
+        let (bytes, mut probed) = (std::mem::take(&mut self.cold.partial), false);
+        while let Some((frame, length)) = wire::split_frame(&bytes[used..], MAX_REQUEST_BYTES)? {
+            used += length;
+            self.cold.requests += 1;
+            if self.cold.requests as usize
+                > 4 * cx.shared.config.limits.queries_per_connection + SPARE_REQUESTS
+            {
+                return Err(Declined(Refusal::OverLimit, "too many requests in a second".into()).into());
+            }
+            match Request::decode(frame)? {
+                // One head answers all the probes of a read.
+                Request::Probe if std::mem::replace(&mut probed, true) => {}
+                request => self.handle(request, cx)?,
+            }
+        }
+        self.cold.partial = bytes[used..].to_vec();
+        Ok(more)
+    }
+
+    fn handle(&mut self, request: Request<'_>, cx: &mut Context) -> Result<(), End> {
+        if matches!(request, Request::Hello(_)) != (self.cold.stage == Stage::Hello) {
+            return Err(Declined::invalid("a connection starts with one hello").into());
+        }
+        match request {
+            Request::Hello(feed) => {
+                if feed != cx.shared.config.feed.feed.id {
+                    return Err(Declined::invalid("this relay serves another feed").into());
+                }
+                cx.shared.admission.greet(cx.load())?;
+                self.cold.stage = Stage::Greeted;
+                self.inform(cx)?;
+            }
+            Request::Subscribe { id, cursor, query } => match self.subscribe(id, cursor, query, cx) {
+                Ok(()) => {}
+                Err(busy @ Declined(Refusal::Busy, _)) if !self.is_seated() => return Err(busy.into()),
+                Err(declined) => refuse(Some(id), &declined, cx),
+            },
+            Request::Unsubscribe(id) => self.forget(id),
+            Request::Nonce(_) if self.cold.nonces == MAX_NONCES => {
+                return Err(Declined(Refusal::OverLimit, "too many nonces are unanswered".into()).into());
+            }
+            Request::Nonce(nonce) => {
+                self.cold.nonces += 1;
+                cx.nonces.push((self.key, nonce));
+            }
+            Request::Probe => self.put_head(cx),
+            Request::Relays(serial) => {
+                self.cold.relays.get_or_insert(serial);
+                self.put_relays(cx);
+            }
+            // Whoever uses TLS wants no update in the clear.
+            Request::Datagrams(tag) if cx.shared.udp.is_some() && self.link.is_bare() => {
+                let (route, ticket) = Route::new(tag, self.key, self.link.socket.peer_addr()?.ip(), cx.now);
+                self.route = Some(route);
+                Reply::Ticket(ticket).encode(&mut cx.out);
+            }
+            Request::Datagrams(_) => {}
+            Request::Confirm(ticket) => self.route.iter_mut().for_each(|route| route.confirm(&ticket)),
+            Request::Resend { id, known } => {
+                if let Some(query) = self.queries.iter_mut().find(|query| query.id == id)
+                    && query.resend(known)?
+                {
+                    cx.tally.add(Count::Resends, 1);
+                    self.route.iter_mut().for_each(Route::lost);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn subscribe(&mut self, id: u32, cursor: Cursor, text: &str, cx: &mut Context) -> Result<(), Declined> {
+        let (feed, admission) = (&cx.shared.config.feed.feed, &cx.shared.admission);
+        // A refusal ends whichever query has this id, here as at the subscriber.
+        if self.queries.iter().any(|query| query.id == id) {
+            self.forget(id);
+            return Err(Declined::invalid("this id is in use"));
+        }
+        let plan =
+            text.parse::<Query>().and_then(|query| Plan::new(feed, &query)).map_err(Declined::invalid)?;
+        let (class, step_ns) = (Class::of_arrival(&plan, cursor), plan.step * feed.epoch_ns);
+        let claim = admission.query(&plan, class, self.queries.len(), cx.load())?;
+        let query = Served::new(id, Arc::new(plan), cursor, class, cx.end(), claim)?;
+        let cost = if self.is_seated() {
+            GUESSED_SHARED_RESULT_COST
+        } else {
+            self.cold.seat = Some(admission.seat(class)?);
+            self.queries.reserve_exact(1);
+            GUESSED_RESULT_COST
+        };
+        self.queries.push(query);
+        cx.busy.expect(cost.div_duration_f64(Duration::from_nanos(step_ns)), cx.now);
+        Ok(())
+    }
+
+    pub(super) fn forget(&mut self, id: u32) {
+        self.queries.retain(|query| query.id != id);
+        if self.queries.is_empty() {
+            self.cold.seat = None;
+            self.queries = Vec::new();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Whether one connection's updates may go by datagram, and where.
+//!
+//! A knock must come from the connection's own IP address, which TCP has proven, with a ticket that only the
+//! connection was told. That earns one answer, shorter than the knock. Updates follow only after that
+//! answer's ticket has come back over the connection.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use tickproof_core::wire::{DatagramTag, KNOCK_EVERY, Ticket};
+
+use crate::mail::Key;
+
+/// How long after its last knock an address is used: one knock may be lost.
+const LEASE: Duration = Duration::from_secs(KNOCK_EVERY.as_secs() * 5 / 2);
+/// Updates that go by TCP after a loss. It doubles while losses follow closely.
+const FIRST_DETOUR: u32 = 4;
+/// The longest detour, after which a path that drops everything makes one result in this many late.
+const MAX_DETOUR: u32 = 4096;
+/// Datagrams in a row that show the path to be sound: at one loss in 200, a p99 is untouched.
+const SOUND_RUN: u32 = 200;
+/// Updates that follow a large one by TCP, since a datagram would overtake it.
+const LARGE_DETOUR: u32 = 2;
+
+pub(crate) struct Route {
+    pub tag: DatagramTag,
+    confirmed: Option<SocketAddr>,
+    /// Updates left to send by TCP.
+    detour: u32,
+    /// Datagrams since the last loss.
+    run: u32,
+    next_detour: u32,
+    proof: Box<Proof>,
+}
+
+struct Proof {
+    peer: IpAddr,
+    ticket: Ticket,
+    challenge: Option<(SocketAddr, Ticket)>,
+    knocked: Instant,
+}
+
+/// The worker and slot of the connection that `ticket` claims to be of.
+pub(crate) fn addressee(ticket: &Ticket) -> (usize, u32) {
+    (ticket[3].into(), u32::from_le_bytes([ticket[0], ticket[1], ticket[2], 0]))
+}
+
+impl Route {
+    /// A route that is closed until the peer has knocked with the ticket.
+    pub fn new(tag: DatagramTag, key: Key, peer: IpAddr, now: Instant) -> (Self, Ticket) {
+        let mut ticket: Ticket = rand::random();
+        ticket[..4].copy_from_slice(&key.slot.to_le_bytes());
+        ticket[3] = key.worker;
+        let proof = Box::new(Proof { peer, ticket, challenge: None, knocked: now });
+        (Self { tag, confirmed: None, detour: 0, run: 0, next_detour: FIRST_DETOUR, proof }, ticket)
+    }
+
+    /// The ticket to answer a knock with, if it is genuine and from a new address.
+    pub fn knock(&mut self, ticket: &Ticket, from: SocketAddr, now: Instant) -> Option<Ticket> {
+        if *ticket != self.proof.ticket || from.ip() != self.proof.peer {
+            return None;
+        }
+        self.proof.knocked = now;
+        if self.confirmed == Some(from) {
+            return None;
+        }
+        self.proof.challenge.take_if(|(address, _)| *address != from);
+        Some(self.proof.challenge.get_or_insert_with(|| (from, rand::random())).1)
+    }
+
+    pub fn confirm(&mut self, ticket: &Ticket) {
+        if let Some((address, _)) = self.proof.challenge.take_if(|(_, expected)| expected == ticket) {
+            self.confirmed = Some(address);
+        }
+    }
+
+    /// Closes the route if the knocks have stopped.
+    pub fn expire(&mut self, now: Instant) {
+        self.confirmed.take_if(|_| now - self.proof.knocked > LEASE);
+    }
+
+    /// Where the next small update goes, unless it takes the connection.
+    #[inline]
+    pub fn take(&mut self) -> Option<SocketAddr> {
+        if self.detour > 0 {
+            self.detour -= 1;
+            return None;
+        }
+        self.run = self.run.saturating_add(1);
+        self.confirmed
+    }
+
+    pub fn follow_large_update(&mut self) {
+        self.detour = self.detour.max(LARGE_DETOUR);
+    }
+
+    /// Falls back to TCP for a while. The losses of one datagram's several queries count once.
+    pub fn lost(&mut self) {
+        match std::mem::take(&mut self.run) {
+            0 => return,
+            SOUND_RUN.. => self.next_detour = FIRST_DETOUR,
+            _ => {}
+        }
+        self.detour = self.next_detour;
+        self.next_detour = (self.next_detour * 2).min(MAX_DETOUR);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn route(peer: SocketAddr, now: Instant) -> (Route, Ticket) {
+        Route::new([1; 8], Key { worker: 3, slot: 70_000, generation: 0 }, peer.ip(), now)
+    }
+
+    #[test]
+    fn opens_only_after_both_tickets_and_closes_without_knocks() {
+        let (peer, now) = ("127.0.0.1:5000".parse().unwrap(), Instant::now());
+        let (mut route, ticket) = route(peer, now);
+        assert_eq!(addressee(&ticket), (3, 70_000));
+        assert_eq!(route.knock(&ticket, "127.0.0.2:5000".parse().unwrap(), now), None);
+        assert_eq!(route.knock(&[0; 16], peer, now), None);
+        let challenge = route.knock(&ticket, peer, now).unwrap();
+        route.confirm(&ticket);
+        assert_eq!(route.take(), None);
+        route.confirm(&challenge);
+        assert_eq!(route.knock(&ticket, peer, now + KNOCK_EVERY), None);
+        route.expire(now + KNOCK_EVERY * 3);
+        assert_eq!(route.take(), Some(peer));
+        route.expire(now + KNOCK_EVERY * 4);
+        assert_eq!(route.take(), None);
+    }
+
+    #[test]
+    fn a_path_that_drops_everything_is_tried_ever_more_rarely() {
+        let (peer, now) = ("127.0.0.1:5000".parse().unwrap(), Instant::now());
+        let (mut route, ticket) = route(peer, now);
+        let challenge = route.knock(&ticket, peer, now).unwrap();
+        route.confirm(&challenge);
+        let lost = (0..10_000).filter(|_| route.take().inspect(|_| route.lost()).is_some()).count();
+        assert_eq!(lost, 12);
+    }
+}

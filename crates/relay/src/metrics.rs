@@ -1,0 +1,97 @@
+//! What a relay tells its operator.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tickproof_ops::Registry;
+
+use crate::relay::Shared;
+
+/// What a worker counts.
+#[derive(Clone, Copy)]
+pub(crate) enum Count {
+    Writes,
+    Datagrams,
+    DatagramsRefused,
+    Resends,
+    Bytes,
+    Pieces,
+    Delayed,
+    Evicted,
+}
+
+/// The name and help of each [`Count`].
+const COUNTS: [(&str, &str); 8] = [
+    ("writes", "Writes to subscribers' connections"),
+    ("datagrams", "Datagrams of updates"),
+    ("datagrams_refused", "Datagrams that the kernel did not take"),
+    ("resends", "Updates proven again because a subscriber missed a datagram"),
+    ("sent_bytes", "Bytes of frames sent to subscribers"),
+    ("pieces", "Pieces of first windows, catch-ups and costly steps"),
+    ("delayed", "Times that a query was held back by its byte budget"),
+    ("evicted", "Connections closed for being silent, idle or too slow"),
+];
+/// The name of each `Refusal`.
+const REFUSALS: [&str; 5] = ["busy", "over_limit", "history_gone", "invalid", "draining"];
+
+/// A worker's own counts, so that sending touches no shared memory.
+#[derive(Default)]
+pub(crate) struct Tally([u64; COUNTS.len()]);
+
+impl Tally {
+    #[inline]
+    pub fn add(&mut self, count: Count, amount: u64) {
+        self.0[count as usize] += amount;
+    }
+}
+
+pub(crate) struct Metrics {
+    counts: [AtomicU64; COUNTS.len()],
+    pub refused: [AtomicU64; REFUSALS.len()],
+    /// The bits of each worker's load.
+    loads: Vec<AtomicU64>,
+}
+
+impl Metrics {
+    pub fn new(workers: usize) -> Self {
+        let loads = (0..workers).map(|_| AtomicU64::default()).collect();
+        Self { counts: Default::default(), refused: Default::default(), loads }
+    }
+
+    pub fn report(&self, worker: usize, tally: Tally, load: f64) {
+        for (total, amount) in self.counts.iter().zip(tally.0) {
+            total.fetch_add(amount, Relaxed);
+        }
+        self.loads[worker].store(load.to_bits(), Relaxed);
+    }
+
+    fn load(&self) -> f64 {
+        self.loads.iter().map(|load| f64::from_bits(load.load(Relaxed))).fold(0.0, f64::max)
+    }
+}
+
+pub(crate) fn register(shared: &Arc<Shared>, registry: &mut Registry) {
+    let registry = registry.sub_registry_with_prefix("relay");
+    let mut gauge = |name, help, read: fn(&Shared) -> f64| {
+        let shared = shared.clone();
+        tickproof_ops::gauge(registry, name, help, move || read(&shared));
+    };
+    gauge("connections", "Open connections", |shared| shared.admission.sockets.used() as f64);
+    gauge("subscribers", "Connections with a query", |shared| shared.admission.seats.used() as f64);
+    gauge("max_subscribers", "The most that are admitted", |shared| shared.admission.max_seats as f64);
+    gauge("queries", "Queries, weighted by their symbols", |shared| shared.admission.queries.used() as f64);
+    gauge("buffered_bytes", "Proofs waiting for a socket", |shared| shared.admission.buffered.used() as f64);
+    gauge("backlog", "Jobs waiting to be proven", |shared| shared.backlog.waiting() as f64);
+    gauge("load", "The busiest thread's share of time or bytes for live updates", |shared| {
+        shared.metrics.load()
+    });
+    for (index, (name, help)) in COUNTS.into_iter().enumerate() {
+        let shared = shared.clone();
+        tickproof_ops::counter(registry, name, help, move || shared.metrics.counts[index].load(Relaxed));
+    }
+    for (index, kind) in REFUSALS.into_iter().enumerate() {
+        let (shared, name) = (shared.clone(), format!("refused_{kind}"));
+        let read = move || shared.metrics.refused[index].load(Relaxed);
+        tickproof_ops::counter(registry, &name, "Refusals of this kind", read);
+    }
+}

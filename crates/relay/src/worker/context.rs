@@ -1,0 +1,116 @@
+//! What a worker's connections share.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tickproof_core::wire::Reply;
+use tickproof_core::{Delegation, Epoch, Nonce, RelayList};
+use tickproof_feed::Follower;
+use tickproof_forest::{Prover, View};
+
+use super::wheel::Wheel;
+use crate::admission::Load;
+use crate::datagram::Batch;
+use crate::mail::Key;
+use crate::metrics::{Count, Tally};
+use crate::pace::Pacer;
+use crate::relay::Shared;
+
+/// The most that one connection's requests are read before the next has its turn.
+const READ_BYTES: usize = 4096;
+
+pub(crate) struct Context<'a> {
+    pub shared: &'a Shared,
+    pub follower: &'a Follower,
+    /// When the work in hand began.
+    pub now: Instant,
+    pub newest: Option<Newest>,
+    pub stalled: bool,
+    pub relays: Option<Arc<RelayList>>,
+    pub prover: Prover,
+    pub wheel: Wheel,
+    /// Connections with a live update to send, in order.
+    pub due: VecDeque<u32>,
+    /// Nonces that have not gone upstream yet.
+    pub nonces: Vec<(Key, Nonce)>,
+    /// The frames for the connection in hand.
+    pub out: Vec<u8>,
+    pub scratch: Box<[u8; READ_BYTES]>,
+    pub datagrams: Batch,
+    pub pacer: Pacer,
+    /// Time spent on live updates.
+    pub busy: Load,
+    /// The backlog's load, as of the last tick.
+    pub backlog_load: f64,
+    pub tally: Tally,
+}
+
+/// The newest view, with its head encoded once for all.
+pub(crate) struct Newest {
+    pub view: Arc<View>,
+    pub head: Vec<u8>,
+    pub delegation: Delegation,
+    /// Counts delegations from 1, so that a connection remembers a number.
+    pub delegation_number: u32,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(shared: &'a Shared, follower: &'a Follower) -> Self {
+        let now = Instant::now();
+        Self {
+            shared,
+            follower,
+            now,
+            newest: None,
+            stalled: false,
+            relays: None,
+            prover: Prover::default(),
+            wheel: Wheel::new(),
+            due: VecDeque::new(),
+            nonces: Vec::new(),
+            out: Vec::new(),
+            scratch: Box::new([0; READ_BYTES]),
+            datagrams: Batch::default(),
+            pacer: Pacer::new(&shared.config, now),
+            busy: Load::new(now),
+            backlog_load: 0.0,
+            tally: Tally::default(),
+        }
+    }
+
+    /// Moves on to `view`. A worker that is behind skips views, and one update then brings several results.
+    pub fn advance(&mut self, view: Arc<View>) {
+        let Some(latest) = view.latest() else { return };
+        let (delegation, mut head) = (latest.delegation, Vec::new());
+        Reply::Head(latest.head).encode(&mut head);
+        let number = |old: &Newest| old.delegation_number + u32::from(old.delegation != delegation);
+        let delegation_number = self.newest.as_ref().map_or(1, number);
+        self.wheel.turn(view.end(), &mut self.due);
+        self.pacer.begin_epoch(self.due.len());
+        self.newest = Some(Newest { view, head, delegation, delegation_number });
+    }
+
+    /// The first epoch that this worker has no view of.
+    #[inline]
+    pub fn end(&self) -> Epoch {
+        self.newest.as_ref().map_or(Epoch(0), |newest| newest.view.end())
+    }
+
+    /// Whether `delegation` is the one in use. A subscriber that has seen it rejects any before.
+    pub fn is_current(&self, delegation: &Delegation) -> bool {
+        self.newest.as_ref().is_some_and(|newest| newest.delegation == *delegation)
+    }
+
+    /// The share that live updates take of whatever is scarcest.
+    pub fn load(&self) -> f64 {
+        self.busy.share(self.now).max(self.pacer.load(self.now)).max(self.backlog_load)
+    }
+
+    pub fn send_datagrams(&mut self) {
+        if let Some(socket) = &self.shared.udp {
+            let refused = self.datagrams.send(socket);
+            self.tally.add(Count::DatagramsRefused, refused);
+        }
+    }
+}

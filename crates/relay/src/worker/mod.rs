@@ -1,0 +1,227 @@
+//! An event loop that owns a share of the connections.
+//!
+//! Each turn sends a burst of live updates, and then spends a short slice on everything else.
+
+mod context;
+mod time;
+mod upkeep;
+mod wheel;
+
+use std::collections::VecDeque;
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token};
+use slab::Slab;
+use tickproof_feed::Follower;
+
+pub(crate) use context::Context;
+
+use crate::backlog::Piece;
+use crate::connection::{Connection, End};
+use crate::mail::{Key, MAIL, Mail};
+use crate::pace::BURST;
+use crate::quota::Claim;
+use crate::relay::Shared;
+
+/// A turn's time for all but live updates, which is how long a new epoch can go unnoticed.
+const SLICE: Duration = Duration::from_millis(1);
+/// The same while live updates wait: enough that refusals, repairs and departures still get through.
+const SLICE_WHILE_DUE: Duration = Duration::from_micros(150);
+/// A burst ends after this long, however few it has served.
+const MAX_BURST_TIME: Duration = Duration::from_millis(3);
+/// Datagrams go out after this many connections, while their bytes are still in the nearest cache.
+const DATAGRAM_BATCH: usize = 50;
+
+pub(crate) struct Worker<'a> {
+    index: u8,
+    poll: Poll,
+    connections: Slab<Connection>,
+    generation: u32,
+    cx: Context<'a>,
+    /// Sockets not yet registered.
+    arrivals: VecDeque<(TcpStream, Claim)>,
+    /// Connections with something to read or room to write, each once.
+    ready: VecDeque<u32>,
+    pieces: VecDeque<Box<Piece>>,
+    times: VecDeque<time::Answers>,
+    /// Connections that may have news to hear, each once.
+    uninformed: Vec<u32>,
+    upkeep: upkeep::Upkeep,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(index: u8, poll: Poll, shared: &'a Shared, follower: &'a Follower) -> Self {
+        let cx = Context::new(shared, follower);
+        Self {
+            index,
+            poll,
+            connections: Slab::new(),
+            generation: 0,
+            arrivals: VecDeque::new(),
+            ready: VecDeque::new(),
+            pieces: VecDeque::new(),
+            times: VecDeque::new(),
+            uninformed: Vec::new(),
+            upkeep: upkeep::Upkeep::new(cx.now),
+            cx,
+        }
+    }
+
+    pub fn run(mut self) {
+        let (mut events, mut pause) = (Events::with_capacity(1024), Duration::ZERO);
+        loop {
+            match self.poll.poll(&mut events, Some(pause)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                polled => polled.expect("a valid epoll can be waited on"),
+            }
+            self.cx.now = Instant::now();
+            for event in events.iter().filter(|event| event.token() != MAIL) {
+                let slot = event.token().0;
+                if self.connections.get_mut(slot).is_some_and(|connection| connection.notice(event)) {
+                    self.ready.push_back(slot as u32);
+                }
+            }
+            if !self.read_mail() {
+                return;
+            }
+            self.send_burst();
+            let unfinished = self.spend_slice();
+            self.ask_time();
+            self.keep_up();
+            self.cx.send_datagrams();
+            pause = if unfinished { Duration::ZERO } else { self.pause() };
+        }
+    }
+
+    /// Says whether to go on.
+    fn read_mail(&mut self) -> bool {
+        for mail in self.cx.shared.mailboxes[usize::from(self.index)].take() {
+            match mail {
+                Mail::View(view) => self.cx.advance(view),
+                Mail::Socket(socket, claim) => self.arrivals.push_back((socket, claim)),
+                Mail::Piece(piece) => self.pieces.push_back(piece),
+                Mail::Time(askers, proofs) => self.times.push_back(time::Answers::new(askers, proofs)),
+                Mail::Knock(ticket, from) => self.knock(&ticket, from),
+                Mail::Stalled(stalled) => {
+                    self.cx.stalled = stalled;
+                    if stalled {
+                        self.uninformed = self.slots();
+                    }
+                }
+                Mail::Relays(list) => {
+                    self.cx.relays = Some(list);
+                    self.uninformed = self.slots();
+                }
+                Mail::Drain => self.uninformed = self.slots(),
+                Mail::Stop => return false,
+            }
+        }
+        true
+    }
+
+    fn send_burst(&mut self) {
+        let start = self.cx.now;
+        if self.cx.due.is_empty() || !self.cx.pacer.live_wait(start).is_zero() {
+            return;
+        }
+        let mut sent = 0;
+        while sent < BURST
+            && self.cx.now - start < MAX_BURST_TIME
+            && let Some(slot) = self.cx.due.pop_front()
+        {
+            self.visit(slot, Connection::serve);
+            sent += 1;
+            if sent % DATAGRAM_BATCH == 0 {
+                self.cx.send_datagrams();
+            }
+        }
+        self.cx.send_datagrams();
+        self.cx.now = Instant::now();
+        self.cx.pacer.sent_burst(sent, start);
+        self.cx.busy.spend(self.cx.now - start, self.cx.now);
+    }
+
+    /// Takes one of each other kind of work in turn. Says whether the slice ended before the work did.
+    fn spend_slice(&mut self) -> bool {
+        let live_waits = !self.cx.due.is_empty() && self.cx.pacer.live_wait(self.cx.now).is_zero();
+        let end = self.cx.now + if live_waits { SLICE_WHILE_DUE } else { SLICE };
+        while self.cx.now < end {
+            let arrived = self.arrivals.pop_front().map(|(socket, claim)| self.open(socket, claim)).is_some();
+            let exchanged = self.ready.pop_front().map(|slot| self.exchange(slot)).is_some();
+            let informed = self.uninformed.pop().map(|slot| self.visit(slot, Connection::inform)).is_some();
+            let timed = self.answer_time();
+            if !(self.send_piece() || arrived || exchanged || informed || timed) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// How long nothing but an event can bring work.
+    fn pause(&self) -> Duration {
+        let (now, pacer) = (Instant::now(), &self.cx.pacer);
+        let live = (!self.cx.due.is_empty()).then(|| pacer.live_wait(now));
+        let pieces = (!self.pieces.is_empty()).then(|| pacer.background_wait(now));
+        live.into_iter().chain(pieces).fold(self.upkeep.wait(now), Duration::min)
+    }
+
+    fn open(&mut self, mut socket: TcpStream, claim: Claim) {
+        let entry = self.connections.vacant_entry();
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        match self.poll.registry().register(&mut socket, Token(entry.key()), interest) {
+            Ok(()) => {
+                self.generation = self.generation.wrapping_add(1);
+                let key = Key { worker: self.index, slot: entry.key() as u32, generation: self.generation };
+                entry.insert(Connection::new(key, socket, claim, self.cx.now));
+            }
+            Err(error) => tracing::debug!(%error, "cannot watch a connection"),
+        }
+        self.cx.now = Instant::now();
+    }
+
+    fn exchange(&mut self, slot: u32) {
+        if self.visit(slot, Connection::exchange) == Some(true) {
+            self.ready.push_back(slot);
+        }
+    }
+
+    fn send_piece(&mut self) -> bool {
+        let allowed = self.cx.pacer.background_wait(self.cx.now).is_zero();
+        let Some(piece) = self.pieces.pop_front_if(|_| allowed) else { return false };
+        self.visit_key(piece.job.key, |connection, cx| connection.deliver(*piece, cx));
+        true
+    }
+
+    fn slots(&self) -> Vec<u32> {
+        self.connections.iter().map(|(slot, _)| slot as u32).collect()
+    }
+
+    fn visit_key(
+        &mut self,
+        key: Key,
+        work: impl FnOnce(&mut Connection, &mut Context<'a>) -> Result<(), End>,
+    ) {
+        if self.connections.get(key.slot as usize).is_some_and(|connection| connection.key == key) {
+            self.visit(key.slot, work);
+        }
+    }
+
+    /// Does `work` on whichever connection has `slot`, writes what it had to say, and closes it if it ended.
+    #[inline]
+    fn visit<T>(
+        &mut self,
+        slot: u32,
+        work: impl FnOnce(&mut Connection, &mut Context<'a>) -> Result<T, End>,
+    ) -> Option<T> {
+        let connection = self.connections.get_mut(slot as usize)?;
+        let outcome =
+            work(connection, &mut self.cx).and_then(|value| connection.write(&mut self.cx).map(|()| value));
+        let value = outcome.map_err(|end| {
+            self.connections.remove(slot as usize).close(end, self.poll.registry(), &mut self.cx)
+        });
+        self.cx.now = Instant::now();
+        value.ok()
+    }
+}

@@ -1,0 +1,118 @@
+//! Who is refused, and that the refusal says why.
+
+use tickproof_core::Digest;
+use tickproof_core::wire::{Refusal, Request};
+
+use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
+use crate::source::{Source, TestRelay, wait_until};
+
+/// Those of `peers` that got their results. The others must have been refused as busy.
+fn admitted(source: &Source, peers: impl Iterator<Item = Peer>) -> Vec<Peer> {
+    let keep = |mut peer: Peer| match peer.try_follow(source) {
+        Ok(()) => Some(peer),
+        Err(Note::Refused(None, Refusal::Busy, _)) => None,
+        Err(note) => panic!("{note:?}"),
+    };
+    peers.filter_map(keep).collect()
+}
+
+fn crowd(source: &Source, relay: &TestRelay, count: usize) -> Vec<Peer> {
+    let peers: Vec<_> = (0..count).map(|_| Peer::join(source, relay, VWAP)).collect();
+    admitted(source, peers.into_iter())
+}
+
+#[test]
+fn three_times_too_many_subscribers_leave_the_admitted_held() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|config| config.limits.subscribers = 30);
+    let mut peers = crowd(&source, &relay, 90);
+    assert_eq!(peers.len(), 30);
+    hold(&mut source, &mut peers, 10);
+    Peer::join(&source, &relay, VWAP).expect_refusal(None, Refusal::Busy, "full, at 30 subscribers");
+    peers.pop();
+    wait_until("a seat was free", || relay.subscribers() == 29);
+    Peer::held(&source, &relay, VWAP);
+}
+
+#[test]
+fn a_dead_site_lands_on_two_nearly_full_survivors_without_a_cascade() {
+    let mut source = Source::new(10);
+    let survivors = [(); 2].map(|()| source.relay(|config| config.limits.files = 100));
+    let dying = source.relay(|_| {});
+    let displaced = crowd(&source, &dying, 20);
+    let join = |relay| admitted(&source, (0..90).map(|_| Peer::join(&source, relay, VWAP)));
+    let mut own: Vec<_> = survivors.iter().flat_map(join).collect();
+    drop(dying);
+    hold(&mut source, &mut own, 2);
+
+    // New subscribers have taken all that they may, and seats are still kept for those who resume.
+    let resume = |(index, peer): (usize, Peer)| peer.resume(&source, &survivors[index % 2]);
+    let resumed = admitted(&source, displaced.into_iter().enumerate().map(resume));
+    assert_eq!((own.len(), resumed.len()), (2 * 72, 2 * 2));
+    own.extend(resumed);
+    hold(&mut source, &mut own, 10);
+}
+
+#[test]
+fn silent_connections_give_way_when_files_run_out() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|config| config.limits.files = 40);
+    let mut held = [Peer::held(&source, &relay, VWAP)];
+    let mut silent: Vec<_> = (0..40).map(|_| Peer::silent(&source, dial(&relay))).collect();
+    silent[39].expect_refusal(None, Refusal::Busy, "no open files left");
+    hold(&mut source, &mut held, 10);
+    for peer in &mut silent[..29] {
+        peer.expect_refusal(None, Refusal::Busy, "it has no query");
+        assert_eq!(peer.note(), Note::Closed);
+    }
+    Peer::held(&source, &relay, VWAP);
+    hold(&mut source, &mut held, 2);
+}
+
+#[test]
+fn a_crowd_that_would_use_up_the_processor_is_refused_before_it_has() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 0.002));
+    let mut peers = crowd(&source, &relay, 300);
+    assert!((1..150).contains(&peers.len()), "{} were admitted", peers.len());
+    hold(&mut source, &mut peers, 10);
+}
+
+#[test]
+fn a_query_past_the_byte_budget_is_told_so_and_the_others_stay_held() {
+    let mut source = Source::new(2000);
+    source.step(20);
+    let relay = source.relay(|config| config.limits.query_bytes_per_second = 100_000);
+    let mut held = [Peer::held(&source, &relay, "SELECT * FROM trades WHERE symbol = 'S1' WINDOW 1s")];
+    for query in [EVERYTHING, "SELECT * FROM trades WINDOW 5m EVERY 1m"] {
+        let mut greedy = Peer::join(&source, &relay, query);
+        greedy.expect_refusal(Some(0), Refusal::OverLimit, "byte budget for one is 100000");
+    }
+    hold(&mut source, &mut held, 5);
+}
+
+#[test]
+fn queries_nonces_and_requests_have_limits() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|config| (config.limits.queries_per_connection, config.limits.queries) = (2, 3));
+    let mut peers = [(); 2].map(|()| Peer::held(&source, &relay, VWAP));
+    peers[0].subscribe(VWAP, source.newest());
+    peers[0].follow(&source);
+    for (peer, refusal, words) in
+        [(0, Refusal::OverLimit, "at most 2 queries"), (1, Refusal::Busy, "as many queries")]
+    {
+        let peer = &mut peers[peer];
+        peer.subscribe(VWAP, source.newest());
+        peer.expect_refusal(Some(peer.queries.len() as u32 - 1), refusal, words);
+        peer.queries.pop();
+    }
+    for (request, words) in
+        [(Request::Nonce(Digest([1; 32])), "nonces"), (Request::Unsubscribe(0), "requests")]
+    {
+        let (mut flood, mut bytes) = (Peer::connect(&source, &relay), Vec::new());
+        (0..1000).for_each(|_| request.encode(&mut bytes));
+        flood.write(&bytes);
+        flood.expect_refusal(None, Refusal::OverLimit, words);
+    }
+    hold(&mut source, &mut peers, 3);
+}

@@ -1,0 +1,195 @@
+//! Updates by datagram: who gets them, and that losing, repeating and reordering them changes no result.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tickproof_core::Answer;
+use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
+use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Request};
+
+use crate::peer::{Note, Peer, VWAP, dial, hold};
+use crate::source::{PATIENCE, Source, TestRelay, wait_until};
+
+const TAG: [u8; 8] = *b"8 random";
+const QUERIES: [&str; 3] = [
+    VWAP,
+    "SELECT high FROM trades WHERE symbol = 'S2' WINDOW 1s EVERY 300ms",
+    "SELECT * FROM trades WHERE symbol = 'S3' AND price > 80 WINDOW 2s",
+];
+
+fn socket(ip: &str, relay: &TestRelay) -> UdpSocket {
+    let socket = UdpSocket::bind((ip, 0)).unwrap();
+    socket.connect(relay.address()).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    socket
+}
+
+fn receive(socket: &UdpSocket) -> Option<Vec<u8>> {
+    let mut buffer = [0; 2048];
+    let length = socket.recv(&mut buffer).ok()?;
+    assert!(length <= MAX_DATAGRAM_BYTES);
+    Some(buffer[..length].to_vec())
+}
+
+/// Waits for a datagram, gives its frames to `peer`, and returns its length.
+fn take_datagram(peer: &mut Peer, socket: &UdpSocket) -> usize {
+    let mut datagram = Vec::new();
+    wait_until("a datagram came", || receive(socket).map(|bytes| datagram = bytes).is_some());
+    let mut frames = datagram.strip_prefix(&TAG).unwrap();
+    while let Some((frame, length)) = wire::split_frame(frames, MAX_DATAGRAM_BYTES).unwrap() {
+        peer.take(frame);
+        frames = &frames[length..];
+    }
+    datagram.len()
+}
+
+#[test]
+fn updates_go_only_to_an_address_that_proved_that_it_asked() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|_| {});
+    let mut peer = Peer::held(&source, &relay, VWAP);
+    peer.send(&Request::Datagrams(TAG));
+    let Note::Ticket(ticket) = peer.note() else { panic!("no ticket") };
+    let [stranger, guesser, own] = ["127.0.0.2", "127.0.0.1", "127.0.0.1"].map(|ip| socket(ip, &relay));
+    let mut guess = ticket;
+    guess[15] ^= 1;
+    stranger.send(&wire::knock(&ticket)).unwrap();
+    for junk in [wire::knock(&guess), wire::knock(&[255; 16]), vec![], vec![7; 5000]] {
+        guesser.send(&junk).unwrap();
+    }
+    own.send(&wire::knock(&ticket)).unwrap();
+    assert!(take_datagram(&mut peer, &own) < wire::knock(&ticket).len());
+    let Note::Ticket(challenge) = peer.note() else { panic!("no challenge") };
+
+    peer.send(&Request::Confirm(ticket));
+    hold(&mut source, std::slice::from_mut(&mut peer), 5);
+    assert_eq!(receive(&own), None);
+
+    peer.send(&Request::Confirm(challenge));
+    peer.probe();
+    for _ in 0..5 {
+        source.step(1);
+        take_datagram(&mut peer, &own);
+    }
+    // Too large for one datagram.
+    source.trades_per_epoch = 3000;
+    peer.subscribe("SELECT * FROM trades WINDOW 100ms", source.newest());
+    peer.follow(&source);
+    hold(&mut source, &mut [peer], 5);
+    assert_eq!([stranger, guesser, own].each_ref().map(receive), [None, None, None]);
+}
+
+/// The real subscriber, behind a network that mistreats its datagrams.
+struct Mistreated {
+    subscriber: Subscriber,
+    link: Option<(LinkId, TcpStream, UdpSocket)>,
+    /// The chance that a datagram is lost, and that it comes late as well or instead.
+    chance: f64,
+    late: Vec<(Duration, Vec<u8>)>,
+    /// TCP is not read before this, so that datagrams overtake it.
+    stuck_until: Duration,
+    queries: Vec<(&'static str, Vec<Answer>)>,
+    datagrams: usize,
+}
+
+impl Mistreated {
+    fn new(source: &Source, queries: &[&'static str], chance: f64) -> Self {
+        let options =
+            Options { relays: Arc::from(["relay".into()]), datagrams: true, ..Options::new(&source.file) };
+        let mut subscriber = Subscriber::new(options, rand::random());
+        for query in queries {
+            subscriber.subscribe(Arc::new(query.parse().unwrap()), Start::Now, Duration::ZERO).unwrap();
+        }
+        let queries = queries.iter().map(|query| (*query, Vec::new())).collect();
+        Self {
+            subscriber,
+            link: None,
+            chance,
+            late: Vec::new(),
+            stuck_until: Duration::ZERO,
+            queries,
+            datagrams: 0,
+        }
+    }
+
+    fn run(&mut self, relay: &TestRelay, random: &mut StdRng, now: Duration) {
+        if let Some((link, tcp, udp)) = &mut self.link {
+            let mut buffer = [0; 65536];
+            match (now >= self.stuck_until).then(|| tcp.read(&mut buffer)) {
+                Some(Ok(count @ 1..)) => self.subscriber.handle_bytes(*link, &buffer[..count], now),
+                Some(other) => assert_eq!(other.unwrap_err().kind(), ErrorKind::WouldBlock),
+                None => {}
+            }
+            while let Some(datagram) = receive(udp) {
+                self.datagrams += 1;
+                // The handshake's answer always arrives, or there would be nothing to test.
+                if datagram.len() < 32 || !random.random_bool(self.chance) {
+                    self.subscriber.handle_datagram(*link, &datagram, now);
+                }
+                if self.chance < 1.0 && random.random_bool(self.chance) {
+                    self.late.push((now + Duration::from_millis(random.random_range(0..400)), datagram));
+                    self.stuck_until = now + Duration::from_millis(random.random_range(0..250));
+                }
+            }
+            for (_, datagram) in self.late.extract_if(.., |(at, _)| *at <= now) {
+                self.subscriber.handle_datagram(*link, &datagram, now);
+            }
+        }
+        self.subscriber.handle_timeout(now);
+        while let Some(event) = self.subscriber.poll_event(now) {
+            match event {
+                Event::Result { query, answer, .. } => self.queries[query.0 as usize].1.push(answer),
+                Event::Stale { .. } => {}
+                other => panic!("{other:?}"),
+            }
+        }
+        while let Some(action) = self.subscriber.poll_action() {
+            match (action, &mut self.link) {
+                (Action::Connect { link, .. }, None) => {
+                    let tcp = dial(relay);
+                    tcp.set_nonblocking(true).unwrap();
+                    self.link = Some((link, tcp, socket("127.0.0.1", relay)));
+                }
+                (Action::Send { link, bytes }, Some(open)) if open.0 == link => {
+                    open.1.write_all(&bytes).unwrap()
+                }
+                (Action::Knock { link, bytes }, Some(open)) if open.0 == link => {
+                    open.2.send(&bytes).unwrap();
+                }
+                // A second connection never opens, so only repair can bring the results.
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn loss_repeats_and_reordering_change_no_result() {
+    let mut source = Source::new(100);
+    let relay = source.relay(|_| {});
+    let shapes = [&QUERIES[..1], &QUERIES[1..2], &QUERIES[2..], &QUERIES[..2]];
+    let mut all: Vec<_> = (shapes.iter())
+        .flat_map(|queries| {
+            [0.0, 0.05, 0.3, 0.6, 1.0].map(|chance| Mistreated::new(&source, queries, chance))
+        })
+        .collect();
+    let (start, mut random) = (Instant::now(), StdRng::seed_from_u64(1));
+    let done = |one: &Mistreated| {
+        one.queries.iter().all(|(_, answers)| answers.last().is_some_and(|last| last.epoch().0 > 80))
+    };
+    while !all.iter().all(done) {
+        assert!(start.elapsed() < PATIENCE, "a subscriber is stuck");
+        source.step((start.elapsed().as_millis() as u64 / 100).saturating_sub(source.newest().0));
+        all.iter_mut().for_each(|one| one.run(&relay, &mut random, start.elapsed()));
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    for one in &all {
+        assert!(one.datagrams > 1 && (one.chance < 1.0 || one.datagrams < 30), "{} datagrams", one.datagrams);
+        one.queries.iter().for_each(|(query, answers)| source.oracle.assert_exact(query, answers));
+    }
+    assert!(relay.metric("resends_total") >= 8.0);
+}

@@ -1,0 +1,11 @@
+//! A relay on real sockets, between a stand-in exchange and subscribers that verify everything.
+//!
+//! Epochs end when a test says so, so no test depends on the machine's speed.
+
+mod admission;
+mod datagrams;
+mod overload;
+mod peer;
+mod serving;
+mod source;
+mod transports;

@@ -1,0 +1,149 @@
+//! When something runs out, results are late or refused. None is wrong, and the others stay held.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::peer::{EVERYTHING, Note, Peer, VWAP, hold};
+use crate::source::{Source, wait_until};
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn a_reader_that_stops_for_30_seconds_costs_no_queue_and_misses_nothing() {
+    let mut source = Source::new(3000);
+    let relay = source.relay(|_| {});
+    let mut stopped = Peer::held(&source, &relay, EVERYTHING);
+    let mut held = [Peer::held(&source, &relay, VWAP)];
+    hold(&mut source, &mut held, 300);
+    let buffered = relay.metric("buffered_bytes");
+    assert!((1.0..600e3).contains(&buffered), "{buffered} bytes wait");
+    stopped.follow(&source);
+    hold(&mut source, &mut [stopped], 2);
+    wait_until("the buffer was given back", || relay.metric("buffered_bytes") == 0.0);
+}
+
+#[test]
+fn stopped_readers_are_closed_when_memory_runs_out_and_resume_exactly() {
+    // One epoch far larger than a socket takes, so that each reader strands most of a megabyte.
+    let mut source = Source::new(50_000);
+    source.trades_per_epoch = 10;
+    source.step(20);
+    let relay = source.relay(|config| config.limits.buffered_bytes = 3_000_000);
+    let mut held = [Peer::held(&source, &relay, VWAP)];
+    let stopped: Vec<_> = (0..12).map(|_| Peer::join(&source, &relay, EVERYTHING)).collect();
+    wait_until("most were closed", || {
+        assert!(relay.metric("buffered_bytes") < 10e6);
+        hold(&mut source, &mut held, 1);
+        std::thread::sleep(Duration::from_millis(100));
+        relay.metric("evicted_total") >= 6.0
+    });
+    Peer::held(&source, &relay, VWAP);
+    let mut peer =
+        stopped.into_iter().find_map(|mut peer| peer.try_follow(&source).err().map(|_| peer)).unwrap();
+    peer = peer.resume(&source, &relay);
+    hold(&mut source, &mut [peer], 2);
+}
+
+#[test]
+fn a_query_that_outgrows_its_budget_is_delayed_and_never_skipped() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|config| config.limits.query_bytes_per_second = 20_000);
+    let mut grown = Peer::held(&source, &relay, EVERYTHING);
+    let mut held = [Peer::held(&source, &relay, VWAP)];
+    source.trades_per_epoch = 2000;
+    hold(&mut source, &mut held, 20);
+    wait_until("it was held back", || relay.metric("delayed_total") > 0.0);
+    source.trades_per_epoch = 1;
+    hold(&mut source, &mut held, 600);
+    grown.follow(&source);
+    grown.assert_exact(&source);
+}
+
+#[test]
+fn first_windows_get_only_the_bandwidth_that_live_updates_leave() {
+    let mut source = Source::new(2000);
+    source.step(60);
+    let limit = 1_000_000;
+    let relay = source.relay(|config| (config.threads, config.limits.bytes_per_second) = (1, Some(limit)));
+    let mut held = [Peer::held(&source, &relay, VWAP)];
+    let start = Instant::now();
+    let mut large = Peer::join(&source, &relay, EVERYTHING);
+    hold(&mut source, &mut held, 10);
+    large.follow(&source);
+    large.assert_exact(&source);
+    let allowed = limit as f64 * (start.elapsed().as_secs_f64() + 0.5) + 300e3;
+    wait_until("the bytes were counted", || relay.metric("sent_bytes_total") > 1.5e6);
+    assert!(relay.metric("sent_bytes_total") < allowed);
+}
+
+#[test]
+fn a_relay_out_of_bandwidth_refuses_new_subscribers() {
+    let mut source = Source::new(1000);
+    let relay = source.relay(|config| {
+        config.threads = 1;
+        (config.limits.bytes_per_second, config.limits.load) = (Some(200_000), 0.2);
+    });
+    let mut held = [Peer::held(&source, &relay, EVERYTHING)];
+    wait_until("a join was refused", || {
+        hold(&mut source, &mut held, 10);
+        let refusal = Peer::join(&source, &relay, VWAP).try_follow(&source);
+        matches!(refusal, Err(Note::Refused(_, _, reason)) if reason.contains("fully loaded"))
+    });
+    hold(&mut source, &mut held, 2);
+}
+
+#[test]
+fn a_relay_whose_feed_lags_waits_and_then_sends_every_epoch() {
+    let mut source = Source::new(100);
+    let upstream = source.relay(|_| {});
+    let (address, direct) = (upstream.address(), source.relay(|_| {}));
+    let lagging = source.relay(|config| config.upstreams = vec![address.to_string()]);
+    let (behind, mut ahead) = (Peer::held(&source, &lagging, VWAP), [Peer::held(&source, &direct, VWAP)]);
+    let dir = upstream.stop();
+    hold(&mut source, &mut ahead, 50);
+    let [ahead] = ahead;
+    let mut ahead = ahead.resume(&source, &lagging);
+    assert_eq!(ahead.probe().0, 0);
+
+    let config = tickproof_relay::Config::new(source.file.clone(), dir.path().into());
+    let _back = tickproof_relay::Relay::start(config, std::net::TcpListener::bind(address).unwrap()).unwrap();
+    hold(&mut source, &mut [behind, ahead], 3);
+}
+
+#[test]
+fn a_damaged_disk_is_never_served_and_is_repaired() {
+    let mut source = Source::new(300);
+    let relay = source.relay(|_| {});
+    for _ in 0..200 {
+        source.step(1);
+        relay.catch_up(&source);
+    }
+    let dir = relay.stop();
+    let damaged = files(dir.path());
+    assert!(damaged.len() > 8);
+    for path in damaged {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().skip(500).step_by(997).for_each(|byte| *byte ^= 4);
+        fs::write(path, bytes).unwrap();
+    }
+    let relay = source.relay_in(dir, |_| {});
+    let mut peer = Peer::join(&source, &relay, EVERYTHING);
+    peer.follow(&source);
+    hold(&mut source, &mut [peer], 2);
+}
+
+#[test]
+fn the_limit_on_disk_lets_the_oldest_history_go() {
+    let mut source = Source::new(500);
+    let limit = 3_000_000;
+    let relays = [None, Some(limit)].map(|limit| source.relay(|config| config.limits.disk_bytes = limit));
+    let mut held = [Peer::held(&source, &relays[1], VWAP)];
+    hold(&mut source, &mut held, 800);
+    let used = |index: usize| relays[index].view().unwrap().archive().bytes_on_disk();
+    assert!(used(0) > 2 * limit, "only {} bytes were written", used(0));
+    assert!((limit / 2..limit * 5 / 4).contains(&used(1)), "{} bytes are kept", used(1));
+}

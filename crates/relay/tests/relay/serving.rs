@@ -1,0 +1,156 @@
+//! A relay with room to spare.
+
+use tickproof_core::wire::{Refusal, Request};
+use tickproof_core::{Cursor, Digest, Epoch};
+
+use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
+use crate::source::{Source, wait_until};
+
+const MIX: [&str; 7] = [
+    VWAP,
+    "SELECT * FROM trades WHERE symbol = 'S2' AND price > 50 WINDOW 3s",
+    "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 6s EVERY 1s",
+    "SELECT open, high, low FROM trades WHERE symbol IN ('S3', 'S4') WINDOW 5s EVERY 500ms ALIGNED",
+    "SELECT count FROM trades WHERE side = 'buy' AND price < 20 WINDOW 4s EVERY 300ms",
+    "SELECT volume FROM trades WHERE symbol = 'S5' WINDOW 2s EVERY 7s",
+    EVERYTHING,
+];
+
+fn mixed(source: &Source, mut peer: Peer) -> Peer {
+    MIX.iter().for_each(|query| peer.subscribe(query, source.newest()));
+    peer
+}
+
+#[test]
+fn results_are_exact_alone_and_on_a_shared_connection() {
+    let mut source = Source::new(100);
+    source.step(70);
+    let relay = source.relay(|_| {});
+    let mut peers = Vec::from(MIX.map(|query| Peer::join(&source, &relay, query)));
+    peers.push(mixed(&source, Peer::connect(&source, &relay)));
+    hold(&mut source, &mut peers, 150);
+    assert_eq!(relay.subscribers(), peers.len());
+    peers.clear();
+    wait_until("all was given back", || relay.metric("connections") + relay.metric("queries") == 0.0);
+}
+
+#[test]
+fn a_cursor_resumes_on_a_downstream_relay_however_old_or_new_it_is() {
+    let mut source = Source::new(100);
+    let first = source.relay(|_| {});
+    let second = source.relay(|config| config.upstreams = vec![first.address().to_string()]);
+    let mut peer = mixed(&source, Peer::connect(&source, &first));
+    for (away, relay) in [(0, &second), (3, &first), (40, &second), (300, &first)] {
+        hold(&mut source, std::slice::from_mut(&mut peer), 10);
+        source.step(away);
+        peer = peer.resume(&source, relay);
+    }
+    peer.subscribe(VWAP, Epoch(source.newest().0 + 70));
+    hold(&mut source, &mut [peer], 80);
+}
+
+#[test]
+fn nothing_of_a_retired_key_follows_the_new_one() {
+    let mut source = Source::new(2000);
+    source.step(60);
+    let relay = source.relay(|_| {});
+    let mut peer = mixed(&source, Peer::connect(&source, &relay));
+    for _ in 0..40 {
+        source.rotate_key();
+        source.step(1);
+        peer.read_frame();
+    }
+    hold(&mut source, &mut [peer], 2);
+}
+
+#[test]
+fn a_lone_joiner_starts_at_once_and_a_crowd_is_spread() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|_| {});
+    for (crowd, spread) in [(1, 1..=1), (400, 3..=10)] {
+        let nonce = |index: usize| {
+            Digest::of(tickproof_core::Tag::Head, &[crowd, index].map(usize::to_le_bytes).concat())
+        };
+        let mut peers: Vec<_> = (0..crowd).map(|_| Peer::connect(&source, &relay)).collect();
+        for (index, peer) in peers.iter_mut().enumerate() {
+            peer.send(&Request::Nonce(nonce(index)));
+            assert_eq!(peer.probe(), source.newest());
+        }
+        wait_until("a nonce reached the exchange", || source.has_nonce());
+        for _ in 0..10 {
+            source.step(1);
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        let advice = peers.iter_mut().enumerate().map(|(index, peer)| {
+            let Note::Time(spread, proof) = peer.note() else { panic!("no time") };
+            proof.verify(&mut peer.keyring, nonce(index)).unwrap();
+            spread
+        });
+        let widest = advice.max().unwrap();
+        assert!(spread.contains(&widest), "{crowd} were spread over {widest} epochs");
+        relay.catch_up(&source);
+    }
+}
+
+#[test]
+fn a_bad_query_is_refused_and_the_connection_carries_on() {
+    let mut source = Source::new(10);
+    source.step(50);
+    let relay = source.relay(|_| {});
+    let mut peer = Peer::held(&source, &relay, VWAP);
+    let cursor = Cursor { first: Epoch(50), known: Epoch(0) };
+    for (id, query, words) in [
+        (7, "SELECT nonsense", "nonsense"),
+        (8, "SELECT * FROM trades WINDOW 150ms", "whole number of epochs"),
+        (9, VWAP, "cursor does not fit"),
+    ] {
+        peer.send(&Request::Subscribe { id, cursor, query });
+        peer.expect_refusal(Some(id), Refusal::Invalid, words);
+    }
+    hold(&mut source, &mut [peer], 3);
+}
+
+#[test]
+fn a_bad_connection_is_told_why_and_closed() {
+    let source = Source::new(10);
+    let relay = source.relay(|_| {});
+    let other_feed = [&b"TPS1\x21\0"[..], &[9; 32]].concat();
+    for (bytes, words) in [
+        (&b"TPS9"[..], "another protocol or version"),
+        (&other_feed, "another feed"),
+        (b"TPS1\x01\x04", "starts with one hello"),
+        (b"TPS1\xff\xff\x7f", "too long"),
+        (b"TPS1\x01\xee", "unknown request"),
+    ] {
+        let mut peer = Peer::silent(&source, dial(&relay));
+        bytes.chunks(1).for_each(|byte| peer.write(byte));
+        peer.expect_refusal(None, Refusal::Invalid, words);
+        assert_eq!(peer.note(), Note::Closed);
+    }
+}
+
+#[test]
+fn expired_history_is_refused_as_gone() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|config| config.keep_trades = std::time::Duration::from_secs(5));
+    for _ in 0..10 {
+        source.step(32);
+        relay.catch_up(&source);
+    }
+    let mut peer = Peer::connect(&source, &relay);
+    peer.subscribe("SELECT * FROM trades WINDOW 1s", Epoch(20));
+    peer.expect_refusal(Some(0), Refusal::HistoryGone, "no longer keeps");
+}
+
+#[test]
+fn a_draining_relay_admits_nobody_and_serves_its_subscribers_until_they_leave() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|_| {});
+    let mut peer = Peer::held(&source, &relay, VWAP);
+    relay.drain();
+    assert_eq!(relay.readiness()(), Err("draining".into()));
+    peer.expect_refusal(None, Refusal::Draining, "about to stop");
+    Peer::connect(&source, &relay).expect_refusal(None, Refusal::Busy, "about to stop");
+    hold(&mut source, &mut [peer], 5);
+    wait_until("it was empty", || relay.subscribers() == 0);
+}

@@ -1,0 +1,165 @@
+//! A stand-in exchange, and relays that follow it.
+
+use std::net::TcpListener;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tickproof_core::*;
+use tickproof_feed::Server;
+use tickproof_forest::{Batch, Forest, Retention};
+use tickproof_lab::oracle::Oracle;
+use tickproof_ops::Registry;
+use tickproof_relay::{Config, Relay};
+
+/// How long anything may take before a test fails.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Source {
+    pub file: FeedFile,
+    pub oracle: Oracle,
+    /// Trades in each epoch from now on, over the symbols `S0` to `S9`.
+    pub trades_per_epoch: u64,
+    forest: Forest,
+    signer: Signer,
+    server: Server,
+    nonces: Arc<Mutex<Vec<Nonce>>>,
+    next_seq: u64,
+    _dir: TempDir,
+}
+
+pub struct TestRelay {
+    relay: Relay,
+    pub dir: TempDir,
+}
+
+pub fn wait_until(what: &str, mut done: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !done() {
+        assert!(start.elapsed() < PATIENCE, "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+fn root() -> RootKey {
+    RootKey::new(&[1; 32])
+}
+
+fn signer(feed: &Feed, serial: u8, first: Epoch) -> Signer {
+    let delegation = root().delegate(feed, serial.into(), PublicKey::of(&[serial; 32]), first, Epoch::MAX);
+    Signer::new(&[serial; 32], delegation).unwrap()
+}
+
+impl Source {
+    pub fn new(trades_per_epoch: u64) -> Self {
+        let feed =
+            Feed { id: Digest([2; 32]), root_key: root().public(), genesis_ns: 0, epoch_ns: 100_000_000 };
+        let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let upstreams = vec![listener.local_addr().unwrap().to_string()];
+        let file =
+            FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 0, upstreams, relays: Vec::new() };
+        let nonces = Arc::<Mutex<Vec<Nonce>>>::default();
+        let roots = nonces.clone();
+        let limits = tickproof_feed::Limits::EXCHANGE;
+        let server = Server::start(&file, dir.path(), limits, move |root| roots.lock().push(root)).unwrap();
+        server.listen(listener).unwrap();
+        let mut source = Self {
+            file,
+            oracle: Oracle::new(&feed),
+            trades_per_epoch,
+            forest: Forest::create(dir.path().join("forest"), feed, Retention::FOR_EVER).unwrap(),
+            signer: signer(&feed, 10, Epoch(0)),
+            server,
+            nonces,
+            next_seq: 1,
+            _dir: dir,
+        };
+        source.step(1);
+        source
+    }
+
+    /// The newest signed epoch.
+    pub fn newest(&self) -> Epoch {
+        Epoch(self.forest.view().end().0 - 1)
+    }
+
+    /// Signs and publishes some epochs.
+    pub fn step(&mut self, epochs: u64) {
+        for _ in 0..epochs {
+            let (feed, epoch) = (self.file.feed, self.forest.view().end());
+            let mut batch = Batch::new(Seq(self.next_seq));
+            for offset in 0..self.trades_per_epoch {
+                let noise = (self.next_seq + offset).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
+                let trade = Submission {
+                    symbol: &format!("S{}", noise % 10),
+                    price: Price((noise / 10 % 100) as i64 * 1_000_000_000),
+                    qty: Qty(noise / 1000 % 1_000_000_000_000),
+                    side: Side::ALL[offset as usize % 3],
+                    reference: "",
+                };
+                batch.push(feed.start_ns(epoch) + offset, &trade);
+            }
+            self.next_seq += self.trades_per_epoch;
+            let body = batch.index(&feed, epoch);
+            self.oracle.record_trades(&body.trades(&feed, epoch));
+            let nonces = std::mem::take(&mut *self.nonces.lock());
+            self.server.publish(self.forest.extend(body, nonces, &self.signer).unwrap());
+        }
+    }
+
+    /// Signs the following epochs with a new key.
+    pub fn rotate_key(&mut self) {
+        let serial = self.signer.delegation().serial as u8 + 1;
+        self.signer = signer(&self.file.feed, serial, self.forest.view().end());
+    }
+
+    pub fn has_nonce(&self) -> bool {
+        !self.nonces.lock().is_empty()
+    }
+
+    /// A relay with the defaults, as changed by `configure`, that has caught up.
+    pub fn relay(&self, configure: impl FnOnce(&mut Config)) -> TestRelay {
+        self.relay_in(TempDir::new().unwrap(), configure)
+    }
+
+    pub fn relay_in(&self, dir: TempDir, configure: impl FnOnce(&mut Config)) -> TestRelay {
+        let mut config = Config::new(self.file.clone(), dir.path().into());
+        config.threads = 2;
+        // A busy test machine must not look like load. Tests of that limit set their own.
+        config.limits.load = f64::INFINITY;
+        configure(&mut config);
+        let relay = Relay::start(config, TcpListener::bind("127.0.0.1:0").unwrap()).unwrap();
+        let relay = TestRelay { relay, dir };
+        relay.catch_up(self);
+        relay
+    }
+}
+
+impl TestRelay {
+    pub fn catch_up(&self, source: &Source) {
+        wait_until("the relay caught up", || self.view().is_some_and(|view| view.end() > source.newest()));
+    }
+
+    /// Stops the relay and keeps its disk.
+    pub fn stop(self) -> TempDir {
+        self.dir
+    }
+
+    pub fn metric(&self, name: &str) -> f64 {
+        let (mut registry, mut text) = (Registry::default(), String::new());
+        self.register(&mut registry);
+        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        let prefix = format!("relay_{name} ");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).expect(name).parse().unwrap()
+    }
+}
+
+impl Deref for TestRelay {
+    type Target = Relay;
+
+    fn deref(&self) -> &Relay {
+        &self.relay
+    }
+}
