@@ -1,0 +1,62 @@
+//! Clocks that step. The witness fails any epoch that is signed in the future.
+
+use std::sync::atomic::Ordering;
+
+use tickproof_exchange::{Host, NodeId, RealHost};
+
+use crate::cluster::Cluster;
+
+const HOUR_NS: i64 = 3_600_000_000_000;
+
+fn set_clock(cluster: &Cluster, id: NodeId, offset_ns: i64) {
+    cluster.machines[&id].clock_offset_ns.store(offset_ns, Ordering::Relaxed);
+}
+
+#[test]
+fn one_clock_an_hour_off_moves_nothing() {
+    let cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    for (role, offset_ns) in [(0, HOUR_NS), (0, -HOUR_NS), (1, HOUR_NS), (1, -HOUR_NS)] {
+        let id = cluster.roles::<3>()[role];
+        set_clock(&cluster, id, offset_ns);
+        for _ in 0..15 {
+            let sent_ns = RealHost.wall_ns();
+            let time_ns = stream.publish(1).time_ns;
+            // Without its own clock, a leader knows the time to within one round trip of at most 250 ms.
+            assert!((sent_ns - 250_000_000..RealHost.wall_ns() + 250_000_000).contains(&time_ns));
+        }
+        set_clock(&cluster, id, 0);
+    }
+    cluster.finish(60);
+}
+
+#[test]
+fn with_good_clocks_no_trade_is_stamped_before_it_was_sent() {
+    let cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    for _ in 0..20 {
+        let sent_ns = RealHost.wall_ns();
+        let time_ns = stream.publish(1).time_ns;
+        assert!((sent_ns..RealHost.wall_ns()).contains(&time_ns));
+        assert!(time_ns.is_multiple_of(100_000));
+    }
+    cluster.finish(20);
+}
+
+#[test]
+fn two_clocks_that_disagree_halt_the_feed() {
+    let mut cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    let [leader, b, c] = cluster.roles();
+    cluster.kill(&[c]);
+    set_clock(&cluster, b, HOUR_NS);
+    let statuses = || [leader, b].map(|id| cluster.status(id).waiting);
+    crate::cluster::eventually("the leader says why", || {
+        statuses().into_iter().flatten().find(|why| why.contains("clocks"))
+    });
+    stream.send(1);
+    cluster.assert_halted();
+    set_clock(&cluster, b, 0);
+    stream.ack();
+    cluster.finish(1);
+}

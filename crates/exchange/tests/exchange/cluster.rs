@@ -1,0 +1,324 @@
+//! An exchange in this process. Each node has one thread for its tasks, so that it can be paused.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use parking_lot::{Mutex, RwLock};
+use tempfile::TempDir;
+use tickproof_exchange::{Node, NodeAddresses, NodeFile, NodeId, NodeStatus, Operator, Options, Topology};
+use tickproof_publisher::{Ack, Acks, Publisher, PublisherFile, Start};
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
+
+use crate::machine::{Disk, Machine, Network};
+use crate::witness::{Witness, batch};
+
+/// How long anything that must happen may take, on however slow a machine.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long something that must not happen is given: several elections' worth.
+pub const QUIET: Duration = Duration::from_millis(1500);
+
+/// Short, so that pages end and snapshots are taken within a test.
+pub const EPOCH_MS: u64 = 20;
+
+pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = probe() {
+            return found;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Addresses on a loopback host of their own, so that tests never want the same port.
+pub fn fresh_addresses() -> NodeAddresses {
+    let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+    let port = rand::random_range(20_000..30_000);
+    NodeAddresses::new(format!("127.{a}.{b}.{c}:{port}"), format!("127.{a}.{b}.{c}:{}", port + 1))
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.file_type().unwrap().is_dir() {
+            true => copy_folder(&entry.path(), &to.join(entry.file_name())),
+            false => drop(fs::copy(entry.path(), to.join(entry.file_name())).unwrap()),
+        }
+    }
+}
+
+struct Running {
+    node: Node,
+    runtime: Runtime,
+}
+
+pub struct Cluster {
+    running: BTreeMap<NodeId, Running>,
+    pub machines: BTreeMap<NodeId, Arc<Machine>>,
+    /// While one is locked for writing, that node's signing thread stands still.
+    pub signing: BTreeMap<NodeId, Arc<RwLock<()>>>,
+    pub network: Arc<Mutex<Network>>,
+    pub witness: Arc<Mutex<Witness>>,
+    pub runtime: Arc<Runtime>,
+    pub dir: TempDir,
+}
+
+impl Cluster {
+    pub fn start(nodes: u64) -> Self {
+        let exchange = (0..nodes).map(|_| fresh_addresses()).collect();
+        let dir = TempDir::new().unwrap();
+        tickproof_exchange::init(
+            dir.path(),
+            &Topology { epoch_ms: EPOCH_MS, exchange, ..Topology::default() },
+        )
+        .unwrap();
+        let mut cluster = Self::of(dir);
+        (0..nodes).for_each(|id| cluster.restart(id));
+        cluster.wait_until_all_serve();
+        cluster
+    }
+
+    /// With no node running.
+    pub fn of(dir: TempDir) -> Self {
+        let runtime = Arc::new(Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
+        let (running, machines, signing, network, witness) = Default::default();
+        Self { running, machines, signing, network, witness, runtime, dir }
+    }
+
+    pub fn node_file(&self, id: NodeId) -> NodeFile {
+        NodeFile::load(&self.dir.path().join(format!("exchange-{id}/node.toml"))).unwrap()
+    }
+
+    pub fn data_dir(&self, id: NodeId) -> PathBuf {
+        self.node_file(id).data_dir
+    }
+
+    pub fn publisher_file(&self) -> PublisherFile {
+        PublisherFile::load(&self.dir.path().join("publisher.toml")).unwrap()
+    }
+
+    pub fn operator(&self) -> Operator {
+        Operator::load(self.dir.path().join("operator.toml")).unwrap()
+    }
+
+    pub fn restart(&mut self, id: NodeId) {
+        self.launch(id, false);
+    }
+
+    pub fn launch(&mut self, id: NodeId, vouch: bool) {
+        let file = self.node_file(id);
+        let host = self
+            .machines
+            .entry(id)
+            .or_insert_with(|| Machine::new(&file.addresses.address, self.network.clone()));
+        *host.disk.lock() = Disk::Working;
+        let (witness, signing) = (self.witness.clone(), self.signing.entry(id).or_default().clone());
+        let on_view = Box::new(move |view: &_| {
+            drop(signing.read());
+            witness.lock().signed(view);
+        });
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let node =
+            runtime.block_on(Node::start(file, Options { vouch, host: host.clone(), on_view })).unwrap();
+        assert!(self.running.insert(id, Running { node, runtime }).is_none());
+    }
+
+    /// Stops nodes at one moment, as a loss of power does.
+    pub fn kill(&mut self, ids: &[NodeId]) {
+        ids.iter().for_each(|id| *self.machines[id].disk.lock() = Disk::SyncFails);
+        for id in ids {
+            let Running { node, runtime } = self.running.remove(id).unwrap();
+            runtime.block_on(node.abort());
+            self.machines[id].lose_unsynced_writes();
+        }
+    }
+
+    pub fn stop(&mut self, id: NodeId) {
+        let Running { node, runtime } = self.running.remove(&id).unwrap();
+        runtime.block_on(node.stop());
+    }
+
+    /// Erases a stopped node's disk.
+    pub fn wipe(&self, id: NodeId) {
+        fs::remove_dir_all(self.data_dir(id)).unwrap();
+    }
+
+    /// Freezes a node until the result is dropped.
+    pub fn pause(&self, id: NodeId) -> impl Sized + use<> {
+        let (wake, woken) = std::sync::mpsc::channel::<()>();
+        self.running[&id].runtime.spawn(async move { woken.recv().ok() });
+        wake
+    }
+
+    pub fn cut(&self, from: &[NodeId], to: &[NodeId]) {
+        for (from, to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
+            self.network.lock().cut(&self.machines[from].address, &self.machines[to].address);
+        }
+    }
+
+    pub fn isolate(&self, ids: &[NodeId]) {
+        let others: Vec<_> = self.machines.keys().copied().filter(|id| !ids.contains(id)).collect();
+        self.cut(ids, &others);
+        self.cut(&others, ids);
+    }
+
+    pub fn heal(&self) {
+        self.network.lock().heal();
+    }
+
+    pub fn status(&self, id: NodeId) -> NodeStatus {
+        self.running[&id].node.status()
+    }
+
+    /// Waits for a node to fail by itself, and returns its error.
+    pub fn failure(&self, id: NodeId) -> String {
+        let failure =
+            self.runtime.block_on(async { timeout(PATIENCE, self.running[&id].node.failure()).await });
+        failure.expect("the node stops").to_string()
+    }
+
+    pub fn wait_for_reason(&self, id: NodeId, part: &str) {
+        eventually(&format!("exchange-{id} says {part:?}"), || {
+            self.status(id).waiting.filter(|why| why.contains(part))
+        });
+    }
+
+    /// The leader, and then the other running nodes.
+    pub fn roles<const N: usize>(&self) -> [NodeId; N] {
+        let leader = eventually("a node leads", || {
+            let statuses = self.running.keys().map(|id| self.status(*id));
+            statuses
+                .filter(|status| status.leading && status.waiting.is_none())
+                .max_by_key(|status| status.term)
+        });
+        let mut ids: Vec<_> = self.running.keys().copied().collect();
+        ids.sort_by_key(|id| *id != leader.id);
+        ids.try_into().unwrap()
+    }
+
+    /// Waits until every running node has signed an epoch that none has signed yet.
+    pub fn wait_until_all_serve(&self) {
+        let next = self.witness.lock().heads.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
+        for &id in self.running.keys() {
+            let working =
+                |status: &NodeStatus| status.serving && status.waiting.is_none() && status.next_epoch > next;
+            eventually(&format!("exchange-{id} serves"), || Some(self.status(id)).filter(working));
+        }
+    }
+
+    /// Waits for two page ends, after which the log no longer holds what came before.
+    pub fn wait_for_compaction(&self) {
+        let target = self.witness.lock().heads.len() + 100;
+        eventually("pages end", || (self.witness.lock().heads.len() > target).then_some(()));
+    }
+
+    /// Checks that nothing more is signed, once what was committed has drained.
+    pub fn assert_halted(&self) {
+        thread::sleep(QUIET);
+        let signed = self.witness.lock().heads.len();
+        thread::sleep(QUIET);
+        assert_eq!(self.witness.lock().heads.len(), signed, "epochs were signed");
+    }
+
+    pub fn stream(&self, name: &str) -> Stream {
+        self.open(&self.publisher_file(), name, Start::New)
+    }
+
+    pub fn open(&self, file: &PublisherFile, name: &str, start: Start) -> Stream {
+        let (publisher, acks) = self.runtime.block_on(Publisher::open(file, name, start)).unwrap();
+        Stream {
+            name: name.into(),
+            publisher,
+            acks,
+            witness: self.witness.clone(),
+            runtime: self.runtime.clone(),
+        }
+    }
+
+    /// Requires progress on every running node, one history, and exactly `trades` trades in it.
+    pub fn finish(self, trades: u64) {
+        self.wait_until_all_serve();
+        self.witness.lock().check();
+        assert_eq!(self.witness.lock().trades.len() as u64, trades);
+        for &id in self.running.keys() {
+            assert_eq!(self.status(id).trades, trades, "exchange-{id}");
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for (id, Running { node, runtime }) in std::mem::take(&mut self.running) {
+            if thread::panicking() {
+                eprintln!("exchange-{id}: {:?}", node.status());
+            }
+            runtime.block_on(node.abort());
+        }
+    }
+}
+
+/// A publisher whose acknowledgements are checked against what was signed.
+pub struct Stream {
+    name: String,
+    pub publisher: Publisher,
+    pub acks: Acks,
+    witness: Arc<Mutex<Witness>>,
+    runtime: Arc<Runtime>,
+}
+
+impl Stream {
+    pub fn send(&mut self, count: u64) {
+        let batch = batch(&self.name, self.publisher.next_row(), count);
+        self.runtime.block_on(self.publisher.send(batch)).unwrap();
+    }
+
+    /// The next acknowledgement, or the error that ended the stream; `None` if neither comes in time.
+    pub fn next(&mut self, limit: Duration) -> Option<Result<Ack, String>> {
+        let next = self.runtime.block_on(async { timeout(limit, self.acks.next()).await }).ok()?;
+        let next = next.map(Option::unwrap).map_err(|error| error.to_string());
+        Some(next.inspect(|ack| self.witness.lock().acknowledged(&self.name, ack)))
+    }
+
+    pub fn ack(&mut self) -> Ack {
+        self.next(PATIENCE).expect("an acknowledgement comes").unwrap()
+    }
+
+    pub fn publish(&mut self, count: u64) -> Ack {
+        self.send(count);
+        self.ack()
+    }
+
+    pub fn assert_unacknowledged(&mut self) {
+        assert_eq!(self.next(QUIET), None);
+    }
+
+    /// Sends small batches, many at a time, until `work` returns. Returns the rows sent so far.
+    pub fn during(&mut self, work: impl FnOnce()) -> u64 {
+        let (done, working) = std::sync::mpsc::channel::<()>();
+        thread::scope(|scope| {
+            let stream = &mut *self;
+            scope.spawn(move || {
+                let mut pending = 0;
+                while working.recv_timeout(Duration::from_millis(2))
+                    == Err(std::sync::mpsc::RecvTimeoutError::Timeout)
+                {
+                    if pending < 500 {
+                        stream.send(7);
+                        pending += 1;
+                    }
+                    pending -= std::iter::from_fn(|| stream.next(Duration::ZERO)).map(Result::unwrap).count();
+                }
+                (0..pending).for_each(|_| _ = stream.ack());
+            });
+            let _done = done;
+            work();
+        });
+        self.publisher.next_row() - 1
+    }
+}

@@ -1,0 +1,259 @@
+//! Disks that are empty, old, damaged or failing, with nobody telling the node.
+
+use std::fs;
+use std::path::PathBuf;
+
+use tickproof_exchange::{Node, NodeId, Options};
+
+use crate::cluster::{Cluster, copy_folder, eventually};
+use crate::machine::Disk;
+
+/// Keeps a copy of a node's disk, and returns what puts it back.
+fn back_up(cluster: &mut Cluster, id: NodeId) -> impl FnOnce(&Cluster) + use<> {
+    let copy = cluster.dir.path().join(format!("backup-{id}"));
+    cluster.stop(id);
+    copy_folder(&cluster.data_dir(id), &copy);
+    cluster.restart(id);
+    cluster.wait_until_all_serve();
+    move |cluster| {
+        cluster.wipe(id);
+        copy_folder(&copy, &cluster.data_dir(id));
+    }
+}
+
+fn raft_file(cluster: &Cluster, id: NodeId, name: &str) -> PathBuf {
+    cluster.data_dir(id).join("raft").join(name)
+}
+
+const LOG: &str = "log-0000000000";
+
+fn edit(path: PathBuf, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(&path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+#[allow(clippy::ptr_arg, reason = "it is passed to `edit`")]
+fn flip_a_middle_bit(bytes: &mut Vec<u8>) {
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 4;
+}
+
+/// Trades are acknowledged on a bare majority. One of it stops, and the others lose their disks.
+fn the_only_copy_is_awaited<const N: usize>(older_disk: bool) {
+    let mut cluster = Cluster::start(N as u64);
+    let mut stream = cluster.stream("a");
+    stream.publish(5);
+    let ids: [NodeId; N] = std::array::from_fn(|id| id as NodeId);
+    let (keeper, losers, cut_off) = (ids[0], &ids[1..=N / 2], &ids[N / 2 + 1..]);
+    let backups: Vec<_> = losers.iter().map(|id| back_up(&mut cluster, *id)).collect();
+    cluster.isolate(cut_off);
+    stream.publish(5);
+    cluster.kill(&ids[..=N / 2]);
+    match older_disk {
+        true => backups.into_iter().for_each(|restore| restore(&cluster)),
+        false => losers.iter().for_each(|id| cluster.wipe(*id)),
+    }
+    cluster.heal();
+    losers.iter().for_each(|id| cluster.restart(*id));
+    stream.send(5);
+    losers.iter().for_each(|id| cluster.wait_for_reason(*id, "no answer from exchange-0,"));
+    cluster.assert_halted();
+    assert!(losers.iter().all(|id| !cluster.status(*id).serving));
+    cluster.restart(keeper);
+    assert_eq!(stream.ack().first_seq, 11);
+    cluster.finish(15);
+}
+
+#[test]
+fn an_empty_disk_waits_for_the_only_copy() {
+    the_only_copy_is_awaited::<3>(false);
+    the_only_copy_is_awaited::<5>(false);
+}
+
+#[test]
+fn an_older_disk_waits_for_the_only_copy() {
+    the_only_copy_is_awaited::<3>(true);
+    the_only_copy_is_awaited::<5>(true);
+}
+
+#[test]
+fn an_entry_in_flight_survives_the_loss_of_its_first_copy() {
+    let mut cluster = Cluster::start(5);
+    let mut stream = cluster.stream("a");
+    let [leader, first, late, d, e] = cluster.roles();
+    // Only `first` gets the batch, and forgets it. Then `late` gets it, which makes three of five.
+    cluster.cut(&[leader], &[late, d, e]);
+    cluster.isolate(&[d]);
+    cluster.isolate(&[e]);
+    stream.send(5);
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    cluster.kill(&[first]);
+    cluster.wipe(first);
+    cluster.heal();
+    cluster.isolate(&[leader, late]);
+    cluster.restart(first);
+    // With `d` and `e` it would be a majority that never saw the batch.
+    cluster.wait_for_reason(first, "no answer from");
+    cluster.assert_halted();
+    cluster.heal();
+    stream.ack();
+    cluster.finish(5);
+}
+
+#[test]
+fn a_leader_admits_a_wiped_node_while_another_is_down() {
+    let mut cluster = Cluster::start(5);
+    let [_, down, wiped, ..] = cluster.roles::<5>();
+    let rows = cluster.stream("a").during(|| {
+        cluster.kill(&[down, wiped]);
+        cluster.wipe(wiped);
+        cluster.restart(wiped);
+        cluster.wait_until_all_serve();
+    });
+    cluster.finish(rows);
+}
+
+#[test]
+fn a_wiped_node_gets_a_snapshot_and_then_all_history() {
+    let mut cluster = Cluster::start(3);
+    let [_, b, _] = cluster.roles();
+    let rows = cluster.stream("a").during(|| {
+        cluster.wait_for_compaction();
+        cluster.kill(&[b]);
+        copy_folder(&cluster.data_dir(b).join("forest"), &cluster.dir.path().join("before"));
+        cluster.wipe(b);
+        cluster.wait_for_compaction();
+        cluster.restart(b);
+        cluster.wait_until_all_serve();
+    });
+    let before = fs::read_dir(cluster.dir.path().join("before")).unwrap().map(Result::unwrap);
+    let history: Vec<_> = before
+        .filter(|file| file.path().extension().is_some_and(|kind| kind == "trades" || kind == "page"))
+        .collect();
+    assert!(history.len() >= 4);
+    for file in history {
+        let refilled = || fs::read(cluster.data_dir(b).join("forest").join(file.file_name())).ok();
+        assert!(eventually("history is filled in", refilled) == fs::read(file.path()).unwrap());
+    }
+    cluster.finish(rows);
+}
+
+#[test]
+fn a_majority_of_lost_disks_waits_for_an_operator() {
+    let mut cluster = Cluster::start(3);
+    cluster.stream("a").publish(5);
+    cluster.wait_until_all_serve();
+    cluster.kill(&[0, 1, 2]);
+    [0, 1].into_iter().for_each(|id| cluster.wipe(id));
+    (0..3).for_each(|id| cluster.restart(id));
+    cluster.wait_for_reason(2, "the disks of exchange-0, exchange-1 are empty or damaged");
+    cluster.assert_halted();
+}
+
+#[test]
+fn an_operator_vouches_for_a_disk() {
+    let mut cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    stream.publish(5);
+    cluster.kill(&[0, 1]);
+    cluster.restart(1);
+    cluster.wait_for_reason(1, "--vouch");
+    cluster.kill(&[1]);
+    cluster.launch(1, true);
+    stream.publish(5);
+    cluster.finish(10);
+}
+
+#[test]
+fn only_init_starts_a_history() {
+    let mut cluster = Cluster::start(1);
+    cluster.kill(&[0]);
+    cluster.wipe(0);
+    cluster.launch(0, true);
+    cluster.wait_for_reason(0, "only `init` starts one");
+    cluster.assert_halted();
+}
+
+#[test]
+fn a_torn_last_record_is_dropped() {
+    let mut cluster = Cluster::start(1);
+    let mut stream = cluster.stream("a");
+    for tail in
+        [&[200, 0, 0][..], &[200, 0, 0, 0, 1, 2, 3, 4, 5], &[2, 0, 0, 0, 1, 2, 3, 4, 5, 6], &[0; 4096]]
+    {
+        stream.publish(5);
+        cluster.stop(0);
+        edit(raft_file(&cluster, 0, LOG), |bytes| bytes.extend(tail));
+        cluster.restart(0);
+    }
+    stream.publish(5);
+    cluster.finish(25);
+}
+
+#[test]
+fn a_flipped_bit_is_repaired_from_the_others() {
+    let mut cluster = Cluster::start(3);
+    let rows = cluster.stream("a").during(|| {
+        for file in [LOG, "vote", "snapshot"] {
+            let [leader, ..] = cluster.roles::<3>();
+            cluster.kill(&[leader]);
+            edit(raft_file(&cluster, leader, file), flip_a_middle_bit);
+            cluster.restart(leader);
+            cluster.wait_until_all_serve();
+        }
+    });
+    cluster.finish(rows);
+}
+
+#[test]
+fn a_lone_node_never_goes_on_from_a_damaged_log() {
+    let last_record = |bytes: &mut Vec<u8>| *bytes.iter_mut().nth_back(8).unwrap() ^= 1;
+    for damage in [flip_a_middle_bit, last_record] {
+        let mut cluster = Cluster::start(1);
+        cluster.stream("a").publish(5);
+        cluster.stop(0);
+        edit(raft_file(&cluster, 0, LOG), damage);
+        // The second start finds a log that the first has already cut back.
+        for _ in 0..2 {
+            cluster.restart(0);
+            cluster.wait_for_reason(0, "empty or damaged");
+            cluster.stop(0);
+        }
+        assert!(raft_file(&cluster, 0, "damaged").join(LOG).exists());
+    }
+}
+
+#[test]
+fn a_failing_disk_stops_acknowledgements_with_a_clear_error() {
+    for (fault, cause) in [(Disk::Full, "no storage space"), (Disk::SyncFails, "input/output error")] {
+        let mut cluster = Cluster::start(3);
+        let mut stream = cluster.stream("a");
+        stream.publish(5);
+        let [leader, b, _] = cluster.roles();
+        [leader, b].iter().for_each(|id| *cluster.machines[id].disk.lock() = fault);
+        stream.send(5);
+        for id in [leader, b] {
+            let error = cluster.failure(id);
+            assert!(error.contains("cannot write") && error.contains(cause), "{error}");
+        }
+        stream.assert_unacknowledged();
+        cluster.kill(&[leader, b]);
+        [leader, b].into_iter().for_each(|id| cluster.restart(id));
+        stream.ack();
+        cluster.finish(10);
+    }
+}
+
+#[test]
+fn another_feeds_data_is_refused_and_left_alone() {
+    let (mut cluster, mut other) = (Cluster::start(1), Cluster::start(1));
+    cluster.stop(0);
+    other.stop(0);
+    let mut file = cluster.node_file(0);
+    file.data_dir = other.data_dir(0);
+    let error = cluster.runtime.block_on(Node::start(file, Options::default())).err().unwrap();
+    assert!(error.to_string().contains("belongs to another feed"), "{error}");
+    other.restart(0);
+    other.finish(0);
+}

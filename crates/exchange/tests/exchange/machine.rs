@@ -1,0 +1,139 @@
+//! A host whose clock, network and disk fail when a test says so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::task::{Context, Poll, Waker, ready};
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tickproof_exchange::{Host, RealHost};
+use tickproof_publisher::link::{Socket, connect_tcp};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// The links between members, which are named by their addresses.
+#[derive(Default)]
+pub struct Network {
+    cuts: BTreeSet<(String, String)>,
+    blocked: Vec<Waker>,
+}
+
+impl Network {
+    /// Holds up what `from` sends to `to`. As with TCP, it arrives after the healing.
+    pub fn cut(&mut self, from: &str, to: &str) {
+        self.cuts.insert((from.into(), to.into()));
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+        self.blocked.drain(..).for_each(Waker::wake);
+    }
+
+    fn poll_open(&mut self, from: &str, to: &str, context: &Context<'_>) -> Poll<()> {
+        if !self.cuts.contains(&(from.into(), to.into())) {
+            return Poll::Ready(());
+        }
+        self.blocked.push(context.waker().clone());
+        Poll::Pending
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Disk {
+    #[default]
+    Working,
+    /// A write stores half of its bytes and fails.
+    Full,
+    SyncFails,
+}
+
+pub struct Machine {
+    pub address: String,
+    pub clock_offset_ns: AtomicI64,
+    pub disk: Mutex<Disk>,
+    network: Arc<Mutex<Network>>,
+    /// The durable length of each file of the log.
+    synced: Mutex<BTreeMap<PathBuf, u64>>,
+}
+
+impl Machine {
+    pub fn new(address: &str, network: Arc<Mutex<Network>>) -> Arc<Self> {
+        let (clock_offset_ns, disk, synced) = Default::default();
+        Arc::new(Self { address: address.into(), clock_offset_ns, disk, network, synced })
+    }
+
+    /// Drops what a stopped node wrote to its log and did not sync, but for a torn piece of it.
+    pub fn lose_unsynced_writes(&self) {
+        for (path, synced) in std::mem::take(&mut *self.synced.lock()) {
+            if let Ok(file) = File::options().write(true).open(path) {
+                file.set_len(synced.midpoint(file.metadata().unwrap().len())).unwrap();
+            }
+        }
+    }
+}
+
+impl Host for Machine {
+    fn wall_ns(&self) -> u64 {
+        RealHost.wall_ns().strict_add_signed(self.clock_offset_ns.load(Ordering::Relaxed))
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
+        Box::pin(async move {
+            let (near, far, network) = (self.address.clone(), address.into(), self.network.clone());
+            Ok(Box::new(Cable { socket: connect_tcp(address).await?, near, far, network }) as Box<dyn Socket>)
+        })
+    }
+
+    fn write(&self, path: &Path, mut file: &File, bytes: &[u8]) -> io::Result<()> {
+        if *self.disk.lock() == Disk::Full {
+            file.write_all(&bytes[..bytes.len() / 2])?;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        RealHost.write(path, file, bytes)
+    }
+
+    fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
+        if *self.disk.lock() == Disk::SyncFails {
+            return Err(io::Error::other("input/output error"));
+        }
+        self.synced.lock().insert(path.into(), file.metadata()?.len());
+        RealHost.sync(path, file)
+    }
+}
+
+struct Cable {
+    socket: Box<dyn Socket>,
+    near: String,
+    far: String,
+    network: Arc<Mutex<Network>>,
+}
+
+impl AsyncRead for Cable {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.network.lock().poll_open(&self.far, &self.near, cx));
+        Pin::new(&mut self.socket).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Cable {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        ready!(self.network.lock().poll_open(&self.near, &self.far, cx));
+        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,11 @@
+//! Whole exchanges, with real sockets and files, under the faults that they must survive.
+
+mod clocks;
+mod cluster;
+mod disks;
+mod failover;
+mod machine;
+mod model;
+mod operations;
+mod publishing;
+mod witness;

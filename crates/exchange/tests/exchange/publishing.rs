@@ -1,0 +1,168 @@
+//! What a publisher can rely on, and what it cannot do.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tickproof_core::{MAX_SYMBOLS, Price, Qty, Side, Submission};
+use tickproof_publisher::link::connect_tcp;
+use tickproof_publisher::tls::{Caller, Identity};
+use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
+
+fn trades_in<'a>(symbols: impl IntoIterator<Item = &'a str>) -> TradeBatch {
+    let mut batch = TradeBatch::default();
+    for symbol in symbols {
+        batch.push(&Submission { symbol, price: Price(1), qty: Qty(1), side: Side::Unknown, reference: "" });
+    }
+    batch
+}
+
+fn opening_error(cluster: &Cluster, file: &PublisherFile) -> String {
+    cluster.runtime.block_on(Publisher::open(file, "a", Start::New)).err().expect("it is refused").to_string()
+}
+
+#[test]
+fn batches_are_acknowledged_in_order_and_the_stream_ends() {
+    let cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    (1..=100).for_each(|count| stream.send(count));
+    for count in 1..=100 {
+        let ack = stream.ack();
+        assert_eq!((ack.count, ack.first_seq), (count, ack.first_row));
+    }
+    drop(stream.publisher);
+    assert!(cluster.runtime.block_on(stream.acks.next()).unwrap().is_none());
+    cluster.finish(5050);
+}
+
+#[test]
+fn a_retry_after_a_lost_acknowledgement_makes_one_trade() {
+    let cluster = Cluster::start(1);
+    let mut file = cluster.publisher_file();
+    let (proxy, swallowing) = (fresh_addresses().address, Arc::new(AtomicBool::new(false)));
+    let node = std::mem::replace(&mut file.nodes[0], proxy.clone());
+    let (listener, swallow) =
+        (cluster.runtime.block_on(TcpListener::bind(proxy)).unwrap(), swallowing.clone());
+    cluster.runtime.spawn(async move {
+        loop {
+            let (mut from_publisher, mut to_publisher) = listener.accept().await.unwrap().0.into_split();
+            let (mut from_node, mut to_node) = TcpStream::connect(&node).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_publisher, &mut to_node).await });
+            let swallow = swallow.clone();
+            tokio::spawn(async move {
+                let mut bytes = [0; 4096];
+                while let Ok(count @ 1..) = from_node.read(&mut bytes).await
+                    && (swallow.load(Ordering::Relaxed)
+                        || to_publisher.write_all(&bytes[..count]).await.is_ok())
+                {}
+            });
+        }
+    });
+    let mut stream = cluster.open(&file, "a", Start::New);
+    swallowing.store(true, Ordering::Relaxed);
+    stream.send(5);
+    eventually("the batch is signed", || (cluster.witness.lock().trades.len() == 5).then_some(()));
+    stream.assert_unacknowledged();
+    swallowing.store(false, Ordering::Relaxed);
+    assert_eq!(stream.ack().first_seq, 1);
+    cluster.finish(5);
+}
+
+#[test]
+fn a_new_process_resumes_with_the_original_acknowledgements() {
+    let mut cluster = Cluster::start(3);
+    let mut first = cluster.stream("a");
+    let acks = [first.publish(10), first.publish(10), first.publish(10)];
+    // The acknowledgements must come back from a snapshot, on nodes that have all restarted.
+    cluster.wait_for_compaction();
+    cluster.kill(&[0, 1, 2]);
+    (0..3).for_each(|id| cluster.restart(id));
+
+    let mut second = cluster.open(&cluster.publisher_file(), "a", Start::Resume { first_unseen_row: 14 });
+    assert_eq!(second.publisher.next_row(), 31);
+    let rest = second.ack();
+    assert_eq!((rest.first_row, rest.count, rest.first_seq, rest.time_ns), (14, 7, 14, acks[1].time_ns));
+    assert_eq!(second.ack(), acks[2]);
+    assert_eq!(second.publish(10).first_seq, 31);
+    assert!(first.next(PATIENCE).unwrap().unwrap_err().contains("another process"));
+    cluster.finish(40);
+}
+
+#[test]
+fn a_bad_trade_stops_the_stream_after_the_rows_before_it() {
+    let cluster = Cluster::start(1);
+    let mut stream = cluster.stream("a");
+    stream.send(5);
+    cluster.runtime.block_on(stream.publisher.send(trades_in(["TIN", ""]))).unwrap();
+    stream.send(5);
+    assert_eq!(stream.ack().count, 5);
+    assert_eq!(
+        stream.next(PATIENCE).unwrap().unwrap_err(),
+        "the exchange refused: row 7: the symbol is empty"
+    );
+    cluster.finish(5);
+}
+
+#[test]
+fn a_symbol_past_the_limit_is_refused_and_the_feed_goes_on() {
+    let cluster = Cluster::start(1);
+    let mut known = cluster.stream("a");
+    known.publish(3);
+    let names: Vec<_> = (3..=MAX_SYMBOLS).map(|number| number.to_string()).collect();
+    let (mut publisher, mut acks) =
+        cluster.runtime.block_on(Publisher::open(&cluster.publisher_file(), "b", Start::New)).unwrap();
+    cluster.runtime.block_on(async {
+        for names in names[1..].chunks(5000) {
+            publisher.send(trades_in(names.iter().map(String::as_str))).await.unwrap();
+            acks.next().await.unwrap();
+        }
+        publisher.send(trades_in([names[0].as_str()])).await.unwrap();
+        assert!(acks.next().await.unwrap_err().to_string().contains("symbols"));
+    });
+    assert_eq!(known.publish(3).first_seq, MAX_SYMBOLS as u64 + 1);
+}
+
+#[test]
+fn a_publisher_of_another_exchange_gets_nowhere() {
+    let (cluster, other) = (Cluster::start(1), Cluster::start(1));
+    let (own, mut stranger) = (cluster.publisher_file(), other.publisher_file());
+    (stranger.nodes, stranger.tls.authority, stranger.patience_s) = (own.nodes, own.tls.authority, 1);
+    assert!(opening_error(&cluster, &stranger).contains("no exchange node took trades"));
+    cluster.finish(0);
+}
+
+#[test]
+fn a_publishers_certificate_neither_replicates_nor_operates() {
+    let cluster = Cluster::start(1);
+    let file = cluster.publisher_file();
+    // In postcard, 1 is a member's request for the clock, and 0 the operator's for the status.
+    let answers = |credentials, identity, request: u8| {
+        cluster.runtime.block_on(async {
+            let socket = connect_tcp(&file.nodes[0]).await.unwrap();
+            let mut link = Caller::new(credentials, identity).unwrap().call(socket, None).await.unwrap();
+            link.outgoing.send(&request).await.ok();
+            link.incoming.receive::<u8>().await.is_ok()
+        })
+    };
+    let node: toml::Table =
+        std::fs::read_to_string(cluster.dir.path().join("exchange-0/node.toml")).unwrap().parse().unwrap();
+    let member = node["tls"].clone().try_into().unwrap();
+    assert!(answers(&member, Identity::Node(0), 1));
+    assert!(!answers(&file.tls, Identity::Node(0), 1));
+    assert!(!answers(&file.tls, Identity::Operator, 0));
+    assert!(!answers(&member, Identity::Operator, 0));
+}
+
+#[test]
+fn a_publisher_that_gives_up_says_what_each_node_waits_for() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill(&[0, 1]);
+    cluster.restart(1);
+    cluster.wait_for_reason(1, "no answer");
+    cluster.wait_for_reason(2, "");
+    let error = opening_error(&cluster, &PublisherFile { patience_s: 2, ..cluster.publisher_file() });
+    assert!(error.contains("refused") && error.contains("no answer from exchange-0"), "{error}");
+}

@@ -1,0 +1,63 @@
+//! Records all that any node signs and any publisher is told, and judges it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tickproof_core::{Price, Qty, Side, SignedHead, Submission, Trade};
+use tickproof_exchange::{Host, RealHost};
+use tickproof_forest::View;
+use tickproof_publisher::{Ack, TradeBatch};
+
+/// Rows of a stream. Each trade's ref says which row it is.
+pub fn batch(stream: &str, first_row: u64, count: u64) -> TradeBatch {
+    let mut batch = TradeBatch::default();
+    for row in first_row..first_row + count {
+        let (symbol, reference) = (["COPPER", "GOLD", "TIN"][row as usize % 3], &format!("{stream}/{row}"));
+        batch.push(&Submission { symbol, price: Price(row as i64), qty: Qty(1), side: Side::Buy, reference });
+    }
+    batch
+}
+
+#[derive(Default)]
+pub struct Witness {
+    pub heads: BTreeMap<u64, SignedHead>,
+    /// By sequence number, with their epochs.
+    pub trades: BTreeMap<u64, (u64, Trade)>,
+    broken: Vec<String>,
+}
+
+impl Witness {
+    pub fn signed(&mut self, view: &View) {
+        let Some(latest) = view.latest() else { return };
+        let epoch = latest.head.head.epoch;
+        if view.feed().end_ns(epoch) > RealHost.wall_ns() + 250_000_000 {
+            self.broken.push(format!("epoch {epoch} was signed in the future"));
+        }
+        if *self.heads.entry(epoch.0).or_insert(latest.head) != latest.head {
+            self.broken.push(format!("epoch {epoch} was signed two ways"));
+        }
+        let trades = latest.body.trades(view.feed(), epoch);
+        self.trades.extend(trades.into_iter().map(|trade| (trade.seq.0, (epoch.0, trade))));
+    }
+
+    /// Checks that the rows are signed already, as the acknowledgement describes them.
+    pub fn acknowledged(&self, stream: &str, ack: &Ack) {
+        for (row, seq) in (ack.first_row..ack.end_row()).zip(ack.first_seq..) {
+            let (epoch, trade) = self.trades.get(&seq).expect("an acknowledged trade is in a signed epoch");
+            assert_eq!(
+                (&*trade.reference, trade.time_ns, *epoch),
+                (&*format!("{stream}/{row}"), ack.time_ns, ack.epoch)
+            );
+        }
+    }
+
+    /// One head an epoch, none missing, and each row at most once. As each head commits to all before
+    /// it, a node that signs the latest has lost no trade.
+    pub fn check(&self) {
+        assert_eq!(self.broken, [""; 0]);
+        assert!(self.heads.keys().copied().eq(0..self.heads.len() as u64), "an epoch was skipped");
+        assert!(self.trades.keys().copied().eq(1..=self.trades.len() as u64), "sequence numbers have a gap");
+        assert!(self.trades.values().is_sorted_by_key(|(_, trade)| trade.time_ns), "time went back");
+        let rows: BTreeSet<_> = self.trades.values().map(|(_, trade)| &trade.reference).collect();
+        assert_eq!(rows.len(), self.trades.len(), "a row became two trades");
+    }
+}
