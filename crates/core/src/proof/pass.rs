@@ -15,12 +15,14 @@ pub const MAX_RESULTS_PER_UPDATE: u64 = 256;
 /// What a summary could be used for, going by its place alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Use {
-    /// Nothing: its epochs are not wanted, or an earlier update brought it.
+    /// Nothing: its epochs are not wanted.
     Skip,
     /// It lies between two edges, so it can stand for its trades.
     Take,
     /// It can stand for its trades until the start of the window moves into it.
     Hold,
+    /// An earlier update met it as [`Self::Hold`]. That took it whole, unless the filter cuts it.
+    Begun,
     /// Only to show that nothing beneath matches.
     Prune,
 }
@@ -71,7 +73,8 @@ impl<'a> Pass<'a> {
             plan,
             scope: plan.scope(true),
             schedule,
-            from: next,
+            // This is `next`, unless the update's first windows still reach back to the genesis.
+            from: schedule.start_of(schedule.next_end(from)),
             to: schedule.first,
             horizon,
         })
@@ -112,7 +115,7 @@ impl<'a> Pass<'a> {
         } else if end <= self.schedule.first && !self.has_cut(epochs) {
             // Whatever pieces the first window comes in, a held node belongs to the piece that it starts
             // in. So no relay can leave a subscriber holding nodes that another relay does not expect.
-            if start >= self.from { Use::Hold } else { Use::Skip }
+            if start >= self.from { Use::Hold } else { Use::Begun }
         } else if start >= self.from.max(self.schedule.first)
             && end <= self.to.min(self.schedule.next_end(start)).min(self.schedule.next_start(start))
         {
@@ -135,7 +138,7 @@ impl<'a> Pass<'a> {
             return Ok(Verdict::Skip);
         }
         Ok(match Summary::from_bytes(summary)?.matching(&self.plan.filter) {
-            Some(stats) if stats.is_empty() => Verdict::Skip,
+            Some(stats) if stats.is_empty() || usable == Use::Begun => Verdict::Skip,
             Some(stats) if usable != Use::Prune => Verdict::Count(stats),
             _ => Verdict::Open,
         })
