@@ -38,17 +38,34 @@ impl Prover {
         id: u32,
         out: &mut Vec<u8>,
     ) -> Result<bool, Unavailable> {
-        let (from, end) = (stream.known, view.state.end);
         if stream.due() >= view.end() {
             return Ok(false);
         }
+        let last_result = stream.schedule.last_end(view.state.end).expect("a result is due");
+        self.advance_to(view, stream, id, Epoch(last_result), out)
+    }
+
+    /// Like [`Self::advance`], but ends the update before the epoch `limit`, even between two results.
+    /// The protocol lets a relay cut anywhere, except that a table runs to its next result.
+    pub fn advance_to(
+        &mut self,
+        view: &View,
+        stream: &mut Stream,
+        id: u32,
+        limit: Epoch,
+        out: &mut Vec<u8>,
+    ) -> Result<bool, Unavailable> {
+        let (from, end, uses_table) = (stream.known, view.state.end, stream.plan.uses_table());
+        let limit = if uses_table { stream.schedule.next_end(from) } else { limit.0.min(end) };
+        if limit <= from || limit.max(stream.schedule.first) > end {
+            return Ok(false);
+        }
         self.proof.clear();
-        let (method, to) = if stream.plan.uses_table() {
-            let to = stream.schedule.next_end(from);
-            self.tables.prove(view, &stream.schedule, to, &mut self.proof)?;
-            (Method::Table, to)
+        let (method, to) = if uses_table {
+            self.tables.prove(view, &stream.schedule, limit, &mut self.proof)?;
+            (Method::Table, limit)
         } else {
-            self.prove_lanes(view, stream)?
+            self.prove_lanes(view, stream, limit)?
         };
         Reply::Update(Update { id, method, from: Epoch(from), to: Epoch(to), proof: &self.proof })
             .encode(out);
@@ -57,15 +74,19 @@ impl Prover {
         Ok(true)
     }
 
-    fn prove_lanes(&mut self, view: &View, stream: &mut Stream) -> Result<(Method, u64), Unavailable> {
+    fn prove_lanes(
+        &mut self,
+        view: &View,
+        stream: &mut Stream,
+        limit: u64,
+    ) -> Result<(Method, u64), Unavailable> {
         let Stream { plan, schedule, known: from, has_totals, lanes } = stream;
         let (schedule, from, end) = (*schedule, *from, view.state.end);
         lanes.resolve(&view.state, plan);
         let count = lanes.count(&view.state, plan.scope(from < schedule.first)).max(1);
         let results = (MAX_LANE_RESULTS / count as u64).clamp(1, MAX_RESULTS_PER_UPDATE);
-        let limit =
-            if from < schedule.first { schedule.first } else { end.min(from + results * schedule.step) };
-        let to = schedule.last_end(limit).expect("a result is due");
+        let to =
+            limit.min(schedule.last_end(from).map_or(schedule.first, |last| last + results * schedule.step));
 
         let pass = Pass::entering(plan, schedule, from, to);
         let by_totals = *has_totals && to == end && pass.span_use(&(from..to)) == Use::Take;

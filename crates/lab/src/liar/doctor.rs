@@ -1,0 +1,224 @@
+//! Well-formed false updates, made by the real prover over a doctored copy of the feed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::prelude::*;
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::query::Filter;
+use tickproof_core::wire::Reply;
+use tickproof_core::{Cursor, Epoch, Feed, PublicKey, Qty, RootKey, Seq, Side, Signer, Symbol, Trade};
+use tickproof_forest::{Batch, Prover, Stream, View};
+
+use super::Mode;
+
+/// Views kept to fork from, and so the most epochs that a lie reaches back.
+const KEPT_VIEWS: usize = 64;
+/// Lies reach back no further once this many trades must be indexed again, to keep up with a busy feed.
+const MAX_REINDEXED_TRADES: usize = 150_000;
+
+/// The update that a subscriber is due, and how to falsify it.
+#[derive(Clone, Debug)]
+pub struct Victim {
+    /// [`Mode::Drop`], [`Mode::Forge`], [`Mode::Alter`] or [`Mode::Swap`].
+    pub mode: Mode,
+    /// The query's id on its connection.
+    pub id: u32,
+    /// The query.
+    pub plan: Arc<Plan>,
+    /// Where the update starts.
+    pub cursor: Cursor,
+    /// Where the honest update ends.
+    pub to: Epoch,
+}
+
+/// Doctors the recent past of one feed.
+pub struct Doctor {
+    /// The newest last.
+    views: VecDeque<Arc<View>>,
+    /// The trades of the epochs that lies last reached back to.
+    recent: BTreeMap<u64, Recent>,
+    prover: Prover,
+    rng: StdRng,
+}
+
+struct Recent {
+    trades: Vec<Trade>,
+    /// Positions in `trades`.
+    by_symbol: foldhash::HashMap<Symbol, Vec<usize>>,
+}
+
+/// What to put in the place of a trade, by its epoch and position. Past the last position are inventions.
+type Edits = BTreeMap<(u64, usize), Option<Trade>>;
+
+impl Doctor {
+    /// Has seen no view yet.
+    pub fn new(seed: u64) -> Self {
+        let rng = StdRng::seed_from_u64(seed);
+        Self { views: VecDeque::new(), recent: BTreeMap::new(), prover: Prover::default(), rng }
+    }
+
+    /// Notes the relay's newest view. Some may be missed.
+    pub fn observe(&mut self, view: Arc<View>) {
+        if self.views.back().is_none_or(|last| last.end() < view.end()) {
+            self.views.push_back(view);
+            self.views.drain(..self.views.len().saturating_sub(KEPT_VIEWS));
+        }
+    }
+
+    /// For each victim, the frames of a lie: a delegation, a head and an update. All share one fork.
+    ///
+    /// `None` means that there is no chance, such as no trade to drop.
+    pub fn lies(&mut self, victims: &[Victim]) -> Vec<Option<Vec<u8>>> {
+        let Some(genuine) = self.views.back().cloned() else { return vec![None; victims.len()] };
+        let doctored = victims.iter().filter(|victim| victim.mode != Mode::Swap);
+        let reach = self.recall(&genuine, doctored.map(|victim| victim.cursor.known).min());
+        let mut edits = Edits::new();
+        let edited: Vec<bool> =
+            victims.iter().map(|victim| self.edit(victim, &reach, &mut edits).is_some()).collect();
+        let fork = self.fork(&genuine, &edits);
+        let lie = |(victim, edited): (&Victim, bool)| {
+            let honest = self.prove(&genuine, victim, victim.plan.clone())?;
+            let (update, signed_by) = if victim.mode == Mode::Swap {
+                let mut others = other_queries(&victim.plan).into_iter();
+                let other = |plan| self.prove(&genuine, victim, Arc::new(plan)).filter(|lie| *lie != honest);
+                (others.find_map(other)?, &*genuine)
+            } else {
+                let fork = fork.as_ref().filter(|_| edited)?;
+                let update = self.prove(fork, victim, victim.plan.clone()).filter(|lie| *lie != honest)?;
+                // Under the genuine head the root gives it away, and under the fork's own, the signature.
+                (update, if self.rng.random_bool(0.75) { &*genuine } else { fork })
+            };
+            let mut frames = Vec::new();
+            Reply::Delegation(genuine.latest()?.delegation).encode(&mut frames);
+            Reply::Head(signed_by.latest()?.head).encode(&mut frames);
+            frames.extend(update);
+            Some(frames)
+        };
+        victims.iter().zip(edited).map(lie).collect()
+    }
+
+    /// Decodes the newest epochs, back to `oldest` or as far as is affordable, and returns which those are.
+    fn recall(&mut self, view: &View, oldest: Option<Epoch>) -> Range<u64> {
+        let end = view.end().0;
+        let oldest = oldest.map_or(end, |oldest| oldest.max(self.views[0].end()).0);
+        let (mut start, mut trades) = (end, 0);
+        while start > oldest && trades < MAX_REINDEXED_TRADES {
+            let Some(recent) = self.recent.remove(&(start - 1)).or_else(|| Recent::read(view, start - 1))
+            else {
+                break;
+            };
+            (start, trades) = (start - 1, trades + recent.trades.len());
+            self.recent.insert(start, recent);
+        }
+        self.recent = self.recent.split_off(&start);
+        start..end
+    }
+
+    /// Adds an edit that the victim's update would show, if there can be one.
+    fn edit(&mut self, victim: &Victim, reach: &Range<u64>, edits: &mut Edits) -> Option<()> {
+        let Victim { plan, cursor, to: Epoch(to), .. } = victim;
+        let mut epochs =
+            reach.start.max(cursor.known.0).max(to.saturating_sub(plan.window))..reach.end.min(*to);
+        if victim.mode == Mode::Forge {
+            let epoch = epochs.next_back()?;
+            let trade = invention(plan, self.views[0].feed().end_ns(Epoch(epoch)) - 1)?;
+            edits.insert((epoch, usize::MAX - edits.len()), Some(trade));
+            return Some(());
+        }
+        let (epoch, position) =
+            epochs.rev().find_map(|epoch| Some((epoch, self.recent[&epoch].a_match(plan)?)))?;
+        let mut trade = self.recent[&epoch].trades[position].clone();
+        trade.price.0 = trade.price.0.saturating_add(self.rng.random_range(0..=1) * 10_000_000);
+        trade.qty = Qty(trade.qty.0.wrapping_add(1_000_000_000));
+        (victim.mode != Mode::Swap)
+            .then(|| _ = edits.insert((epoch, position), (victim.mode == Mode::Alter).then_some(trade)))
+    }
+
+    /// The feed as it would be with `edits`, renumbered to hide them, and signed by the liar's own key.
+    fn fork(&self, genuine: &View, edits: &Edits) -> Option<View> {
+        let (&(first_edited, _), _) = edits.first_key_value()?;
+        let base = self.views.iter().rfind(|view| view.end().0 <= first_edited)?;
+        let (feed, signer) = (genuine.feed(), impostor(genuine.feed(), genuine.latest()?.delegation.serial));
+        let mut next = Seq(base.latest().map_or(0, |latest| latest.details.trade_count) + 1);
+        let mut fork: Option<View> = None;
+        for epoch in base.end().0..genuine.end().0 {
+            let signed = genuine.epoch(Epoch(epoch)).ok()?;
+            let trades = signed.body.trades(feed, Epoch(epoch));
+            let kept = trades.iter().enumerate().filter_map(|(position, trade)| {
+                edits.get(&(epoch, position)).map_or(Some(trade), Option::as_ref)
+            });
+            let invented =
+                edits.range((epoch, trades.len())..(epoch + 1, 0)).filter_map(|(_, trade)| trade.as_ref());
+            let mut batch = Batch::new(next);
+            kept.chain(invented).for_each(|trade| batch.push(trade.time_ns, &trade.submission()));
+            next.0 += batch.len() as u64;
+            let body = batch.index(feed, Epoch(epoch));
+            fork = Some(fork.as_ref().unwrap_or(base).extend(body, signed.nonces.clone(), &signer).ok()?);
+        }
+        fork
+    }
+
+    fn prove(&mut self, view: &View, victim: &Victim, plan: Arc<Plan>) -> Option<Vec<u8>> {
+        let (mut stream, mut frame) = (Stream::new(plan, victim.cursor).ok()?, Vec::new());
+        self.prover.advance(view, &mut stream, victim.id, &mut frame).ok()?.then_some(frame)
+    }
+}
+
+impl Recent {
+    fn read(view: &View, epoch: u64) -> Option<Self> {
+        let trades = view.epoch(Epoch(epoch)).ok()?.body.trades(view.feed(), Epoch(epoch));
+        let mut by_symbol: foldhash::HashMap<Symbol, Vec<usize>> = Default::default();
+        for (position, trade) in trades.iter().enumerate() {
+            by_symbol.entry(trade.symbol.clone()).or_default().push(position);
+        }
+        Some(Self { trades, by_symbol })
+    }
+
+    /// The position of a trade that the query wants.
+    fn a_match(&self, plan: &Plan) -> Option<usize> {
+        let matches = |position: &usize| {
+            let Trade { price, qty, side, .. } = self.trades[*position];
+            plan.filter.matches(price, qty, side)
+        };
+        match &plan.symbols {
+            Some(symbols) => {
+                symbols.iter().filter_map(|name| self.by_symbol.get(name)).flatten().copied().find(matches)
+            }
+            None => (0..self.trades.len()).find(matches),
+        }
+    }
+}
+
+/// A trade that the query wants, unless it can want none.
+fn invention(plan: &Plan, time_ns: u64) -> Option<Trade> {
+    let Filter { price, qty, sides } = plan.filter;
+    Some(Trade {
+        seq: Seq::default(),
+        time_ns,
+        symbol: plan.symbols.as_ref().map_or(Some("COPPER".into()), |symbols| symbols.first().cloned())?,
+        price: tickproof_core::Price(9_999_000_000_000).clamp(price.0, price.1),
+        qty: Qty(1_000_000_000_000).clamp(qty.0, qty.1),
+        side: Side::ALL.into_iter().rfind(|side| sides[*side as usize])?,
+        reference: "".into(),
+    })
+}
+
+/// Queries that differ from `plan` in their symbols alone, the likeliest to pass for it first.
+fn other_queries(plan: &Plan) -> [Plan; 3] {
+    let with = |symbols: Option<&str>| {
+        let mut other = plan.clone();
+        other.symbols = symbols.map(|symbol| [Symbol::from(symbol)].into());
+        other
+    };
+    [Some("COPPER"), Some("~"), None].map(with)
+}
+
+/// A key that the feed's root never delegated to, which claims a genuine key's serial.
+fn impostor(feed: &Feed, serial: u32) -> Signer {
+    let secret = [0x66; 32];
+    let delegation =
+        RootKey::new(&secret).delegate(feed, serial, PublicKey::of(&secret), Epoch(0), Epoch::MAX);
+    Signer::new(&secret, delegation).expect("the delegation is for this secret")
+}

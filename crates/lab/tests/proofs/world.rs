@@ -1,0 +1,167 @@
+//! A feed with every view that it has had, and a subscriber to it.
+
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use tickproof_core::wire::{MAX_REPLY_BYTES, Method, Reply, Update, split_frame};
+use tickproof_core::{
+    Answer, Epoch, Feed, Keyring, PublicKey, Rejection, RootKey, Seq, Signer, Subscription, Trade,
+    VerifiedHead,
+};
+use tickproof_forest::{Batch, Forest, Prover, Retention, Stream, View};
+use tickproof_lab::oracle::Oracle;
+
+use crate::random::{self, ROOT_SECRET};
+
+/// A key of the test feed's root, for the epochs from `first` to `last`.
+pub fn signer(feed: &Feed, serial: u32, first: Epoch, last: Epoch) -> Signer {
+    let secret = [serial as u8; 32];
+    let delegation = RootKey::new(&ROOT_SECRET).delegate(feed, serial, PublicKey::of(&secret), first, last);
+    Signer::new(&secret, delegation).unwrap()
+}
+
+pub struct World {
+    pub feed: Feed,
+    pub oracle: Oracle,
+    /// By the epoch of their heads.
+    pub views: Vec<Arc<View>>,
+    heads: Vec<VerifiedHead>,
+    _dir: TempDir,
+}
+
+impl World {
+    /// `trades` are in order of time, with consecutive sequence numbers.
+    pub fn new(trades: &[Trade], epochs: u64) -> Self {
+        Self::on(random::feed(), trades, epochs)
+    }
+
+    pub fn on(feed: Feed, trades: &[Trade], epochs: u64) -> Self {
+        let (dir, signer) = (tempfile::tempdir().unwrap(), signer(&feed, 1, Epoch(0), Epoch::MAX));
+        let mut forest = Forest::create(dir.path(), feed, Retention::FOR_EVER).unwrap();
+        let mut rest = trades;
+        let mut extend = |epoch: Epoch| {
+            let count = rest.partition_point(|trade| trade.time_ns < feed.end_ns(epoch));
+            let mut batch = Batch::new(rest.first().map_or(Seq(1), |trade| trade.seq));
+            rest.split_off(..count)
+                .unwrap()
+                .iter()
+                .for_each(|trade| batch.push(trade.time_ns, &trade.submission()));
+            forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap()
+        };
+        let views: Vec<Arc<View>> = (0..epochs).map(Epoch).map(&mut extend).collect();
+        forest.flush().unwrap();
+        let keyring = &mut Keyring::new(feed, 0);
+        let heads = views.iter().map(|view| view.latest().unwrap().check(keyring).unwrap()).collect();
+        let oracle = Oracle::new(&feed);
+        oracle.record_trades(trades);
+        Self { feed, oracle, views, heads, _dir: dir }
+    }
+
+    pub fn last(&self) -> u64 {
+        self.views.len() as u64 - 1
+    }
+
+    pub fn head(&self, epoch: u64) -> &VerifiedHead {
+        &self.heads[epoch as usize]
+    }
+
+    /// A subscriber who asks for results from the epoch `first` on.
+    pub fn subscribe<'a>(&'a self, query: &'a str, first: u64) -> Client<'a> {
+        let parsed = query.parse().unwrap_or_else(|error| panic!("{error}"));
+        let subscription = Subscription::new(&self.feed, &parsed, Epoch(first)).unwrap();
+        let stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor()).unwrap();
+        Client { world: self, query, subscription, stream, answers: Vec::new(), updates: Vec::new() }
+    }
+}
+
+/// A subscription and the honest relay's side of it.
+#[derive(Clone)]
+pub struct Client<'a> {
+    pub world: &'a World,
+    pub query: &'a str,
+    pub subscription: Subscription,
+    pub stream: Stream,
+    pub answers: Vec<Answer>,
+    /// The method and length of each accepted update.
+    pub updates: Vec<(Method, usize)>,
+}
+
+/// The update in a frame that still has its length.
+pub fn update(frame: &[u8]) -> Update<'_> {
+    let (payload, _) = split_frame(frame, MAX_REPLY_BYTES).unwrap().unwrap();
+    let Ok(Reply::Update(update)) = Reply::decode(payload) else { panic!("no update") };
+    update
+}
+
+impl Client<'_> {
+    /// Moves to a relay that knows only the cursor.
+    pub fn fail_over(&mut self) {
+        self.stream = Stream::new(self.stream.plan().clone(), self.subscription.cursor()).unwrap();
+    }
+
+    /// The frame that `view` would send next, which is not applied.
+    pub fn peek(&self, view: &View) -> Option<Vec<u8>> {
+        let mut frame = Vec::new();
+        Prover::default().advance(view, &mut self.stream.clone(), 0, &mut frame).unwrap().then_some(frame)
+    }
+
+    /// Tries an update against the genuine head of the epoch `head`.
+    pub fn offer(&mut self, head: u64, update: &Update<'_>) -> Result<(), Rejection> {
+        self.answers.extend(self.subscription.apply(self.world.head(head), update)?);
+        self.updates.push((update.method, update.proof.len()));
+        Ok(())
+    }
+
+    /// Takes one honest update from `view`, if one is due. `cut` is where the relay chooses to end it.
+    #[track_caller]
+    pub fn take_one(&mut self, view: &View, cut: Option<Epoch>) -> bool {
+        let (prover, mut frame) = (&mut Prover::default(), Vec::new());
+        let sent = match cut {
+            Some(cut) => prover.advance_to(view, &mut self.stream, 0, cut, &mut frame),
+            None => prover.advance(view, &mut self.stream, 0, &mut frame),
+        };
+        if sent.unwrap() {
+            let (head, update @ Update { method, from, to, .. }) = (view.end().0 - 1, update(&frame));
+            if let Err(rejection) = self.offer(head, &update) {
+                let (first, query) = (self.subscription.cursor().first, self.query);
+                panic!(
+                    "{rejection}: honest {method:?} of {from}..{to} at head {head}, first {first}: {query}"
+                );
+            }
+            assert_eq!(self.stream.cursor(), self.subscription.cursor());
+        }
+        !frame.is_empty()
+    }
+
+    /// Takes all that is due from `view`.
+    #[track_caller]
+    pub fn take_all(&mut self, view: &View) {
+        while self.take_one(view, None) {}
+        assert!(self.subscription.due() >= view.end());
+    }
+
+    /// Takes all that is due from the view of the epoch `head` alone.
+    #[track_caller]
+    pub fn catch_up(&mut self, head: u64) -> &mut Self {
+        self.take_all(&self.world.views[head as usize]);
+        self
+    }
+
+    /// Takes each result from the view of its own epoch, up to `last`.
+    #[track_caller]
+    pub fn follow(&mut self, last: u64) -> &mut Self {
+        while self.subscription.due().0 <= last {
+            self.catch_up(self.subscription.due().0);
+        }
+        self
+    }
+
+    /// Checks every result so far against the oracle, and that none is missing at either end.
+    #[track_caller]
+    pub fn assert_exact(&self) {
+        self.world.oracle.assert_exact(self.query, &self.answers);
+        let (first, step) = (self.subscription.cursor().first, self.world.oracle.step(self.query).unwrap());
+        assert!(self.answers.first().is_none_or(|answer| answer.epoch() == first));
+        assert_eq!(self.subscription.due().0, first.0 + step * self.answers.len() as u64);
+    }
+}
