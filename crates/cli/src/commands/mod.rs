@@ -7,6 +7,7 @@ mod exchange;
 mod generate;
 mod init;
 mod keys;
+mod liar;
 mod members;
 mod publish;
 mod publishers;
@@ -48,4 +49,5 @@ commands! {
     Keys => keys,
     Publishers => publishers,
     Members => members,
+    Liar => liar,
 }

@@ -1,7 +1,9 @@
 //! The kinds of lie, and the file through which a running liar is told which to tell.
 
 use std::path::Path;
-use std::{fmt, fs, str::FromStr};
+use std::{fmt, fs, io, str::FromStr};
+
+use anyhow::Context;
 
 /// How a relay lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
@@ -62,10 +64,23 @@ impl FromStr for Mode {
     }
 }
 
+/// The mode that a file names, or `None` for `honest`.
+pub(super) fn read_orders(orders: &Path) -> anyhow::Result<Option<Mode>> {
+    let text = fs::read_to_string(orders).with_context(|| format!("cannot read {}", orders.display()))?;
+    (text.trim() != "honest").then(|| text.trim().parse().map_err(anyhow::Error::msg)).transpose()
+}
+
 /// How many lies the liar that takes its orders from the file `orders` has told since it started.
 pub fn told(orders: &Path) -> u64 {
     fs::read_to_string(orders.with_extension("told"))
         .ok()
         .and_then(|text| text.trim().parse().ok())
         .unwrap_or(0)
+}
+
+/// Replaces what [`told`] reads, in one step.
+pub(super) fn report(orders: &Path, told: u64) -> io::Result<()> {
+    let draft = orders.with_extension("telling");
+    fs::write(&draft, told.to_string())?;
+    fs::rename(draft, orders.with_extension("told"))
 }
