@@ -186,7 +186,7 @@ impl Driver {
     /// Tells the filler whom to ask: peers before anchors, to spare the exchange.
     fn share_sources(&self, now: Instant) {
         let usable = |source: &&Source| {
-            source.standing.is_some() && (source.anchor || !self.sources.is_shunned(&source.address, now))
+            source.heard_at.is_some() && (source.anchor || !self.sources.is_shunned(&source.address, now))
         };
         let mut sources: Vec<&Source> = self.sources.links.values().filter(usable).collect();
         sources.sort_by_key(|source| (!self.sources.is_current(source), source.anchor, source.luck));
@@ -258,7 +258,7 @@ impl Driver {
 
     fn read(&mut self, link: LinkId, frame: Bytes, now: Instant) -> Result<(), Rejection> {
         let Some(source) = self.sources.links.get_mut(&link) else { return Ok(()) };
-        source.heard_at = Some(now);
+        source.heard(now);
         match Reply::decode(&frame)? {
             Reply::Ping => {}
             Reply::Refused(refusal) => {
@@ -305,12 +305,11 @@ impl Driver {
     ) -> Result<(), Rejection> {
         let first = self.intake.offer(epoch, bytes, frame, self.context.progress.rebuilt())?;
         self.pass_on(now);
-        // An epoch that was not needed was not checked, so it proves no more than others have shown.
-        let end = if first { epoch.next() } else { epoch.next().min(self.sources.end()) };
+
         let Some(source) = self.sources.links.get_mut(&link) else { return Ok(()) };
-        source.announce(Announcement { end, at: now, bytes: bytes.len() as u64 });
+        source.announce(Announcement { end: epoch.next(), at: now, bytes: bytes.len() as u64 });
         if first {
-            self.puller.took(link, source, bytes.len(), now);
+            self.puller.took(&mut self.sources, link, bytes.len(), now);
             let owed = self.parent.source(&self.sources).is_some_and(|parent| parent.end() <= epoch);
             if owed {
                 self.parent.strike(&mut self.sources, self.context.shared.epoch_time(), now);

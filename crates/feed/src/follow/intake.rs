@@ -45,7 +45,8 @@ impl Intake {
         Gap { from: self.next, to: self.early.keys().next().map_or(room, |held| room.min(*held)) }
     }
 
-    /// Checks and holds an epoch. False means that it is not needed, or that there is no room for it.
+    /// Checks and holds an epoch. False means that it is not needed, or that there is no room for it yet.
+    /// Unless this fails, the exchange has signed an epoch with that number.
     pub fn offer(
         &mut self,
         epoch: Epoch,
@@ -53,13 +54,16 @@ impl Intake {
         frame: Bytes,
         rebuilt: Epoch,
     ) -> Result<bool, Rejection> {
-        if epoch < self.next || epoch.0 >= rebuilt.0 + WINDOW_EPOCHS || self.early.contains_key(&epoch) {
+        if epoch < self.next || self.early.contains_key(&epoch) {
             return Ok(false);
         }
         let (signed, mut keyring) = (SignedEpoch::from_bytes(bytes)?, self.keyring.clone());
         let got = signed.check(&mut keyring)?.epoch();
         if got != epoch {
             return Err(Rejection::OutOfPlace { expected: epoch, got });
+        }
+        if epoch.0 >= rebuilt.0 + WINDOW_EPOCHS {
+            return Ok(false);
         }
         if epoch == self.next {
             self.keyring = keyring;

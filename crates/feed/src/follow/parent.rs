@@ -39,8 +39,12 @@ impl Parent {
         self.link == Some(link) || self.asked.is_some_and(|(asked, _)| asked == link)
     }
 
-    /// Asks a better source than the parent for a slot, if there is one.
+    /// Leaves a shunned parent, and asks a better source than the parent for a slot, if there is one.
     pub fn seek(&mut self, sources: &Sources, shared: &Shared, unfed_since: Option<Instant>, now: Instant) {
+        if let Some(parent) = self.source(sources).filter(|parent| sources.is_shunned(&parent.address, now)) {
+            tracing::warn!(parent = &*parent.address, "leaving a parent that is late with epochs");
+            self.leave(sources);
+        }
         if let Some((link, at)) = self.asked {
             if now < at + ASK_PATIENCE && sources.links.contains_key(&link) {
                 return;
@@ -86,15 +90,12 @@ impl Parent {
         held && asked
     }
 
-    /// Notes that another source was first with an epoch that the parent owed, and leaves it if that is a habit.
+    /// Notes that another source was first with an epoch that the parent owed, and shuns it if that is a habit.
     pub fn strike(&mut self, sources: &mut Sources, epoch_time: Duration, now: Instant) {
         self.strikes.retain(|at| now < *at + epoch_time * STRIKE_MEMORY_EPOCHS);
         self.strikes.push_back(now);
         if let Some(link) = self.link.filter(|_| self.strikes.len() >= MAX_STRIKES) {
-            let parent = self.source(sources).map(|source| &*source.address);
-            tracing::warn!(parent, "leaving a parent that is late with epochs");
             sources.shun(link, now);
-            self.leave(sources);
         }
     }
 

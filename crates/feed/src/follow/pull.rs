@@ -3,6 +3,7 @@
 //! Lateness is measured from another source's announcement of the same epoch, not from a clock. So a parent
 //! that is dead, frozen, lying or merely slow is caught alike, and an exchange that pauses sets nothing off.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tickproof_core::Epoch;
@@ -18,7 +19,7 @@ const PEER_PATIENCE: Duration = Duration::from_millis(25);
 const ANCHOR_PATIENCE: Duration = Duration::from_millis(50);
 /// Each relay adds its own part of this, so that the first to pull can feed the others.
 const ANCHOR_JITTER: Duration = Duration::from_millis(30);
-/// How long a pull may take, beside the time that its bytes take.
+/// How long a pull may take, beside the round trip and the time that its bytes take.
 const PULL_PATIENCE: Duration = Duration::from_millis(50);
 /// The rate allowed for: a parent's 1 Gbit/s, shared among its followers.
 const BYTES_PER_S: f64 = 12e6;
@@ -36,6 +37,8 @@ pub(super) struct Puller {
     pending: Option<Pending>,
     /// After a pull has failed, the next goes to an anchor.
     failed: bool,
+    /// Those that have sat on a pull since the last epoch came.
+    overdue: BTreeSet<LinkId>,
     /// Since when every epoch has had to be pulled from an anchor.
     pub unfed_since: Option<Instant>,
 }
@@ -67,7 +70,14 @@ fn time_for(bytes: u64) -> Duration {
 impl Puller {
     pub fn new() -> Self {
         let jitter = ANCHOR_JITTER.mul_f64(rand::random());
-        Self { jitter, last_bytes: 0, pending: None, failed: false, unfed_since: None }
+        Self {
+            jitter,
+            last_bytes: 0,
+            pending: None,
+            failed: false,
+            overdue: BTreeSet::new(),
+            unfed_since: None,
+        }
     }
 
     /// The link that a pull is waiting on.
@@ -76,11 +86,16 @@ impl Puller {
     }
 
     /// Notes that `link` was first with an epoch of `bytes`.
-    pub fn took(&mut self, link: LinkId, source: &Source, bytes: usize, now: Instant) {
+    pub fn took(&mut self, sources: &mut Sources, link: LinkId, bytes: usize, now: Instant) {
+        // Missing a deadline may be this relay's own fault. Being overtaken as well is not.
+        for overtaken in std::mem::take(&mut self.overdue).into_iter().filter(|overdue| *overdue != link) {
+            sources.shun(overtaken, now);
+        }
+        let anchor = sources.links.get(&link).is_some_and(|source| source.anchor);
         self.last_bytes = bytes as u64;
         self.failed = false;
         let pull = self.pending.as_mut().filter(|pending| pending.link == link);
-        self.unfed_since = (pull.is_some() && source.anchor).then(|| self.unfed_since.unwrap_or(now));
+        self.unfed_since = (pull.is_some() && anchor).then(|| self.unfed_since.unwrap_or(now));
         if let Some(pending) = pull {
             pending.deadline += time_for(self.last_bytes);
         }
@@ -100,11 +115,10 @@ impl Puller {
             self.failed = true;
             if let Some(source) = sources.links.get_mut(&pending.link) {
                 source.declined_at = Some(now);
-                if !source.anchor {
-                    sources.shun(pending.link, now);
-                }
+                self.overdue.insert(pending.link);
             }
         }
+        self.overdue.retain(|link| sources.links.contains_key(link));
         if gap.from >= gap.to {
             return Step::Idle;
         }
@@ -130,7 +144,7 @@ impl Puller {
         let source = &sources.links[&link];
         let to = gap.to.min(source.end()).min(Epoch(gap.from.0 + MAX_PULL_EPOCHS));
         source.link.send(Request::Want { from: gap.from, to });
-        let deadline = now + PULL_PATIENCE + bytes_time;
+        let deadline = now + PULL_PATIENCE + source.round_trip + bytes_time;
         self.pending = Some(Pending { link, to, deadline });
         Step::Pulled(deadline)
     }

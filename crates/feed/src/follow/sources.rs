@@ -14,6 +14,8 @@ use crate::wire::{Request, Standing};
 const MAX_ANNOUNCEMENTS: usize = 16;
 /// A depth this great means a loop of relays that feed each other, and is as good as none.
 pub(super) const ADRIFT: u8 = 8;
+/// The longest round trip allowed for, since a source can make it seem longer.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// How long a source is passed over after its first fault. Each further fault doubles that.
 const FIRST_SHUN: Duration = Duration::from_secs(2);
 /// The longest for a peer, and how long good conduct takes to clear its record.
@@ -30,6 +32,8 @@ pub(super) struct Source {
     pub luck: u32,
     pub opened_at: Instant,
     pub heard_at: Option<Instant>,
+    /// Half the time that connecting and greeting took.
+    pub round_trip: Duration,
     pub standing: Option<Standing>,
     /// When it last declined a request for a slot or an epoch.
     pub declined_at: Option<Instant>,
@@ -55,10 +59,17 @@ impl Source {
             luck: rand::random(),
             opened_at: now,
             heard_at: None,
+            round_trip: Duration::ZERO,
             standing: None,
             declined_at: None,
             list_sent: 0,
             announcements: VecDeque::new(),
+        }
+    }
+
+    pub fn heard(&mut self, now: Instant) {
+        if self.heard_at.replace(now).is_none() {
+            self.round_trip = ((now - self.opened_at) / 2).min(MAX_ROUND_TRIP);
         }
     }
 

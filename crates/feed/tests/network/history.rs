@@ -1,0 +1,114 @@
+//! Checkpoints, filling in behind, and bad disks.
+
+use std::fs;
+
+use tickproof_core::Epoch;
+use tickproof_feed::Limits;
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, Unavailable};
+
+use crate::rig::{Exchange, Fault, Market, Proxy, Relay, eventually};
+
+fn old_exchange(market: Market) -> Exchange {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, market, Vec::new());
+    exchange.advance(5 * PAGE_EPOCHS);
+    exchange.rotate_key();
+    exchange.advance(5 * PAGE_EPOCHS + 7);
+    exchange.run(true);
+    exchange
+}
+
+/// Reads every epoch until all are there, which also has the archive notice any damage.
+#[track_caller]
+fn comes_to_hold_everything(relay: &Relay, exchange: &Exchange) {
+    relay.passes(exchange, 1);
+    eventually("the relay holds every epoch", || {
+        let (view, genuine) = (relay.view(), exchange.view());
+        let held = |epoch: &Epoch| {
+            view.epoch(*epoch).map(|held| assert_eq!(Ok(held), genuine.epoch(*epoch))).is_ok()
+        };
+        (0..view.end().0).map(Epoch).filter(held).count() as u64 == view.end().0
+    });
+    eventually("no file is missing", || relay.follower.missing_files() == 0);
+}
+
+#[test]
+fn a_new_relay_starts_from_a_checkpoint_and_fills_in_behind_through_another() {
+    let exchange = old_exchange(Market::SMALL);
+    let first = Relay::of(&exchange, &[]);
+    let second = Relay::of(&exchange, &[&first.address]);
+    comes_to_hold_everything(&second, &exchange);
+    assert_eq!((first.metric("checkpoints"), first.jumps()), (1.0, 0));
+    assert!(first.seen.lock().epochs[0].0 >= Epoch(10 * PAGE_EPOCHS - 1));
+    assert_eq!(second.metric("lies"), 0.0);
+}
+
+#[test]
+fn a_restarted_relay_replays_a_short_gap_and_jumps_a_long_one() {
+    let exchange = old_exchange(Market::SMALL);
+    let mut relay = Relay::of(&exchange, &[]);
+    exchange.advance(PAGE_EPOCHS);
+    comes_to_hold_everything(&relay, &exchange);
+    // A page of its own leaves a checkpoint on its disk.
+    exchange.run(false);
+    exchange.advance(PAGE_EPOCHS);
+    relay.passes(&exchange, 0);
+    for (gap, jumps) in [(2 * PAGE_EPOCHS + 9, 0), (6 * PAGE_EPOCHS, 1)] {
+        let dir = relay.stop();
+        exchange.advance(gap);
+        relay = Relay::in_folder(&exchange, &[], dir);
+        relay.passes(&exchange, 0);
+        assert_eq!(relay.jumps(), jumps);
+    }
+    exchange.run(true);
+    comes_to_hold_everything(&relay, &exchange);
+}
+
+#[test]
+fn a_disk_with_every_file_damaged_or_gone_is_repaired() {
+    let exchange = old_exchange(Market::SMALL);
+    let relay = Relay::of(&exchange, &[]);
+    comes_to_hold_everything(&relay, &exchange);
+    let dir = relay.stop();
+    for (index, entry) in fs::read_dir(&dir).unwrap().enumerate() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        let middle = bytes.len() / 2;
+        match index % 3 {
+            0 => bytes[middle] ^= 1,
+            1 => bytes.truncate(middle),
+            _ => bytes.clear(),
+        }
+        if bytes.is_empty() { fs::remove_file(path) } else { fs::write(path, bytes) }.unwrap();
+    }
+    let relay = Relay::in_folder(&exchange, &[], dir);
+    comes_to_hold_everything(&relay, &exchange);
+    assert!(relay.metric("files_filled") >= 10.0);
+}
+
+#[test]
+fn altered_checkpoints_and_files_are_refused_and_fetched_elsewhere() {
+    let exchange = old_exchange(Market::SMALL);
+    let [liar, honest] =
+        [Fault::Alter, Fault::Freeze].map(|fault| Proxy::new(&exchange.file.upstreams[0], fault));
+    let relay = Relay::of(&exchange, &[&liar.address, &honest.address]);
+    eventually("a lie was caught", || relay.metric("lies") > 0.0);
+    assert!(relay.seen.lock().view.is_none());
+    honest.set(Fault::None);
+    comes_to_hold_everything(&relay, &exchange);
+}
+
+#[test]
+fn history_that_has_expired_upstream_is_said_to_be_gone() {
+    let retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, pages_epochs: 7 * PAGE_EPOCHS };
+    let exchange = old_exchange(Market { retention, ..Market::SMALL });
+    exchange.run(false);
+    let relay = Relay::of(&exchange, &[]);
+    relay.passes(&exchange, 0);
+    let file = |kind, page| FileId { kind, page };
+    for gone in [file(Kind::Trades, 4), file(Kind::Page, 2), file(Kind::Trades, 0)] {
+        eventually("it is given up", || !relay.follower.want(gone));
+    }
+    eventually("what is kept has come", || relay.view().epoch(Epoch(7 * PAGE_EPOCHS)).is_ok());
+    assert!(relay.follower.want(file(Kind::Trades, 7)));
+    assert_eq!(relay.view().epoch(Epoch(0)), Err(Unavailable::Missing(file(Kind::Trades, 0))));
+}

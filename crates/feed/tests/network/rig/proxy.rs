@@ -1,0 +1,133 @@
+//! Stands in front of an honest server, and spoils what it sends.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tickproof_feed::wire::{self, Reply, Standing};
+use tickproof_ops::Background;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    None,
+    /// Everything comes this much later.
+    Delay(Duration),
+    /// Nothing comes, and nothing closes.
+    Freeze,
+    /// Epochs, files and checkpoints have a changed byte.
+    Alter,
+    /// It claims the best place in the tree and a free slot, and sends no epoch, file or time proof.
+    Withhold,
+    /// Time proofs do not come.
+    LoseNonces,
+    /// Time proofs have a step too few.
+    WrongTime,
+}
+
+pub struct Proxy {
+    pub address: String,
+    state: Arc<State>,
+    _background: Background,
+}
+
+struct State {
+    fault: Mutex<Fault>,
+    spoiled: AtomicUsize,
+}
+
+impl Proxy {
+    pub fn new(target: &str, fault: Fault) -> Self {
+        Self::on(super::listener().0, target, fault)
+    }
+
+    pub fn on(listener: TcpListener, target: &str, fault: Fault) -> Self {
+        let address = listener.local_addr().unwrap().to_string();
+        let state = Arc::new(State { fault: fault.into(), spoiled: 0.into() });
+        let (background, shared, target) =
+            (Background::start("proxy").unwrap(), state.clone(), target.to_owned());
+        listener.set_nonblocking(true).unwrap();
+        background.handle().spawn(async move {
+            let listener = tokio::net::TcpListener::from_std(listener).unwrap();
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(carry(socket, target.clone(), shared.clone()));
+            }
+        });
+        Self { address, state, _background: background }
+    }
+
+    pub fn set(&self, fault: Fault) {
+        *self.state.fault.lock() = fault;
+    }
+
+    /// Frames that a fault has hit.
+    pub fn spoiled(&self) -> usize {
+        self.state.spoiled.load(Relaxed)
+    }
+}
+
+async fn carry(mut near: TcpStream, target: String, state: Arc<State>) -> io::Result<()> {
+    let mut far = TcpStream::connect(target).await?;
+    near.set_nodelay(true)?;
+    far.set_nodelay(true)?;
+    let ((mut requests, mut to_near), (mut replies, mut to_far)) = (near.split(), far.split());
+    let (line, mut delayed) = mpsc::unbounded_channel();
+    let read = async {
+        loop {
+            let frame = wire::read_frame(&mut replies, usize::MAX).await?;
+            let fault = *state.fault.lock();
+            let delay = if let Fault::Delay(delay) = fault { delay } else { Duration::ZERO };
+            let sent = spoil(&frame, fault);
+            state.spoiled.fetch_add((sent.as_ref() != Some(&frame) || !delay.is_zero()).into(), Relaxed);
+            let _ = sent.map(|frame| line.send((Instant::now() + delay, frame)));
+        }
+    };
+    let write = async {
+        while let Some((due, frame)) = delayed.recv().await {
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            to_near.write_all(&frame).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        ended = tokio::io::copy(&mut requests, &mut to_far) => ended.map(drop),
+        ended = read => ended,
+        ended = write => ended,
+    }
+}
+
+fn spoil(frame: &Bytes, fault: Fault) -> Option<Bytes> {
+    match (fault, Reply::decode(frame).unwrap()) {
+        (Fault::Freeze, _) | (Fault::LoseNonces | Fault::Withhold, Reply::Time(_)) => None,
+        (Fault::Alter, Reply::Epoch(..) | Reply::Data(_)) => {
+            let mut frame = frame.to_vec();
+            *frame.last_mut()? ^= 1;
+            Some(frame.into())
+        }
+        (Fault::Withhold, Reply::Epoch(_, bytes)) => {
+            use tickproof_core::codec::Encoded;
+            let signed = tickproof_forest::SignedEpoch::from_bytes(&bytes).unwrap();
+            let have = wire::Have { delegation: signed.delegation, head: signed.head, bytes: u64::MAX };
+            Some(Reply::Have(Box::new(have)).frame())
+        }
+        (Fault::Withhold, Reply::Data(_)) => None,
+        (Fault::Withhold, Reply::Slot(_)) => Some(Reply::Slot(true).frame()),
+        (Fault::Withhold, Reply::Standing(standing)) => {
+            Some(Reply::Standing(Standing { depth: Some(0), free: true, ..standing }).frame())
+        }
+        (Fault::WrongTime, Reply::Time(mut time)) => {
+            time.proof.path.0.pop();
+            Some(Reply::Time(time).frame())
+        }
+        _ => Some(frame.clone()),
+    }
+}
