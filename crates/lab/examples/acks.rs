@@ -1,0 +1,162 @@
+//! Measures the exchange alone: real node processes and publishers, with no relay.
+//!
+//!     cargo build --release && cargo run --release -p tickproof-lab --example acks -- --rate 400000
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, ValueEnum};
+use tickproof_core::Epoch;
+use tickproof_exchange::{Host, Operator, RealHost};
+use tickproof_lab::cluster::{Cluster, Node, Spec};
+use tickproof_lab::load::offer;
+use tickproof_lab::market::{Market, MarketSpec};
+use tickproof_publisher::{Ack, Publisher, PublisherFile, Start};
+use tokio::time::Instant;
+
+/// How long a fault lasts, and how long the exchange then runs whole.
+const FAULT_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value = "target/release/tickproof")]
+    program: PathBuf,
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    /// Trades a second, shared among the publishers
+    #[arg(long, default_value_t = 400_000)]
+    rate: u64,
+    #[arg(long, default_value_t = 1)]
+    publishers: u64,
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    /// What to do to the leader, again and again
+    #[arg(long)]
+    fault: Option<Fault>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Fault {
+    Kill,
+    Pause,
+    Wipe,
+}
+
+/// An acknowledgement, the time at which its first row was due to be sent, and the time at which it came.
+struct Timed {
+    ack: Ack,
+    due_ns: u64,
+    came_ns: u64,
+}
+
+async fn publish(file: PublisherFile, market: Market, name: String, seconds: u64) -> Result<Vec<Timed>> {
+    let (publisher, mut acks) = Publisher::open(&file, &name, Start::New).await?;
+    let (market, start, start_ns) = (Arc::new(market), Instant::now(), RealHost.wall_ns());
+    let offered = market.clone();
+    let offering =
+        tokio::spawn(async move { offer(&offered, publisher, start, 0..seconds as i64 * 1000).await });
+    let (mut timed, mut ms) = (Vec::new(), 0);
+    while let Some(ack) = acks.next().await? {
+        while market.count_before(ms + 1) - market.count_before(0) < ack.first_row as i64 {
+            ms += 1;
+        }
+        timed.push(Timed { ack, due_ns: start_ns + ms as u64 * 1_000_000, came_ns: RealHost.wall_ns() });
+    }
+    offering.await??;
+    Ok(timed)
+}
+
+/// Returns when each fault struck, and how long each restart took until every node served.
+fn strike(cluster: &Cluster, fault: Fault, until: Instant) -> Result<Vec<(u64, u64)>> {
+    let mut strikes = Vec::new();
+    while Instant::now() + 3 * FAULT_TIME < until {
+        // The odd part spreads the faults over the phases of an epoch.
+        thread::sleep(FAULT_TIME + Duration::from_millis(rand::random_range(0..100)));
+        let (leader, struck_ns) = (cluster.leader()?, RealHost.wall_ns());
+        let (harm, heal): (fn(&Cluster, Node) -> _, fn(&Cluster, Node) -> _) = match fault {
+            Fault::Kill => (Cluster::kill, Cluster::restart),
+            Fault::Pause => (Cluster::pause, Cluster::resume),
+            Fault::Wipe => (Cluster::wipe, Cluster::restart),
+        };
+        harm(cluster, leader)?;
+        thread::sleep(FAULT_TIME);
+        let healed_ns = RealHost.wall_ns();
+        heal(cluster, leader).and_then(|()| cluster.wait_ready())?;
+        strikes.push((struck_ns, RealHost.wall_ns() - healed_ns));
+    }
+    Ok(strikes)
+}
+
+/// Prints quantiles of `(nanoseconds, weight)`.
+fn report(name: &str, samples: impl Iterator<Item = (u64, u64)>) {
+    let mut samples: Vec<_> = samples.collect();
+    samples.sort_unstable();
+    let total: u64 = samples.iter().map(|(_, weight)| weight).sum();
+    let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| {
+        let mut below = 0;
+        let reached = samples.iter().find(|(_, weight)| {
+            below += weight;
+            below as f64 >= share * total as f64
+        });
+        reached.map_or(f64::NAN, |(ns, _)| *ns as f64 / 1e6)
+    });
+    println!("{name}: p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms, of {total}");
+}
+
+fn main() -> Result<()> {
+    let Args { program, nodes, rate, publishers, seconds, fault } = Args::parse();
+    let dir = tempfile::TempDir::new()?;
+    let spec = Spec::new(program.canonicalize().context("--program")?, dir.path());
+    let cluster = Cluster::start(&Spec { exchange: nodes, relays: 0, ..spec })?;
+    let (feed, file) = (cluster.feed_file().feed, PublisherFile::load(&cluster.publisher_path())?);
+    let (runtime, operator) =
+        (tokio::runtime::Runtime::new()?, Operator::load(dir.path().join("operator.toml"))?);
+    let term =
+        || runtime.block_on(operator.status()).into_iter().filter_map(|(_, s)| Some(s.ok()?.term)).max();
+    cluster.leader()?;
+    let (first_term, started) = (term().context("no node answers")?, Instant::now());
+
+    let mut streams = Vec::new();
+    for seed in 0..publishers {
+        let market = Market::new(&MarketSpec { rate: rate / publishers, ..MarketSpec::default() }, seed)?;
+        streams.push(runtime.spawn(publish(file.clone(), market, seed.to_string(), seconds)));
+    }
+    let until = started + Duration::from_secs(seconds);
+    let strikes = fault.map(|fault| strike(&cluster, fault, until)).transpose()?.unwrap_or_default();
+    let mut timed = Vec::new();
+    for stream in streams {
+        timed.extend(runtime.block_on(stream)??);
+    }
+
+    timed.sort_unstable_by_key(|timed| timed.ack.first_seq);
+    let follows = |pair: &[Timed]| pair[0].ack.first_seq + pair[0].ack.count == pair[1].ack.first_seq;
+    ensure!(timed.windows(2).all(follows), "the acknowledged sequence numbers are not dense");
+    let trades: u64 = timed.iter().map(|timed| timed.ack.count).sum();
+    let elections = term().context("no node answers")? - first_term;
+    println!(
+        "{:.0} trades/s acknowledged, {elections} elections",
+        trades as f64 / started.elapsed().as_secs_f64()
+    );
+    report("due to acknowledged", timed.iter().map(|timed| (timed.came_ns - timed.due_ns, timed.ack.count)));
+    let mut first_acks = BTreeMap::new();
+    for Timed { ack, came_ns, .. } in &timed {
+        let first = first_acks.entry(Epoch(ack.epoch)).or_insert(*came_ns);
+        *first = *came_ns.min(first);
+    }
+    report(
+        "epoch's end to acknowledged",
+        first_acks.iter().map(|(epoch, came)| (came - feed.end_ns(*epoch), 1)),
+    );
+    if !strikes.is_empty() {
+        // An epoch that ends after the fault cannot have been closed by the old leader.
+        let resumed =
+            |struck: u64| first_acks.iter().find(|(epoch, _)| feed.end_ns(**epoch) > struck + 10_000_000);
+        report("fault to acknowledged", strikes.iter().filter_map(|(at, _)| Some((resumed(*at)?.1 - at, 1))));
+        report("return to all serving", strikes.iter().map(|(_, rejoined_ns)| (*rejoined_ns, 1)));
+    }
+    Ok(())
+}
