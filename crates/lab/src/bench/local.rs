@@ -14,7 +14,7 @@ use super::report::Report;
 use super::run::{Clock, MS, Run};
 use super::{faults, history, publish};
 use crate::cluster::{self, Cluster, Spec};
-use crate::market::Market;
+use crate::market::{Market, MarketSpec};
 use crate::swarm::{Crowd, Swarm, Visit};
 use crate::workload::{Action, Target, Workload};
 
@@ -108,7 +108,9 @@ pub fn run(
 }
 
 fn start(workload: &Workload, spec: &Spec) -> Result<(Cluster, Ledger)> {
-    let (market, mut ledger) = (Market::new(&workload.market, workload.seed)?, Ledger::default());
+    // The bursts come after the start, which is not known yet.
+    let calm = MarketSpec { burst: Vec::new(), ..workload.market.clone() };
+    let (market, mut ledger) = (Market::new(&calm, workload.seed)?, Ledger::default());
     let cluster = Cluster::start_with(spec, |dir, mut topology| {
         topology.genesis_ns = Some(history::genesis_ns(workload.history, spec.epoch_ms * MS));
         tickproof_exchange::init_with_history(dir, &topology, |feed, forest, signer| {
