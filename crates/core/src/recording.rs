@@ -51,8 +51,8 @@ pub(crate) struct Recorder {
 }
 
 /// Any query may be proven, so an edited one can verify too. This only catches damage.
-fn checksum(first: Epoch, text: &str) -> Digest {
-    Digest::of(Tag::Name, &[&first.to_bytes(), text.as_bytes()].concat())
+fn checksum(id: u32, first: Epoch, text: &str) -> Digest {
+    Digest::of(Tag::Name, &[&id.to_le_bytes(), &first.to_bytes()[..], text.as_bytes()].concat())
 }
 
 impl Recorder {
@@ -69,7 +69,7 @@ impl Recorder {
             out.put_varint(id.into());
             first.encode(out);
             out.put_blob(text.as_bytes());
-            checksum(first, text).encode(out);
+            checksum(id, first, text).encode(out);
         });
     }
 
@@ -198,7 +198,7 @@ impl Replay {
 
     fn read_query(&mut self, reader: &mut Reader<'_>) -> Result<Entry, RecordingError> {
         let (id, first, text) = (reader.varint32()?, Epoch::decode(reader)?, reader.text()?);
-        if Digest::from_bytes(reader.rest())? != checksum(first, text) || self.queries.contains_key(&id) {
+        if Digest::from_bytes(reader.rest())? != checksum(id, first, text) || self.queries.contains_key(&id) {
             return Err(Malformed("a damaged query").into());
         }
         let query = text.parse()?;

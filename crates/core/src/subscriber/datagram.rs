@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Subscriber;
 use super::event::{Action, LinkId};
 use super::link::{Link, Proven, Stream};
-use super::timing::{KNOCK_BACKOFF, Nanos, nanos};
+use super::timing::{KNOCK_BACKOFF, Nanos, REPAIR_AFTER, nanos};
 use crate::Rejection;
 use crate::wire::{
     DatagramTag, KNOCK_EVERY, MAX_DATAGRAM_BYTES, Method, Reply, Request, Ticket, Update, knock, split_frame,
@@ -144,13 +144,17 @@ impl Subscriber {
         }
         self.wake_at = self.wake_at.min(*at);
 
-        if self.links[link].takes_datagrams() {
-            for stream in 0..self.links[link].streams().len() {
-                let stream = self.links[link].streams()[stream];
-                let slot = &self.slots[self.slot(stream.query)];
-                if !slot.asked_again && self.is_due(slot.repair_at(&self.clock, now), now) {
-                    self.ask_again(link, stream);
-                }
+        if !self.links[link].takes_datagrams() {
+            return;
+        }
+        // Asking would only double an update that is arriving, or trouble a relay that has said it has none.
+        let Link { inbox, heard_at, stalled_until, .. } = &self.links[link];
+        let not_before = if inbox.is_empty() { *stalled_until } else { heard_at + REPAIR_AFTER };
+        for stream in 0..self.links[link].streams().len() {
+            let stream = self.links[link].streams()[stream];
+            let slot = &self.slots[self.slot(stream.query)];
+            if !slot.asked_again && self.is_due(slot.repair_at(&self.clock, now).max(not_before), now) {
+                self.ask_again(link, stream);
             }
         }
     }

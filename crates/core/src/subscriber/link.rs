@@ -25,8 +25,8 @@ pub(super) struct Link {
     pub has_answered: bool,
     /// Whether it has brought a verified update.
     pub has_served: bool,
-    /// Whether it has said, since its last head, that its upstream is quiet.
-    pub stalled: bool,
+    /// Its notice that its upstream is quiet holds until a little after its next head.
+    pub stalled_until: Nanos,
     /// When to look for another relay although this one still serves.
     pub leave_at: Nanos,
     pub datagrams: Option<Box<Datagrams>>,
@@ -63,7 +63,7 @@ impl Link {
             nonce: None,
             has_answered: false,
             has_served: false,
-            stalled: false,
+            stalled_until: 0,
             leave_at: NEVER,
             datagrams: None,
             streams: Vec::new(),

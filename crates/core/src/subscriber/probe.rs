@@ -10,7 +10,8 @@ use super::link::Link;
 use super::random::Random;
 use super::slot::{Slot, Standing};
 use super::timing::{
-    CALM, DRAIN_SPREAD, JITTER, NEVER, NEXT_PROBE, Nanos, PATIENCE, PROBE_BACKOFF, STALLED_PATIENCE,
+    CALM, DRAIN_SPREAD, JITTER, LAST_CHANCE, NEVER, NEXT_PROBE, Nanos, PATIENCE, PROBE_BACKOFF,
+    STALLED_PATIENCE,
 };
 use crate::Epoch;
 use crate::wire::Request;
@@ -24,6 +25,7 @@ pub(super) struct Probing {
     next_at: Nanos,
     /// Probes since the last calm spell.
     round: u8,
+    /// Drawn once. A new draw could make a result that was overdue no longer so.
     jitter: Nanos,
 }
 
@@ -99,7 +101,7 @@ impl Subscriber {
     fn count_probe(&mut self, now: Nanos) {
         let probing = &mut self.probing;
         if now > probing.next_at + CALM {
-            (probing.round, probing.jitter) = (0, self.random.below(JITTER));
+            probing.round = 0;
         }
         if usize::from(probing.round) < MAX_PROBES {
             probing.next_at = now + NEXT_PROBE;
@@ -111,8 +113,13 @@ impl Subscriber {
 
     fn overdue_at(&self, slot: &Slot, current: &Link, now: Nanos) -> Nanos {
         let jitter = self.probing.jitter;
-        let postponed = if current.stalled { STALLED_PATIENCE + 2 * jitter } else { 0 };
-        slot.overdue_at(PATIENCE + postponed, &self.clock, now) + jitter
+        let usual = slot.overdue_at(PATIENCE, &self.clock, now) + jitter;
+        if now >= current.stalled_until || slot.standing != Standing::Asked {
+            return usual;
+        }
+        // The notice is unproven, so it must leave time to move before the query is stale.
+        let last_chance = slot.stale_at(&self.clock, now) - LAST_CHANCE - jitter / 4;
+        (usual + STALLED_PATIENCE + 2 * jitter).min(last_chance).min(current.stalled_until).max(usual)
     }
 
     fn nonce_overdue_at(&self, current: &Link) -> Nanos {
@@ -160,11 +167,14 @@ impl Subscriber {
 
     /// A probe has delivered what the current link has not. Returns its new place.
     pub(super) fn win_trial(&mut self, probe: usize, slot: usize, now: Nanos) -> usize {
-        let reason = match self.slots[slot].standing {
-            _ if self.is_leaving(now) => "it is leaving the network",
-            Standing::Refused { .. } => "it refused a query",
-            _ => "a result was overdue",
-        };
+        if matches!(self.slots[slot].standing, Standing::Refused { .. }) {
+            // The new relay may refuse another query, and the two must not pass the subscriber back and forth at once.
+            let next_at = self.probing.next_at;
+            let link = self.take_over(probe, "it refused a query", now);
+            self.probing.next_at = next_at;
+            return link;
+        }
+        let reason = if self.is_leaving(now) { "it is leaving the network" } else { "a result was overdue" };
         self.take_over(probe, reason, now)
     }
 

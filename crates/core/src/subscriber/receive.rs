@@ -6,7 +6,7 @@ use super::Subscriber;
 use super::connect::Fault;
 use super::event::{Event, LinkId};
 use super::link::{Proven, Stream};
-use super::timing::{Nanos, SECOND, nanos};
+use super::timing::{NEVER, Nanos, RESUME_GRACE, SECOND, nanos};
 use crate::codec::Malformed;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Request, Update, split_frame};
 use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof};
@@ -101,7 +101,7 @@ impl Subscriber {
             Reply::Time { spread, proof } => self.read_time(link, spread, &proof, now)?,
             Reply::Refused { id, refusal, reason } => self.read_refusal(link, id, refusal, reason, now),
             Reply::Relays(list) => self.relays.offer(&list, self.keyring.feed())?,
-            Reply::Stalled => self.links[link].stalled = true,
+            Reply::Stalled => self.links[link].stalled_until = NEVER,
             Reply::Ticket(ticket) => self.read_ticket(link, ticket, now),
         }
         Ok(())
@@ -124,8 +124,12 @@ impl Subscriber {
         now: Nanos,
     ) -> Result<Proven, Rejection> {
         let head = self.keyring.verify(signed)?;
-        // A head that moves the clock forward or ends a stall brings timers forward.
-        if self.clock.saw_head(head.epoch(), now) | std::mem::take(&mut self.links[link].stalled) {
+        if self.clock.saw_head(head.epoch(), now) {
+            self.tick_soon();
+        }
+        if self.links[link].stalled_until == NEVER {
+            // The results behind this head may take a few more reads.
+            self.links[link].stalled_until = now + RESUME_GRACE;
             self.tick_soon();
         }
         self.links[link].has_answered = true;
@@ -178,6 +182,10 @@ impl Subscriber {
         let proven = state.head.ok_or(Malformed("an update before any head"))?;
         let (slot, known) = self.place(stream);
         if state.takes_datagrams() {
+            // The first update over the connection ends the wait for it.
+            if std::mem::replace(&mut self.slots[slot].streamed_at, now) > now {
+                self.tick_soon();
+            }
             self.apply_unordered(link, stream, &proven, update, length, now)
         } else if state.current || known == stream.from {
             self.apply(link, slot, &proven, update, length, now)

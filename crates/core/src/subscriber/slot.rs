@@ -30,8 +30,10 @@ pub(super) struct Slot {
     pub refusals: u8,
     /// Of the relays that refused, those which said that waiting will not help.
     pub refused_for_good: Vec<Arc<str>>,
+    /// When it last had an update over the connection, or should have its first.
+    pub streamed_at: Nanos,
     added_at: Nanos,
-    advanced_at: Nanos,
+
     /// However late its next result is, it is not overdue before this.
     grace: Nanos,
 }
@@ -64,7 +66,7 @@ impl Slot {
             refusals: 0,
             refused_for_good: Vec::new(),
             added_at: now,
-            advanced_at: now,
+            streamed_at: now,
             grace: now + clock.prompt(),
         })
     }
@@ -102,6 +104,7 @@ impl Slot {
     /// Gives a relay time to start on it.
     pub fn grant_grace(&mut self, now: Nanos) {
         self.grace = now + self.longest_grace();
+        self.streamed_at = self.grace;
     }
 
     /// Notes a verified update that covered `span`. A relay that gains on the feed quickly enough earns grace
@@ -109,7 +112,7 @@ impl Slot {
     pub fn advanced(&mut self, span: Nanos, now: Nanos) {
         let pace = if self.is_joining() { FIRST_WINDOW_PACE } else { CATCH_UP_PACE };
         self.grace = (self.grace.max(now - JOIN_GRACE) + span / pace).min(now + self.longest_grace());
-        (self.advanced_at, self.asked_again, self.refusals) = (now, false, 0);
+        (self.asked_again, self.refusals) = (false, 0);
         self.refused_for_good = Vec::new();
     }
 
@@ -124,11 +127,11 @@ impl Slot {
         }
     }
 
-    /// When to take it that the datagram with its next result was lost. A relay that is behind or catching up
-    /// is late with everything, so the time since its last update counts too.
+    /// When to take it that the datagram with its next result was lost. A catch-up is late with everything,
+    /// so the time since its last piece counts too.
     pub fn repair_at(&self, clock: &Clock, now: Nanos) -> Nanos {
         let arrival = self.due().and_then(|due| clock.arrival(due, now));
-        arrival.map_or(NEVER, |arrival| arrival.max(self.advanced_at) + REPAIR_AFTER)
+        arrival.map_or(NEVER, |arrival| arrival.max(self.streamed_at) + REPAIR_AFTER)
     }
 
     /// When it turns stale, unless a result comes first.

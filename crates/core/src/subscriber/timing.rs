@@ -39,9 +39,10 @@ pub(super) const PROMPT: Nanos = 300 * MS;
 pub(super) const PATIENCE: Nanos = 300 * MS;
 /// A random part of this is added, so that a relay's subscribers do not all probe at once.
 pub(super) const JITTER: Nanos = 200 * MS;
-/// Added after a notice that the upstream has stalled, with twice more the jitter. It outlasts an election,
-/// and leaves half a second to move before anything is stale.
+/// Added after a notice that the upstream has stalled, with twice more the jitter. It outlasts an election.
 pub(super) const STALLED_PATIENCE: Nanos = 600 * MS;
+/// Such a notice never postpones a probe past this long before the query turns stale.
+pub(super) const LAST_CHANCE: Nanos = 40 * MS;
 /// What a relay gets to answer a resume, or to go on with a catch-up.
 pub(super) const RESUME_GRACE: Nanos = 400 * MS;
 /// What it gets for each piece of a first window, which may have to come from disk.
