@@ -1,0 +1,140 @@
+//! How soon crowds of subscribers move, where to, and when they do not. All times are simulated.
+
+use std::time::Duration;
+
+use tickproof_core::subscriber::Choice;
+
+use crate::network::{Network, TABLE, User, VWAP, end_of, ms};
+
+const EVERY_SECOND: &str = "SELECT vwap FROM trades WHERE symbol = 'GOLD' WINDOW 2s EVERY 1s";
+
+/// Subscribers spread over the relays and over a second. One in five is due every epoch.
+fn crowd(seed: u64, relays: usize, users: usize) -> Network {
+    let mut network = Network::seeded(seed, relays);
+    network.options.choice = Choice::Spread;
+    network.run(3000);
+    for _ in 0..10 {
+        (0..users / 10).for_each(|user| _ = network.join(&[if user % 5 == 0 { VWAP } else { EVERY_SECOND }]));
+        network.run(100);
+    }
+    network.run(1500);
+    network
+}
+
+fn connections(network: &Network) -> usize {
+    network.relays.iter().map(|relay| relay.counts.connections).sum()
+}
+
+/// The sorted longest waits of the subscribers that moved, or of those that stayed.
+fn waits(network: &Network, moved: bool) -> Vec<Duration> {
+    let users = network.users.iter().filter(|user| user.switches().is_empty() != moved);
+    let mut waits: Vec<_> = users.map(|user| user.longest_wait(0)).collect();
+    waits.sort();
+    waits
+}
+
+#[test]
+fn subscribers_spread_evenly_also_when_neighbouring_relays_die() {
+    let mut network = crowd(0, 6, 600);
+    assert!(network.relays.iter().all(|relay| (70..130).contains(&relay.connections())));
+    (0..3).for_each(|relay| network.kill(relay));
+    network.run(2000);
+    network.assert_well();
+    assert!(network.relays[3..].iter().all(|relay| (165..235).contains(&relay.connections())));
+    assert!(waits(&network, true).pop().unwrap() < ms(100));
+}
+
+#[test]
+fn half_of_the_relays_freeze_and_all_move_within_a_second() {
+    let mut network = crowd(0, 6, 300);
+    (0..3).for_each(|relay| network.conduct(relay).frozen = true);
+    network.run(2500);
+    network.assert_well();
+    assert!(waits(&network, true).pop().unwrap() < ms(1000));
+}
+
+#[test]
+fn a_relay_that_loses_its_upstream_is_left_before_anything_is_stale() {
+    let mut network = crowd(0, 2, 100);
+    network.conduct(0).cut_off_at = Some(network.now());
+    network.run(3000);
+    network.assert_well();
+    assert!(network.users.iter().all(|user| user.relay() == Some(1)));
+
+    assert!(network.users.iter().all(|user| user.stales(0).is_empty()));
+}
+
+#[test]
+fn an_election_causes_no_probe_and_without_the_relays_notice_next_to_no_move() {
+    for hides_stalls in [false, true] {
+        let mut network = crowd(0, 4, 200);
+        (0..4).for_each(|relay| network.conduct(relay).hides_stalls = hides_stalls);
+        network.exchange.down = true;
+        network.run(700);
+        network.exchange.down = false;
+        network.run(1500);
+        network.assert_well();
+        assert!(network.users.iter().all(|user| user.stales(0).is_empty()));
+        assert!(waits(&network, true).len() <= 2);
+        assert_eq!(connections(&network) > 200, hides_stalls);
+    }
+}
+
+#[test]
+fn first_results_come_at_once_or_spread_as_far_as_a_relay_may_ask() {
+    for (spread, phases) in [(0, 1), (4, 4), (255, 10)] {
+        let mut network = Network::new(1);
+        network.conduct(0).spread = spread;
+        (0..100)
+            .for_each(|_| _ = network.join(&[TABLE, VWAP, "SELECT count FROM trades WINDOW 1s EVERY 1m"]));
+        let joined_at = network.now();
+        network.run(1200);
+        for (id, phases) in [(0, phases), (1, 1), (2, phases)] {
+            let first = |user: &User| end_of(user.results(id)[0].epoch()) - joined_at;
+            let firsts: std::collections::BTreeSet<_> = network.users.iter().map(first).collect();
+            assert!(firsts.into_iter().eq((1..=phases).map(|epochs| ms(100 * epochs))));
+        }
+    }
+}
+
+/// Each relay is one core that takes 40 µs for a connection and 10 µs for a write.
+#[test]
+#[ignore = "a measurement: cargo test --release -p tickproof-lab --test subscriber -- --ignored --nocapture"]
+fn measure_forty_thousand_displaced() {
+    type Fault = fn(&mut Network);
+    fn pause(network: &mut Network, hides_stalls: bool) {
+        (0..6).for_each(|relay| network.conduct(relay).hides_stalls = hides_stalls);
+        network.exchange.down = true;
+        network.run(700);
+        network.exchange.down = false;
+    }
+    let faults: [(&str, Fault); 4] = [
+        ("3 of 6 killed", |network| (0..3).for_each(|relay| network.kill(relay))),
+        ("3 of 6 frozen", |network| (0..3).for_each(|relay| network.conduct(relay).frozen = true)),
+        ("700 ms election", |network| pause(network, false)),
+        ("700 ms election, no notice", |network| pause(network, true)),
+    ];
+    let measure = |(name, fault): (&str, Fault)| {
+        let mut network = crowd(1, 6, 80_000);
+        for relay in &mut network.relays {
+            (relay.conduct.accept_cost, relay.conduct.write_cost) =
+                (Duration::from_micros(40), Duration::from_micros(10));
+        }
+        let before = connections(&network);
+        fault(&mut network);
+        network.run(4000);
+        let summary = |waits: Vec<Duration>| {
+            let at = |percent: usize| {
+                waits.get(waits.len().saturating_sub(1) * percent / 100).map_or(0, Duration::as_millis)
+            };
+            format!("{} (p50 {}, p99 {}, max {} ms)", waits.len(), at(50), at(99), at(100))
+        };
+        let (moved, stayed) = (summary(waits(&network, true)), summary(waits(&network, false)));
+        let stale = network.users.iter().filter(|user| !user.stales(0).is_empty()).count();
+        println!(
+            "{name}: moved {moved}, stayed {stayed}, {} connections, {stale} stale",
+            connections(&network) - before
+        );
+    };
+    std::thread::scope(|scope| faults.into_iter().for_each(|fault| _ = scope.spawn(move || measure(fault))));
+}

@@ -1,0 +1,10 @@
+//! Real subscribers and real proofs, on a simulated network under a fake clock.
+
+mod datagrams;
+mod failover;
+mod freshness;
+mod network;
+mod order;
+mod recording;
+mod refusals;
+mod simulation;
