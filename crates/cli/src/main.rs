@@ -10,6 +10,7 @@ mod progress;
 mod seconds;
 mod show;
 mod signals;
+mod survey;
 mod trade_file;
 
 use std::process::ExitCode;

@@ -35,4 +35,4 @@ pub use init::{DEFAULT_KEY_LIFE, init, init_with_history};
 pub use node::{Node, Options};
 pub use operator::Operator;
 pub use peer::{Member, NodeId};
-pub use topology::{NodeAddresses, Topology};
+pub use topology::{NodeAddresses, Topology, check_address};

@@ -125,8 +125,14 @@ impl Operator {
         self.path.with_file_name("")
     }
 
-    fn edit_feed_file(&self, edit: impl FnOnce(&mut FeedFile)) -> Result<()> {
-        let mut feed = files::read_toml(&self.dir().join(FEED_FILE))?;
+    /// The `feed.toml` beside `operator.toml`.
+    pub fn feed_file(&self) -> Result<FeedFile> {
+        files::read_toml(&self.dir().join(FEED_FILE))
+    }
+
+    /// Changes that file, all at once or not at all.
+    pub fn edit_feed_file(&self, edit: impl FnOnce(&mut FeedFile)) -> Result<()> {
+        let mut feed = self.feed_file()?;
         edit(&mut feed);
         files::replace_feed_file(&self.dir(), &feed)
     }

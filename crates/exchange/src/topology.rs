@@ -91,7 +91,7 @@ impl Topology {
             "list 1 to {MAX_NODES} [[exchange]] nodes; 3 or 5 are usual"
         );
         self.exchange.iter().try_for_each(NodeAddresses::check)?;
-        self.relays.iter().try_for_each(|address| check_address(address))?;
+        self.relays.iter().try_for_each(|address| check_address(tickproof_feed::wire::endpoint(address)))?;
         let mut seen = BTreeSet::new();
         for address in self.exchange.iter().flat_map(|node| [&node.address, &node.feed]).chain(&self.relays) {
             ensure!(seen.insert(address), "{address} is listed twice");
@@ -100,10 +100,14 @@ impl Topology {
     }
 }
 
-fn check_address(address: &str) -> Result<()> {
+/// Checks that `address` has the form `host:port`.
+pub fn check_address(address: &str) -> Result<()> {
     let parts = address.rsplit_once(':');
-    let valid =
-        parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0));
+    let valid = parts.is_some_and(|(host, port)| {
+        !host.is_empty()
+            && host.chars().all(|c| c.is_ascii_alphanumeric() || "-_.:[]%".contains(c))
+            && port.parse::<u16>().is_ok_and(|port| port != 0)
+    });
     ensure!(valid, "{address:?} is not an address such as exchange-0.example.com:7000");
     Ok(())
 }

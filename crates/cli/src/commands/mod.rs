@@ -12,6 +12,8 @@ mod members;
 mod publish;
 mod publishers;
 mod relay;
+mod relays;
+mod status;
 mod up;
 mod verify;
 mod watch;
@@ -46,6 +48,8 @@ commands! {
     Bench => bench,
     Init => init,
     Exchange => exchange,
+    Status => status,
+    Relays => relays,
     Keys => keys,
     Publishers => publishers,
     Members => members,

@@ -1,0 +1,227 @@
+//! `tickproof status`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use serde::Serialize;
+use tickproof_core::{Delegation, Epoch, FeedFile, Keyring};
+use tickproof_exchange::{NodeStatus, Operator};
+use tickproof_feed::{CallError, Report};
+
+use crate::show::harmless;
+use crate::survey::{newest_list, survey};
+
+/// A node that trails by more than this, or a feed that is older, cannot give fresh results.
+const MAX_LAG: Duration = Duration::from_secs(2);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// Show how the exchange nodes and the relays are doing. Exits with 1 if there is a warning
+#[derive(clap::Args)]
+pub struct Args {
+    /// The feed's public file
+    #[arg(long, value_name = "FILE", required_unless_present = "operator", conflicts_with = "operator")]
+    feed: Option<PathBuf>,
+    /// operator.toml, in place of --feed: also shows the leader, and what each member waits for
+    #[arg(long, value_name = "FILE")]
+    operator: Option<PathBuf>,
+    /// Warn when the signing key's delegation ends within this many days
+    #[arg(long, value_name = "DAYS", default_value_t = 30)]
+    warn_days: u32,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Status {
+    /// The newest epoch for which some node showed a genuine head.
+    epoch: Option<Epoch>,
+    key_serial: Option<u32>,
+    key_days_left: Option<f64>,
+    nodes: Vec<Node>,
+    members: Vec<Member>,
+    warnings: Vec<String>,
+}
+
+#[derive(Default, Serialize)]
+struct Node {
+    role: &'static str,
+    address: String,
+    epoch: Option<Epoch>,
+    depth: Option<u8>,
+    followers: Option<u64>,
+    missing_files: Option<u64>,
+    problem: Option<String>,
+    #[serde(skip)]
+    key: Option<Delegation>,
+}
+
+#[derive(Serialize)]
+struct Member {
+    address: String,
+    name: Option<String>,
+    leading: bool,
+    trades: Option<u64>,
+    problem: Option<String>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let operator = args.operator.map(Operator::load).transpose()?;
+    let file = match (&operator, args.feed) {
+        (Some(operator), _) => operator.feed_file()?,
+        (None, path) => tickproof_client::load_feed(path.expect("the parser requires one of the two"))?,
+    };
+    let members = async { if let Some(operator) = &operator { operator.status().await } else { Vec::new() } };
+    let (members, first) = tokio::join!(members, survey(file.feed, &file.upstreams, None));
+    let relays = newest_list(&file.feed, &first).map_or(&file.relays, |list| &list.relays);
+
+    // All are asked at one moment, so that their epochs compare.
+    let (addresses, now_ns) =
+        ([&file.upstreams[..], relays].concat(), jiff::Timestamp::now().as_nanosecond());
+    let reports = survey(file.feed, &addresses, None).await;
+    let node = |(index, (address, report))| {
+        Node::new(if index < file.upstreams.len() { "exchange" } else { "relay" }, address, report, &file)
+    };
+    let mut status = Status {
+        nodes: addresses.into_iter().zip(reports).enumerate().map(node).collect(),
+        members: members.into_iter().map(Member::new).collect(),
+        ..Status::default()
+    };
+    status.judge(&file, u64::try_from(now_ns)?, DAY * args.warn_days);
+    if args.json {
+        outln!("{}", serde_json::to_string(&status)?)?
+    } else {
+        status.print()?
+    }
+    match status.warnings.len() {
+        0 => Ok(()),
+        1 => bail!("there is a warning"),
+        count => bail!("there are {count} warnings"),
+    }
+}
+
+impl Node {
+    fn new(role: &'static str, address: String, report: Result<Report, CallError>, file: &FeedFile) -> Self {
+        let mut node = Self { role, address, ..Self::default() };
+        node.problem = node.read(report, file).err();
+        node
+    }
+
+    fn read(&mut self, report: Result<Report, CallError>, file: &FeedFile) -> Result<(), String> {
+        let report = report.map_err(|error| format!("no answer: {error}"))?;
+        (self.depth, self.followers) = (report.depth, Some(report.followers));
+        self.missing_files = Some(report.missing_files);
+        let (delegation, head) = report.newest.ok_or("it has no epoch yet")?;
+        let mut keyring = Keyring::new(file.feed, file.lowest_serial);
+        let head = keyring.admit(&delegation).and_then(|()| keyring.verify(&head));
+        self.epoch = Some(head.map_err(|rejection| format!("its head is rejected: {rejection}"))?.epoch());
+        self.key = Some(delegation);
+        Ok(())
+    }
+}
+
+impl Member {
+    fn new((address, status): (String, Result<NodeStatus>)) -> Self {
+        let known = status.as_ref().ok();
+        Self {
+            address,
+            name: known.map(|status| format!("exchange-{}", status.id)),
+            leading: known.is_some_and(|status| status.leading),
+            trades: known.map(|status| status.trades),
+            problem: status
+                .map_or_else(|error| Some(format!("no answer: {error:#}")), |status| status.waiting),
+        }
+    }
+}
+
+impl Status {
+    fn judge(&mut self, FeedFile { feed, .. }: &FeedFile, now_ns: u64, key_notice: Duration) {
+        let between = |from_ns: u64, to_ns: u64| Duration::from_nanos(to_ns.saturating_sub(from_ns));
+        let newest =
+            self.nodes.iter().filter_map(|node| node.epoch.zip(node.key)).max_by_key(|(epoch, _)| *epoch);
+        if let Some((epoch, key)) = newest {
+            for node in &mut self.nodes {
+                let lag = node.epoch.map(|own| between(feed.end_ns(own), feed.end_ns(epoch)));
+                if let Some(lag) = lag.filter(|lag| *lag > MAX_LAG) {
+                    node.problem = Some(format!("it is {:.1} s behind", lag.as_secs_f64()));
+                }
+            }
+            let age = between(feed.end_ns(epoch), now_ns);
+            if age > MAX_LAG {
+                let age = age.as_secs_f64();
+                self.warnings.push(format!("the newest epoch ended {age:.1} s ago, by this machine's clock"));
+            }
+            let left = between(feed.end_ns(epoch), feed.end_ns(key.last));
+            let days = left.div_duration_f64(DAY);
+            if left < key_notice {
+                self.warnings.push(format!(
+                    "the feed halts in {days:.1} days, when signing key {} ends: run `tickproof keys rotate`",
+                    key.serial
+                ));
+            }
+            (self.epoch, self.key_serial, self.key_days_left) = (Some(epoch), Some(key.serial), Some(days));
+        }
+        if !self.members.is_empty() && !self.members.iter().any(|member| member.leading) {
+            self.warnings.push("the exchange has no leader".into());
+        }
+        let nodes = self.nodes.iter().map(|node| (node.role, &node.address, &node.problem));
+        let members = self.members.iter().map(|member| ("member", &member.address, &member.problem));
+        let problems = members
+            .chain(nodes)
+            .filter_map(|(role, address, problem)| Some(format!("{role} {address}: {}", problem.as_ref()?)));
+        self.warnings.extend(problems);
+    }
+
+    fn print(&self) -> Result<()> {
+        fn cell(value: Option<impl ToString>) -> String {
+            value.map_or("-".into(), |value| value.to_string())
+        }
+        if let (Some(epoch), Some(serial), Some(days)) = (self.epoch, self.key_serial, self.key_days_left) {
+            outln!("epoch {epoch}, signed by key {serial}, which lasts {days:.1} more days\n")?;
+        }
+        let state = |problem: &Option<String>| if problem.is_some() { "WARNING" } else { "ok" }.to_owned();
+        if !self.members.is_empty() {
+            let rows = self.members.iter().map(|member| {
+                let role = member.name.as_ref().map(|_| if member.leading { "leader" } else { "follower" });
+                [
+                    cell(member.name.as_ref()),
+                    member.address.clone(),
+                    cell(role),
+                    cell(member.trades),
+                    state(&member.problem),
+                ]
+            });
+            table(["MEMBER", "ADDRESS", "ROLE", "TRADES", "STATE"], rows)?;
+            outln!("")?;
+        }
+        let rows = self.nodes.iter().map(|node| {
+            let Node { role, address, epoch, depth, followers, missing_files, problem, .. } = node;
+            let (role, address) = (role.to_string(), address.clone());
+            [
+                role,
+                address,
+                cell(*epoch),
+                cell(*depth),
+                cell(*followers),
+                cell(*missing_files),
+                state(problem),
+            ]
+        });
+        table(["NODE", "ADDRESS", "EPOCH", "DEPTH", "FOLLOWERS", "MISSING FILES", "STATE"], rows)?;
+        Ok(self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))?)
+    }
+}
+
+fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> Result<()> {
+    let rows = rows.map(|row| row.map(|cell| harmless(&cell).into_owned()));
+    let rows: Vec<[String; N]> = [header.map(String::from)].into_iter().chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let widths: [usize; N] = std::array::from_fn(width);
+    for row in &rows {
+        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        outln!("{}", line.trim_end())?;
+    }
+    Ok(())
+}

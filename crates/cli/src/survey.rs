@@ -1,0 +1,40 @@
+//! Asks many nodes about themselves at once.
+
+use std::sync::Arc;
+
+use tickproof_core::{Feed, RelayList};
+use tickproof_feed::{CallError, Report, inspect, offer_relays};
+use tokio::sync::Semaphore;
+
+/// Connections open at once: well under the usual limit of 1,024 files.
+const MAX_CALLS: usize = 256;
+
+/// The report of the node at each address, after it was offered `list` if there is one.
+pub async fn survey(
+    feed: Feed,
+    addresses: &[String],
+    list: Option<RelayList>,
+) -> Vec<Result<Report, CallError>> {
+    let (list, turns) = (Arc::new(list), Arc::new(Semaphore::new(MAX_CALLS)));
+    let call = |address: &String| {
+        let (address, list, turns) = (address.clone(), list.clone(), turns.clone());
+        tokio::spawn(async move {
+            let _turn = turns.acquire().await;
+            match &*list {
+                Some(list) => offer_relays(&feed, &address, list).await,
+                None => inspect(&feed, &address).await,
+            }
+        })
+    };
+    let mut reports = Vec::new();
+    for call in addresses.iter().map(call).collect::<Vec<_>>() {
+        reports.push(call.await.expect("a call does not panic"));
+    }
+    reports
+}
+
+/// The newest list in `reports` that the feed's root key signed.
+pub fn newest_list<'a>(feed: &Feed, reports: &'a [Result<Report, CallError>]) -> Option<&'a RelayList> {
+    let lists = reports.iter().flatten().filter_map(|report| report.relays.as_ref());
+    lists.filter(|list| list.verify(feed).is_ok()).max_by_key(|list| list.serial)
+}
