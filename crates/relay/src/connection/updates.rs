@@ -74,7 +74,9 @@ impl Connection {
         }
         if let Some(start) = start {
             cx.pacer.sent_bytes(cx.out.len(), true, cx.now);
-            self.choose_route(reliable || start > 0, cx);
+            // An unread request may say that this update is late. Sent by datagram, it would then count as
+            // lost and be proven again, just when the relay is busiest.
+            self.choose_route(reliable || start > 0 || self.queued, cx);
         }
         // The queries that missed their turn are first in the next.
         unfinished.inspect(|index| self.queries.rotate_left(*index));
