@@ -1,0 +1,37 @@
+//! Each lying mode, through `up --lie` and `watch`.
+
+use tickproof_lab::liar::{self, Mode};
+
+use crate::support::{Scene, wait_until, watch};
+use crate::up::up;
+
+fn is_caught(mode: Mode) {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cluster, nodes) = up(dir.path(), &["--relays", "2", "--lie", &format!("0={mode}")]);
+    let [liar, honest] = [3, 4].map(|node| nodes[node].address.clone());
+    let mut scene = Scene::start(dir.path(), || watch(dir.path(), &[liar.clone(), honest.clone()], &[]));
+    scene.watch.wait_for_event("the subscriber leaves the liar", |event| {
+        event["event"] == "switched" && event["from"] == *liar && event["to"] == *honest
+    });
+    wait_until("the liar has lied", || liar::told(&dir.path().join("relay-0/orders")) > 0);
+    scene.wait_until_live();
+
+    let events = scene.finish();
+    let rejected: Vec<_> = events.iter().filter(|event| event["event"] == "rejected").collect();
+    assert!(rejected.iter().all(|event| event["relay"] == *liar), "{events:?}");
+    // Lateness and silence are no false statements, so there is nothing to reject.
+    assert!(!rejected.is_empty() || [Mode::Lag, Mode::Stall, Mode::Any].contains(&mode), "{events:?}");
+}
+
+macro_rules! modes {
+    ($($mode:ident)*) => {
+        $(#[test]
+        fn $mode() {
+            is_caught(stringify!($mode).parse().unwrap());
+        })*
+
+        const _: () = assert!([$(stringify!($mode)),*].len() == Mode::ALL.len());
+    };
+}
+
+modes!(drop forge alter replay swap skip lag stall garbage any);

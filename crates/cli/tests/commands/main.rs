@@ -1,0 +1,12 @@
+//! Runs the `tickproof` executable as a user would, against real local clusters.
+
+mod support;
+
+mod demo;
+mod faults;
+mod generate;
+mod lies;
+mod publish;
+mod up;
+mod usage;
+mod watch;

@@ -1,0 +1,140 @@
+use std::fs;
+
+use rustix::process::Signal;
+use tickproof_lab::cluster::Node;
+
+use crate::support::{Ledger, Network, wait_until};
+
+/// Checks that the feed holds the ledger's first `rows` rows and nothing else.
+#[track_caller]
+fn check_feed(network: &Network, ledger: &Ledger, rows: usize) {
+    assert_eq!(ledger.trades().len(), rows);
+    ledger.check_watch(&mut network.watch(&[0], &[]));
+}
+
+#[test]
+fn a_bad_row_anywhere_in_a_file_publishes_nothing() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 50_000);
+    fs::write(network.dir().join("bad.csv"), ledger.csv(50_000) + "TIN,1.0000000001,1,,\n").unwrap();
+    ledger
+        .publish(&["bad.csv"])
+        .refuses("bad.csv: line 50002: price \"1.0000000001\" has more than 9 decimals");
+    ledger.publish(&["trades.csv"]).succeeds();
+    check_feed(&network, &ledger, 50_000);
+}
+
+#[test]
+fn a_pipe_is_published_as_it_arrives_and_stops_at_a_bad_row() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 100);
+    let mut publish = ledger.publish(&["-"]);
+    publish.write(&ledger.csv(1));
+    wait_until("the first row is acknowledged", || ledger.acks().len() == 1);
+    publish.write(&(ledger.csv(60)[ledger.csv(1).len()..].to_string() + "TIN,x,1,,\nTIN,1,1,,\n"));
+    publish.refuses("line 62: price \"x\"");
+    check_feed(&network, &ledger, 60);
+
+    let mut short = ledger.publish(&["--resume", "-"]);
+    short.write(&ledger.csv(10));
+    short.refuses("give it from its first row");
+    let mut mended = ledger.publish(&["--resume", "-"]);
+    mended.write(&ledger.csv(100));
+    mended.succeeds();
+    check_feed(&network, &ledger, 100);
+}
+
+#[test]
+fn resuming_after_any_interruption_loses_and_repeats_nothing() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 60_000);
+    let acks = network.dir().join("acks.jsonl");
+    // The first run has nothing to resume, as after a kill before it reached the exchange.
+    let resume = || ledger.publish(&["--resume", "--rate", "2000", "trades.csv"]);
+    for cut_bytes in [0, 17, 3000] {
+        let run = resume();
+        ledger.wait_for_more();
+        ledger.wait_for_more();
+        run.killed();
+        let text = fs::read(&acks).unwrap();
+        fs::write(&acks, &text[..text.len().saturating_sub(cut_bytes)]).unwrap();
+    }
+    let run = resume();
+    ledger.wait_for_more();
+    run.signal(Signal::INT);
+    assert!(run.ends_with(130).stderr().contains("--resume"));
+
+    // The leader that took the last rows dies with the publisher.
+    let (run, leader) = (resume(), network.leader().unwrap());
+    ledger.wait_for_more();
+    network.kill(leader).unwrap();
+    run.killed();
+
+    ledger.publish(&["--resume", "trades.csv"]).succeeds();
+    ledger.publish(&["--resume", "trades.csv"]).succeeds();
+    check_feed(&network, &ledger, 60_000);
+}
+
+#[test]
+fn resuming_an_edited_file_is_refused_until_the_user_vouches_for_it() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 20_000);
+    fs::write(network.dir().join("trades.csv"), ledger.csv(19_000)).unwrap();
+    let run = ledger.publish(&["--rate", "100", "trades.csv"]);
+    ledger.wait_for_more();
+    run.killed();
+
+    fs::write(network.dir().join("trades.csv"), ledger.csv(20_000)).unwrap();
+    let message =
+        network.run(&["publish", "--to", "publisher.toml", "--resume", "trades.csv"]).ends_with(2).stderr();
+    let (_, stream) = message.trim_end().split_once("--stream ").unwrap();
+    fs::copy(network.dir().join("trades.csv"), network.dir().join("copy.csv")).unwrap();
+    ledger.publish(&["--resume", "copy.csv"]).refuses("not the interrupted run's");
+    ledger.publish(&["--resume", "--stream", stream, "trades.csv"]).succeeds();
+    check_feed(&network, &ledger, 20_000);
+}
+
+#[test]
+fn publishing_a_file_again_makes_new_trades() {
+    let network = Network::start(0);
+    let ledger = Ledger::new(network.dir(), 10);
+    ledger.publish(&["trades.csv"]).succeeds();
+    ledger.publish(&["trades.csv"]).succeeds();
+    let seqs: Vec<_> = ledger.acks().iter().map(|ack| ack["seq"].as_u64().unwrap()).collect();
+    assert_eq!(seqs, Vec::from_iter(11..=20));
+}
+
+#[test]
+fn the_rate_is_a_ceiling() {
+    let network = Network::start(0);
+    let ledger = Ledger::new(network.dir(), 201);
+    let started = std::time::Instant::now();
+    ledger.publish(&["--rate", "100", "trades.csv"]).succeeds();
+    assert!(started.elapsed().as_secs() >= 2);
+    assert_eq!(ledger.trades().len(), 201);
+}
+
+#[test]
+fn without_a_quorum_nothing_is_acknowledged_and_the_exit_code_says_so() {
+    let network = Network::start(0);
+    let ledger = Ledger::new(network.dir(), 10);
+    let impatient =
+        fs::read_to_string(network.publisher_path()).unwrap().replace("patience_s = 120", "patience_s = 1");
+    fs::write(network.publisher_path(), impatient).unwrap();
+    (0..2).for_each(|node| network.kill(Node::Exchange(node)).unwrap());
+    assert!(ledger.publish(&["trades.csv"]).ends_with(1).stderr().contains("no exchange node took trades"));
+    assert!(ledger.acks().is_empty());
+}
+
+#[test]
+fn a_spreadsheet_export_is_read_with_columns() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = "\u{feff}Negócios\r\n\r\nCódigo;Preço;Qtd\r\nDI1;14,890;50\r\nETR;4399,000;1\r\n";
+    fs::write(dir.path().join("export.txt"), file).unwrap();
+    let run = |flags: &[&str]| {
+        crate::support::tickproof(dir.path(), &[&["publish", "--dry-run", "export.txt"], flags].concat())
+    };
+    run(&[]).refuses("--columns symbol=NAME,price=NAME,qty=NAME");
+    let clean = run(&["--columns", "symbol=código,price=Preço,qty=Qtd"]).succeeds().stdout();
+    assert_eq!(clean, "symbol,price,qty,side,ref\nDI1,14.89,50,,\nETR,4399,1,,\n");
+}

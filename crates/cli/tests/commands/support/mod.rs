@@ -1,0 +1,92 @@
+//! What the tests share. They wait for events, not for times, and assert nothing about speed.
+
+mod ledger;
+mod run;
+mod scene;
+
+use std::ops::Deref;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use tickproof_lab::cluster::{Cluster, Node, Spec};
+
+pub use self::ledger::{Ledger, QUERIES, results};
+pub use self::run::{PROGRAM, Run, tickproof};
+pub use self::scene::Scene;
+
+/// How long anything may take before it counts as hung.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A cluster in a temporary folder.
+pub struct Network {
+    cluster: Cluster,
+    dir: TempDir,
+}
+
+impl Network {
+    /// Three exchange nodes and honest relays.
+    pub fn start(relays: usize) -> Self {
+        Self::with(|spec| spec.relays = relays)
+    }
+
+    pub fn with(change: impl FnOnce(&mut Spec)) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut spec = Spec::new(PROGRAM, dir.path());
+        change(&mut spec);
+        Self { cluster: Cluster::start(&spec).unwrap(), dir }
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Starts `tickproof` in the cluster's folder.
+    pub fn run(&self, args: &[&str]) -> Run {
+        tickproof(self.dir(), args)
+    }
+
+    pub fn relay(&self, number: usize) -> String {
+        self.node(Node::Relay(number)).address
+    }
+
+    /// Starts `watch --json` on [`QUERIES`], trying these relays in order.
+    pub fn watch(&self, relays: &[usize], flags: &[&str]) -> Run {
+        let relays: Vec<_> = relays.iter().map(|relay| self.relay(*relay)).collect();
+        watch(self.dir(), &relays, flags)
+    }
+}
+
+impl Deref for Network {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Drop for Network {
+    /// Shows the nodes' logs after a failure.
+    fn drop(&mut self) {
+        for node in self.nodes().iter().filter(|_| std::thread::panicking()) {
+            let log = std::fs::read_to_string(self.dir().join(&node.name).join("log"));
+            eprintln!("--- {}\n{}", node.name, log.unwrap_or_default());
+        }
+    }
+}
+
+/// Starts `watch --json` on [`QUERIES`] in a cluster's folder.
+pub fn watch(dir: &Path, relays: &[String], flags: &[&str]) -> Run {
+    let mut args = vec!["watch", "--feed", "feed.toml", "--json"];
+    args.extend(relays.iter().flat_map(|relay| ["--relay", relay]));
+    tickproof(dir, &[&args, flags, &QUERIES].concat())
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !done() {
+        assert!(Instant::now() < deadline, "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
