@@ -58,7 +58,7 @@ impl Process {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.info.argv[0]);
         command.args(&self.info.argv[1..]).stdout(log.try_clone()?).stderr(log);
-        let child = lifeline::attach(&mut command).spawn();
+        let child = lifeline::spawn_pausable(command);
         let child = child.with_context(|| format!("cannot run {}", self.info.argv[0]))?;
         (self.info.pid, self.child, self.paused) = (child.id(), Some(child), false);
         Ok(())
