@@ -3,11 +3,11 @@
 //! A job is one piece of one query, and a connection has one job at a time. Jobs run in order of a deadline,
 //! so a class outranks the next by a fixed time and starves nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tickproof_forest::{Prover, Stream, Unavailable, View};
 
 use crate::admission::{Class, Declined, Load};
@@ -21,6 +21,9 @@ const PATIENCE: [Duration; 3] = [Duration::ZERO, Duration::from_millis(250), Dur
 const YIELD_PER_COST: u32 = 20;
 /// How often threads look again while unsent proofs fill their memory.
 const CONGESTED_PAUSE: Duration = Duration::from_millis(5);
+/// Views held here after workers have let go of them. Freeing a page takes tens of milliseconds, and falls to
+/// whoever drops its last view.
+const KEPT_VIEWS: usize = 3;
 /// The niceness of these threads, which lets workers take the core when it is short.
 const NICENESS: i32 = 5;
 
@@ -57,7 +60,8 @@ pub(crate) struct Backlog {
 struct State {
     jobs: BTreeMap<Ticket, Job>,
     submitted: u64,
-    view: Option<Arc<View>>,
+    /// The newest last.
+    views: VecDeque<Arc<View>>,
     live: Load,
     stopped: bool,
 }
@@ -68,7 +72,8 @@ pub(crate) type Ticket = (Instant, u64);
 impl Backlog {
     pub fn new(threads: usize) -> Self {
         let live = Load::new(Instant::now());
-        let state = State { jobs: BTreeMap::new(), submitted: 0, view: None, live, stopped: false };
+        let state =
+            State { jobs: BTreeMap::new(), submitted: 0, views: VecDeque::new(), live, stopped: false };
         Self { state: Mutex::new(state), changed: Condvar::new(), threads }
     }
 
@@ -90,12 +95,12 @@ impl Backlog {
 
     /// Call this after telling the workers, so that no piece is newer than its worker's view.
     pub fn set_view(&self, view: Arc<View>) {
-        let _old = self.state.lock().view.replace(view);
+        self.state.lock().views.push_back(view);
         self.changed.notify_one();
     }
 
     pub fn view(&self) -> Option<Arc<View>> {
-        self.state.lock().view.clone()
+        self.state.lock().views.back().cloned()
     }
 
     pub fn waiting(&self) -> usize {
@@ -116,15 +121,15 @@ impl Backlog {
     fn next(&self, shared: &Shared) -> Option<(Job, Arc<View>)> {
         let mut state = self.state.lock();
         while !state.stopped {
-            match (state.view.clone(), state.jobs.first_entry()) {
-                (Some(_), Some(_)) if shared.admission.is_congested(1) => {
-                    self.changed.wait_for(&mut state, CONGESTED_PAUSE);
-                }
-                (Some(view), Some(job)) => return Some((job.remove(), view)),
-                (view, _) => {
-                    drop(view);
-                    self.changed.wait(&mut state);
-                }
+            if state.views.len() > KEPT_VIEWS {
+                let oldest = state.views.pop_front();
+                MutexGuard::unlocked(&mut state, || drop(oldest));
+            } else if state.jobs.is_empty() || state.views.is_empty() {
+                self.changed.wait(&mut state);
+            } else if shared.admission.is_congested(1) {
+                self.changed.wait_for(&mut state, CONGESTED_PAUSE);
+            } else {
+                return Some((state.jobs.pop_first()?.1, state.views.back()?.clone()));
             }
         }
         None
