@@ -37,7 +37,8 @@ pub struct NodeFile {
     pub(crate) vault_key: Secret,
     /// What it binds, and where others reach it.
     pub addresses: NodeAddresses,
-    pub(crate) feed: Feed,
+    /// As it was when this file was written. The feed server knows listed relays by it.
+    pub(crate) feed: FeedFile,
     /// Whom it asks at a start. It learns of later members from these.
     pub(crate) members: BTreeMap<NodeId, Member>,
     pub(crate) tls: Credentials,
@@ -53,7 +54,7 @@ impl NodeFile {
 
     pub(crate) fn retention(&self) -> Retention {
         let Some(seconds) = self.retention_s else { return Retention::FOR_EVER };
-        let trades_epochs = seconds.saturating_mul(1_000_000_000).div_ceil(self.feed.epoch_ns);
+        let trades_epochs = seconds.saturating_mul(1_000_000_000).div_ceil(self.feed.feed.epoch_ns);
         // Summaries outlast trades as they do on a relay, whose 24-hour windows are filled from here.
         Retention { trades_epochs, pages_epochs: trades_epochs.saturating_mul(20) }
     }
@@ -90,14 +91,20 @@ pub(crate) fn node_dir(dir: &Path, id: NodeId) -> PathBuf {
 
 impl OperatorFile {
     /// Writes `dir/exchange-ID/node.toml`.
-    pub(crate) fn write_node(&self, dir: &Path, id: NodeId, addresses: &NodeAddresses) -> Result<NodeFiles> {
+    pub(crate) fn write_node(
+        &self,
+        dir: &Path,
+        id: NodeId,
+        addresses: &NodeAddresses,
+        feed: FeedFile,
+    ) -> Result<NodeFiles> {
         let file = NodeFile {
             id,
             data_dir: "data".into(),
             retention_s: self.retention_s,
             vault_key: self.vault_key.clone(),
             addresses: addresses.clone(),
-            feed: self.feed,
+            feed,
             members: self.members.clone(),
             tls: self.authority.issue(Identity::Node(id))?,
         };

@@ -67,7 +67,17 @@ pub fn init_with_history(
         feed,
         members: (0..).zip(topology.exchange.iter().map(|node| node.member())).collect(),
     };
-    let nodes = (0..).zip(&topology.exchange).map(|(id, addresses)| operator.write_node(dir, id, addresses));
+    let upstreams = topology.exchange.iter().map(|node| node.feed.clone()).collect();
+    let feed_file = FeedFile {
+        version: FORMAT_VERSION,
+        feed,
+        lowest_serial: 1,
+        upstreams,
+        relays: topology.relays.clone(),
+    };
+    let nodes = (0..)
+        .zip(&topology.exchange)
+        .map(|(id, addresses)| operator.write_node(dir, id, addresses, feed_file.clone()));
     let nodes = nodes.collect::<Result<Vec<_>>>()?;
 
     let key = operator.new_signing_key(1, Epoch(0), DEFAULT_KEY_LIFE);
@@ -102,13 +112,8 @@ pub fn init_with_history(
     }
 
     files::create_secret(&operator_path, &operator)?;
-    let upstreams = topology.exchange.iter().map(|node| node.feed.clone()).collect();
-    let relays = topology.relays.clone();
     // Written last, so that its presence means that all the rest is there.
-    files::replace_feed_file(
-        dir,
-        &FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 1, upstreams, relays },
-    )?;
+    files::replace_feed_file(dir, &feed_file)?;
     Ok(nodes)
 }
 

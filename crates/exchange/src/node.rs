@@ -6,7 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, Feed};
+use tickproof_core::{Epoch, Feed, FeedFile};
 use tickproof_forest::View;
 use tickproof_ops::Endpoint;
 use tickproof_publisher::tls::{Answerer, Caller, Identity};
@@ -81,7 +81,7 @@ pub struct Node {
 impl Node {
     /// Returns once the node answers on its TLS port. It then recovers, catches up and serves the feed.
     pub async fn start(file: NodeFile, options: Options) -> Result<Self> {
-        let NodeFile { id, feed, ref addresses, ref data_dir, .. } = file;
+        let NodeFile { id, feed: FeedFile { feed, .. }, ref addresses, ref data_dir, .. } = file;
         let answerer = Answerer::new(&file.tls)?;
         let dialer =
             Dialer { host: options.host.clone(), caller: Caller::new(&file.tls, Identity::Node(id))? };
@@ -96,7 +96,7 @@ impl Node {
 
         let halt = Halt::default();
         let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
-        let (outlet, nonce_roots) = Outlet::start(feed, data_dir)?;
+        let (outlet, nonce_roots) = Outlet::start(&file.feed, data_dir)?;
         let shared = Arc::new(Shared {
             id,
             feed,

@@ -99,7 +99,12 @@ impl Operator {
         addresses.check()?;
         let (dir, (_, status)) = (self.dir(), self.wait_for_leader().await?);
         let id = (status.unused_node_id..).find(|id| !files::node_dir(&dir, *id).exists());
-        self.file.write_node(&dir, id.context("no number is free")?, addresses)
+        self.file.write_node(
+            &dir,
+            id.context("no number is free")?,
+            addresses,
+            files::read_toml(&dir.join(FEED_FILE))?,
+        )
     }
 
     /// Waits for the running node `new` to catch up, and gives it the place of `old`, which can never

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tickproof_core::{FORMAT_VERSION, Feed, FeedFile, Nonce};
+use tickproof_core::{FeedFile, Nonce};
 use tickproof_feed::{Filler, Limits, Server};
 use tokio::sync::mpsc;
 
@@ -30,11 +30,9 @@ pub(crate) struct Outlet {
 
 impl Outlet {
     /// Returns the nonce roots that relays send, for [`forward_nonce_roots`].
-    pub(crate) fn start(feed: Feed, data_dir: &Path) -> Result<(Self, mpsc::Receiver<Nonce>)> {
+    pub(crate) fn start(feed: &FeedFile, data_dir: &Path) -> Result<(Self, mpsc::Receiver<Nonce>)> {
         let (roots, roots_in) = mpsc::channel(WAITING_ROOTS);
-        let file =
-            FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 0, upstreams: vec![], relays: vec![] };
-        let server = Server::start(&file, data_dir, Limits::EXCHANGE, move |root| _ = roots.try_send(root))?;
+        let server = Server::start(feed, data_dir, Limits::EXCHANGE, move |root| _ = roots.try_send(root))?;
         Ok((Self { server, filler: Mutex::default(), serving: AtomicBool::new(false) }, roots_in))
     }
 

@@ -7,12 +7,14 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
+use rayon::ThreadPoolBuilder;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Feed, Keyring, Nonce, Signer};
 use tickproof_forest::{Batch, Checkpoint, Forest, Retention, View};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::halt::Halt;
+use crate::host::{Host, RealHost};
 
 /// The forest's place in a data folder.
 pub(crate) const FOREST_DIR: &str = "forest";
@@ -20,6 +22,9 @@ pub(crate) const FOREST_DIR: &str = "forest";
 /// Jobs that may wait. Each may hold an epoch's trades, and a longer queue would only hide a backlog
 /// from the sequencer, which slows publishers down when applying stalls.
 const QUEUE: usize = 2;
+
+/// Threads that index and hash an epoch. More only wait for each other, as the busiest symbol takes longest.
+const INDEX_THREADS: usize = 4;
 
 /// A committed epoch that takes no more trades.
 pub(crate) struct ClosedEpoch {
@@ -60,8 +65,10 @@ pub(crate) struct Sealer(mpsc::Sender<Job>);
 impl Sealer {
     pub(crate) fn start(grove: Grove, halt: Halt) -> Result<(Self, thread::JoinHandle<()>)> {
         let (jobs, mut queue) = mpsc::channel(QUEUE);
+        let helpers = thread::available_parallelism().map_or(1, usize::from).min(INDEX_THREADS);
+        let pool = ThreadPoolBuilder::new().num_threads(helpers).thread_name(|_| "sealer".into()).build()?;
         let thread = thread::Builder::new().name("sealer".into()).spawn(move || {
-            if let Err(error) = grove.work(&mut queue) {
+            if let Err(error) = pool.install(|| grove.work(&mut queue)) {
                 halt.because(&error.context("signing failed, so this node acknowledges nothing more"));
             }
         })?;
@@ -96,15 +103,15 @@ fn stopped() -> anyhow::Error {
 }
 
 impl Grove {
-    fn work(&self, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
+    fn work(self, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
         const NO_FOREST: &str = "an entry was applied before any snapshot";
         let mut forest: Option<Forest> = None;
         let mut held_back = VecDeque::<(Epoch, Bytes, watch::Sender<_>)>::new();
         while let Some(job) = queue.blocking_recv() {
             match job {
-                Job::Sign(ClosedEpoch { epoch, trades, nonce_roots, signer }) => {
+                Job::Sign(closed) => {
                     let forest = forest.as_mut().context(NO_FOREST)?;
-                    (self.offer)(forest.extend(trades.index(&self.feed, epoch), nonce_roots, &signer)?);
+                    self.sign(forest, closed)?;
                     let durable = forest
                         .durable()
                         .with_context(|| format!("cannot write in {}", self.dir.display()))?;
@@ -128,6 +135,31 @@ impl Grove {
                 }
             }
         }
+        Ok(())
+    }
+
+    fn sign(&self, forest: &mut Forest, closed: ClosedEpoch) -> Result<()> {
+        let ClosedEpoch { epoch, trades, nonce_roots, signer } = closed;
+        let (count, committed_ns) = (trades.len(), RealHost.wall_ns());
+        let body = trades.index(&self.feed, epoch);
+        let indexed_ns = RealHost.wall_ns();
+        // Held until after the offer, since freeing what only it holds takes milliseconds at a page end.
+        let _previous = forest.view();
+        let view = forest.extend(body, nonce_roots, &signer)?;
+        let signed_ns = RealHost.wall_ns();
+        (self.offer)(view);
+        let [committed_us, indexed_us, signed_us, offered_us] =
+            [committed_ns, indexed_ns, signed_ns, RealHost.wall_ns()]
+                .map(|time_ns| time_ns.saturating_sub(self.feed.end_ns(epoch)) / 1000);
+        tracing::debug!(
+            epoch = epoch.0,
+            count,
+            committed_us,
+            indexed_us,
+            signed_us,
+            offered_us,
+            "after the epoch's end"
+        );
         Ok(())
     }
 

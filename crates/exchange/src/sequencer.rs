@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
@@ -37,6 +37,10 @@ const QUEUE: usize = 64;
 
 /// The feed may be this far ahead of a new leader's idea of the time before it says that something is wrong.
 const AHEAD_NS: u64 = 1_000_000_000;
+
+/// A leader that applies nothing for this long while a majority still follows it, as when its disk
+/// hangs, hands over. Raft alone would keep it for as long as it sends heartbeats.
+const STUCK_TIME: Duration = Duration::from_secs(1);
 
 /// The pause before a leader that could not sequence tries again.
 const RETRY: Duration = Duration::from_millis(5);
@@ -100,8 +104,10 @@ impl Tenure<'_> {
     async fn run(shared: &Shared) -> Result<Infallible, String> {
         let open = || shared.ledger.lock().open;
         exchange_time(shared, open().epoch)?;
-        let term = timeout(Duration::from_secs(1), shared.consensus.lead()).await.ok().and_then(Result::ok);
-        let term = term.ok_or(OUT_OF_TOUCH)?;
+        let Ok(term) = timeout(STUCK_TIME, shared.consensus.lead()).await else {
+            return give_way(shared).await;
+        };
+        let term = term.map_err(|_| OUT_OF_TOUCH)?;
         let (draft, in_flight) = Default::default();
         let mut tenure = Tenure { shared, term, open: open(), draft, in_flight, in_flight_bytes: 0 };
 
@@ -109,7 +115,11 @@ impl Tenure<'_> {
         let (nonce_roots, mut roots_in) = mpsc::channel(QUEUE);
         drop(shared.door.send_replace(Ok(Door { rows, nonce_roots })));
         let (mut waiting_rows, mut waiting_roots) = (None, VecDeque::new());
+        let mut moved = Instant::now();
         loop {
+            if tenure.in_flight.is_empty() {
+                moved = Instant::now();
+            }
             // Read after whatever waits has arrived, so that nothing is stamped before its arrival.
             let now_ns = exchange_time(shared, tenure.open.epoch)?;
             let stamp_ns = now_ns.next_multiple_of(TIME_GRID_NS);
@@ -125,12 +135,16 @@ impl Tenure<'_> {
             tokio::select! {
                 biased;
                 Some((outcome, bytes)) = tenure.in_flight.next() => match outcome.ok_or(OUT_OF_TOUCH)? {
-                    Outcome::Done => tenure.in_flight_bytes -= bytes,
+                    Outcome::Done => (tenure.in_flight_bytes, moved) = (tenure.in_flight_bytes - bytes, Instant::now()),
                     Outcome::Refused(reason) => return Err(reason),
                 },
                 Some(roots) = roots_in.recv(), if waiting_roots.is_empty() => waiting_roots = roots.into(),
                 Some(rows) = rows_in.recv(), if waiting_rows.is_none() => waiting_rows = Some(rows),
-                () = sleep(Duration::from_nanos(wake_ns.saturating_sub(now_ns).max(1))) => {}
+                () = sleep(Duration::from_nanos(wake_ns.saturating_sub(now_ns).max(1))) => {
+                    if !tenure.in_flight.is_empty() && moved.elapsed() > STUCK_TIME {
+                        return give_way(shared).await;
+                    }
+                }
             }
         }
     }
@@ -182,6 +196,11 @@ impl Tenure<'_> {
 }
 
 const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a majority";
+
+async fn give_way(shared: &Shared) -> Result<Infallible, String> {
+    shared.consensus.hand_over().await;
+    Err("this node was elected, but what it proposes is not committed and signed in time".into())
+}
 
 /// The time, or why `open` cannot be worked on.
 fn exchange_time(shared: &Shared, open: Epoch) -> Result<u64, String> {

@@ -136,9 +136,7 @@ impl Log {
 
         let (work, queue) = mpsc::channel();
         let writer = thread::Builder::new().name("raft-log".into()).spawn(move || {
-            if let Err(error) = write_behind(&queue, segments, &folder) {
-                halt.because(&error.context("the disk failed, so this node acknowledges nothing more"));
-            }
+            write_behind(&queue, segments, &folder, &halt);
         })?;
         Ok(Self { memory: Arc::new(Mutex::new(memory)), work, writer: Arc::new(Mutex::new(Some(writer))) })
     }
@@ -204,7 +202,10 @@ fn stopped() -> io::Error {
 
 /// Does the queued work in order, with one fsync for all the entries that are waiting. On an error
 /// nothing more is reported durable: after a failed fsync, the kernel may have dropped any of it.
-fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &Folder) -> Result<()> {
+fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &Folder, halt: &Halt) {
+    let fail = |error: anyhow::Error| {
+        halt.because(&error.context("the disk failed, so this node acknowledges nothing more"))
+    };
     let mut removal: Option<thread::JoinHandle<()>> = None;
     while let Ok(first) = queue.recv() {
         let mut flushed = Vec::new();
@@ -217,11 +218,15 @@ fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &F
             records.iter().for_each(|record| segments.push(record));
             flushed.push(callback);
         }
-        segments.sync()?;
+        if let Err(error) = segments.sync() {
+            return fail(error);
+        }
         flushed.into_iter().for_each(|callback| callback.io_completed(Ok(())));
         match other {
             Some(Work::SaveVote(file, done)) => {
-                folder.replace(VOTE_FILE, &file)?;
+                if let Err(error) = folder.replace(VOTE_FILE, &file) {
+                    return fail(error);
+                }
                 done.send(()).ok();
             }
             // Unlinking large files is slow, and no commit should wait for it.
@@ -239,7 +244,6 @@ fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &F
         }
     }
     removal.map(thread::JoinHandle::join);
-    Ok(())
 }
 
 impl RaftLogReader<Types> for Log {

@@ -47,6 +47,17 @@ fn the_leader_dies_between_commit_and_signature() {
 }
 
 #[test]
+fn a_leader_whose_signing_hangs_gives_way() {
+    let cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    let [leader, ..] = cluster.roles::<3>();
+    let held = cluster.signing[&leader].write();
+    stream.publish(5);
+    drop(held);
+    cluster.finish(5);
+}
+
+#[test]
 fn nothing_is_acknowledged_before_it_is_signed() {
     let cluster = Cluster::start(1);
     let mut stream = cluster.stream("a");
