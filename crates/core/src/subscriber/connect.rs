@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Subscriber;
-use super::event::{Action, Event, LinkId};
+use super::event::{Action, Event, LinkId, QueryId};
 use super::link::Link;
 use super::slot::Standing;
 use super::timing::{
@@ -75,6 +75,12 @@ impl Subscriber {
     pub(super) fn make_current(&mut self, link: usize, now: Nanos) -> usize {
         let id = self.links[link].id;
         self.close_links(|link| link.id != id);
+        // A trial is of no use if the old link has moved its query on meanwhile.
+        if let Some(&trial) = self.links[0].streams().first()
+            && self.place(trial).1 != trial.from
+        {
+            self.cancel(0, trial.query);
+        }
         let link = &mut self.links[0];
         link.current = true;
         for slot in &mut self.slots {
@@ -153,6 +159,13 @@ impl Subscriber {
             (slot.query.clone(), slot.subscription.as_ref().expect("it has started").cursor());
         let id = self.links[link].open_stream(slot.id, cursor.known);
         self.send(link, &Request::Subscribe { id, cursor, query: &query.text });
+    }
+
+    /// Unsubscribes from a query, if the link carries it.
+    pub(super) fn cancel(&mut self, link: usize, query: QueryId) {
+        if let Some(stream) = self.links[link].close_stream(query) {
+            self.send(link, &Request::Unsubscribe(stream));
+        }
     }
 
     pub(super) fn send_nonce(&mut self, link: usize, now: Nanos) {

@@ -47,7 +47,7 @@ pub(super) struct Proven {
 pub(super) struct Stream {
     pub id: u32,
     pub query: QueryId,
-    /// The first epoch that was asked for.
+    /// On a probe, the first epoch that its relay will send.
     pub from: Epoch,
 }
 
@@ -89,6 +89,11 @@ impl Link {
         self.streams.push(Stream { id: self.next_stream, query, from });
         self.next_stream += 1;
         self.next_stream - 1
+    }
+
+    /// Notes how far a probe's one stream has come.
+    pub fn trial_reached(&mut self, from: Epoch) {
+        self.streams[0].from = from;
     }
 
     /// Returns the id of the query's stream, if it had one.

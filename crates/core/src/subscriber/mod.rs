@@ -43,7 +43,7 @@ use self::relays::Relays;
 use self::slot::Slot;
 use self::timing::{NEVER, Nanos, nanos};
 use crate::recording::Recorder;
-use crate::wire::Request;
+
 use crate::{Epoch, FeedFile, Keyring, Query, QueryError};
 
 /// What a [`Subscriber`] starts from.
@@ -290,11 +290,7 @@ impl Subscriber {
 
     fn remove(&mut self, query: QueryId) {
         self.slots.retain(|slot| slot.id != query);
-        for link in 0..self.links.len() {
-            if let Some(stream) = self.links[link].close_stream(query) {
-                self.send(link, &Request::Unsubscribe(stream));
-            }
-        }
+        (0..self.links.len()).for_each(|link| self.cancel(link, query));
     }
 
     fn slot(&self, query: QueryId) -> usize {

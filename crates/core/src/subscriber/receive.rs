@@ -8,7 +8,7 @@ use super::event::{Event, LinkId};
 use super::link::{Proven, Stream};
 use super::timing::{NEVER, Nanos, RESUME_GRACE, SECOND, nanos};
 use crate::codec::Malformed;
-use crate::wire::{MAX_REPLY_BYTES, Reply, Request, Update, split_frame};
+use crate::wire::{MAX_REPLY_BYTES, Reply, Update, split_frame};
 use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof};
 
 impl Subscriber {
@@ -193,8 +193,6 @@ impl Subscriber {
             // The current link has moved on since this trial began, so the update fits nowhere. The probe still
             // wins if it is ahead, or else a relay that lags steadily would be kept.
             if self.is_leaving(now) || (known < update.to && update.to <= proven.head.epoch().next()) {
-                self.links[link].close_stream(stream.query);
-                self.send(link, &Request::Unsubscribe(stream.id));
                 self.win_trial(link, slot, now);
             } else {
                 self.give_up(link, Fault::Failed, "", now);
@@ -237,6 +235,7 @@ impl Subscriber {
         let was_joining = update.from <= subscription.cursor().first;
 
         if !self.links[link].current {
+            self.links[link].trial_reached(update.to);
             link = self.win_trial(link, slot, now);
         }
         let relay = &mut self.links[link];

@@ -82,6 +82,21 @@ fn the_old_relay_may_wake_and_keep_sending() {
 }
 
 #[test]
+fn the_old_relay_may_wake_and_die_while_the_next_is_on_trial() {
+    let mut network = Network::new(2);
+    network.conduct(1).latency = ms(100);
+    (0..20).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(1500);
+    network.conduct(0).lag = ms(800);
+    while network.relays[1].counts.subscribes < 10 {
+        network.run(10);
+    }
+    network.kill(0);
+    network.run(2000);
+    network.assert_well();
+}
+
+#[test]
 fn two_failovers_while_the_application_is_not_reading() {
     let mut network = Network::new(3);
     network.join(&QUERIES);
