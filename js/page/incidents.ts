@@ -1,0 +1,58 @@
+import type { ClientEvent, Result } from "../dist/index.js";
+import type { Mark } from "./chart.js";
+import { byId, make, timeOfDay } from "./dom.js";
+
+/** The log's lines and the chart's marks that are kept. */
+const KEPT = 200;
+
+/** Logs and counts every event that is not a result. */
+export class Incidents {
+  marks: Mark[] = [];
+  lies = 0;
+  failovers = 0;
+
+  constructor(private readonly name: (address: string) => string) {}
+
+  /** `ms` is where the chart ends. */
+  add(event: Exclude<ClientEvent, Result>, ms: number): void {
+    switch (event.event) {
+      case "rejected":
+        this.lies++;
+        this.#mark({ ms, tone: "bad" });
+        return this.#log("bad", "Lie caught", `${this.name(event.relay)}: ${event.reason}`);
+      case "switched":
+        this.failovers++;
+        this.#mark({ ms, tone: "warn" });
+        return this.#log(
+          "warn",
+          "Failover",
+          `${this.name(event.from)} → ${this.name(event.to)}: ${event.reason}`,
+        );
+      case "stale":
+        return this.#log("warn", "Stale", "no relay has delivered in time");
+      case "refused":
+        return this.#log("warn", "Refused", `${this.name(event.relay)} says: ${event.reason}`);
+      case "unreachable":
+        return this.#log("", "Unreachable", `${this.name(event.relay)}: ${event.reason}`);
+      case "ended":
+        return this.#log("bad", "Ended", event.reason);
+    }
+  }
+
+  #mark(mark: Mark): void {
+    this.marks = [...this.marks, mark].slice(-KEPT);
+  }
+
+  #log(tone: string, title: string, text: string): void {
+    const log = byId("log");
+    log.prepend(
+      make(
+        "li",
+        "",
+        make("time", "", timeOfDay(Date.now())),
+        make("span", "", make("b", tone, title), " ", text),
+      ),
+    );
+    log.children[KEPT]?.remove();
+  }
+}

@@ -1,0 +1,113 @@
+/** What a client yields. Each event is the object that `tickproof watch --json` prints for it. */
+
+/** An exact decimal such as `"9101.25"`. Converting it to a `number` may round it. */
+export type Decimal = string;
+
+/** Nanoseconds since 1970, which `BigInt()` reads exactly. */
+export type Nanoseconds = string;
+
+/** A trade that the exchange signed. `symbol` and `ref` are a publisher's text. */
+export interface Trade {
+  seq: number;
+  time_ns: Nanoseconds;
+  symbol: string;
+  price: Decimal;
+  qty: Decimal;
+  side: "buy" | "sell" | null;
+  ref?: string;
+}
+
+/** A row of an aggregate. It has the columns that the query selects. */
+export interface Row {
+  symbol?: string;
+  count?: number;
+  volume?: Decimal;
+  turnover?: Decimal;
+  vwap?: Decimal | null;
+  open?: Decimal | null;
+  high?: Decimal | null;
+  low?: Decimal | null;
+  close?: Decimal | null;
+}
+
+export type Column = keyof Row;
+
+interface AnyResult {
+  event: "result";
+  query: number;
+  /** The last epoch of the window. */
+  epoch: number;
+  /** The first instant after the window. */
+  end_ns: Nanoseconds;
+  /** Whether the window provably ended at most 2 s before this event was taken. */
+  fresh: boolean;
+  relay: string;
+  /** The bytes of proof since the query's last result. */
+  bytes: number;
+}
+
+/** The whole result of an aggregate, sorted by symbol. */
+export interface RowsResult extends AnyResult {
+  rows: Row[];
+}
+
+/** How the result of `SELECT *` differs from the last. A `TradeWindow` keeps the whole. */
+export interface TradesResult extends AnyResult {
+  /** Set when `added` is the whole window. */
+  reset?: true;
+  /** How many of the oldest trades left. */
+  expired: number;
+  /** The trades that entered, in sequence order. */
+  added: Trade[];
+  /** How many trades the window now holds. */
+  size: number;
+}
+
+/** A verified result. Each comes once and in order, however late. */
+export type Result = RowsResult | TradesResult;
+
+/** A query's last result has grown too old. It is fresh again with its next fresh result. */
+export interface Stale {
+  event: "stale";
+  query: number;
+}
+
+/** No relay will serve a query. `reason` is partly in a relay's untrusted words. */
+export interface Ended {
+  event: "ended";
+  query: number;
+  reason: string;
+}
+
+/** A relay's message failed verification and changed nothing. */
+export interface Rejected {
+  event: "rejected";
+  relay: string;
+  reason: string;
+}
+
+/** A relay declined one query or all. `reason` is in its untrusted words. */
+export interface Refused {
+  event: "refused";
+  query?: number;
+  relay: string;
+  refusal: "busy" | "over_limit" | "history_gone" | "invalid" | "draining";
+  reason: string;
+}
+
+/** A connection failed before it brought anything. */
+export interface Unreachable {
+  event: "unreachable";
+  relay: string;
+  reason: string;
+}
+
+/** Results come over another connection from here on. `reason` may be partly in a relay's untrusted words. */
+export interface Switched {
+  event: "switched";
+  from: string;
+  to: string;
+  reason: string;
+}
+
+export type ClientEvent = Result | Stale | Ended | Rejected | Refused | Unreachable | Switched;

@@ -1,0 +1,79 @@
+import { openSocket } from "#platform";
+
+/**
+ * A browser's WebSocket cannot stop reading. Once this much waits for an application that takes no events, the
+ * connection is closed instead. Nothing is lost, since the queries resume from their cursors.
+ */
+const MAX_BACKLOG_BYTES = 16 << 20;
+/** The same for tiny messages, each of which costs far more than its bytes. */
+const MAX_BACKLOG_MESSAGES = 16_384;
+/** The most that is handed over at once, so that the verifier can say that it has had enough. */
+const PIECE_BYTES = 256 << 10;
+
+/** One connection to a relay. */
+export class Link {
+  #socket: WebSocket | undefined;
+  #unsent: Uint8Array<ArrayBuffer>[] | undefined = [];
+  #backlog: Uint8Array[] = [];
+  #backlogBytes = 0;
+  #endReason: string | undefined;
+
+  /** `onChange` is called whenever there is more to `take`, but not from within this constructor. */
+  constructor(relay: string, onChange: () => void) {
+    const end = (reason: string) => {
+      this.#endReason ??= reason;
+      this.close();
+      onChange();
+    };
+    try {
+      this.#socket = openSocket(relay.startsWith("tls://") ? relay.replace("tls", "wss") : `ws://${relay}`);
+    } catch (error) {
+      // A malformed address, or a plain one from a secure page.
+      queueMicrotask(() => end(String(error)));
+      return;
+    }
+    this.#socket.binaryType = "arraybuffer";
+    this.#socket.onopen = () => {
+      const unsent = this.#unsent;
+      this.#unsent = undefined;
+      unsent?.forEach((bytes) => this.send(bytes));
+    };
+    this.#socket.onmessage = ({ data }: MessageEvent<ArrayBuffer | string>) => {
+      if (typeof data === "string") return end("it sent text");
+      if (this.#backlogBytes >= MAX_BACKLOG_BYTES || this.#backlog.length >= MAX_BACKLOG_MESSAGES) {
+        return end("the application fell behind");
+      }
+      this.#backlog.push(new Uint8Array(data));
+      this.#backlogBytes += data.byteLength;
+      onChange();
+    };
+    // Browsers keep the cause from scripts.
+    this.#socket.onerror = (event) => end((event as Partial<ErrorEvent>).message ?? "the connection failed");
+    this.#socket.onclose = () => end("the connection was closed");
+  }
+
+  /** Writes as soon as the connection is open. */
+  send(bytes: Uint8Array<ArrayBuffer>): void {
+    if (this.#unsent) this.#unsent.push(bytes);
+    else this.#socket?.send(bytes);
+  }
+
+  /** The next bytes that came, or after the last of them why the connection ended. */
+  take(): Uint8Array | string | undefined {
+    const message = this.#backlog.shift();
+    if (!message) return this.#endReason;
+    if (message.length > PIECE_BYTES) this.#backlog.unshift(message.subarray(PIECE_BYTES));
+    const piece = message.subarray(0, PIECE_BYTES);
+    this.#backlogBytes -= piece.length;
+    return piece;
+  }
+
+  close(): void {
+    if (!this.#socket) return;
+    this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
+    // Closing before the connection is open raises an error, which Node would throw if nobody listened.
+    this.#socket.onerror = () => undefined;
+    this.#socket.close();
+    this.#socket = undefined;
+  }
+}

@@ -1,0 +1,35 @@
+import type { Trade, TradesResult } from "./events.js";
+
+/** The whole result of one `SELECT *` query, oldest trade first. Applying a change costs only its size. */
+export class TradeWindow implements Iterable<Trade> {
+  #trades: Trade[] = [];
+  /** How many at the front have expired. They are dropped once they are half of all. */
+  #expired = 0;
+
+  get size(): number {
+    return this.#trades.length - this.#expired;
+  }
+
+  /** Takes each of the query's results in turn. Throws, and changes nothing, if the sizes show a gap. */
+  apply(result: TradesResult): void {
+    const kept = result.reset ? 0 : this.size - result.expired;
+    if (kept < 0 || kept + result.added.length !== result.size) {
+      throw new Error("this result does not follow the last that was applied");
+    }
+    this.#expired = this.#trades.length - kept;
+    if (this.#expired > kept) {
+      this.#trades = this.slice();
+      this.#expired = 0;
+    }
+    for (const trade of result.added) this.#trades.push(trade);
+  }
+
+  /** Like an array's, so `slice(-20)` is the newest twenty. */
+  slice(start = 0): Trade[] {
+    return this.#trades.slice(this.#expired + (start < 0 ? Math.max(this.size + start, 0) : start));
+  }
+
+  [Symbol.iterator](): Iterator<Trade> {
+    return this.slice().values();
+  }
+}

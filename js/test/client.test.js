@@ -1,0 +1,159 @@
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+
+import { Client, CursorError, FeedError, QueryError, TradeWindow } from "../dist/index.js";
+import { parse, PROGRAM, resultsOf, run, startCluster } from "./support/cluster.js";
+import { assertExact, content, takeResults, takeUntil } from "./support/events.js";
+
+/** @import { Cursor } from "../dist/index.js" */
+
+const TRADES = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 1s";
+const TABLE = "SELECT symbol, count, vwap, open, high FROM trades GROUP BY symbol WINDOW 2s EVERY 300ms";
+
+const cluster = await startCluster(["--relays", "1"], ["--rate", "5000", "--symbols", "20"]);
+const { feed } = cluster;
+after(cluster.stop);
+
+test("several queries give what the native client gives", async () => {
+  const queries = [TRADES, TABLE, "SELECT volume, low FROM trades WHERE qty > 5 AND side = 'buy' WINDOW 1s"];
+  const client = await Client.open(feed, queries);
+  const results = await takeResults(client, 70);
+  client.close();
+  assert.ok(results.some((result) => result.fresh && result.bytes > 0));
+  assert.deepEqual(client.queries[1], {
+    id: 1,
+    text: TABLE,
+    step: 3,
+    columns: ["symbol", "count", "vwap", "open", "high"],
+  });
+  for (const [id, query] of queries.entries()) {
+    await assertExact(
+      cluster,
+      query,
+      results.filter((result) => result.query === id),
+    );
+  }
+});
+
+test("values that no float holds, and any text, arrive unchanged", async () => {
+  const [symbol, price, qty] = ["<b>é\u202e😀", "9223372036.854775807", "18446744073.709551615"];
+  const [csv, acks] = [join(cluster.dir, "odd.csv"), join(cluster.dir, "acks")];
+  writeFileSync(csv, `symbol,price,qty,ref\n${symbol},${price},${qty},a\\b\n${symbol},-0.000000001,0,\n`);
+  await run(PROGRAM, ["publish", "--to", cluster.publisher, "--acks", acks, csv]);
+  /** @type {{ seq: number, time_ns: string }[]} */
+  const [first, second] = parse(`[${readFileSync(acks, "utf8").trim().replace("\n", ",")}]`);
+
+  const rest = `FROM trades WHERE symbol = '${symbol}' WINDOW 1m EVERY 10s`;
+  const client = await Client.open(feed, [`SELECT * ${rest}`, `SELECT turnover, vwap, count ${rest}`]);
+  const [trades, totals] = (await takeResults(client, 2)).sort((a, b) => a.query - b.query);
+  client.close();
+  assert.ok(trades && "added" in trades && totals && "rows" in totals);
+  assert.deepEqual(trades.added, [
+    { seq: first?.seq, time_ns: first?.time_ns, symbol, price, qty, side: null, ref: "a\\b" },
+    { seq: second?.seq, time_ns: second?.time_ns, symbol, price: "-0.000000001", qty: "0", side: null },
+  ]);
+  const turnover = String((2n ** 63n - 1n) * (2n ** 64n - 1n)).replace(/\d{18}$/, ".$&");
+  assert.deepEqual(totals.rows, [{ turnover, vwap: price, count: 2 }]);
+});
+
+test("a trade window that has slid holds what a new subscriber is sent", async () => {
+  const [client, window] = [await Client.open(feed, [TRADES]), new TradeWindow()];
+  const results = (await takeResults(client, 30)).filter((result) => "added" in result);
+  client.close();
+  results.forEach((result) => window.apply(result));
+  const [whole] = await cluster.watch(1, "--from", String(results.at(-1)?.epoch), TRADES);
+  assert.ok(whole && "added" in whole && whole.size > 2);
+  assert.throws(() => window.apply({ ...whole, reset: undefined }), /does not follow/);
+  assert.deepEqual([...window], whole.added);
+  assert.deepEqual([window.slice(-2), window.slice(-1e9)], [whole.added.slice(-2), whole.added]);
+});
+
+test("a cursor resumes with no gap or repeat, here and in `watch`", async () => {
+  const path = join(cluster.dir, "cursor.json");
+  const first = await Client.open(feed, [TABLE]);
+  const results = await takeResults(first, 2);
+  first.close();
+  writeFileSync(path, JSON.stringify(first.cursor()));
+  results.push(...(await cluster.watch(2, "--cursor", path, TABLE)));
+  const last = await Client.open(feed, [TABLE], { cursor: parse(readFileSync(path, "utf8")), from: 0 });
+  results.push(...(await takeResults(last, 2)));
+  last.close();
+  await assertExact(cluster, TABLE, results);
+});
+
+test("`from` names the first result by epoch or by time", async () => {
+  const [result] = await cluster.watch(1, TABLE);
+  assert.ok(result);
+  for (const from of [result.epoch, new Date(Number(BigInt(result.end_ns) / 1_000_000n))]) {
+    const client = await Client.open(feed, [TABLE], { from });
+    assert.deepEqual((await takeResults(client, 1)).map(content), [content(result)]);
+    client.close();
+  }
+});
+
+test("queries come and go, and the iteration ends with the last", async () => {
+  const client = await Client.open(feed, [TRADES]);
+  await takeResults(client, 1);
+  const { id } = client.subscribe(TABLE);
+  client.unsubscribe(0);
+  assert.deepEqual(
+    (await takeResults(client, 2)).map((result) => result.query),
+    [id, id],
+  );
+  const waiting = client.next();
+  client.unsubscribe(id);
+  assert.equal((await waiting).done, true);
+});
+
+test("a signal ends a wait", async () => {
+  const stop = new AbortController();
+  const client = await Client.open(feed, [TABLE], { signal: stop.signal });
+  const waiting = client.next();
+  stop.abort();
+  assert.equal((await waiting).done, true);
+  assert.throws(() => client.subscribe(TABLE), /closed/);
+});
+
+test("nothing is accepted under another root key", async () => {
+  // The curve's base point: a valid key, and not this exchange's.
+  const client = await Client.open(feed.replace(/root_key = .*/, `root_key = "58${"66".repeat(31)}"`), [
+    TABLE,
+  ]);
+  const events = await takeUntil(client, (event) => event.event === "stale");
+  client.close();
+  assert.deepEqual(resultsOf(events), []);
+  assert.ok(events.some((event) => event.event === "rejected" && /signature/.test(event.reason)));
+});
+
+test("bad input is refused with its cause", async () => {
+  await assert.rejects(Client.open(feed, ["SELECT vwp FROM trades WINDOW 1s"]), {
+    name: "QueryError",
+    message: /\n {9}\^{3}$/,
+  });
+  await assert.rejects(Client.open(feed, ["SELECT vwap FROM trades WINDOW 150ms"]), QueryError);
+  await assert.rejects(Client.open("feed.toml", [TABLE]), FeedError);
+  await assert.rejects(Client.open(feed.replace(/^relays = \[[^\]]*\]/m, "relays = []")), /no relay/);
+  await assert.rejects(Client.open(feed, [TABLE], { relays: ["ws://127.0.0.1:1"] }), /host:port/);
+  for (const from of [-1, 0.5, new Date(NaN)])
+    await assert.rejects(Client.open(feed, [TABLE], { from }), RangeError);
+
+  const client = await Client.open(feed, [TABLE]);
+  client.close();
+  const changes = [
+    { feed: "00" },
+    { version: 2 },
+    { queries: [] },
+    { queries: [{ query: TABLE, next_epoch: "7" }] },
+  ];
+  for (const change of changes) {
+    const cursor = /** @type {Cursor} */ ({ ...client.cursor(), ...change });
+    await assert.rejects(Client.open(feed, [TABLE], { cursor }), CursorError);
+  }
+});
+
+test("the verifier can reach nothing outside itself", () => {
+  const module = new WebAssembly.Module(readFileSync(new URL("../dist/tickproof.wasm", import.meta.url)));
+  assert.deepEqual(WebAssembly.Module.imports(module), []);
+});

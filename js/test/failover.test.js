@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { Client } from "../dist/index.js";
+import { resultsOf, startCluster } from "./support/cluster.js";
+import { assertExact, isFreshResult, takeResults, takeUntil } from "./support/events.js";
+
+const QUERY = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 2s";
+/** These send something false. The others send too little. */
+const FALSE = ["drop", "forge", "alter", "replay", "swap", "skip", "garbage"];
+const MODES = [...FALSE, "lag", "stall"];
+const [KILLED, FROZEN] = [MODES.length + 1, MODES.length + 2];
+
+const liars = MODES.flatMap((mode, index) => ["--lie", `${index + 1}=${mode}`]);
+const cluster = await startCluster(
+  ["--relays", `${FROZEN + 1}`, ...liars],
+  ["--rate", "2000", "--symbols", "20"],
+);
+after(cluster.stop);
+
+/**
+ * Follows a query from one relay until relay 0 has taken over, checks every result, and returns the events.
+ * @type {(number: number, fault?: () => unknown) => Promise<import("../dist/index.js").ClientEvent[]>}
+ */
+async function failOver(number, fault) {
+  const [from, to] = cluster.addresses(number, 0);
+  const client = await Client.open(cluster.feed, [QUERY], { relays: cluster.addresses(number, 0) });
+  const early = await takeResults(client, 3);
+  fault?.();
+  const events = await takeUntil(client, (event) => isFreshResult(event) && event.relay === to);
+  const late = await takeResults(client, 3);
+  client.close();
+  assert.equal(early[0]?.relay, from);
+  assert.ok(events.some((event) => event.event === "switched" && event.from === from && event.to === to));
+  await assertExact(cluster, QUERY, [...early, ...resultsOf(events), ...late]);
+  return events;
+}
+
+for (const [index, mode] of MODES.entries()) {
+  test(`a relay that lies by ${mode} is left, and no result is wrong or missing`, async () => {
+    const events = await failOver(index + 1);
+    const accused = events.flatMap((event) => (event.event === "rejected" ? [event.relay] : []));
+    assert.deepEqual(accused, FALSE.includes(mode) ? cluster.addresses(index + 1) : []);
+  });
+}
+
+test("a killed relay is left", async () => {
+  await failOver(KILLED, () => cluster.signal(KILLED, "SIGKILL"));
+});
+
+test("a frozen relay is left, or with no other the query turns stale and later catches up", async () => {
+  const alone = await Client.open(cluster.feed, [QUERY], { relays: cluster.addresses(FROZEN) });
+  const events = await takeUntil(alone, isFreshResult);
+  await failOver(FROZEN, () => cluster.signal(FROZEN, "SIGSTOP"));
+  events.push(...(await takeUntil(alone, (event) => event.event === "stale")));
+  cluster.signal(FROZEN, "SIGCONT");
+  events.push(...(await takeUntil(alone, isFreshResult)), ...(await takeResults(alone, 30)));
+  alone.close();
+  await assertExact(cluster, QUERY, resultsOf(events));
+});
