@@ -9,7 +9,8 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail};
 
 /// Below the ports that kernels give to outgoing connections.
-const PAIRS: Range<u16> = 5_000..16_000;
+/// Above 10080, the highest that browsers refuse to connect to.
+const PAIRS: Range<u16> = 5_050..16_000;
 
 /// Draws before concluding that the range is used up.
 const ATTEMPTS: usize = 1_000;

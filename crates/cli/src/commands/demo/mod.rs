@@ -1,5 +1,6 @@
 //! `tickproof demo`.
 
+mod page;
 mod screen;
 mod script;
 mod show;
@@ -17,6 +18,7 @@ use tickproof_lab::market::{Market, MarketSpec};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 use tokio::time::Instant;
 
+use self::page::Page;
 use self::show::{QUERIES, Show};
 use crate::{output, signals};
 
@@ -34,12 +36,15 @@ const PIPED_LENGTH: Duration = Duration::from_secs(13);
 /// See it work: a local network, live verified queries, a lie caught and failovers
 ///
 /// Runs three exchange nodes and four relays as real processes in a temporary folder, and removes them all
-/// at the end.
+/// at the end. It also offers a page on this machine that verifies your own queries in the browser.
 #[derive(clap::Args)]
 pub struct Args {
     /// How long to run [default: until Ctrl-C in a terminal, otherwise 13]
     #[arg(long, value_name = "N", value_parser = crate::seconds::parse)]
     seconds: Option<Duration>,
+    /// The port of the page [default: any that is free]
+    #[arg(long)]
+    port: Option<u16>,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -47,20 +52,25 @@ pub async fn run(args: Args) -> Result<()> {
     // Caught from here on, so that an early Ctrl-C also removes the folder.
     let stop = signals::stop()?;
     let length = args.seconds.or((!output::is_terminal()).then_some(PIPED_LENGTH));
+    let page = Page::bind(args.port.unwrap_or(0)).await.context("cannot listen on the page's port")?;
     let dir = tempfile::Builder::new().prefix("tickproof-demo-").tempdir().context("no temporary folder")?;
     outln!("Starting 3 exchange nodes and 4 relays in {}", dir.path().display())?;
     let mut spec = Spec::new(std::env::current_exe()?, dir.path());
-    spec.liars.insert(script::LIAR, None);
+    // Each is honest until the script or the page says otherwise.
+    spec.liars = (0..spec.relays).map(|relay| (relay, None)).collect();
     spec.retention_s = Some(RETENTION_S);
     spec.relay_args =
         ["--threads", "1", "--keep-trades", &format!("{RETENTION_S}s")].map(String::from).into();
     let cluster = Arc::new(Cluster::start(&spec)?);
 
-    let show = Mutex::new(Show::new(cluster.nodes(), cluster.feed_file().feed));
+    outln!("Try your own queries in a browser: {}", page.url())?;
+
+    let show = Arc::new(Mutex::new(Show::new(cluster.nodes(), cluster.feed_file().feed, page.url())));
     tokio::select! {
         Err(error) = trade(&cluster, &show) => return Err(error.context("the market stopped")),
         Err(error) = subscribe(&cluster, &show) => return Err(error),
         Err(error) = script::play(&cluster, &show, length) => return Err(error),
+        Err(error) = page.serve(cluster.clone(), show.clone()) => return Err(error.into()),
         Err(error) = screen::present(&show) => return Err(error),
         () = tokio::time::sleep(length.unwrap_or(Duration::MAX)) => {}
         () = stop => {}

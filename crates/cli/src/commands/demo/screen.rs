@@ -89,6 +89,7 @@ fn page(show: &Show, height: usize) -> Vec<String> {
         lines
             .push(show.nodes.iter().filter(|node| node.role == role).map(|node| badge(show, node)).collect());
     }
+    lines.push(format!("Try your own queries in a browser: {}", style(&show.page_url).cyan().underlined()));
     lines.push(String::new());
 
     // The notes stay where they are while the tables fill.

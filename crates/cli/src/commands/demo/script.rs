@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::show::{Kind, Show};
 
 /// The relay that lies.
-pub const LIAR: usize = 0;
+const LIAR: usize = 0;
 
 /// The time from one act to the next, unless the demo is too short for that.
 const ACT: Duration = Duration::from_secs(3);
@@ -39,6 +39,7 @@ pub async fn play(cluster: &Arc<Cluster>, show: &Mutex<Show>, length: Option<Dur
     sleep_until(start + act).await;
     cluster.lie(LIAR, Some(Mode::Drop))?;
     let liar = name(Node::Relay(LIAR));
+    show.lock().lying.insert(liar.clone(), Mode::Drop);
     show.lock().note(Kind::Fault, format!("{liar} now hides a trade, and builds a proof that leaves it out"));
 
     served_by_other_than(Some(LIAR)).await;
@@ -59,8 +60,12 @@ pub async fn play(cluster: &Arc<Cluster>, show: &Mutex<Show>, length: Option<Dur
 
     sleep_until(start + act * 4).await;
     for node in [victim, old_leader] {
-        cluster.restart(node)?;
-        show.lock().restarted(&name(node));
+        let mut show = show.lock();
+        // The page may have started it already.
+        if show.down.contains(&name(node)) {
+            cluster.restart(node)?;
+            show.restarted(&name(node));
+        }
     }
     Ok(())
 }

@@ -1,11 +1,12 @@
 //! All that the demo knows, kept up to date from the subscriber's events.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use tickproof_core::subscriber::Event;
 use tickproof_core::{Answer, Feed};
 use tickproof_lab::cluster::{NodeInfo, Role};
+use tickproof_lab::liar::Mode;
 
 use crate::show::Screen;
 
@@ -43,9 +44,11 @@ pub struct Latest {
 
 pub struct Show {
     pub started: Instant,
+    pub page_url: String,
     pub nodes: Vec<NodeInfo>,
     pub leader: String,
     pub down: BTreeSet<String>,
+    pub lying: BTreeMap<String, Mode>,
     pub shunned: BTreeSet<String>,
     /// Acknowledged so far.
     pub trades: u64,
@@ -62,12 +65,14 @@ pub struct Show {
 }
 
 impl Show {
-    pub fn new(nodes: Vec<NodeInfo>, feed: Feed) -> Self {
+    pub fn new(nodes: Vec<NodeInfo>, feed: Feed, page_url: String) -> Self {
         Self {
             started: Instant::now(),
+            page_url,
             nodes,
             leader: String::new(),
             down: BTreeSet::new(),
+            lying: BTreeMap::new(),
             shunned: BTreeSet::new(),
             trades: 0,
             latest: [None, None],
