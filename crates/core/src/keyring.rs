@@ -90,8 +90,10 @@ impl Keyring {
         }
         if !self.delegations.contains(delegation) {
             self.check(self.feed.root_key, delegation.message(&self.feed), delegation.signature)?;
+            // The lowest serial makes room, so that old grants cannot push out the one in use.
+            self.delegations.sort_by_key(|grant| std::cmp::Reverse(grant.serial));
             self.delegations.truncate(MAX_DELEGATIONS - 1);
-            self.delegations.insert(0, *delegation);
+            self.delegations.push(*delegation);
         }
         Ok(())
     }

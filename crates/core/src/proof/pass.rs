@@ -9,9 +9,6 @@ use super::summary::Summary;
 use crate::codec::{Encoded, Malformed};
 use crate::query::Filter;
 
-/// The most results in one update, which bounds the work that a few bytes can cause.
-pub const MAX_RESULTS_PER_UPDATE: u64 = 256;
-
 /// What a summary could be used for, going by its place alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Use {

@@ -11,6 +11,10 @@ use crate::{Column, Epoch, Feed, Query, QueryError, Symbol};
 const MAX_DETAILED_WINDOW: Duration = Duration::from_secs(3600);
 /// The longest window or step of all.
 const MAX_WINDOW: Duration = Duration::from_secs(24 * 3600);
+/// The most results in one update, which bounds the work that a few bytes can cause.
+const MAX_RESULTS_PER_UPDATE: u64 = 256;
+/// The most rows in all of them together, which bounds the memory.
+const MAX_ROWS_PER_UPDATE: u64 = 1 << 16;
 
 /// The lanes that a proof opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +106,13 @@ impl Plan {
     /// The windows of a subscription whose first result is for `first`.
     pub fn schedule(&self, first: Epoch) -> Schedule {
         Schedule { first: first.0 + 1, window: self.window, step: self.step }
+    }
+
+    /// The most results that one update may complete, against a head with this many lanes.
+    pub fn max_results(&self, lanes: u32) -> u64 {
+        let symbols = self.symbols.as_ref().map_or(lanes.into(), |symbols| symbols.len() as u64);
+        let rows = if self.grouped { symbols.max(1) } else { 1 };
+        (MAX_ROWS_PER_UPDATE / rows).clamp(1, MAX_RESULTS_PER_UPDATE)
     }
 
     /// Whether every update is a table of all symbols' totals.

@@ -10,6 +10,8 @@ use crate::{Digest, Rejection, Tag};
 
 /// Deeper than any genuine tree: the spine and a span of 2^48 epochs, a page, a market and a segment.
 const MAX_DEPTH: u32 = 300;
+/// Findings kept before their digest has matched. Two false bytes make one, which takes a hundred times that.
+const MAX_UNPROVEN_FINDINGS: usize = 1 << 16;
 
 /// Something that a proof says. It is true only once the walk's digest has matched a signed one.
 #[derive(Debug)]
@@ -20,7 +22,7 @@ pub(crate) struct Finding<'a> {
     pub found: Found<'a>,
 }
 
-/// Labels stay undecoded, so that a false proof costs no more memory than its length.
+/// Labels stay undecoded, so that a false one costs no memory.
 #[derive(Debug)]
 pub(crate) enum Found<'a> {
     /// The matching trades beneath a closed node, and the digest of its child if the node is to be held.
@@ -34,12 +36,34 @@ pub(crate) struct Walk<'a, 'r> {
     pub pass: Pass<'a>,
     pub reader: &'r mut Reader<'a>,
     /// In the order of the proof, which for one symbol is the order of time.
-    pub findings: Vec<Finding<'a>>,
+    findings: Vec<Finding<'a>>,
+    /// The most findings to keep.
+    room: usize,
 }
 
 impl<'a, 'r> Walk<'a, 'r> {
-    pub fn new(pass: Pass<'a>, reader: &'r mut Reader<'a>) -> Self {
-        Self { pass, reader, findings: Vec::new() }
+    /// Runs `check`, which must compare the walk's digest with a signed one, and then returns the findings.
+    /// A proof with very many is walked twice, so that only a true one can take much memory.
+    pub fn proven<T>(
+        pass: Pass<'a>,
+        reader: &'r mut Reader<'a>,
+        check: impl Fn(&mut Self) -> Result<T, Rejection>,
+    ) -> Result<(T, Vec<Finding<'a>>), Rejection> {
+        let start = reader.clone();
+        let mut walk = Self { pass, reader, findings: Vec::new(), room: MAX_UNPROVEN_FINDINGS };
+        let mut checked = check(&mut walk)?;
+        if walk.findings.len() == walk.room {
+            (*walk.reader, walk.room) = (start, usize::MAX);
+            walk.findings.clear();
+            checked = check(&mut walk)?;
+        }
+        Ok((checked, walk.findings))
+    }
+
+    fn note(&mut self, finding: Finding<'a>) {
+        if self.findings.len() < self.room {
+            self.findings.push(finding);
+        }
     }
 
     /// Reads a subtree whose trades all lie in `epochs`, or just its digest if none of them is wanted.
@@ -56,8 +80,8 @@ impl<'a, 'r> Walk<'a, 'r> {
         let mut child = |digest: Digest| _ = hasher.put(&digest.0);
         match node.tag {
             Tag::Empty => {}
-            Tag::Trades => self.findings.push(Finding { symbol, epochs, found: Found::Leaf(node.label) }),
-            Tag::Bars => self.findings.push(Finding { symbol, epochs, found: Found::Bars(node.label) }),
+            Tag::Trades => self.note(Finding { symbol, epochs, found: Found::Leaf(node.label) }),
+            Tag::Bars => self.note(Finding { symbol, epochs, found: Found::Bars(node.label) }),
             Tag::Symbol => child(self.subtree(utf8(node.label)?, epochs, depth)?),
             Tag::List => {
                 for _ in 0..Reader::new(node.label).byte()? {
@@ -112,7 +136,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             Verdict::Count(stats) => {
                 let digest = self.closed()?;
                 let found = Found::Stats(stats, (usable == Use::Hold).then_some(digest));
-                self.findings.push(Finding { symbol, epochs, found });
+                self.note(Finding { symbol, epochs, found });
                 Ok(digest)
             }
         }

@@ -44,10 +44,10 @@ impl AggregateWindow {
             return Err(Rejection::Shape("running totals do not cover these epochs"));
         }
         let mut reader = advance.reader();
-        let mut walk = Walk::new(pass, &mut reader);
-        let totals = open_lanes(&mut walk, advance.head, by_trees)?;
+        let (totals, findings) =
+            Walk::proven(pass, &mut reader, |walk| open_lanes(walk, advance.head, by_trees))?;
         let mut entered = Vec::new();
-        read_pieces(&pass, walk.findings, |name, piece| entered.push((name, piece)))?;
+        read_pieces(&pass, findings, |name, piece| entered.push((name, piece)))?;
         let splits = self.verified_splits(advance, &mut reader)?;
         reader.finish()?;
 
@@ -84,12 +84,15 @@ impl AggregateWindow {
                 lane.pieces.held_before(schedule.horizon(to)).filter(|(epochs, _)| pass.has_cut(epochs))
             {
                 let mut rest = reader.clone();
-                let mut walk = Walk::new(pass, &mut rest);
-                if walk.subtree(name, epochs.clone(), 0)? != *digest {
-                    return Err(Rejection::WrongRoot);
-                }
+                let ((), findings) = Walk::proven(pass, &mut rest, |walk| {
+                    if walk.subtree(name, epochs.clone(), 0)? == *digest {
+                        Ok(())
+                    } else {
+                        Err(Rejection::WrongRoot)
+                    }
+                })?;
                 let mut parts = Vec::new();
-                read_pieces(&pass, walk.findings, |_, piece| {
+                read_pieces(&pass, findings, |_, piece| {
                     append(&mut parts, piece, |edge| schedule.next_start(edge))
                 })?;
                 splits.push((name.clone(), epochs.clone(), parts));

@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub use answer::{Answer, Change, Content, Row, Rows, Value};
 
 use crate::codec::Reader;
-use crate::proof::pass::{MAX_RESULTS_PER_UPDATE, Pass};
+use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::wire::{Method, Update};
@@ -132,7 +132,9 @@ impl Subscription {
         } else if to.max(first) > head.epoch().0 + 1 {
             // Also for a piece of the first window: a head from before its end may lack nodes that are to be held.
             Err(Rejection::Shape("its head is too old"))
-        } else if to > if from < first { first } else { from + step * MAX_RESULTS_PER_UPDATE } {
+        } else if to
+            > if from < first { first } else { from + step * self.plan.max_results(head.head().lanes) }
+        {
             Err(Rejection::Shape("it covers too many epochs"))
         } else {
             Ok(())

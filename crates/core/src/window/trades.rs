@@ -52,13 +52,13 @@ impl TradeWindow {
 
 fn verified_trades(advance: &Advance<'_>) -> Result<Vec<Trade>, Rejection> {
     let mut reader = advance.reader();
-    let mut walk = Walk::new(advance.entering(), &mut reader);
-    open_lanes(&mut walk, advance.head, true)?;
-    walk.reader.finish()?;
+    let (_, findings) =
+        Walk::proven(advance.entering(), &mut reader, |walk| open_lanes(walk, advance.head, true))?;
+    reader.finish()?;
 
     let mut trades = Vec::new();
     let mut last_symbol: Option<Symbol> = None;
-    for Finding { symbol, epochs, found } in walk.findings {
+    for Finding { symbol, epochs, found } in findings {
         let Found::Leaf(label) = found else {
             return Err(Rejection::Shape("a summary stands in for trades"));
         };

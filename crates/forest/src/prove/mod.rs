@@ -8,7 +8,7 @@ mod tree;
 
 pub use stream::Stream;
 use tickproof_core::Epoch;
-use tickproof_core::proof::pass::{MAX_RESULTS_PER_UPDATE, Pass, Use};
+use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::wire::{Method, Reply, Update};
 
 use self::tree::Walk;
@@ -84,7 +84,8 @@ impl Prover {
         let (schedule, from, end) = (*schedule, *from, view.state.end);
         lanes.resolve(&view.state, plan);
         let count = lanes.count(&view.state, plan.scope(from < schedule.first)).max(1);
-        let results = (MAX_LANE_RESULTS / count as u64).clamp(1, MAX_RESULTS_PER_UPDATE);
+        let results =
+            (MAX_LANE_RESULTS / count as u64).clamp(1, plan.max_results(view.state.lanes.len() as u32));
         let to =
             limit.min(schedule.last_end(from).map_or(schedule.first, |last| last + results * schedule.step));
 
