@@ -88,7 +88,9 @@ impl Doctor {
                 let fork = fork.as_ref().filter(|_| edited)?;
                 let update = self.prove(fork, victim, victim.plan.clone()).filter(|lie| *lie != honest)?;
                 // Under the genuine head the root gives it away, and under the fork's own, the signature.
-                (update, if self.rng.random_bool(0.75) { &*genuine } else { fork })
+                let lanes = |view: &View| view.latest().map(|latest| latest.head.head.lanes);
+                let fits_genuine = lanes(fork) == lanes(&genuine);
+                (update, if fits_genuine && self.rng.random_bool(0.75) { &*genuine } else { fork })
             };
             let mut frames = Vec::new();
             Reply::Delegation(genuine.latest()?.delegation).encode(&mut frames);

@@ -1,6 +1,10 @@
 //! Forest, prover and verifier together, without sockets: honest proofs give exact results, and no lie verifies.
 
+mod damage;
 mod exact;
+mod keys;
+mod liars;
+mod lies;
 mod oracle;
 mod properties;
 mod random;

@@ -99,6 +99,12 @@ impl Client<'_> {
         self.stream = Stream::new(self.stream.plan().clone(), self.subscription.cursor()).unwrap();
     }
 
+    /// The frame that `view` would send next, which is not applied.
+    pub fn peek(&self, view: &View) -> Option<Vec<u8>> {
+        let mut frame = Vec::new();
+        Prover::default().advance(view, &mut self.stream.clone(), 0, &mut frame).unwrap().then_some(frame)
+    }
+
     /// Tries an update against the genuine head of the epoch `head`.
     pub fn offer(&mut self, head: u64, update: &Update<'_>) -> Result<(), Rejection> {
         self.answers.extend(self.subscription.apply(self.world.head(head), update)?);
