@@ -1,0 +1,270 @@
+//! One client, with the windows of its queries and its saved place.
+
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::sync::MutexExt;
+use pyo3::types::PyTuple;
+use rustc_hash::FxHashMap;
+use tickproof_client::{
+    Choice, Client, Content, CursorError, CursorFile, Epoch, Event, FeedFile, First, LoadError, Options,
+    QueryId, Start, load_feed,
+};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::QueryError;
+use crate::bell::Bell;
+use crate::content::{Table, Tape};
+use crate::window::Window;
+
+/// While results come back to back, the place is saved this often. Each save waits for the disk.
+const SAVE_EVERY: Duration = Duration::from_millis(100);
+
+#[pyclass(frozen, module = "tickproof._native")]
+pub struct Session {
+    bell: Arc<Bell>,
+    /// `None` once closed.
+    state: Mutex<Option<State>>,
+}
+
+struct State {
+    client: Client,
+    file: FeedFile,
+    cursor: Option<CursorFile>,
+    saved_at: Instant,
+    windows: FxHashMap<QueryId, Window>,
+    /// How many events Python has dealt with.
+    taken: u64,
+    /// The event after those, kept until Python counts it, so that a `KeyboardInterrupt` on its way to the
+    /// application loses nothing.
+    offered: Option<Offer>,
+    /// Its one thread only waits on sockets and timers. Verifying happens in [`Session::poll`].
+    runtime: Runtime,
+}
+
+/// An event, as the name of its Python class and the arguments for that.
+struct Offer {
+    class: &'static str,
+    fields: Py<PyTuple>,
+    result: Option<(QueryId, Epoch)>,
+    fresh: bool,
+}
+
+#[pymethods]
+impl Session {
+    #[new]
+    fn new(
+        feed: PathBuf,
+        queries: Vec<String>,
+        relays: Option<Vec<String>>,
+        start: Option<&str>,
+        cursor: Option<PathBuf>,
+        tls_ca: Option<&[u8]>,
+        datagrams: bool,
+    ) -> PyResult<Self> {
+        let mut file = load_feed(feed).map_err(|error| match &error {
+            LoadError::Read(_, cause) => std::io::Error::new(cause.kind(), error.to_string()).into(),
+            LoadError::Parse(..) => value_error(error),
+        })?;
+        let cursor = cursor.map(|path| open_cursor(path, &file, &queries)).transpose()?;
+        file.lowest_serial = file.lowest_serial.max(cursor.as_ref().map_or(0, CursorFile::lowest_serial));
+        let mut options = Options { datagrams, ..Options::new(&file) };
+        if let Some(relays) = relays {
+            options.relays = relays.into_iter().map(Arc::from).collect();
+            (options.choice, options.follow_list) = (Choice::InOrder, false);
+        }
+        if options.relays.is_empty() {
+            return Err(value_error("there is no relay to connect to; name one in `relays`"));
+        }
+        let mut client = Client::with(options);
+        tls_ca.map(|pem| client.trust(pem)).transpose().map_err(value_error)?;
+        let start = parse_start(start, &file)?;
+        for (number, query) in queries.iter().enumerate() {
+            let resumed = cursor.as_ref().and_then(|cursor| cursor.next_epoch(number));
+            client.subscribe_from(query, resumed.map_or(start, Start::At)).map_err(query_error)?;
+        }
+        let state = State {
+            client,
+            file,
+            cursor,
+            saved_at: Instant::now(),
+            windows: FxHashMap::default(),
+            taken: 0,
+            offered: None,
+            runtime: Builder::new_multi_thread()
+                .worker_threads(1)
+                .thread_name("tickproof")
+                .enable_all()
+                .build()?,
+        };
+        Ok(Self { bell: Bell::new()?, state: Mutex::new(Some(state)) })
+    }
+
+    /// Readable when [`Self::poll`] may have something new.
+    fn fileno(&self) -> i32 {
+        self.bell.descriptor()
+    }
+
+    fn subscribe(&self, py: Python<'_>, query: &str, start: Option<&str>) -> PyResult<u32> {
+        let mut state = self.lock(py);
+        let state = state.as_mut().ok_or_else(|| value_error("the client is closed"))?;
+        if state.cursor.is_some() {
+            return Err(value_error(
+                "a cursor holds the place of a fixed list of queries; give all to Client()",
+            ));
+        }
+        let id = state.client.subscribe_from(query, parse_start(start, &state.file)?).map_err(query_error)?;
+        self.waker().wake();
+        Ok(id.0)
+    }
+
+    fn unsubscribe(&self, py: Python<'_>, query: u32) {
+        if let Some(state) = &mut *self.lock(py) {
+            state.client.unsubscribe(QueryId(query));
+            state.windows.remove(&QueryId(query));
+            self.waker().wake();
+        }
+    }
+
+    /// The event after the first `taken`, as its class, its fields and its freshness. The class is `wait` if
+    /// there is none yet, and `end` if there will be none.
+    fn poll(&self, py: Python<'_>, taken: u64) -> PyResult<(&'static str, Py<PyTuple>, bool)> {
+        let none = |class| Ok((class, PyTuple::empty(py).unbind(), false));
+        let Some(state) = &mut *self.lock(py) else { return none("end") };
+        state.count(taken);
+        if state.offered.is_none() {
+            self.bell.silence();
+            match py.detach(|| state.poll(&self.waker()))? {
+                Poll::Pending => return none("wait"),
+                Poll::Ready(None) => return none("end"),
+                Poll::Ready(Some(event)) => state.offered = Some(state.offer(py, event)?),
+            }
+        }
+        let offer = state.offered.as_mut().expect("it was just set");
+        // A second offer may come much later than freshness was judged.
+        Ok((offer.class, offer.fields.clone_ref(py), std::mem::take(&mut offer.fresh)))
+    }
+
+    /// Saves the place after the first `taken` events, or as it was at the last poll, and disconnects.
+    fn close(&self, py: Python<'_>, taken: Option<u64>) -> PyResult<()> {
+        let Some(mut state) = self.lock(py).take() else { return Ok(()) };
+        self.waker().wake();
+        taken.into_iter().for_each(|taken| state.count(taken));
+        let saved = py.detach(|| state.save());
+        // A name lookup may be under way, and need not be waited for.
+        state.runtime.shutdown_background();
+        saved
+    }
+}
+
+impl Session {
+    fn lock(&self, py: Python<'_>) -> MutexGuard<'_, Option<State>> {
+        self.state.lock_py_attached(py)
+    }
+
+    fn waker(&self) -> Waker {
+        self.bell.clone().into()
+    }
+}
+
+impl State {
+    /// Once the application has had the offered event and comes back, the place moves past it.
+    fn count(&mut self, taken: u64) {
+        if std::mem::replace(&mut self.taken, taken) < taken
+            && let Some((query, epoch)) = self.offered.take().and_then(|offer| offer.result)
+            && let Some(cursor) = &mut self.cursor
+        {
+            cursor.advance(query.0 as usize, epoch);
+        }
+    }
+
+    /// Saving comes first or last, and never between judging a result's freshness and returning it.
+    fn poll(&mut self, waker: &Waker) -> PyResult<Poll<Option<Event>>> {
+        if self.cursor.is_some() && self.saved_at.elapsed() >= SAVE_EVERY {
+            self.save()?;
+        }
+        let outcome = {
+            let _runtime = self.runtime.enter();
+            pin!(self.client.next()).poll(&mut Context::from_waker(waker))
+        };
+        if !matches!(outcome, Poll::Ready(Some(_))) {
+            self.save()?;
+        }
+        Ok(outcome)
+    }
+
+    fn save(&mut self) -> PyResult<()> {
+        if let Some(cursor) = &mut self.cursor {
+            cursor.prepare(self.client.lowest_serial()).and_then(|()| cursor.commit())?;
+            self.saved_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    fn offer(&mut self, py: Python<'_>, event: Event) -> PyResult<Offer> {
+        let (mut result, mut is_fresh) = (None, false);
+        let (class, fields) = match event {
+            Event::Result { query, answer, fresh, relay, .. } => {
+                let (id, epoch, end_ns, relay) = (query.0, answer.epoch(), answer.end_ns(), &*relay);
+                (result, is_fresh) = (Some((query, epoch)), fresh);
+                match answer.into_content() {
+                    Content::Rows(rows) => {
+                        ("Aggregate", (id, epoch.0, end_ns, relay, Table(rows)).into_pyobject(py))
+                    }
+                    Content::Trades(change) => {
+                        let (reset, expired, size, added) =
+                            (change.reset, change.expired, change.size, change.added.len());
+                        let window = self.windows.entry(query).or_default();
+                        window.apply(change);
+                        let fields =
+                            (id, epoch.0, end_ns, relay, reset, expired, size, added, Tape(window.clone()));
+                        ("Trades", fields.into_pyobject(py))
+                    }
+                }
+            }
+            Event::Stale { query } => ("Stale", (query.0,).into_pyobject(py)),
+            Event::Ended { query, reason } => {
+                self.windows.remove(&query);
+                ("Ended", (query.0, reason).into_pyobject(py))
+            }
+            Event::Rejected { relay, rejection } => {
+                ("Rejected", (&*relay, rejection.to_string()).into_pyobject(py))
+            }
+            Event::Refused { relay, query, reason, .. } => {
+                ("Refused", (&*relay, query.map(|query| query.0), reason).into_pyobject(py))
+            }
+            Event::Unreachable { relay, reason } => ("Unreachable", (&*relay, reason).into_pyobject(py)),
+            Event::Switched { from, to, reason } => ("Switched", (&*from, &*to, reason).into_pyobject(py)),
+        };
+        Ok(Offer { class, fields: fields?.unbind(), result, fresh: is_fresh })
+    }
+}
+
+fn open_cursor(path: PathBuf, file: &FeedFile, queries: &[String]) -> PyResult<CursorFile> {
+    let problem = |error: &dyn ToString| format!("cursor {}: {}", path.display(), error.to_string());
+    CursorFile::open(&path, &file.feed, queries).map_err(|error| match error {
+        CursorError::Query(error) => query_error(error),
+        CursorError::Io(error) => std::io::Error::new(error.kind(), problem(&error)).into(),
+        error => value_error(problem(&error)),
+    })
+}
+
+fn parse_start(start: Option<&str>, file: &FeedFile) -> PyResult<Start> {
+    let first =
+        start.map(str::parse::<First>).transpose().map_err(|error| value_error(format!("start: {error}")))?;
+    Ok(first.map_or(Start::Now, |first| Start::At(first.epoch(&file.feed))))
+}
+
+fn value_error(error: impl ToString) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}
+
+fn query_error(error: tickproof_client::QueryError) -> PyErr {
+    QueryError::new_err(error.to_string())
+}

@@ -1,0 +1,183 @@
+"""Iterating, interrupting, resuming and failing over."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+import pytest
+from network import PROGRAM, Network, window
+
+import tickproof
+from tickproof import Aggregate, Client, Rejected, Switched, Trades
+
+TICK = "SELECT count FROM trades WINDOW 1s"
+FAR_FUTURE = 10**9
+
+
+def ticks(network: Network, **options: Any) -> tickproof.Subscription:
+    return tickproof.subscribe(network.feed, TICK, relays=network.relays[0], **options)
+
+
+def assert_consecutive(epochs: list[int]) -> None:
+    assert epochs == list(range(epochs[0], epochs[0] + len(epochs)))
+
+
+def test_queries_come_and_go_on_one_client(network: Network) -> None:
+    with Client(network.feed, TICK, relays=network.relays[:1]) as client:
+        second = client.subscribe("SELECT * FROM trades WHERE symbol = 'NONE' WINDOW 1s")
+        assert next(event for event in client if isinstance(event, Aggregate) and event.fresh).query == 0
+        client.unsubscribe(0)
+        assert next(event for event in client if isinstance(event, Aggregate | Trades)).query == second
+        client.unsubscribe(second)
+        assert not any(isinstance(event, Aggregate | Trades) for event in client)
+
+
+def test_async_iteration_loses_nothing_to_cancellation(network: Network) -> None:
+    async def take() -> list[int]:
+        epochs: list[int] = []
+        async with ticks(network) as results:
+            while len(epochs) < 10:
+                waiting = asyncio.ensure_future(anext(results))
+                await asyncio.sleep(0.002)
+                if waiting.cancel():
+                    await asyncio.wait([waiting])
+                else:
+                    epochs.append(waiting.result().epoch)
+            async for result in results:
+                epochs.append(result.epoch)
+                results.close()
+        return epochs
+
+    epochs = asyncio.run(take())
+    assert len(epochs) == 11
+    assert_consecutive(epochs)
+
+
+def test_ctrl_c_interrupts_a_wait(network: Network) -> None:
+    with ticks(network, start=FAR_FUTURE) as results:
+        with pytest.raises(TimeoutError):
+            results.get(timeout=0.1)
+        threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+        with pytest.raises(KeyboardInterrupt):
+            next(results)
+
+
+def test_interrupts_at_any_moment_lose_no_result(network: Network) -> None:
+    armed, interrupts = False, 0
+
+    def interrupt(*_: object) -> None:
+        nonlocal armed, interrupts
+        if armed:
+            armed, interrupts = False, interrupts + 1
+            raise KeyboardInterrupt
+
+    epochs: list[int] = []
+    # This timer counts CPU time, so it strikes while a result is being verified or built.
+    previous = signal.signal(signal.SIGPROF, interrupt)
+    signal.setitimer(signal.ITIMER_PROF, 1e-4, 1e-4)
+    try:
+        while interrupts < 50:
+            with ticks(network, start=0) as results:
+                epochs = []
+                while len(epochs) < 20:
+                    try:
+                        armed = True
+                        result = results.get()
+                        armed = False
+                        epochs.append(result.epoch)
+                    except KeyboardInterrupt:
+                        pass
+            assert epochs == list(range(20))
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        signal.signal(signal.SIGPROF, previous)
+
+
+def test_closing_from_another_thread_ends_the_loop(network: Network) -> None:
+    results = ticks(network, start=FAR_FUTURE)
+    threading.Timer(0.3, results.close).start()
+    assert list(results) == []
+
+
+def test_a_cursor_resumes_after_the_last_result_that_was_dealt_with(network: Network, tmp_path: Path) -> None:
+    cursor, epochs = tmp_path / "place", []
+    for _ in range(2):
+        with ticks(network, cursor=cursor) as results:
+            epochs += [result.epoch for result in islice(results, 3)]
+
+    def fail_on_the_second() -> None:
+        with ticks(network, cursor=cursor) as results:
+            epochs.append(next(results).epoch)
+            raise ArithmeticError(next(results).epoch)
+
+    with pytest.raises(ArithmeticError):
+        fail_on_the_second()
+    with ticks(network, cursor=cursor) as results:
+        epochs.append(next(results).epoch)
+    assert_consecutive(epochs)
+    with pytest.raises(ValueError, match="other queries"):
+        Client(network.feed, TICK, TICK, cursor=cursor)
+
+
+def test_a_lie_is_caught_and_changes_no_result(network: Network) -> None:
+    honest, liar = network.relays
+    results: list[Trades] = []
+    notices: list[tickproof.Event] = []
+    query = "SELECT * FROM trades WHERE symbol = 'LIE' WINDOW 1s"
+    trades: list[tickproof.Trade] = []
+    with Client(network.feed, query, relays=[liar, honest]) as client, ThreadPoolExecutor(1) as pool:
+        publishing = pool.submit(network.publish_many, "LIE", 100, "--rate", "100")
+        for event in client:
+            results.append(event) if isinstance(event, Trades) else notices.append(event)
+            if publishing.done():
+                trades += publishing.result()
+                if results and results[-1].relay == honest:
+                    break
+                publishing = pool.submit(network.publish_many, "LIE", 100, "--rate", "100")
+
+    assert {event.relay for event in notices if isinstance(event, Rejected)} == {liar}
+    assert any(isinstance(event, Switched) and event.to_relay == honest for event in notices)
+    assert_consecutive([result.epoch for result in results])
+    assert all(result.window == window(trades, result.end_ns, 1) for result in results)
+
+
+def test_a_relay_that_dies_costs_no_result(tmp_path: Path) -> None:
+    with Network.up(tmp_path, "--relays", "2") as own, tickproof.subscribe(own.feed, TICK) as results:
+        seen = [next(results)]
+        os.kill(own.relay_nodes[own.relays.index(seen[0].relay)]["pid"], signal.SIGKILL)
+        while seen[-1].relay == seen[0].relay or not seen[-1].fresh:
+            seen.append(next(results))
+    assert_consecutive([result.epoch for result in seen])
+
+
+def test_a_query_that_no_relay_serves_raises(tmp_path: Path) -> None:
+    with (
+        Network.up(tmp_path, "--relays", "1", "--", "--max-query-bytes", "10KiB") as own,
+        subprocess.Popen([PROGRAM, "generate", "--to", tmp_path / "publisher.toml"]) as market,
+    ):
+        try:
+            # A relay weighs a query by the last epochs, so those must be busy.
+            with tickproof.subscribe(own.feed, "SELECT count FROM trades WINDOW 1h") as counts:
+                next(result for result in counts if result.to_pandas()["count"][0] > 20_000)
+            with pytest.raises(tickproof.SubscriptionEnded, match="budget"):
+                next(tickproof.subscribe(own.feed, "SELECT * FROM trades WINDOW 1s"))
+        finally:
+            market.terminate()
+
+
+def test_mistakes_are_named(network: Network) -> None:
+    with pytest.raises(tickproof.QueryError, match=r"\^{7}"):
+        tickproof.subscribe(network.feed, "SELECT average FROM trades WINDOW 1s")
+    with pytest.raises(FileNotFoundError, match="absent"):
+        tickproof.subscribe("absent.toml", TICK)
+    with pytest.raises(ValueError, match="time zone"):
+        ticks(network, start=datetime(2027, 1, 5))
+    with pytest.raises(ValueError, match="no relay"):
+        Client(network.feed, TICK, relays=[])

@@ -1,0 +1,48 @@
+"""Verified sliding-window trade feeds through untrusted relays.
+
+    import tickproof
+
+    query = "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s"
+    with tickproof.subscribe("feed.toml", query) as results:
+        for result in results:
+            print(result.end, result.fresh, result.to_pandas())
+
+`subscribe` gives one query's results. `Client` carries many queries and reports every event.
+"""
+
+from ._client import Client, Subscription, SubscriptionEnded, subscribe
+from ._events import (
+    Aggregate,
+    Ended,
+    Event,
+    Refused,
+    Rejected,
+    Result,
+    Row,
+    Stale,
+    Switched,
+    Trade,
+    Trades,
+    Unreachable,
+)
+from ._native import QueryError
+
+__all__ = [
+    "Aggregate",
+    "Client",
+    "Ended",
+    "Event",
+    "QueryError",
+    "Refused",
+    "Rejected",
+    "Result",
+    "Row",
+    "Stale",
+    "Subscription",
+    "SubscriptionEnded",
+    "Switched",
+    "Trade",
+    "Trades",
+    "Unreachable",
+    "subscribe",
+]
