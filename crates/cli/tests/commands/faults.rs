@@ -1,9 +1,10 @@
 //! Nodes fail while `publish` and `watch` run. Every acknowledgement and every result is checked.
 
 use anyhow::Result;
+use rustix::process::{Pid, Signal, kill_process};
 use tickproof_lab::cluster::{Cluster, Node};
 
-use crate::support::{Network, Scene};
+use crate::support::{Network, Scene, wait_until};
 
 /// A way to fail, and the way back.
 type Fault = [fn(&Cluster, Node) -> Result<()>; 2];
@@ -95,4 +96,20 @@ fn the_exchange_loses_its_quorum() {
 #[test]
 fn every_relay_loses_its_disk() {
     outage(2, &[Node::Relay(0), Node::Relay(1)], WIPE);
+}
+
+#[test]
+fn a_relay_that_is_asked_to_stop_serves_until_its_subscriber_has_moved() {
+    // Longer than the test waits, so the relay can only have stopped because it was empty.
+    let network = Network::with(|spec| (spec.relays, spec.relay_args) = (2, vec!["--drain=1h".into()]));
+    let mut scene = Scene::start(network.dir(), || network.watch(&[0, 1], &[]));
+    scene.wait_until_live();
+    let in_use = (0..2).find(|relay| network.relay(*relay) == scene.relay_in_use()).unwrap();
+    let pid = Pid::from_raw(network.node(Node::Relay(in_use)).pid as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    wait_until("the relay stopped", || !network.exited().is_empty());
+    assert!(network.exited()[0].1.success());
+    scene.wait_until_live();
+    let events = scene.finish();
+    assert!(events.iter().any(|event| event["reason"] == "it is leaving the network"), "{events:?}");
 }
