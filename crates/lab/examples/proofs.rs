@@ -1,0 +1,183 @@
+//! What proofs cost without sockets: indexing, following, proving and verifying a workload.
+//!
+//! `cargo run --release --example proofs -- WORKLOAD SUBSCRIBERS [SECONDS] [EPOCH_MS]`
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rayon::prelude::*;
+use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, split_frame};
+use tickproof_core::{
+    Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Signer, Subscription, VerifiedHead,
+};
+use tickproof_forest::{Batch, Body, Forest, Prover, Retention, Stream};
+use tickproof_lab::market::{Market, Random};
+use tickproof_lab::workload::{Template, Workload};
+
+/// One kind of update of one group: its count, bytes, and time to prove and to verify.
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    count: u32,
+    bytes: usize,
+    most_bytes: usize,
+    proving: Duration,
+    verifying: Duration,
+}
+
+struct Seat {
+    group: usize,
+    /// Whether its last update was its first (0) or a later one (1).
+    kind: usize,
+    subscription: Subscription,
+    stream: Stream,
+    frames: Vec<u8>,
+}
+
+/// A market on a grid of epochs whose epoch `history` starts at the market's millisecond 0.
+struct Tape {
+    market: Market,
+    feed: Feed,
+    history: u64,
+}
+
+impl Tape {
+    fn ms(&self, epoch: u64) -> i64 {
+        (epoch as i64 - self.history as i64) * (self.feed.epoch_ns / 1_000_000) as i64
+    }
+
+    /// An epoch's body, and the time that it took to make from the trades.
+    fn body(&self, epoch: u64) -> (Body, Duration) {
+        let (mut fills, mut ends) = (Vec::new(), vec![0]);
+        for ms in self.ms(epoch)..self.ms(epoch + 1) {
+            self.market.slice(ms, &mut fills);
+            ends.push(fills.len());
+        }
+        let before = self.market.count_before(self.ms(epoch)) - self.market.count_before(self.ms(0));
+        let (started, mut batch) = (Instant::now(), Batch::new(Seq(before as u64 + 1)));
+        for (ms, slice) in (0..).zip(ends.windows(2)) {
+            let time_ns = self.feed.start_ns(Epoch(epoch)) + ms * 1_000_000;
+            fills[slice[0]..slice[1]]
+                .iter()
+                .for_each(|fill| batch.push(time_ns, &self.market.submission(fill)));
+        }
+        (batch.index(&self.feed, Epoch(epoch)), started.elapsed())
+    }
+}
+
+fn main() -> Result<()> {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    let number = |index: usize, default: u64| args.get(index).map_or(Ok(default), |text| text.parse());
+    let workload = Workload::load(Path::new(args.first().context("name a workload file")?))?;
+    let (subscribers, seconds, epoch_ms) = (number(1, 2000)?, number(2, 10)?, number(3, 100)?);
+
+    let (root, secret) = (RootKey::new(&[1; 32]), [2; 32]);
+    let feed = Feed {
+        id: Digest::default(),
+        root_key: root.public(),
+        genesis_ns: 0,
+        epoch_ns: epoch_ms * 1_000_000,
+    };
+    let delegation = root.delegate(&feed, 1, PublicKey::of(&secret), Epoch(0), Epoch::MAX);
+    let signer = Signer::new(&secret, delegation).context("the key is the delegated one")?;
+    let (history, per_second) = (workload.history.as_millis() as u64 / epoch_ms, 1000 / epoch_ms);
+    let tape = Tape { market: Market::new(&workload.market, workload.seed)?, feed, history };
+    let dir = tempfile::tempdir()?;
+    let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER)?;
+    for start in (0..history).step_by(64) {
+        let bodies: Vec<Body> =
+            (start..history.min(start + 64)).into_par_iter().map(|epoch| tape.body(epoch).0).collect();
+        for body in bodies {
+            forest.extend(body, Vec::new(), &signer)?;
+        }
+    }
+    // A thread for each role keeps their caches, and their shares of a profile, apart.
+    let core = |name: &'static str| {
+        rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(move |_| name.into()).build()
+    };
+    let (exchange, follower, server) = (core("index")?, core("rebuild")?, core("prove")?);
+    let (mut indexing, mut following) = (Duration::ZERO, Duration::ZERO);
+
+    let templates: Vec<Template> =
+        workload.subscribers.iter().map(|group| Template::new(group, &tape.market)).collect::<Result<_>>()?;
+    let seat = |number: u64| -> Result<Seat> {
+        let (group, mut random) = (
+            workload.group_of(number * 7919 % subscribers, subscribers),
+            Random::keyed(workload.seed, number),
+        );
+        let query = templates[group].draw(&tape.market, 0, &mut random).parse()?;
+        let subscription = Subscription::new(&feed, &query, Epoch(history + random.below(per_second)))?;
+        let stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor())?;
+        Ok(Seat { group, kind: 0, subscription, stream, frames: Vec::new() })
+    };
+    let mut seats: Vec<Seat> = (0..subscribers).map(seat).collect::<Result<_>>()?;
+    let (mut prover, mut keyring, mut costs) =
+        (Prover::default(), Keyring::new(feed, 0), vec![[Cost::default(); 2]; templates.len()]);
+    let mut out = Vec::new();
+    for epoch in history..history + seconds * per_second {
+        let (body, took) = exchange.install(|| tape.body(epoch));
+        let started = Instant::now();
+        let view = follower.install(|| forest.extend(body, Vec::new(), &signer))?;
+        (indexing, following) = (indexing + took, following + started.elapsed());
+        let signed = view.latest().context("an epoch was added")?;
+        let (head, mut head_frame) = (signed.check(&mut keyring)?, Vec::new());
+        Reply::Head(signed.head).encode(&mut head_frame);
+        let mut due: Vec<&mut Seat> =
+            seats.iter_mut().filter(|seat| seat.stream.due() < view.end()).collect();
+        let mut prove = |seat: &mut Seat| -> Result<()> {
+            let cursor = seat.stream.cursor();
+            seat.kind = usize::from(cursor.known > cursor.first);
+            out.clear();
+            let started = Instant::now();
+            while prover.advance(&view, &mut seat.stream, 0, &mut out)? {}
+            let (cost, bytes) = (&mut costs[seat.group][seat.kind], out.len() + head_frame.len());
+            cost.proving += started.elapsed();
+            (cost.count, cost.bytes, cost.most_bytes) =
+                (cost.count + 1, cost.bytes + bytes, cost.most_bytes.max(bytes));
+            seat.frames.clone_from(&out);
+            Ok(())
+        };
+        server.install(|| due.iter_mut().try_for_each(|seat| prove(seat)))?;
+        let times: Vec<Duration> =
+            due.par_iter_mut().map(|seat| verify(seat, &head)).collect::<Result<_>>()?;
+        due.iter().zip(times).for_each(|(seat, time)| costs[seat.group][seat.kind].verifying += time);
+    }
+
+    forest.flush()?;
+    let (view, micros) = (forest.view(), |time: Duration| time.as_secs_f64() * 1e6);
+    let (epochs, trades) =
+        ((seconds * per_second) as f64, view.latest().map_or(0, |signed| signed.details.trade_count) as f64);
+    let disk = forest.archive().bytes_on_disk() as f64 / trades;
+    println!(
+        "an epoch: index {:.0} µs, rebuild {:.0} µs; disk {disk:.2} B a trade",
+        micros(indexing) / epochs,
+        micros(following) / epochs
+    );
+    println!("group  kind      bytes  most bytes  prove µs  verify µs (without the signature)");
+    for (group, kinds) in costs.iter().enumerate() {
+        for (kind, cost) in ["first", "later"].into_iter().zip(kinds).filter(|(_, cost)| cost.count > 0) {
+            let (bytes, most) = (cost.bytes / cost.count as usize, cost.most_bytes);
+            let (proving, verifying) =
+                (micros(cost.proving / cost.count), micros(cost.verifying / cost.count));
+            println!("{group:5} {kind} {bytes:10} {most:11} {proving:9.2} {verifying:10.1}");
+        }
+    }
+    let live = |of: fn(&Cost) -> f64| costs.iter().map(|[_, later]| of(later)).sum::<f64>();
+    let count = live(|cost| cost.count.into());
+    let (proving, bytes) =
+        (live(|cost| cost.proving.as_secs_f64()) * 1e6 / count, live(|cost| cost.bytes as f64) / count);
+    println!("a later result: {proving:.2} µs to prove, {bytes:.0} B");
+    Ok(())
+}
+
+fn verify(seat: &mut Seat, head: &VerifiedHead) -> Result<Duration> {
+    let (frames, started) = (std::mem::take(&mut seat.frames), Instant::now());
+    let mut rest = frames.as_slice();
+    while let Some((frame, used)) = split_frame(rest, MAX_REPLY_BYTES)? {
+        let Reply::Update(update) = Reply::decode(frame)? else { bail!("the prover made no update") };
+        seat.subscription.apply(head, &update)?;
+        rest = &rest[used..];
+    }
+    Ok(started.elapsed())
+}
