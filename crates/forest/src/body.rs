@@ -3,6 +3,8 @@
 //! Nodes are in pre-order. A summary is followed by its child's digest and length, so a proof can close
 //! it without hashing or reading further. An epoch without trades has no bytes.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader, utf8};
 use tickproof_core::proof::leaf::{read_leaf, summarise_leaf};
@@ -19,11 +21,18 @@ const MAX_DEPTH: u32 = 160;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Body(Bytes);
 
-/// Where a segment lies in its epoch's body.
-#[derive(Clone, Copy, Debug)]
+/// Where some bytes lie, such as a segment in its epoch's body.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Place {
     pub offset: u32,
     pub len: u32,
+}
+
+impl Place {
+    #[inline]
+    pub fn range(self) -> Range<usize> {
+        self.offset as usize..(self.offset + self.len) as usize
+    }
 }
 
 /// One lane's share of a body.
@@ -32,16 +41,25 @@ pub(crate) struct Segment<'a> {
     pub name: &'a str,
     pub place: Place,
     pub digest: Digest,
-    root: Node<'a>,
+    /// Its root as a proof shows it closed: a bare leaf, or a summary and its child's digest.
+    pub root: &'a [u8],
 }
 
-impl Segment<'_> {
-    pub fn summary(&self) -> Result<Summary, Malformed> {
-        match self.root.tag {
-            Tag::Sum => Summary::from_bytes(self.root.label),
-            Tag::Trades => summarise_leaf(self.root.label),
-            _ => Err(Malformed("a segment has no summary")),
-        }
+/// The start of a segment's bytes that is its [`Segment::root`], and that node with its child's digest.
+pub(crate) fn closed_root(bytes: &[u8]) -> Result<(&[u8], Node<'_>, Option<Digest>), Malformed> {
+    let reader = &mut Reader::new(bytes);
+    let node = Node::read(reader)?;
+    let child = (node.tag == Tag::Sum).then(|| Digest::decode(reader)).transpose()?;
+    Ok((&bytes[..bytes.len() - reader.rest().len()], node, child))
+}
+
+/// The summary of the segment with this root.
+pub(crate) fn summarise(root: &[u8]) -> Result<Summary, Malformed> {
+    let Node { tag, label } = Node::read(&mut Reader::new(root))?;
+    match tag {
+        Tag::Sum => Summary::from_bytes(label),
+        Tag::Trades => summarise_leaf(label),
+        _ => Err(Malformed("a segment has no summary")),
     }
 }
 
@@ -118,14 +136,10 @@ impl<'a> Rebuild<'a> {
     }
 
     fn segment(&mut self, name: &'a str, depth: u32) -> Result<Digest, Malformed> {
-        let (offset, root) = (self.offset(), Node::read(&mut self.reader.clone())?);
+        let (offset, bytes) = (self.offset(), self.reader.rest());
         let digest = self.subtree(depth)?;
-        self.segments.push(Segment {
-            name,
-            place: Place { offset, len: self.offset() - offset },
-            digest,
-            root,
-        });
+        let place = Place { offset, len: self.offset() - offset };
+        self.segments.push(Segment { name, place, digest, root: closed_root(bytes)?.0 });
         Ok(digest)
     }
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::proof::node::{LaneLabel, PAGE_EPOCHS};
+use tickproof_core::proof::node::{LaneLabel, PAGE_EPOCHS, Totals};
 use tickproof_core::{Digest, Epoch, Keyring, Rejection};
 
 use crate::SignedEpoch;
-use crate::lane::{Lane, Span, push_peak};
+use crate::span::Peak;
 use crate::state::State;
 
 /// A page's last epoch, and every lane's label and peaks. Its head proves all of it.
@@ -20,12 +20,12 @@ pub struct Checkpoint {
 impl Checkpoint {
     pub(crate) fn new(state: &State, latest: Arc<SignedEpoch>) -> Self {
         let mut trees = state.tables.peaks.to_bytes();
-        for lane in &state.lanes {
-            trees.put_blob(&lane.label);
-            trees.put_varint(lane.peaks.len() as u64);
-            for peak in lane.peaks.iter() {
-                trees.put_blob(&peak.span.label);
-                peak.span.child.encode(&mut trees);
+        for (lane, peaks) in state.lanes.iter().zip(state.peaks.iter()) {
+            trees.put_blob(state.label(lane));
+            trees.put_varint(peaks.len() as u64);
+            for span in peaks.iter().map(Peak::span) {
+                trees.put_blob(span.label);
+                span.child.encode(&mut trees);
             }
         }
         Self { latest, trees }
@@ -41,13 +41,13 @@ impl Checkpoint {
         let head = *self.latest.check(keyring)?.head();
         let (reader, end) = (&mut Reader::new(&self.trees), head.epoch.0 + 1);
         let table_peaks: Vec<Digest> = Vec::decode(reader)?;
-        let lanes: Vec<Lane> = (0..head.lanes).map(|_| read_lane(reader)).collect::<Result<_, _>>()?;
+        let lanes: Vec<_> = (0..head.lanes).map(|_| read_lane(reader)).collect::<Result<_, _>>()?;
         reader.finish()?;
 
         let mut state = State::with_lanes(lanes);
         (state.end, state.page) = (end, self.latest.details.page);
         state.tables.peaks = table_peaks;
-        state.tables.newest = state.lanes[1..].iter().map(|lane| lane.totals).collect();
+        state.tables.newest = state.totals[1..].into();
         // Encoding the state again rules out other bytes that happen to lead to the same roots.
         let genuine = end.is_multiple_of(PAGE_EPOCHS)
             && state.directory.root() == head.directory
@@ -58,13 +58,13 @@ impl Checkpoint {
     }
 }
 
-fn read_lane(reader: &mut Reader<'_>) -> Result<Lane, Malformed> {
+fn read_lane<'a>(reader: &mut Reader<'a>) -> Result<(&'a str, Totals, Vec<Peak>), Malformed> {
     let LaneLabel { name, totals, .. } = LaneLabel::read(reader.blob()?)?;
     let mut peaks = Vec::new();
     for _ in 0..reader.length()?.min(64) {
-        push_peak(&mut peaks, Span::from_label(reader.blob()?, Digest::decode(reader)?)?);
+        peaks.push(Peak::new(&peaks, reader.blob()?, Digest::decode(reader)?)?);
     }
-    Ok(Lane { totals, peaks: peaks.into(), ..Lane::new(name.into()) })
+    Ok((name, totals, peaks))
 }
 
 impl Encoded for Checkpoint {

@@ -10,9 +10,11 @@ mod checkpoint;
 mod error;
 mod forest;
 mod index;
-mod lane;
+mod links;
+mod names;
 mod prove;
 mod signed_epoch;
+mod span;
 mod state;
 mod store;
 mod tables;
@@ -28,3 +30,6 @@ pub use signed_epoch::{MAX_NONCE_ROOTS, SignedEpoch};
 pub use store::{Archive, FileId, Kind, MAX_OPEN_FILES, Retention};
 pub use tickproof_core::proof::node::PAGE_EPOCHS;
 pub use view::View;
+
+/// Why decoding a forest's own bytes cannot fail.
+const GENUINE: &str = "stored nodes were checked against a signed head";

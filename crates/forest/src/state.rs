@@ -1,39 +1,65 @@
 //! The trees as of one epoch, and the step from one epoch to the next.
+//!
+//! Everything is in flat lists by lane, so that proofs made in the order of lanes read memory in order.
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::Tree;
-use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::proof::table::chain_name;
-use tickproof_core::{Digest, MAX_SYMBOLS, Symbol};
+use tickproof_core::proof::bars::put_bar;
+use tickproof_core::proof::node::{LaneLabel, Node, PAGE_EPOCHS, Totals};
+use tickproof_core::proof::stats::Mark;
+use tickproof_core::proof::summary::Summary;
+use tickproof_core::{Digest, MAX_SYMBOLS, Tag};
 
-use crate::lane::Lane;
-use crate::store::{LaneRecord, PageFile, PageHeader};
+use crate::body::{Place, Segment, summarise};
+use crate::links::{EMPTY, Links, Strip, offsets};
+use crate::names::Names;
+use crate::span::{Peak, add_page, split};
+use crate::store::{PageBuilder, PageFile, PageHeader};
 use crate::tables::Tables;
 use crate::{Body, ForestError};
 
-/// The symbols seen so far. Lane 0 is the market's, with the empty name.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Names {
-    pub ids: FxHashMap<Symbol, u32>,
-    /// In the order of names.
-    pub sorted: Vec<(Symbol, u32)>,
-    /// The hash chain of the symbols, in the order of lanes.
-    chain: Digest,
+/// The top of one symbol's tree over time, or the market's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lane {
+    /// Where its encoded [`LaneLabel`] is in the state's labels.
+    label: Place,
+    /// A bit for each epoch of the open page in which it has a segment.
+    pub mask: u32,
+    pub root: Digest,
+    /// The digest over its finished pages, if it has any.
+    pub spine: Option<Digest>,
+    /// The digest of the open page's chain.
+    pub chain: Digest,
 }
 
-/// Immutable once shared. Lanes that an epoch does not touch are shared with the state before.
+/// What a lane has gathered of the open page.
+#[derive(Clone, Debug)]
+struct Gathered {
+    summary: Summary,
+    /// What its next bar is written against.
+    base: Mark,
+}
+
+/// Immutable once shared.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct State {
     /// The next epoch.
     pub end: u64,
-    pub lanes: Vec<Arc<Lane>>,
     pub names: Arc<Names>,
-    pub directory: Tree,
-    pub tables: Tables,
+    pub lanes: Vec<Lane>,
+    labels: Arc<Vec<u8>>,
+    pub totals: Vec<Totals>,
+    /// Each lane's, oldest first.
+    pub peaks: Arc<Vec<Arc<[Peak]>>>,
+    gathered: Vec<Option<Arc<Gathered>>>,
+    /// One for each epoch of the open page.
+    pub strips: Vec<Arc<Strip>>,
     /// The digests of the open page's bodies.
     bodies: Vec<Digest>,
+    pub directory: Tree,
+    pub tables: Tables,
     /// The digest of the newest page file.
     pub page: Digest,
 }
@@ -41,102 +67,162 @@ pub(crate) struct State {
 /// What finishing a page makes.
 pub(crate) struct Finished {
     pub file: Arc<PageFile>,
-    /// By lane.
-    pub records: Vec<Option<Arc<LaneRecord>>>,
+    pub strips: Vec<Arc<Strip>>,
 }
 
 impl State {
     /// The state before epoch 0.
     pub fn genesis() -> Self {
-        Self::with_lanes(vec![Lane::new(Symbol::default())])
+        Self::with_lanes([("", Totals::ZERO, Vec::new())])
     }
 
-    /// A state at a page's end with these lanes, whose other fields the caller sets.
-    pub fn with_lanes(lanes: Vec<Lane>) -> Self {
+    /// A state at a page's end with these lanes. The caller sets its end, its page and its tables.
+    pub fn with_lanes<'a>(lanes: impl IntoIterator<Item = (&'a str, Totals, Vec<Peak>)>) -> Self {
         let mut state = Self::default();
-        lanes.into_iter().for_each(|lane| _ = state.add_lane(lane));
-        state.relink(&mut vec![true; state.lanes.len()]);
-        state.rehash(&vec![true; state.lanes.len()]);
+        for (name, totals, peaks) in lanes {
+            let id = state.add_lane(name) as usize;
+            state.totals[id] = totals;
+            state.set_peaks(id, peaks);
+        }
+        let mut changed = vec![true; state.lanes.len()];
+        Arc::make_mut(&mut state.names).relink(&mut changed);
+        state.rehash(&changed);
         state
+    }
+
+    /// A lane's encoded label.
+    #[inline]
+    pub fn label(&self, lane: &Lane) -> &[u8] {
+        &self.labels[lane.label.range()]
+    }
+
+    /// The first epoch of the open page.
+    pub fn page_start(&self) -> u64 {
+        self.end - self.end % PAGE_EPOCHS
     }
 
     /// The state after one more epoch, and the page that this finishes, if any.
     pub fn next(&self, body: &Body, body_digest: Digest) -> Result<(Self, Option<Finished>), ForestError> {
-        let (mut next, epoch) = (self.clone(), self.end);
-        let mut changed = vec![false; next.lanes.len()];
-        for segment in body.rebuild()? {
-            let known = next.names.ids.get(segment.name).copied();
-            let id = known.unwrap_or_else(|| next.add_lane(Lane::new(segment.name.into()))) as usize;
-            Arc::make_mut(&mut next.lanes[id]).append(epoch, &segment)?;
-            changed.resize(next.lanes.len(), true);
-            changed[id] = true;
-        }
+        let (mut next, segments) = (self.clone(), body.rebuild()?);
+        let mut id_of = |name: &str| next.names.ids.get(name).copied().unwrap_or_else(|| next.add_lane(name));
+        let mut by_lane: Vec<(u32, &Segment<'_>)> =
+            segments.iter().map(|segment| (id_of(segment.name), segment)).collect();
+        by_lane.sort_unstable_by_key(|(id, _)| *id);
         if next.lanes.len() > MAX_SYMBOLS + 1 {
             return Err(ForestError::OverLimit("too many symbols"));
-        } else if next.lanes.len() > self.lanes.len() {
-            next.relink(&mut changed);
         }
-        next.end += 1;
+        let mut changed = vec![false; self.lanes.len()];
+        if next.lanes.len() > self.lanes.len() {
+            changed.resize(next.lanes.len(), true);
+            Arc::make_mut(&mut next.names).relink(&mut changed);
+        }
+        next.append(&by_lane, &mut changed)?;
         next.bodies.push(body_digest);
-        next.tables.append(
-            next.end,
-            &next.names.chain,
-            next.lanes[1..].iter().map(|lane| lane.totals).collect(),
-        );
-        let finished = next
-            .end
-            .is_multiple_of(PAGE_EPOCHS)
-            .then(|| next.seal(epoch / PAGE_EPOCHS, &mut changed))
-            .transpose()?;
+        next.tables.append(next.end, &next.names.chain, next.totals[1..].into());
+        let finished = next.end.is_multiple_of(PAGE_EPOCHS).then(|| next.seal(&mut changed));
         next.rehash(&changed);
         Ok((next, finished))
     }
 
-    fn add_lane(&mut self, lane: Lane) -> u32 {
-        let (id, names) = (self.lanes.len() as u32, Arc::make_mut(&mut self.names));
-        names.ids.insert(lane.name.clone(), id);
-        names.sorted.push((lane.name.clone(), id));
-        if id > 0 {
-            names.chain = chain_name(&names.chain, &lane.name);
-        }
-        self.lanes.push(Arc::new(lane));
-        id
+    fn add_lane(&mut self, name: &str) -> u32 {
+        self.lanes.push(Lane { label: Place::default(), mask: 0, root: *EMPTY, spine: None, chain: *EMPTY });
+        self.totals.push(Totals::ZERO);
+        self.gathered.push(None);
+        Arc::make_mut(&mut self.peaks).push(Arc::default());
+        Arc::make_mut(&mut self.names).add(name)
     }
 
-    /// Sorts in new names, and points each lane at the one that now follows it.
-    fn relink(&mut self, changed: &mut [bool]) {
-        let sorted = &mut Arc::make_mut(&mut self.names).sorted;
-        sorted.sort();
-        for ((_, id), (next, _)) in sorted.iter().zip(&sorted[1..]) {
-            let lane = &mut self.lanes[*id as usize];
-            if lane.next != *next {
-                Arc::make_mut(lane).next = next.clone();
-                changed[*id as usize] = true;
+    fn set_peaks(&mut self, id: usize, peaks: Vec<Peak>) {
+        self.lanes[id].spine = peaks.last().map(|peak| peak.spine);
+        Arc::make_mut(&mut self.peaks)[id] = peaks.into();
+    }
+
+    /// Adds an epoch's segments to the open page.
+    fn append(&mut self, segments: &[(u32, &Segment<'_>)], changed: &mut [bool]) -> Result<(), Malformed> {
+        let offset = (self.end % PAGE_EPOCHS) as u8;
+        let positions = vec![0; if segments.is_empty() { 0 } else { self.lanes.len() }];
+        let (links, bars) = (Links::with_capacity(segments.len()), Vec::with_capacity(24 * segments.len()));
+        let mut strip = Strip { positions, links, bars, bar_edges: vec![0] };
+        for (id, segment) in segments {
+            let (id, mut summary) = (*id as usize, summarise(segment.root)?);
+            let (lane, totals, stats) = (&mut self.lanes[id], &mut self.totals[id], summary.total());
+            if lane.mask >> offset & 1 == 1 {
+                return Err(Malformed("a symbol has two segments in one epoch"));
             }
+            *totals =
+                Totals { sums: totals.sums.plus(&stats.sums), scale: totals.scale.common(summary.scale) };
+            strip.positions[id] = strip.links.len() as u32;
+            lane.chain =
+                strip.links.push(lane.chain, self.end, segment.digest, segment.place, segment.root, &stats);
+            lane.mask |= 1 << offset;
+
+            let gathered = self.gathered[id].as_deref();
+            put_bar(
+                offset,
+                summary.scale,
+                &stats,
+                gathered.map_or(Mark::default(), |before| before.base),
+                &mut strip.bars,
+            );
+            strip.bar_edges.push(strip.bars.len() as u32);
+            gathered.inspect(|before| summary.merge(&before.summary));
+            self.gathered[id] = Some(Arc::new(Gathered { summary, base: stats.base() }));
+            changed[id] = true;
         }
+        self.strips.push(Arc::new(strip));
+        self.end += 1;
+        Ok(())
     }
 
-    fn seal(&mut self, page: u64, changed: &mut [bool]) -> Result<Finished, ForestError> {
-        let mut records = Vec::with_capacity(self.lanes.len());
-        for (lane, changed) in self.lanes.iter_mut().zip(changed) {
-            *changed |= lane.tip.is_some();
-            records.push(if lane.tip.is_some() {
-                Arc::make_mut(lane).seal(page)?.map(Arc::new)
-            } else {
-                None
-            });
+    /// Turns each lane's open page, if it has trades, into a peak.
+    fn seal(&mut self, changed: &mut [bool]) -> Finished {
+        let (page, strips) = (self.end / PAGE_EPOCHS - 1, std::mem::take(&mut self.strips));
+        let (mut builder, mut bars) = (PageBuilder::new(&self.tables.rows), Vec::new());
+        for (id, changed) in changed.iter_mut().enumerate() {
+            let Some(gathered) = self.gathered[id].take() else {
+                builder.skip_lane();
+                continue;
+            };
+            let (Lane { mask, chain, .. }, mut peaks) = (self.lanes[id], self.peaks[id].to_vec());
+            bars.clear();
+            offsets(mask).for_each(|offset| bars.extend_from_slice(strips[offset].bar(id as u32)));
+            let bars_digest = Node { tag: Tag::Bars, label: &bars }.digest(&[]);
+            let merges =
+                add_page(&mut peaks, page, gathered.summary, Node::PAGE.digest(&[bars_digest, chain]));
+            let places = offsets(mask).map(|offset| strips[offset].link(id as u32).0.place);
+            builder.put_lane(&merges, mask, [bars_digest, chain], &bars, places);
+            self.set_peaks(id, peaks);
+            (self.lanes[id].mask, self.lanes[id].chain, *changed) = (0, *EMPTY, true);
         }
-        let Tables { peaks, digests: tables, rows, .. } = self.tables.clone();
+        let (peaks, tables) = (self.tables.peaks.clone(), self.tables.digests.clone());
         let (bodies, finished) = (std::mem::take(&mut self.bodies), self.tables.seal(page));
-        let header =
-            PageHeader { page, previous: self.page, bodies, tables, peaks, finished, ends: Vec::new() };
-        let (file, digest) = PageFile::build(header, &rows, &records);
+        let (file, digest) =
+            builder.finish(PageHeader { page, previous: self.page, bodies, tables, peaks, finished });
         self.page = digest;
-        Ok(Finished { file: Arc::new(file), records })
+        Finished { file: Arc::new(file), strips }
     }
 
+    /// Brings the labels, the roots and the directory up to date.
     fn rehash(&mut self, changed: &[bool]) {
-        let lanes = self.lanes.iter_mut().enumerate().filter(|(id, _)| changed[*id]);
-        self.directory.update(lanes.map(|(id, lane)| (id, Arc::make_mut(lane).rehash())));
+        let (page_start, mut labels, mut leaves) =
+            (self.page_start(), Vec::with_capacity(self.labels.len() + 256), Vec::new());
+        for (id, lane) in self.lanes.iter_mut().enumerate() {
+            let start = labels.len();
+            if changed[id] {
+                lane.root = match (lane.spine, lane.mask) {
+                    (None, _) => lane.chain,
+                    (Some(spine), 0) => spine,
+                    (Some(spine), _) => split(page_start, spine, lane.chain),
+                };
+                let (name, next) = &self.names.lanes[id];
+                LaneLabel { name, next, totals: self.totals[id] }.put(&mut labels);
+                leaves.push((id, Node { tag: Tag::Lane, label: &labels[start..] }.digest(&[lane.root])));
+            } else {
+                labels.extend_from_slice(&self.labels[lane.label.range()]);
+            }
+            lane.label = Place { offset: start as u32, len: (labels.len() - start) as u32 };
+        }
+        self.labels = Arc::new(labels);
+        self.directory.update(leaves);
     }
 }

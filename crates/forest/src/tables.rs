@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use tickproof_core::Digest;
 use tickproof_core::merkle::{Path, Step, Tree, pair};
 use tickproof_core::proof::node::{PAGE_EPOCHS, Totals};
-use tickproof_core::proof::table::{apply_difference, put_difference, table_digest};
-use tickproof_core::{Digest, codec::Reader};
+use tickproof_core::proof::table::{put_difference, table_digest};
 
 use crate::{Unavailable, View};
 
@@ -69,35 +69,6 @@ impl Tables {
 }
 
 impl View {
-    /// The table of all trades before edge `end`.
-    pub(crate) fn table(&self, end: u64) -> Result<Arc<[Totals]>, Unavailable> {
-        let Some(epoch) = end.checked_sub(1) else { return Ok(Arc::default()) };
-        let (page, count) = (epoch / PAGE_EPOCHS, (epoch % PAGE_EPOCHS) as usize + 1);
-        let (tables, cache) = (&self.state.tables, &self.archive.tables);
-        let file = (page < self.pages()).then(|| self.page(page)).transpose()?;
-        let digests = &file.as_ref().map_or(&tables.digests, |file| &file.header.tables)[..count];
-        let cached = digests
-            .iter()
-            .enumerate()
-            .rev()
-            .find_map(|(index, digest)| Some((index + 2, cache.get(digest)?)));
-        let (first_row, table) = cached.unwrap_or_default();
-        if first_row > count {
-            return Ok(table);
-        }
-        let mut table = table.to_vec();
-        for row in first_row..=count {
-            let bytes = match &file {
-                Some(file) => self.archive.checked(file.id(), file.table_row(row))?.into(),
-                None => tables.rows[row].clone(),
-            };
-            apply_difference(&mut table, &mut Reader::new(&bytes)).expect("a checked row is well formed");
-        }
-        let table: Arc<[Totals]> = table.into();
-        cache.insert(digests[count - 1], table.clone());
-        Ok(table)
-    }
-
     /// The path from the table at edge `end` to this view's root of tables.
     pub(crate) fn table_path(&self, end: u64) -> Result<Path, Unavailable> {
         let (page, offset, tables) = ((end - 1) / PAGE_EPOCHS, (end - 1) % PAGE_EPOCHS, &self.state.tables);

@@ -7,10 +7,9 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::{Details, Digest, Epoch, Feed, Head, Keyring, Nonce, Rejection, Signer};
 
 use crate::state::{Finished, State};
-use crate::store::{LaneRecord, PageFile};
+use crate::store::PageFile;
 use crate::{
-    Archive, Body, Checkpoint, FileId, ForestError, Kind, MAX_BODY_BYTES, MAX_NONCE_ROOTS, SignedEpoch,
-    Unavailable,
+    Archive, Body, Checkpoint, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS, SignedEpoch, Unavailable,
 };
 
 /// A finished page that is still in memory.
@@ -58,7 +57,7 @@ impl View {
 
     /// Every symbol that has traded.
     pub fn symbols(&self) -> impl Iterator<Item = &str> {
-        self.state.lanes[1..].iter().map(|lane| &*lane.name)
+        self.state.names.lanes[1..].iter().map(|(name, _)| &**name)
     }
 
     /// The newest epoch, unless this is the genesis.
@@ -117,7 +116,7 @@ impl View {
         let body_digest = body.digest();
         let (state, finished) = self.state.next(body, body_digest)?;
         let details = Details {
-            trade_count: state.lanes[0].totals.sums.count,
+            trade_count: state.totals[0].sums.count,
             previous: self
                 .latest
                 .as_ref()
@@ -165,12 +164,5 @@ impl View {
     pub(crate) fn page(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
         self.recent_page(page)
             .map_or_else(|| self.archive.page_file(page), |recent| Ok(recent.finished.file.clone()))
-    }
-
-    /// The nodes of lane `id` that end with `page`.
-    pub(crate) fn record(&self, page: u64, id: u32) -> Result<Arc<LaneRecord>, Unavailable> {
-        let Some(recent) = self.recent_page(page) else { return self.archive.record(page, id) };
-        let record = recent.finished.records.get(id as usize).and_then(Clone::clone);
-        record.ok_or(Unavailable::Missing(FileId { kind: Kind::Page, page }))
     }
 }

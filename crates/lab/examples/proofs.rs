@@ -125,6 +125,7 @@ fn main() -> Result<()> {
         Reply::Head(signed.head).encode(&mut head_frame);
         let mut due: Vec<&mut Seat> =
             seats.iter_mut().filter(|seat| seat.stream.due() < view.end()).collect();
+        due.sort_by_key(|seat| seat.stream.locality());
         let mut prove = |seat: &mut Seat| -> Result<()> {
             let cursor = seat.stream.cursor();
             seat.kind = usize::from(cursor.known > cursor.first);

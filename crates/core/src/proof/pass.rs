@@ -6,8 +6,8 @@ use super::plan::{Plan, Scope};
 use super::schedule::Schedule;
 use super::stats::Stats;
 use super::summary::Summary;
-use crate::codec::{Encoded, Malformed};
-use crate::query::Filter;
+use crate::codec::Malformed;
+use crate::query::{Filter, Overlap};
 
 /// What a summary could be used for, going by its place alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +22,13 @@ pub enum Use {
     Begun,
     /// Only to show that nothing beneath matches.
     Prune,
+}
+
+impl Use {
+    /// Whether a wanted node must be opened.
+    fn opens(self, overlap: Overlap) -> bool {
+        overlap == Overlap::Cut || (overlap == Overlap::Inside && self == Self::Prune)
+    }
 }
 
 /// What becomes of a node with a summary.
@@ -134,20 +141,27 @@ impl<'a> Pass<'a> {
         if usable == Use::Skip {
             return Ok(Verdict::Skip);
         }
-        Ok(match Summary::from_bytes(summary)?.matching(&self.plan.filter) {
-            Some(stats) if stats.is_empty() || usable == Use::Begun => Verdict::Skip,
-            Some(stats) if usable != Use::Prune => Verdict::Count(stats),
-            _ => Verdict::Open,
+        let mut matching = Stats::EMPTY;
+        let overlap = Summary::overlap(summary, &self.plan.filter, |stats| matching.merge(stats))?;
+        Ok(match overlap {
+            _ if usable.opens(overlap) => Verdict::Open,
+            Overlap::Inside if usable != Use::Begun => Verdict::Count(matching),
+            _ => Verdict::Skip,
         })
     }
 
-    /// Whether the verdict on a genuine node is to open it. No genuine summary is empty, so without a
-    /// filter this need not read it.
+    /// Whether the verdict on a genuine node is to open it.
     #[inline]
     pub fn opens(&self, usable: Use, summary: &[u8]) -> Result<bool, Malformed> {
+        Ok(usable != Use::Skip && usable.opens(self.overlap(summary)?))
+    }
+
+    /// Judges a genuine summary. None is empty, so without a filter this need not read it.
+    pub fn overlap(&self, summary: &[u8]) -> Result<Overlap, Malformed> {
         if self.plan.filter == Filter::ALL {
-            return Ok(usable == Use::Prune);
+            Ok(Overlap::Inside)
+        } else {
+            Summary::overlap(summary, &self.plan.filter, |_| {})
         }
-        Ok(matches!(self.verdict(usable, summary)?, Verdict::Open))
     }
 }

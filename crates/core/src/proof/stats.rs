@@ -3,6 +3,7 @@
 use ethnum::{I256, U256};
 
 use crate::codec::{Malformed, Put, Reader};
+use crate::query::Bounds;
 use crate::{Price, Qty, Seq};
 
 /// The highest power of ten that a format divides by.
@@ -96,7 +97,7 @@ impl Sums {
         out.put_wide_signed(excess / scale.turnover_unit());
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn read_amounts(
         count: u64,
         scale: Scale,
@@ -184,6 +185,12 @@ impl Stats {
         self.max_qty = self.max_qty.max(other.max_qty);
     }
 
+    /// What a filter judges them by.
+    #[inline]
+    pub fn bounds(&self) -> Bounds {
+        Bounds { price: (self.low, self.high), qty: (self.min_qty, self.max_qty) }
+    }
+
     /// What the next stats of a list are written as differences from.
     pub fn base(&self) -> Mark {
         Mark { seq: self.open.seq, price: self.low }
@@ -204,7 +211,8 @@ impl Stats {
         self.sums.put_amounts(scale, self.low, out);
     }
 
-    #[inline]
+    /// Always inlined, so that a caller who needs only the bounds does not pay for the rest.
+    #[inline(always)]
     pub(super) fn decode(scale: Scale, base: Mark, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let count = reader.varint()?;
         let low_steps = reader.signed()?.wrapping_add(base.price.0 / scale.price_unit());

@@ -31,18 +31,40 @@ impl Summary {
         total
     }
 
-    /// The stats of the trades that match, if the bounds settle which those are.
-    pub fn matching(&self, filter: &Filter) -> Option<Stats> {
-        let mut matching = Stats::EMPTY;
-        for (side, stats) in Side::ALL.into_iter().zip(&self.sides) {
-            match filter.overlap(side, stats) {
-                Overlap::Outside => {}
-                Overlap::Inside => matching.merge(stats),
-                Overlap::Cut => return None,
+    /// Judges an encoded summary, and passes `matching` the stats of each side whose trades all match.
+    /// It is inside if the bounds settle every side and some trades match.
+    #[inline(always)]
+    pub fn overlap(
+        label: &[u8],
+        filter: &Filter,
+        mut matching: impl FnMut(&Stats),
+    ) -> Result<Overlap, Malformed> {
+        let (mut reader, mut overlap) = (Reader::new(label), Overlap::Outside);
+        read_sides(&mut reader, |side, stats| match filter.overlap(&stats.bounds()) {
+            _ if !filter.sides[side] => {}
+            Overlap::Outside => {}
+            Overlap::Cut => overlap = Overlap::Cut,
+            Overlap::Inside => {
+                matching(stats);
+                if overlap == Overlap::Outside {
+                    overlap = Overlap::Inside;
+                }
             }
-        }
-        Some(matching)
+        })?;
+        reader.finish().map(|()| overlap)
     }
+}
+
+/// Passes `each` the index and stats of each side that has trades.
+#[inline(always)]
+fn read_sides(reader: &mut Reader<'_>, mut each: impl FnMut(usize, &Stats)) -> Result<Scale, Malformed> {
+    let ([scale, present], mut base) = (reader.array()?, Mark::default());
+    for side in (0..Side::ALL.len()).filter(|side| present >> side & 1 == 1) {
+        let stats = Stats::decode(Scale(scale), base, reader)?;
+        base = stats.base();
+        each(side, &stats);
+    }
+    Ok(Scale(scale))
 }
 
 impl Encoded for Summary {
@@ -57,15 +79,7 @@ impl Encoded for Summary {
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let [scale, present] = reader.array()?;
-        let mut summary = Self { scale: Scale(scale), ..Self::EMPTY };
-        let mut base = Mark::default();
-        for (side, stats) in summary.sides.iter_mut().enumerate() {
-            if present >> side & 1 == 1 {
-                *stats = Stats::decode(Scale(scale), base, reader)?;
-                base = stats.base();
-            }
-        }
-        Ok(summary)
+        let mut sides = [Stats::EMPTY; 3];
+        Ok(Self { scale: read_sides(reader, |side, stats| sides[side] = *stats)?, sides })
     }
 }

@@ -1,6 +1,5 @@
 //! Conditions on price, quantity and side.
 
-use crate::proof::stats::Stats;
 use crate::{Price, Qty, Side};
 
 /// The trades that a query wants, whatever their symbol. All bounds are inclusive.
@@ -12,6 +11,15 @@ pub struct Filter {
     pub qty: (Qty, Qty),
     /// Whether each of [`Side::ALL`] is wanted.
     pub sides: [bool; 3],
+}
+
+/// The lowest and highest price and quantity of some trades.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    /// The prices.
+    pub price: (Price, Price),
+    /// The quantities.
+    pub qty: (Qty, Qty),
 }
 
 /// How many of some trades match, as far as their bounds show.
@@ -43,16 +51,14 @@ impl Filter {
             && (self.qty.0..=self.qty.1).contains(&qty)
     }
 
-    /// Judges the trades of one side by their bounds.
+    /// Judges trades by their bounds, whatever their side.
     #[inline]
-    pub fn overlap(&self, side: Side, stats: &Stats) -> Overlap {
-        let disjoint = stats.high.min(self.price.1) < stats.low.max(self.price.0)
-            || stats.max_qty.min(self.qty.1) < stats.min_qty.max(self.qty.0);
-        if stats.is_empty() || !self.sides[side as usize] || disjoint {
+    pub fn overlap(&self, bounds: &Bounds) -> Overlap {
+        let price = (bounds.price.0.max(self.price.0), bounds.price.1.min(self.price.1));
+        let qty = (bounds.qty.0.max(self.qty.0), bounds.qty.1.min(self.qty.1));
+        if price.0 > price.1 || qty.0 > qty.1 {
             Overlap::Outside
-        } else if self.matches(stats.low, stats.min_qty, side)
-            && self.matches(stats.high, stats.max_qty, side)
-        {
+        } else if (Bounds { price, qty }) == *bounds {
             Overlap::Inside
         } else {
             Overlap::Cut

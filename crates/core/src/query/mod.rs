@@ -6,7 +6,7 @@ mod parse;
 
 use std::{ops::Range, time::Duration};
 
-pub use filter::{Filter, Overlap};
+pub use filter::{Bounds, Filter, Overlap};
 
 use crate::Symbol;
 

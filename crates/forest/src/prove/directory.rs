@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::merkle;
 use tickproof_core::proof::node::PAGE_EPOCHS;
@@ -21,9 +22,9 @@ pub(super) struct Lanes {
     /// How many lanes the feed had when these were looked up.
     resolved_at: usize,
     /// In the order of lanes.
-    opened: Box<[Opened]>,
+    opened: SmallVec<[Opened; 2]>,
     /// The lanes of the symbols that exist, in the order of names.
-    present: Box<[u32]>,
+    present: SmallVec<[u32; 4]>,
 }
 
 impl Lanes {
@@ -42,6 +43,11 @@ impl Lanes {
         opened.dedup_by_key(|(id, _)| *id);
         opened.sort_unstable();
         *self = Self { resolved_at: state.lanes.len(), opened: opened.into(), present };
+    }
+
+    /// The first lane that the query names, as far as that is known.
+    pub fn first(&self) -> u32 {
+        self.opened.first().map_or(0, |(id, _)| *id)
     }
 
     pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
@@ -109,7 +115,7 @@ fn subtree(
         ([], _) => state.directory.node(height, (start >> height) as usize).encode(walk.out),
         ([(id, wanted), ..], None) => {
             let lane = &state.lanes[*id as usize];
-            walk.out.put_blob(&lane.label);
+            walk.out.put_blob(state.label(lane));
             if *wanted && trees { walk.lane(*id)? } else { lane.root.encode(walk.out) }
         }
         (_, Some(height)) => {

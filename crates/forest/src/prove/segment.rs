@@ -7,16 +7,36 @@ use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
-use crate::body::Place;
-use crate::store::TradesFile;
-use crate::{Unavailable, View};
+use crate::body::{Place, closed_root, summarise};
+use crate::links::{EMPTY, Links, offsets};
+use crate::store::{PageRecord, TradesFile};
+use crate::{GENUINE, Unavailable, View};
 
-/// Why decoding a forest's own bytes cannot fail.
-pub(super) const GENUINE: &str = "stored nodes were checked against a signed head";
 /// Covers a node's tag and length, or a summary's digest and the length of its child.
 const FRAMING_BYTES: usize = 40;
 /// The first read of a segment. Each further read doubles, since a proof that opens much will open more.
-const FIRST_READ_BYTES: usize = 512;
+const FIRST_READ_BYTES: usize = 256;
+
+/// A summary's child: its digest and its length.
+type Child = (Digest, usize);
+
+/// Makes the links of a finished page's chain from the roots of its segments.
+pub(super) fn read_links(
+    view: &View,
+    page_start: u64,
+    record: &PageRecord<'_>,
+    buffer: &mut Vec<u8>,
+) -> Result<Links, Unavailable> {
+    let (mut links, mut chain) = (Links::with_capacity(record.mask.count_ones() as usize), *EMPTY);
+    for (offset, place) in offsets(record.mask).zip(record.places()) {
+        let epoch = page_start + offset as u64;
+        let mut source = Source::new(view, epoch, place, buffer)?;
+        let (root, node, child) = closed_root(Source::peek(&mut source.bytes, source.at)?).expect(GENUINE);
+        let stats = summarise(root).expect(GENUINE).total();
+        chain = links.push(chain, epoch, node.digest(child.as_slice()), place, root, &stats);
+    }
+    Ok(links)
+}
 
 /// A segment's bytes, in memory or on disk.
 pub(super) struct Source<'a> {
@@ -93,17 +113,22 @@ impl<'a> Source<'a> {
         Ok(Self { at, bytes })
     }
 
+    /// The bytes from the next node on: at least that node, and a summary's digest and length.
+    #[inline]
+    fn peek<'b>(bytes: &'b mut Bytes<'_>, at: usize) -> Result<&'b [u8], Unavailable> {
+        match bytes {
+            Bytes::Memory(body) => Ok(&body[at..]),
+            Bytes::Disk(disk) => {
+                let label_len = Reader::new(&disk.load(at, FRAMING_BYTES)?[1..]).varint().expect(GENUINE);
+                disk.load(at, label_len as usize + 2 * FRAMING_BYTES)
+            }
+        }
+    }
+
     /// Steps over the next node. For a summary, also returns its child's digest and length.
     #[inline]
-    fn next(&mut self) -> Result<(Node<'_>, Option<(Digest, usize)>), Unavailable> {
-        let bytes = match &mut self.bytes {
-            Bytes::Memory(body) => &body[self.at..],
-            Bytes::Disk(disk) => {
-                let label_len =
-                    Reader::new(&disk.load(self.at, FRAMING_BYTES)?[1..]).varint().expect(GENUINE);
-                disk.load(self.at, label_len as usize + 2 * FRAMING_BYTES)?
-            }
-        };
+    fn next(&mut self) -> Result<(Node<'_>, Option<Child>), Unavailable> {
+        let bytes = Self::peek(&mut self.bytes, self.at)?;
         let reader = &mut Reader::new(bytes);
         let node = Node::read(reader).expect(GENUINE);
         let read_child =
@@ -111,12 +136,6 @@ impl<'a> Source<'a> {
         let child = (node.tag == Tag::Sum).then(read_child);
         self.at += bytes.len() - reader.rest().len();
         Ok((node, child))
-    }
-
-    /// The segment's digest. Its root is a summary or a bare leaf.
-    pub fn digest(mut self) -> Result<Digest, Unavailable> {
-        let (node, child) = self.next()?;
-        Ok(node.digest(child.map(|(digest, _)| digest).as_slice()))
     }
 
     /// Writes the next subtree as the verifier will read it.

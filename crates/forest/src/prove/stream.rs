@@ -1,6 +1,6 @@
 //! A relay's place in one subscription.
 
-use std::sync::Arc;
+use std::borrow::Borrow;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::proof::plan::Plan;
@@ -12,7 +12,8 @@ use super::directory::Lanes;
 /// A cursor, and what a relay has worked out from it. Any relay can make it again from the cursor.
 #[derive(Clone, Debug)]
 pub struct Stream {
-    pub(super) plan: Arc<Plan>,
+    /// A copy, so that a live step reads one run of memory.
+    pub(super) plan: Plan,
     pub(super) schedule: Schedule,
     pub(super) known: u64,
     /// Whether the subscriber is sure to hold its lanes' running totals at `known`.
@@ -22,7 +23,8 @@ pub struct Stream {
 
 impl Stream {
     /// Fails for a cursor that no subscription to this plan can reach.
-    pub fn new(plan: Arc<Plan>, cursor: Cursor) -> Result<Self, Malformed> {
+    pub fn new(plan: impl Borrow<Plan>, cursor: Cursor) -> Result<Self, Malformed> {
+        let plan = plan.borrow().clone();
         let (schedule, known) = (plan.schedule(cursor.first), cursor.known.0);
         let origin = schedule.start_of(schedule.first);
         if known < origin || (plan.uses_table() && known != origin && schedule.last_end(known) != Some(known))
@@ -33,8 +35,13 @@ impl Stream {
     }
 
     /// The query.
-    pub fn plan(&self) -> &Arc<Plan> {
+    pub fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    /// Streams with equal or close values read the same memory, so they are cheapest to prove in this order.
+    pub fn locality(&self) -> u32 {
+        self.lanes.first()
     }
 
     /// The epoch of the next result. A view that holds it has something to send.

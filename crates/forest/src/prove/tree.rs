@@ -1,17 +1,19 @@
 //! Walks a lane's tree over time. Each function writes what the verifier's walk reads at the same node.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use tickproof_core::codec::Encoded;
+use tickproof_core::codec::{Encoded, Reader};
 use tickproof_core::proof::node::{EpochLabel, Node};
-use tickproof_core::proof::pass::{Pass, Use, Verdict};
+use tickproof_core::proof::pass::{Pass, Use};
+use tickproof_core::query::Overlap;
 use tickproof_core::{Digest, Tag};
 
-use super::segment::{GENUINE, Source};
-use crate::body::Place;
-use crate::lane::{EMPTY, Link, Peak, Span, Tip};
-use crate::store::LaneRecord;
-use crate::{Unavailable, View};
+use super::segment::{Source, read_links};
+use crate::links::{Link, Links, Strip};
+use crate::span::{Peak, Span};
+use crate::store::PageFile;
+use crate::{GENUINE, Unavailable, View};
 
 type Walked = Result<(), Unavailable>;
 
@@ -26,6 +28,15 @@ pub(super) struct Walk<'a> {
     id: u32,
 }
 
+/// Where the links of a page's chain are.
+#[derive(Clone, Copy)]
+enum Chain<'a> {
+    /// By epoch, for the newest pages.
+    Strips(&'a [Arc<Strip>]),
+    /// The lane's own, in order.
+    Links(&'a Links),
+}
+
 impl<'a> Walk<'a> {
     pub fn new(view: &'a View, pass: Pass<'a>, out: &'a mut Vec<u8>, buffer: &'a mut Vec<u8>) -> Self {
         Self { view, pass, out, buffer, lane_bytes: usize::MAX, lane_start: 0, id: 0 }
@@ -33,21 +44,26 @@ impl<'a> Walk<'a> {
 
     /// Proves the tree of lane `id`.
     pub fn lane(&mut self, id: u32) -> Walked {
-        let (lane, all) = (&self.view.state.lanes[id as usize], 0..self.view.state.end);
+        let state = &*self.view.state;
+        let (lane, page_start, chain) =
+            (&state.lanes[id as usize], state.page_start(), Chain::Strips(&state.strips));
         (self.id, self.lane_start) = (id, self.out.len());
-        match &lane.tip {
-            _ if self.closes(&all, &lane.root) => Ok(()),
-            Some(tip) if !lane.peaks.is_empty() => {
-                self.put_epoch(Tag::Split, tip.page_start());
-                self.spine(&lane.peaks, 0..tip.page_start())?;
-                self.open_chain(Some(tip), tip.page_start()..all.end)
+        match (&lane.spine, lane.mask) {
+            _ if self.closes(&(0..state.end), &lane.root) => Ok(()),
+            (None, mask) => self.chain(chain, page_start, mask, 0..state.end, &lane.chain),
+            (Some(_), 0) => self.spine(&state.peaks[id as usize], 0..state.end),
+            (Some(spine), mask) => {
+                self.put_epoch(Tag::Split, page_start);
+                if !self.closes(&(0..page_start), spine) {
+                    self.spine(&state.peaks[id as usize], 0..page_start)?;
+                }
+                self.chain(chain, page_start, mask, page_start..state.end, &lane.chain)
             }
-            None if !lane.peaks.is_empty() => self.spine(&lane.peaks, all),
-            tip => self.open_chain(tip.as_deref(), all),
         }
     }
 
     /// Writes just `digest` if none of `epochs` is wanted, and says whether it did.
+    #[inline]
     fn closes(&mut self, epochs: &Range<u64>, digest: &Digest) -> bool {
         let closes = !self.pass.wants(epochs);
         if closes {
@@ -68,130 +84,149 @@ impl<'a> Walk<'a> {
     }
 
     fn spine(&mut self, peaks: &[Peak], epochs: Range<u64>) -> Walked {
-        let (Peak { span, spine }, older) = peaks.split_last().expect("a spine has a peak");
-        if older.is_empty() {
-            return self.span(span, epochs);
+        let (peak, older) = peaks.split_last().expect("a spine has a peak");
+        if self.closes(&epochs, &peak.spine) {
+            return Ok(());
         }
-        if !self.closes(&epochs, spine) {
-            self.put_epoch(Tag::Split, span.epochs.start);
-            self.spine(older, epochs.start..span.epochs.start)?;
-            self.span(span, span.epochs.start..epochs.end)?;
+        let mut start = epochs.start;
+        if !older.is_empty() {
+            start = peak.epochs.start;
+            self.put_epoch(Tag::Split, start);
+            self.spine(older, epochs.start..start)?;
         }
-        Ok(())
+        self.span(&peak.span(), start..epochs.end, None)
     }
 
-    fn span(&mut self, span: &Span, epochs: Range<u64>) -> Walked {
+    /// `file` is that of the span's last page, if the caller has it.
+    fn span(&mut self, span: &Span<'_>, epochs: Range<u64>, file: Option<&PageFile>) -> Walked {
         if self.closes(&epochs, &span.digest) {
             return Ok(());
         }
-        Node { tag: Tag::Span, label: &span.label }.put(self.out);
-        if self.pass.opens(self.pass.span_use(&span.epochs), span.summary()).expect(GENUINE) {
-            return self.under_span(span);
+        Node { tag: Tag::Span, label: span.label }.put(self.out);
+        if self.pass.opens(self.pass.span_use(&span.epochs), span.summary).expect(GENUINE) {
+            return self.under_span(span, file);
         }
         span.child.encode(self.out);
         Ok(())
     }
 
-    fn under_span(&mut self, span: &Span) -> Walked {
-        let record = self.view.record(span.page(), self.id)?;
-        let Some(height) = usize::from(span.height).checked_sub(1) else {
-            return self.page(&record, &span.epochs);
-        };
-        let (left, right) = (&record.lefts[height], &record.spans[height]);
+    fn under_span(&mut self, span: &Span<'_>, file: Option<&PageFile>) -> Walked {
+        let Some(file) = file else { return self.under_span(span, Some(&*self.view.page(span.page())?)) };
+        let Some(height) = span.height.checked_sub(1) else { return self.page(file, &span.epochs) };
+        let [left, right] = file.record(&self.view.archive, self.id)?.children(height);
         self.put_epoch(Tag::Split, right.epochs.start);
-        self.span(left, span.epochs.start..right.epochs.start)?;
-        self.span(right, right.epochs.start..span.epochs.end)
+        self.span(&left, span.epochs.start..right.epochs.start, None)?;
+        self.span(&right, right.epochs.start..span.epochs.end, Some(file))
     }
 
-    fn page(&mut self, record: &LaneRecord, epochs: &Range<u64>) -> Walked {
+    fn page(&mut self, file: &PageFile, epochs: &Range<u64>) -> Walked {
+        let (view, record) = (self.view, file.record(&self.view.archive, self.id)?.page());
         Node::PAGE.put(self.out);
         if self.pass.plan.uses_bars {
-            Node { tag: Tag::Bars, label: &record.bars }.put(self.out);
+            Node { tag: Tag::Bars, label: record.bars }.put(self.out);
             record.chain.encode(self.out);
             self.check_room(epochs.end);
             return Ok(());
         }
         record.bars_digest.encode(self.out);
-        self.finished_chain(record, record.segments.len(), epochs.clone())
+        let chain = match view.recent_page(file.header.page) {
+            Some(recent) => Chain::Strips(&recent.finished.strips),
+            None => Chain::Links(
+                file.links(&view.archive, self.id, || read_links(view, epochs.start, &record, self.buffer))?,
+            ),
+        };
+        self.chain(chain, epochs.start, record.mask, epochs.clone(), &record.chain)
     }
 
-    /// Proves the chain of a finished page's first `count` segments.
-    fn finished_chain(&mut self, record: &LaneRecord, count: usize, epochs: Range<u64>) -> Walked {
-        let Some(index) = count.checked_sub(1) else { return self.open_chain(None, epochs) };
-        if !self.pass.wants(&epochs) {
-            self.links(record)?[index].chain.encode(self.out);
+    /// Proves the chain, with the digest `digest`, of the segments in `mask` of the page from `page_start` on.
+    fn chain(
+        &mut self,
+        chain: Chain<'_>,
+        page_start: u64,
+        mask: u32,
+        epochs: Range<u64>,
+        digest: &Digest,
+    ) -> Walked {
+        if self.closes(&epochs, digest) {
             return Ok(());
         }
-        let (epoch, place) = record.segments[index];
-        self.put_epoch(Tag::Link, epoch);
-        self.finished_chain(record, index, epochs.start..epoch)?;
-        if self.pass.wants(&(epoch..epoch + 1)) {
-            return self.segment(epoch, place);
-        }
-        self.links(record)?[index].segment.encode(self.out);
-        Ok(())
-    }
-
-    /// Proves the open page's chain up to `tip`.
-    fn open_chain(&mut self, tip: Option<&Tip>, epochs: Range<u64>) -> Walked {
-        if self.closes(&epochs, tip.map_or(&EMPTY, |tip| &tip.link.chain)) {
-            return Ok(());
-        }
-        let Some(Tip { older, epoch, place, link, .. }) = tip else {
+        let Some(offset) = mask.checked_ilog2() else {
             Node::EMPTY.put(self.out);
             return Ok(());
         };
-        self.put_epoch(Tag::Link, *epoch);
-        self.open_chain(older.as_deref(), epochs.start..*epoch)?;
-        if self.closes(&(*epoch..epoch + 1), &link.segment) { Ok(()) } else { self.segment(*epoch, *place) }
-    }
-
-    fn segment(&mut self, epoch: u64, place: Place) -> Walked {
-        Source::new(self.view, epoch, place, self.buffer)?.prove(&self.pass, self.id != 0, self.out)?;
-        self.check_room(epoch + 1);
+        let (epoch, older) = (page_start + u64::from(offset), mask ^ (1 << offset));
+        let (link, root) = match chain {
+            Chain::Strips(strips) => strips[offset as usize].link(self.id),
+            Chain::Links(links) => links.get(older.count_ones() as usize),
+        };
+        self.put_epoch(Tag::Link, epoch);
+        self.chain(chain, page_start, older, epochs.start..epoch, &link.older)?;
+        if !self.closes(&(epoch..epoch + 1), &link.segment) {
+            if self.opens(link, root) {
+                Source::new(self.view, epoch, link.place, self.buffer)?.prove(
+                    &self.pass,
+                    self.id != 0,
+                    self.out,
+                )?;
+            } else {
+                self.out.extend_from_slice(root);
+            }
+            self.check_room(epoch + 1);
+        }
         Ok(())
     }
 
-    /// The digests along a finished page's chain.
-    fn links<'r>(&mut self, record: &'r LaneRecord) -> Result<&'r [Link], Unavailable> {
-        if let Some(links) = record.links.get() {
-            return Ok(links);
+    /// Whether a segment needs more than its root. Its bounds mostly tell, without reading its summary.
+    #[inline]
+    fn opens(&self, link: &Link, root: &[u8]) -> bool {
+        let (filter, usable) = (&self.pass.plan.filter, self.pass.sum_use(self.id != 0));
+        match filter.overlap(&link.bounds) {
+            _ if root.len() == link.place.len as usize => false,
+            Overlap::Outside => false,
+            Overlap::Inside if usable == Use::Take => false,
+            _ => Node::read(&mut Reader::new(root))
+                .and_then(|sum| self.pass.opens(usable, sum.label))
+                .expect(GENUINE),
         }
-        let mut links = Vec::with_capacity(record.segments.len());
-        for (epoch, place) in &record.segments {
-            let segment = Source::new(self.view, *epoch, *place, self.buffer)?.digest()?;
-            links.push(Link::after(links.last(), *epoch, segment));
-        }
-        Ok(record.links.get_or_init(|| links))
     }
 
     /// Opens each node of lane `id` that the subscriber holds and a window now starts in. `was_cut` tells
     /// the nodes that an edge had already opened.
     pub fn split_held(&mut self, id: u32, was_cut: &impl Fn(&Range<u64>) -> bool) -> Walked {
         self.id = id;
-        self.view.state.lanes[id as usize]
-            .peaks
-            .iter()
-            .try_for_each(|peak| self.find_held(&peak.span, was_cut))
+        for peak in self.view.state.peaks[id as usize].iter() {
+            if self.is_cut(&peak.epochs) {
+                self.find_held(&peak.span(), None, was_cut)?;
+            }
+        }
+        Ok(())
     }
 
-    fn find_held(&mut self, span: &Span, was_cut: &impl Fn(&Range<u64>) -> bool) -> Walked {
-        if !self.pass.wants(&span.epochs) || !self.pass.has_cut(&span.epochs) {
+    fn is_cut(&self, epochs: &Range<u64>) -> bool {
+        self.pass.wants(epochs) && self.pass.has_cut(epochs)
+    }
+
+    fn find_held(
+        &mut self,
+        span: &Span<'_>,
+        file: Option<&PageFile>,
+        was_cut: &impl Fn(&Range<u64>) -> bool,
+    ) -> Walked {
+        if !self.is_cut(&span.epochs) {
             return Ok(());
         }
         if !was_cut(&span.epochs) {
-            if self.pass.plan.uses_bars {
-                return self.under_span(span);
-            }
-            match self.pass.verdict(Use::Hold, span.summary()).expect(GENUINE) {
-                Verdict::Skip => return Ok(()),
-                Verdict::Count(_) => return self.under_span(span),
-                Verdict::Open => {}
+            match self.pass.overlap(span.summary).expect(GENUINE) {
+                Overlap::Outside => return Ok(()),
+                Overlap::Inside => return self.under_span(span, file),
+                Overlap::Cut => {}
             }
         }
-        let Some(height) = usize::from(span.height).checked_sub(1) else { return Ok(()) };
-        let record = self.view.record(span.page(), self.id)?;
-        self.find_held(&record.lefts[height], was_cut)?;
-        self.find_held(&record.spans[height], was_cut)
+        let Some(height) = span.height.checked_sub(1) else { return Ok(()) };
+        let fetched = file.is_none().then(|| self.view.page(span.page())).transpose()?;
+        let file = file.or(fetched.as_deref()).expect("the file was given or fetched");
+        let [left, right] = file.record(&self.view.archive, self.id)?.children(height);
+        self.find_held(&left, None, was_cut)?;
+        self.find_held(&right, Some(file), was_cut)
     }
 }

@@ -2,26 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
-use parking_lot::Mutex;
-use quick_cache::Weighter;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
+use rustc_hash::FxHashMap;
+use tickproof_core::Feed;
 use tickproof_core::codec::Encoded;
-use tickproof_core::proof::node::{PAGE_EPOCHS, Totals};
-use tickproof_core::{Digest, Feed};
+use tickproof_core::proof::node::PAGE_EPOCHS;
 
 use super::blocks::{self, Blocks};
-use super::{FileId, Kind, LaneRecord, PageFile, TradesFile, damaged};
+use super::{FileId, Kind, PageFile, TradesFile, damaged};
 use crate::{Checkpoint, Unavailable, View};
 
 /// The history files that an archive keeps open: both files of about seven minutes of pages.
 pub const MAX_OPEN_FILES: usize = 256;
-/// Lane records kept parsed, at about 2 KB each: five minutes of a thousand symbols.
-const CACHED_RECORDS: usize = 100_000;
-/// Memory for tables of totals: some hundreds of epochs of a thousand symbols.
-const CACHED_TABLE_BYTES: u64 = 32 << 20;
+/// Memory for what proofs have read of pages: over five minutes of a thousand symbols. Past it, all is
+/// forgotten, which costs a read for each node that is still in use.
+const MAX_LOADED_BYTES: usize = 384 << 20;
 const CHECKPOINT: &str = "checkpoint";
 
 /// How much history a node keeps.
@@ -43,20 +43,10 @@ pub struct Archive {
     dir: PathBuf,
     feed: Feed,
     shelf: Mutex<Shelf>,
-    pages: Cache<u64, Arc<PageFile>>,
-    trades: Cache<u64, Arc<TradesFile>>,
-    records: Cache<(u64, u32), Arc<LaneRecord>>,
-    /// By digest.
-    pub(crate) tables: Cache<Digest, Arc<[Totals]>, TableBytes>,
-}
-
-#[derive(Clone)]
-pub(crate) struct TableBytes;
-
-impl Weighter<Digest, Arc<[Totals]>> for TableBytes {
-    fn weight(&self, _: &Digest, table: &Arc<[Totals]>) -> u64 {
-        128 + size_of_val(&**table) as u64
-    }
+    open_pages: Cache<u64, Arc<Blocks>>,
+    open_trades: Cache<u64, Arc<TradesFile>>,
+    loaded: RwLock<FxHashMap<u64, Arc<PageFile>>>,
+    loaded_bytes: AtomicUsize,
 }
 
 struct Shelf {
@@ -105,10 +95,10 @@ impl Archive {
             dir: dir.to_owned(),
             feed,
             shelf: Mutex::new(Shelf { files, retention, pages: 0 }),
-            pages: Cache::new(MAX_OPEN_FILES / 2),
-            trades: Cache::new(MAX_OPEN_FILES / 2),
-            records: Cache::new(CACHED_RECORDS),
-            tables: Cache::with_weighter(64, CACHED_TABLE_BYTES, TableBytes),
+            open_pages: Cache::new(MAX_OPEN_FILES / 2),
+            open_trades: Cache::new(MAX_OPEN_FILES / 2),
+            loaded: RwLock::default(),
+            loaded_bytes: AtomicUsize::new(0),
         }))
     }
 
@@ -143,22 +133,50 @@ impl Archive {
     }
 
     pub(crate) fn page_file(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
-        let id = FileId { kind: Kind::Page, page };
-        self.pages
-            .get_or_insert_with(&page, || self.checked(id, PageFile::open(self.blocks(id)?)).map(Arc::new))
+        if let Some(file) = self.loaded.read().get(&page) {
+            return Ok(file.clone());
+        }
+        let file =
+            self.checked(FileId { kind: Kind::Page, page }, PageFile::open(&*self.page_blocks(page)?))?;
+        self.count_loaded(file.memory_bytes());
+        Ok(self.loaded.write().entry(page).or_insert(Arc::new(file)).clone())
+    }
+
+    pub(super) fn page_blocks(&self, page: u64) -> Result<Arc<Blocks>, Unavailable> {
+        self.open_pages
+            .get_or_insert_with(&page, || self.blocks(FileId { kind: Kind::Page, page }).map(Arc::new))
+    }
+
+    /// What a loaded page holds in `cell`. The first time, `read` gives it and its size.
+    #[inline]
+    pub(super) fn keep<'a, T>(
+        &self,
+        cell: &'a OnceLock<T>,
+        read: impl FnOnce() -> Result<(usize, T), Unavailable>,
+    ) -> Result<&'a T, Unavailable> {
+        if let Some(value) = cell.get() {
+            return Ok(value);
+        }
+        let (bytes, value) = read()?;
+        self.count_loaded(bytes);
+        Ok(cell.get_or_init(|| value))
+    }
+
+    fn count_loaded(&self, bytes: usize) {
+        let over = |loaded: usize| loaded > MAX_LOADED_BYTES;
+        if over(self.loaded_bytes.fetch_add(bytes, Ordering::Relaxed))
+            && over(self.loaded_bytes.swap(0, Ordering::Relaxed))
+        {
+            let forgotten = std::mem::take(&mut *self.loaded.write());
+            // Freeing it takes longer than a live result should wait.
+            _ = std::thread::Builder::new().spawn(|| drop(forgotten));
+        }
     }
 
     pub(crate) fn trades_file(&self, page: u64) -> Result<Arc<TradesFile>, Unavailable> {
         let id = FileId { kind: Kind::Trades, page };
-        self.trades.get_or_insert_with(&page, || {
+        self.open_trades.get_or_insert_with(&page, || {
             self.checked(id, TradesFile::open(page, self.blocks(id)?)).map(Arc::new)
-        })
-    }
-
-    pub(crate) fn record(&self, page: u64, id: u32) -> Result<Arc<LaneRecord>, Unavailable> {
-        self.records.get_or_insert_with(&(page, id), || {
-            let file = self.page_file(page)?;
-            self.checked(file.id(), file.record(id)).map(Arc::new)
         })
     }
 
@@ -232,8 +250,8 @@ impl Archive {
 
     fn close(&self, id: FileId) {
         match id.kind {
-            Kind::Page => _ = self.pages.remove(&id.page),
-            Kind::Trades => _ = self.trades.remove(&id.page),
+            Kind::Page => _ = (self.open_pages.remove(&id.page), self.loaded.write().remove(&id.page)),
+            Kind::Trades => _ = self.open_trades.remove(&id.page),
         }
     }
 }

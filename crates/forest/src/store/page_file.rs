@@ -9,9 +9,11 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::{Digest, Tag};
 
 use super::blocks::Blocks;
-use super::{FileId, Kind, damaged};
+use super::{Archive, FileId, Kind, damaged};
 use crate::body::Place;
-use crate::lane::{Link, Span};
+use crate::links::Links;
+use crate::span::{Peak, Span};
+use crate::{GENUINE, Unavailable};
 
 /// One row for the table at the page's start, and one for each epoch.
 const TABLE_ROWS: usize = PAGE_EPOCHS as usize + 1;
@@ -29,25 +31,72 @@ pub(crate) struct PageHeader {
     pub peaks: Vec<Digest>,
     /// The nodes of that tree that end with this page, lowest first.
     pub finished: Vec<Digest>,
-    /// Where each row and then each record ends, counted from the end of the header. Stored as lengths.
-    pub ends: Vec<u32>,
 }
 
-/// The nodes of one lane that end with one page.
-#[derive(Debug)]
-pub(crate) struct LaneRecord {
-    /// By height.
-    pub spans: Vec<Span>,
-    /// The left sibling of each span but the highest. Its own file may have expired.
-    pub lefts: Vec<Span>,
-    pub bars: Box<[u8]>,
-    pub bars_digest: Digest,
-    /// The digest of the page's chain.
-    pub chain: Digest,
-    /// Each segment's epoch and place.
-    pub segments: Vec<(u64, Place)>,
-    /// Not stored: only a proof that cuts the page needs them, and they follow from the segments.
-    pub links: OnceLock<Vec<Link>>,
+/// Lays out a page's rows and records.
+pub(crate) struct PageBuilder {
+    parts: Vec<u8>,
+    ends: Vec<u32>,
+}
+
+impl PageBuilder {
+    pub fn new(rows: &[Arc<[u8]>]) -> Self {
+        let mut builder = Self {
+            parts: Vec::with_capacity(8 * rows.iter().map(|row| row.len()).sum::<usize>()),
+            ends: Vec::new(),
+        };
+        for row in rows {
+            builder.parts.extend_from_slice(row);
+            builder.ends.push(builder.parts.len() as u32);
+        }
+        builder
+    }
+
+    /// Ends the next lane's record, which is empty if it has no trades in the page.
+    pub fn skip_lane(&mut self) {
+        self.ends.push(self.parts.len() as u32);
+    }
+
+    /// Adds the next lane's record: see [`Record`].
+    pub fn put_lane(
+        &mut self,
+        merges: &[[Peak; 2]],
+        mask: u32,
+        digests: [Digest; 2],
+        bars: &[u8],
+        places: impl Iterator<Item = Place>,
+    ) {
+        let out = &mut self.parts;
+        out.push(merges.len() as u8);
+        for [left, right] in merges {
+            out.put_varint((left.bytes.len() + right.bytes.len()) as u64);
+            out.extend_from_slice(&left.bytes);
+            out.extend_from_slice(&right.bytes);
+        }
+        out.extend_from_slice(&mask.to_le_bytes());
+        digests.iter().for_each(|digest| digest.encode(out));
+        out.put_blob(bars);
+        for place in places {
+            out.put_varint(place.offset.into());
+            out.put_varint(place.len.into());
+        }
+        self.skip_lane();
+    }
+
+    /// The file and its digest.
+    pub fn finish(self, header: PageHeader) -> (PageFile, Digest) {
+        let mut bytes = Vec::with_capacity(self.parts.len() + 3 * self.ends.len() + 4096);
+        bytes.extend([0; 4]);
+        header.encode(&mut bytes);
+        for (start, end) in std::iter::once(&0).chain(&self.ends).zip(&self.ends) {
+            bytes.put_varint((end - start).into());
+        }
+        let base = bytes.len();
+        bytes[..4].copy_from_slice(&(base as u32 - 4).to_le_bytes());
+        bytes.extend_from_slice(&self.parts);
+        let digest = Digest::of(Tag::PageFile, &bytes);
+        (PageFile { header, base, ends: self.ends, contents: Contents::Memory(bytes) }, digest)
+    }
 }
 
 #[derive(Debug)]
@@ -55,72 +104,140 @@ pub(crate) struct PageFile {
     pub header: PageHeader,
     /// Where the rows start.
     base: usize,
+    /// Where each row and then each record ends, counted from `base`. Stored as lengths.
+    ends: Vec<u32>,
     contents: Contents,
 }
 
 #[derive(Debug)]
 enum Contents {
     Memory(Vec<u8>),
-    Disk(Blocks),
+    /// What has been read so far, by lane.
+    Disk(Vec<Loaded>),
+}
+
+#[derive(Debug, Default)]
+struct Loaded {
+    record: OnceLock<Box<[u8]>>,
+    links: OnceLock<Box<Links>>,
 }
 
 impl PageFile {
-    /// Lays out a finished page, and returns it with its digest.
-    pub fn build(
-        mut header: PageHeader,
-        rows: &[Arc<[u8]>],
-        records: &[Option<Arc<LaneRecord>>],
-    ) -> (Self, Digest) {
-        let mut parts = Vec::new();
-        for row in rows {
-            parts.extend_from_slice(row);
-            header.ends.push(parts.len() as u32);
-        }
-        for record in records {
-            record.as_ref().inspect(|record| record.encode(&mut parts));
-            header.ends.push(parts.len() as u32);
-        }
-        let encoded = header.to_bytes();
-        let bytes = [&(encoded.len() as u32).to_le_bytes()[..], &encoded, &parts].concat();
-        let digest = Digest::of(Tag::PageFile, &bytes);
-        (Self { header, base: 4 + encoded.len(), contents: Contents::Memory(bytes) }, digest)
-    }
-
-    pub(super) fn open(blocks: Blocks) -> io::Result<Self> {
+    pub(super) fn open(blocks: &Blocks) -> io::Result<Self> {
         let base =
             4 + u32::from_le_bytes(Reader::new(&blocks.read(0..4)?).array().map_err(damaged)?) as usize;
-        let header = PageHeader::from_bytes(&blocks.read(4..base)?).map_err(damaged)?;
-        Ok(Self { header, base, contents: Contents::Disk(blocks) })
+        let (bytes, mut ends) = (blocks.read(4..base)?, Vec::new());
+        let reader = &mut Reader::new(&bytes);
+        let header = PageHeader::decode(reader).map_err(damaged)?;
+        while !reader.is_empty() {
+            ends.push(reader.varint32().map_err(damaged)?.wrapping_add(ends.last().copied().unwrap_or(0)));
+        }
+        let lanes = (TABLE_ROWS..ends.len()).map(|_| Loaded::default()).collect();
+        Ok(Self { header, base, ends, contents: Contents::Disk(lanes) })
     }
 
-    pub fn id(&self) -> FileId {
-        FileId { kind: Kind::Page, page: self.header.page }
+    /// What it takes in memory before any record is read.
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.base + self.ends.len() * (4 + size_of::<Loaded>())
     }
 
-    pub(super) fn bytes(&self) -> io::Result<Vec<u8>> {
-        self.read(0..self.base + self.header.ends.last().map_or(0, |end| *end as usize))
+    /// The whole file, for a page that has just been finished.
+    pub(super) fn bytes(&self) -> Option<&[u8]> {
+        if let Contents::Memory(bytes) = &self.contents { Some(bytes) } else { None }
     }
 
     /// Row 0 makes the table at the page's start from nothing. Each later row adds an epoch.
-    pub fn table_row(&self, row: usize) -> io::Result<Vec<u8>> {
-        self.part(row)
+    pub fn table_row(&self, archive: &Archive, row: usize) -> Result<Vec<u8>, Unavailable> {
+        self.bytes().map_or_else(|| self.read(archive, row), |bytes| Ok(bytes[self.range(row)].to_vec()))
     }
 
-    pub(super) fn record(&self, id: u32) -> io::Result<LaneRecord> {
-        LaneRecord::from_bytes(&self.part(TABLE_ROWS + id as usize)?).map_err(damaged)
+    /// The nodes of lane `id` that end with this page. It must have trades in it.
+    #[inline]
+    pub fn record(&self, archive: &Archive, id: u32) -> Result<Record<'_>, Unavailable> {
+        let part = TABLE_ROWS + id as usize;
+        Ok(Record(match &self.contents {
+            Contents::Memory(bytes) => &bytes[self.range(part)],
+            Contents::Disk(lanes) => {
+                let read = || self.read(archive, part).map(|bytes| (bytes.len(), bytes.as_slice().into()));
+                archive.keep(&lanes[id as usize].record, read)?
+            }
+        }))
     }
 
-    fn part(&self, index: usize) -> io::Result<Vec<u8>> {
-        let end = *self.header.ends.get(index).ok_or_else(|| damaged(Malformed("no such record")))?;
-        let start = index.checked_sub(1).map_or(0, |before| self.header.ends[before]);
-        self.read(self.base + start as usize..self.base + end as usize)
+    /// The links of lane `id`, which `build` makes from the page's bodies the first time.
+    pub fn links(
+        &self,
+        archive: &Archive,
+        id: u32,
+        build: impl FnOnce() -> Result<Links, Unavailable>,
+    ) -> Result<&Links, Unavailable> {
+        let Contents::Disk(lanes) = &self.contents else {
+            unreachable!("a page in memory still has its strips")
+        };
+        Ok(archive.keep(&lanes[id as usize].links, || {
+            build().map(|links| (links.memory_bytes(), Box::new(links)))
+        })?)
     }
 
-    fn read(&self, range: Range<usize>) -> io::Result<Vec<u8>> {
-        match &self.contents {
-            Contents::Memory(bytes) => Ok(bytes[range].to_vec()),
-            Contents::Disk(blocks) => blocks.read(range),
-        }
+    fn range(&self, part: usize) -> Range<usize> {
+        self.base + part.checked_sub(1).map_or(0, |before| self.ends[before] as usize)
+            ..self.base + self.ends[part] as usize
+    }
+
+    fn read(&self, archive: &Archive, part: usize) -> Result<Vec<u8>, Unavailable> {
+        let id = FileId { kind: Kind::Page, page: self.header.page };
+        archive.checked(id, archive.page_blocks(id.page)?.read(self.range(part)))
+    }
+}
+
+/// One lane's part of a page file, read in place: the number of merges, each merge's two children as a
+/// blob, and then a [`PageRecord`].
+#[derive(Clone, Copy)]
+pub(crate) struct Record<'a>(&'a [u8]);
+
+/// What lies under a span of one page.
+pub(crate) struct PageRecord<'a> {
+    /// A bit for each epoch with a segment.
+    pub mask: u32,
+    pub bars_digest: Digest,
+    pub chain: Digest,
+    pub bars: &'a [u8],
+    places: Reader<'a>,
+}
+
+impl<'a> Record<'a> {
+    /// The children of the span of `height` + 1 that ends with this page. The left one is a copy, since its
+    /// own file may have expired.
+    #[inline]
+    pub fn children(self, height: u8) -> [Span<'a>; 2] {
+        let reader = &mut self.after(height);
+        reader.varint().and_then(|_| Ok([Span::read(reader)?, Span::read(reader)?])).expect(GENUINE)
+    }
+
+    #[inline]
+    pub fn page(self) -> PageRecord<'a> {
+        let read = |reader: &mut Reader<'a>| -> Result<_, Malformed> {
+            let (mask, bars_digest, chain) =
+                (u32::from_le_bytes(reader.array()?), Digest::decode(reader)?, Digest::decode(reader)?);
+            Ok(PageRecord { mask, bars_digest, chain, bars: reader.blob()?, places: reader.clone() })
+        };
+        read(&mut self.after(self.0[0])).expect(GENUINE)
+    }
+
+    fn after(self, merges: u8) -> Reader<'a> {
+        let mut reader = Reader::new(&self.0[1..]);
+        (0..merges).for_each(|_| _ = reader.blob().expect(GENUINE));
+        reader
+    }
+}
+
+impl PageRecord<'_> {
+    /// Where each segment lies in its body, oldest first.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        let mut reader = self.places.clone();
+        std::iter::from_fn(move || {
+            Some(Place { offset: reader.varint32().ok()?, len: reader.varint32().ok()? })
+        })
     }
 }
 
@@ -131,58 +248,16 @@ impl Encoded for PageHeader {
         for digests in [&self.bodies, &self.tables, &self.peaks, &self.finished] {
             digests.encode(out);
         }
-        out.put_varint(self.ends.len() as u64);
-        for (start, end) in std::iter::once(&0).chain(&self.ends).zip(&self.ends) {
-            out.put_varint((end - start).into());
-        }
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let mut header = Self {
+        Ok(Self {
             page: reader.varint()?,
             previous: Digest::decode(reader)?,
             bodies: Vec::decode(reader)?,
             tables: Vec::decode(reader)?,
             peaks: Vec::decode(reader)?,
             finished: Vec::decode(reader)?,
-            ends: Vec::new(),
-        };
-        for _ in 0..reader.length()? {
-            header.ends.push(header.ends.last().unwrap_or(&0).wrapping_add(reader.varint32()?));
-        }
-        Ok(header)
-    }
-}
-
-impl Encoded for LaneRecord {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.put_varint(self.lefts.len() as u64);
-        for span in self.spans.iter().chain(&self.lefts) {
-            out.put_blob(&span.label);
-            span.child.encode(out);
-        }
-        out.put_blob(&self.bars);
-        self.bars_digest.encode(out);
-        self.chain.encode(out);
-        for (epoch, place) in &self.segments {
-            out.push((epoch % PAGE_EPOCHS) as u8);
-            out.put_varint(place.offset.into());
-            out.put_varint(place.len.into());
-        }
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let heights = reader.length()?;
-        let read_span = |_| Span::from_label(reader.blob()?, Digest::decode(reader)?);
-        let mut spans: Vec<Span> = (0..=2 * heights).map(read_span).collect::<Result<_, _>>()?;
-        let lefts = spans.split_off(heights + 1);
-        let (bars, bars_digest, chain) =
-            (reader.blob()?.into(), Digest::decode(reader)?, Digest::decode(reader)?);
-        let mut segments = Vec::with_capacity(PAGE_EPOCHS as usize);
-        while !reader.is_empty() {
-            let epoch = spans[0].epochs.start + u64::from(reader.byte()?);
-            segments.push((epoch, Place { offset: reader.varint32()?, len: reader.varint32()? }));
-        }
-        Ok(Self { spans, lefts, bars, bars_digest, chain, segments, links: OnceLock::new() })
+        })
     }
 }

@@ -108,10 +108,10 @@ impl Worker {
         let page = view.pages() - 1;
         let recent = view.recent_page(page).expect("the view has just finished a page");
         view.archive.expire(view.pages());
-        for (kind, contents) in
-            [(Kind::Page, recent.finished.file.bytes()?), (Kind::Trades, TradesFile::build(&recent.epochs))]
-        {
-            view.archive.write(FileId { kind, page }, &contents, false)?;
+        let (nodes, trades) =
+            (recent.finished.file.bytes().expect("it is in memory"), TradesFile::build(&recent.epochs));
+        for (kind, contents) in [(Kind::Page, nodes), (Kind::Trades, &trades)] {
+            view.archive.write(FileId { kind, page }, contents, false)?;
             self.unsynced.push(FileId { kind, page });
             self.unsynced_bytes += contents.len();
         }
