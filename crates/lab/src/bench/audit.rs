@@ -20,7 +20,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::ledger::{Ledger, Placed};
-use super::run::{Clock, MS};
+use super::run::{Clock, MS, Run};
+use super::waits::Waits;
 use crate::market::Market;
 
 /// The promised time from an acknowledgement to a signature.
@@ -35,7 +36,7 @@ const READ_EVERY: Duration = Duration::from_millis(530);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Broken promises, and signs of faults.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     /// Acknowledged trades that are missing. An epoch that differs in any other way counts as one.
     pub lost: u64,
@@ -45,6 +46,8 @@ pub struct Findings {
     pub late_signed: u64,
     /// When a node last spoke before a silence or a broken connection.
     pub silences_ns: Vec<u64>,
+    /// From the end of each measured epoch until a node announced its head.
+    pub head_waits: Waits,
 }
 
 /// An acknowledgement: its epoch, its number of trades and when it came.
@@ -52,7 +55,6 @@ pub type Acked = (Epoch, u64, u64);
 
 /// A running audit.
 pub struct Audit {
-    feed: FeedFile,
     notes: Arc<Mutex<Notes>>,
     tasks: JoinSet<()>,
 }
@@ -95,11 +97,11 @@ impl Audit {
                 sleep(RETRY).await;
             }
         });
-        Self { feed: feed.clone(), notes, tasks }
+        Self { notes, tasks }
     }
 
     /// Waits until the last acknowledged epoch is read, then compares what was acknowledged with what was signed.
-    pub async fn finish(mut self, market: &Market, ledger: &Ledger, acked: &[Acked]) -> Findings {
+    pub async fn finish(mut self, run: &Run, market: &Market, ledger: &Ledger, acked: &[Acked]) -> Findings {
         let read_up_to = || self.notes.lock().contents.last_key_value().map(|(epoch, _)| *epoch);
         let mut progress = (read_up_to(), Instant::now());
         while progress.0 < acked.last().map(|ack| ack.0) && progress.1.elapsed() < PATIENCE {
@@ -108,7 +110,15 @@ impl Audit {
         }
         self.tasks.shutdown().await;
         let summarise = |epoch, trades: &[Placed<'_>]| (epoch, Contents::of(trades.iter().copied()));
-        self.notes.lock().findings(&ledger.replay(market, &self.feed.feed, summarise), acked)
+        let (notes, feed) = (self.notes.lock(), &run.feed.feed);
+        let mut findings = notes.findings(&ledger.replay(market, feed, summarise), acked);
+        for (epoch, sighted_ns) in &notes.sighted_ns {
+            let end_ns = feed.end_ns(*epoch);
+            findings
+                .head_waits
+                .record(sighted_ns.saturating_sub(end_ns), run.span().contains(&end_ns).into());
+        }
+        findings
     }
 }
 
@@ -139,6 +149,7 @@ impl Notes {
             signed_twice: self.heads.values().filter(|digests| digests.len() > 1).count() as u64,
             late_signed: acked.iter().filter(is_late).map(|(_, count, _)| count).sum(),
             silences_ns: self.silences_ns.clone(),
+            head_waits: Waits::default(),
         }
     }
 }

@@ -64,6 +64,6 @@ pub async fn publish(run: &Run, file: &PublisherFile, from_ns: u64) -> Result<(P
         }
     }
     offering.await?.unwrap_or(Ok(()))?;
-    published.findings = audit.finish(&market, &ledger, &acked).await;
+    published.findings = audit.finish(run, &market, &ledger, &acked).await;
     Ok((published, ledger))
 }

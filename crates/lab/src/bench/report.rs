@@ -26,6 +26,7 @@ pub struct Report {
     pub relays: usize,
     pub trades_per_second: u64,
     pub ack_ms: Quantiles,
+    pub head_ms: Quantiles,
     #[serde(flatten)]
     pub counts: Counts,
     pub lost: u64,
@@ -130,6 +131,7 @@ impl Report {
             relays: run.feed.relays.len(),
             trades_per_second: (published.acknowledged as f64 / seconds) as u64,
             ack_ms: published.ack_waits.quantiles(),
+            head_ms: published.findings.head_waits.quantiles(),
             counts: tally.counts,
             lost: published.findings.lost,
             signed_twice: published.findings.signed_twice,

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use rayon::prelude::*;
+
 use super::question::Question;
 use super::store::Store;
 use super::tally::{RangeSums, Tally};
@@ -53,21 +55,26 @@ fn aggregates(store: &Store, question: &Question, windows: &[Range<u64>]) -> Vec
     let (epochs, symbols) = (hull(windows.iter()), store.symbols(question));
     let index = |epoch: u64| (epoch - epochs.start) as usize;
     let groups: Vec<&[&str]> = if question.grouped { symbols.chunks(1).collect() } else { vec![&symbols] };
-    let mut results = vec![Vec::new(); windows.len()];
-    for group in groups {
+    let sum = |group: &&[&str]| {
         let mut by_epoch = vec![Tally::EMPTY; index(epochs.end)];
         for (epoch, run) in group.iter().flat_map(|symbol| store.runs(symbol, &epochs)) {
             by_epoch[index(epoch)] = by_epoch[index(epoch)].plus(&run.tally(question));
         }
-        let (sums, symbol) = (RangeSums::new(&by_epoch), group.first().copied().unwrap_or_default());
-        for (window, cells) in windows.iter().zip(&mut results) {
-            let tally = sums.sum(index(window.start), index(window.end));
+        let sums = RangeSums::new(&by_epoch);
+        windows.iter().map(|window| sums.sum(index(window.start), index(window.end))).collect()
+    };
+    let tallies: Vec<Vec<Tally>> = groups.par_iter().map(sum).collect();
+    let outcome = |window: usize| {
+        let mut cells = Vec::new();
+        for (group, tallies) in groups.iter().zip(&tallies) {
+            let (tally, symbol) = (&tallies[window], group.first().copied().unwrap_or_default());
             if tally.count > 0 || !question.grouped {
                 cells.extend(question.columns.iter().map(|column| tally.cell(column, symbol)));
             }
         }
-    }
-    results.into_iter().map(Outcome::Cells).collect()
+        Outcome::Cells(cells)
+    };
+    (0..windows.len()).into_par_iter().with_min_len(64).map(outcome).collect()
 }
 
 /// The shortest range that holds all of `ranges`.

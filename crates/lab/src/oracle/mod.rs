@@ -12,7 +12,7 @@ mod tally;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use rayon::prelude::*;
 use tickproof_core::{Answer, Epoch, Feed, Seq, Submission, Trade};
 
@@ -98,7 +98,7 @@ impl Oracle {
     /// The results for `epochs`, of a subscription that starts with the first of them.
     pub fn expected(&self, query: &str, epochs: &[Epoch]) -> Result<Vec<Outcome>> {
         let asked: Vec<_> = epochs.iter().enumerate().map(|(index, epoch)| (epoch.0, index == 0)).collect();
-        Ok(expect::outcomes(&self.store.read(), &self.read(query)?, &asked, |outcome| outcome))
+        Ok(expect::outcomes(&self.sorted(), &self.read(query)?, &asked, |outcome| outcome))
     }
 
     /// Checks the content and order of every result, on all cores. A missing tail is the caller's to notice.
@@ -107,7 +107,7 @@ impl Oracle {
         for delivery in deliveries {
             by_query.entry(delivery.query).or_default().push(delivery.results);
         }
-        let store = &*self.store.read();
+        let store = &*self.sorted();
         Vec::from_iter(by_query)
             .into_par_iter()
             .with_max_len(1)
@@ -126,8 +126,17 @@ impl Oracle {
             assert_eq!(answer.end_ns(), self.feed.genesis_ns + (epoch + 1) * self.feed.epoch_ns);
         }
         let results: Vec<Seen> = answers.iter().map(Seen::of).collect();
-        let verdict = self.check_query(&self.store.read(), query, &[&results]).expect("it was read above");
+        let verdict = self.check_query(&self.sorted(), query, &[&results]).expect("it was read above");
         assert_eq!(verdict, Verdict { checked: answers.len() as u64, ..Verdict::default() });
+    }
+
+    fn sorted(&self) -> RwLockReadGuard<'_, Store> {
+        if let Some(store) = Some(self.store.read()).filter(|store| !store.unsorted) {
+            return store;
+        }
+        let mut store = self.store.write();
+        store.sort();
+        RwLockWriteGuard::downgrade(store)
     }
 
     fn read(&self, query: &str) -> Result<Question> {

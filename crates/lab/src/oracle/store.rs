@@ -1,6 +1,5 @@
 //! The raw trades, in runs of one symbol, epoch and side.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -27,11 +26,12 @@ pub(super) struct Run {
     tally: Option<Box<Tally>>,
 }
 
-/// One symbol's runs by epoch, and by one of their sequence numbers to tell them apart.
-type Runs = BTreeMap<(u64, u64), Run>;
-
+/// Each symbol's runs with their epochs, in order once [`Store::sort`] has run.
 #[derive(Default)]
-pub(super) struct Store(BTreeMap<String, Runs>);
+pub(super) struct Store {
+    runs: HashMap<String, Vec<(u64, Run)>>,
+    pub unsorted: bool,
+}
 
 /// Sorts trades into runs, each with its symbol and epoch.
 pub(super) fn runs_of<'a>(
@@ -54,25 +54,37 @@ pub(super) fn runs_of<'a>(
 
 impl Store {
     pub fn add(&mut self, runs: Vec<(&str, u64, Run)>) {
+        self.unsorted = true;
         for (symbol, epoch, run) in runs {
-            let key = (epoch, run.records[0].mark.seq);
-            self.0.entry(symbol.to_owned()).or_default().insert(key, run);
+            match self.runs.get_mut(symbol) {
+                Some(runs) => runs.push((epoch, run)),
+                None => drop(self.runs.insert(symbol.into(), vec![(epoch, run)])),
+            }
         }
+    }
+
+    pub fn sort(&mut self) {
+        self.runs.values_mut().for_each(|runs| runs.sort_unstable_by_key(|(epoch, _)| *epoch));
+        self.unsorted = false;
     }
 
     /// The symbols that have traded and that the question allows, in order.
     pub fn symbols<'a>(&'a self, question: &'a Question) -> Vec<&'a str> {
-        let candidates: Vec<&String> = match question.symbol_lists.first() {
-            Some(list) => list.iter().filter(|symbol| self.0.contains_key(*symbol)).collect(),
-            None => self.0.keys().collect(),
+        let mut candidates: Vec<&String> = match question.symbol_lists.first() {
+            Some(list) => list.iter().filter(|symbol| self.runs.contains_key(*symbol)).collect(),
+            None => self.runs.keys().collect(),
         };
+        candidates.sort_unstable();
         let allowed = |symbol: &&String| question.symbol_lists.iter().all(|list| list.contains(*symbol));
         candidates.into_iter().filter(allowed).map(String::as_str).collect()
     }
 
     /// The runs of one of [`Self::symbols`] in `epochs`, each with its epoch.
     pub fn runs(&self, symbol: &str, epochs: &Range<u64>) -> impl Iterator<Item = (u64, &Run)> {
-        self.0[symbol].range((epochs.start, 0)..(epochs.end, 0)).map(|((epoch, _), run)| (*epoch, run))
+        let runs = &self.runs[symbol];
+        let [start, end] =
+            [epochs.start, epochs.end].map(|edge| runs.partition_point(|(epoch, _)| *epoch < edge));
+        runs[start..end].iter().map(|(epoch, run)| (*epoch, run))
     }
 }
 
