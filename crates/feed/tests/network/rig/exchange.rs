@@ -41,6 +41,8 @@ struct Inner {
     forest: Mutex<(Forest, Signer)>,
     nodes: Mutex<Vec<Option<(Server, Registry)>>>,
     roots: Arc<Mutex<Vec<Nonce>>>,
+    /// When each epoch was handed to the servers.
+    published: Mutex<Vec<Instant>>,
     running: AtomicBool,
     loses_roots: AtomicBool,
     stopped: AtomicBool,
@@ -69,6 +71,7 @@ impl Exchange {
             forest: Mutex::new((forest, signer(&root, &feed, 1, Epoch(0)))),
             nodes: Mutex::new(listeners.into_iter().enumerate().map(node).collect()),
             roots,
+            published: Mutex::default(),
             running: false.into(),
             loses_roots: false.into(),
             stopped: false.into(),
@@ -124,6 +127,11 @@ impl Exchange {
         self.inner.forest.lock().0.view()
     }
 
+    #[allow(dead_code, reason = "the benchmark shares this rig")]
+    pub fn published_at(&self, epoch: Epoch) -> Instant {
+        self.inner.published.lock()[epoch.0 as usize]
+    }
+
     /// A metric of one node, or 0 if it is dead.
     pub fn metric(&self, node: usize, name: &str) -> f64 {
         self.inner.nodes.lock()[node].as_ref().map_or(0.0, |(_, registry)| super::metric(registry, name))
@@ -164,6 +172,7 @@ impl Inner {
         let mut roots = std::mem::take(&mut *self.roots.lock());
         roots.retain(|_| !self.loses_roots.load(Relaxed));
         let view = forest.extend(body, roots, signer).unwrap();
+        self.published.lock().push(Instant::now());
         self.nodes.lock().iter().flatten().for_each(|(server, _)| server.publish(view.clone()));
     }
 }
