@@ -2,21 +2,27 @@
 
 use std::hash::Hash;
 
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyByteArray, PyDict, PyList, PyString, PyTuple, PyType};
-use pyo3::{IntoPyObjectExt, intern};
+use pyo3::types::{PyByteArray, PyDict, PyString, PyTuple, PyType};
 use rustc_hash::FxHashMap;
 use tickproof_client::{Decimal, Rows, Trade, Value};
+use tickproof_core::Side;
 
 use crate::window::Window;
+
+/// From here on, pausing the cycle collector saves more than it costs.
+const MANY_TRADES: usize = 500;
 
 type Object<'py> = Bound<'py, PyAny>;
 
 /// Through text, which is exact whatever the precision of the caller's decimal context.
 fn decimal(py: Python<'_>, value: Decimal) -> PyResult<Object<'_>> {
     static DECIMAL: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-    DECIMAL.import(py, "decimal", "Decimal")?.call1((value.to_string(),))
+    let mut digits = Vec::with_capacity(32);
+    tickproof_json::write_decimal(&mut digits, value);
+    DECIMAL.import(py, "decimal", "Decimal")?.call1((PyString::from_bytes(py, &digits)?,))
 }
 
 /// The float nearest to a price or a quantity.
@@ -68,9 +74,11 @@ impl Tape {
         let py = kind.py();
         let new = py.get_type::<PyTuple>().getattr(intern!(py, "__new__"))?;
         let (mut objects, mut trades) = (Objects::new(py), Vec::new());
+        let _paused = (count >= MANY_TRADES).then(|| CollectorPause::new(py)).transpose()?;
         self.0.visit(count, |trade| {
-            let [symbol, side, reference] = objects.texts(trade)?;
-            let [price, qty] = objects.decimals(trade)?;
+            let ([symbol, side, reference], [price, qty]) = (objects.texts(trade), objects.decimals(trade)?);
+            let [symbol, price, qty, side, reference] =
+                [symbol, price, qty, side, reference].map(|code| &objects.all[code as usize]);
             trades
                 .push(new.call1((&kind, (trade.seq.0, trade.time_ns, symbol, price, qty, side, reference)))?);
             PyResult::Ok(())
@@ -78,70 +86,113 @@ impl Tape {
         Ok(trades)
     }
 
-    /// The whole window, a column at a time. Integers and floats are packed for NumPy.
-    fn columns<'py>(&self, py: Python<'py>, floats: bool) -> PyResult<[Object<'py>; 7]> {
+    /// The whole window as a list of objects, and its columns in the order of a `Trade`, packed for NumPy.
+    /// A column holds 64-bit numbers, or 32-bit places in that list.
+    fn columns<'py>(&self, py: Python<'py>, floats: bool) -> PyResult<(Vec<Object<'py>>, [Object<'py>; 7])> {
         let mut objects = Objects::new(py);
-        let mut packed: [Vec<u8>; 4] = Default::default();
-        let lists: [_; 5] = std::array::from_fn(|_| PyList::empty(py));
+        let mut columns: [_; 7] = std::array::from_fn(|_| Vec::<u8>::with_capacity(8 * self.0.len()));
+        let [seqs, times, symbols, prices, qtys, sides, references] = &mut columns;
         self.0.visit(self.0.len(), |trade| {
-            packed[0].extend(trade.seq.0.to_ne_bytes());
-            packed[1].extend(trade.time_ns.to_ne_bytes());
-            lists.iter().zip(objects.texts(trade)?).try_for_each(|(list, text)| list.append(text))?;
+            seqs.extend_from_slice(&trade.seq.0.to_ne_bytes());
+            times.extend_from_slice(&trade.time_ns.to_ne_bytes());
+            let [symbol, side, reference] = objects.texts(trade);
+            symbols.extend_from_slice(&symbol.to_ne_bytes());
+            sides.extend_from_slice(&side.to_ne_bytes());
+            references.extend_from_slice(&reference.to_ne_bytes());
             if floats {
-                packed[2].extend(float(trade.price.0.into()).to_ne_bytes());
-                packed[3].extend(float(trade.qty.0.into()).to_ne_bytes());
+                prices.extend_from_slice(&float(trade.price.0.into()).to_ne_bytes());
+                qtys.extend_from_slice(&float(trade.qty.0.into()).to_ne_bytes());
             } else {
-                lists[3..].iter().zip(objects.decimals(trade)?).try_for_each(|(list, n)| list.append(n))?;
+                let [price, qty] = objects.decimals(trade)?;
+                prices.extend_from_slice(&price.to_ne_bytes());
+                qtys.extend_from_slice(&qty.to_ne_bytes());
             }
             PyResult::Ok(())
         })?;
-        let [seq, time, float_price, float_qty] = packed.map(|bytes| PyByteArray::new(py, &bytes).into_any());
-        let [symbol, side, reference, price, qty] = lists.map(Bound::into_any);
-        let [price, qty] = if floats { [float_price, float_qty] } else { [price, qty] };
-        Ok([seq, time, symbol, price, qty, side, reference])
+        Ok((objects.all, columns.map(|bytes| PyByteArray::new(py, &bytes).into_any())))
     }
 }
 
-/// Makes one object for each distinct symbol and number, since a window repeats few of them many times.
+/// Turns the cycle collector off until dropped. New tuples are no garbage, yet making many sets it off again
+/// and again.
+struct CollectorPause<'py>(Option<Bound<'py, PyModule>>);
+
+impl<'py> CollectorPause<'py> {
+    fn new(py: Python<'py>) -> PyResult<Self> {
+        let gc = py.import("gc")?;
+        let was_on = gc.call_method0("isenabled")?.is_truthy()?;
+        gc.call_method0("disable")?;
+        Ok(Self(was_on.then_some(gc)))
+    }
+}
+
+impl Drop for CollectorPause<'_> {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|gc| drop(gc.call_method0("enable")));
+    }
+}
+
+/// A place in [`Objects::all`].
+type Code = u32;
+
+/// One object for each distinct symbol and number, since a window repeats few of them many times.
 struct Objects<'py> {
     py: Python<'py>,
+    /// Starts with the sides in the order of their codes, the first of which is `None`.
+    all: Vec<Object<'py>>,
     /// By the name's address, which the trades of one symbol mostly share.
-    symbols: FxHashMap<*const u8, Object<'py>>,
-    /// By billionths.
-    numbers: FxHashMap<i128, Object<'py>>,
+    symbols: FxHashMap<*const u8, Code>,
+    prices: FxHashMap<i64, Code>,
+    qtys: FxHashMap<u64, Code>,
 }
 
 impl<'py> Objects<'py> {
     fn new(py: Python<'py>) -> Self {
-        Self { py, symbols: FxHashMap::default(), numbers: FxHashMap::default() }
+        let name = |side: Side| side.name().map_or(py.None().into_bound(py), |name| text(py, name));
+        let all = Side::ALL.map(name).into();
+        Self {
+            py,
+            all,
+            symbols: FxHashMap::default(),
+            prices: FxHashMap::default(),
+            qtys: FxHashMap::default(),
+        }
     }
 
     /// The symbol, the side and the ref.
-    fn texts(&mut self, trade: &Trade) -> PyResult<[Object<'py>; 3]> {
-        let py = self.py;
-        let symbol = once(&mut self.symbols, trade.symbol.as_ptr(), || trade.symbol.into_bound_py_any(py))?;
-        let side = match trade.side.name() {
-            Some("buy") => intern!(py, "buy").clone().into_any(),
-            Some(_) => intern!(py, "sell").clone().into_any(),
-            None => py.None().into_bound(py),
-        };
-        Ok([symbol, side, Some(&*trade.reference).filter(|text| !text.is_empty()).into_bound_py_any(py)?])
+    #[inline]
+    fn texts(&mut self, trade: &Trade) -> [Code; 3] {
+        let mut add = |value| add(&mut self.all, text(self.py, value));
+        let symbol = *self.symbols.entry(trade.symbol.as_ptr()).or_insert_with(|| add(&trade.symbol));
+        [symbol, trade.side as Code, if trade.reference.is_empty() { 0 } else { add(&trade.reference) }]
     }
 
     /// The price and the quantity.
-    fn decimals(&mut self, trade: &Trade) -> PyResult<[Object<'py>; 2]> {
-        let price = once(&mut self.numbers, trade.price.0.into(), || decimal(self.py, trade.price.into()))?;
-        Ok([price, once(&mut self.numbers, trade.qty.0.into(), || decimal(self.py, trade.qty.into()))?])
+    #[inline]
+    fn decimals(&mut self, trade: &Trade) -> PyResult<[Code; 2]> {
+        let mut add = |value| PyResult::Ok(add(&mut self.all, decimal(self.py, value)?));
+        let price = once(&mut self.prices, trade.price.0, || add(trade.price.into()))?;
+        Ok([price, once(&mut self.qtys, trade.qty.0, || add(trade.qty.into()))?])
     }
 }
 
-fn once<'py, K: Eq + Hash>(
-    made: &mut FxHashMap<K, Object<'py>>,
+fn text<'py>(py: Python<'py>, text: &str) -> Object<'py> {
+    PyString::new(py, text).into_any()
+}
+
+fn add<'py>(all: &mut Vec<Object<'py>>, object: Object<'py>) -> Code {
+    all.push(object);
+    (all.len() - 1) as Code
+}
+
+#[inline]
+fn once<K: Eq + Hash>(
+    made: &mut FxHashMap<K, Code>,
     key: K,
-    make: impl FnOnce() -> PyResult<Object<'py>>,
-) -> PyResult<Object<'py>> {
-    if let Some(object) = made.get(&key) {
-        return Ok(object.clone());
+    make: impl FnOnce() -> PyResult<Code>,
+) -> PyResult<Code> {
+    match made.get(&key) {
+        Some(code) => Ok(*code),
+        None => Ok(*made.entry(key).or_insert(make()?)),
     }
-    Ok(made.entry(key).or_insert(make()?).clone())
 }

@@ -24,23 +24,23 @@ def table_frame(table: Table, floats: bool) -> pandas.DataFrame:
 
 
 def tape_frame(tape: Tape, floats: bool) -> pandas.DataFrame:
-    seq, time, symbol, price, qty, side, ref = tape.columns(floats)
-    numbers = _floats if floats else _objects
+    distinct, (seq, time, symbol, price, qty, side, ref) = tape.columns(floats)
+    table = numpy.fromiter(distinct, object, len(distinct))
+
+    def objects(codes: bytearray) -> pandas.Series[Any]:
+        # Naming the type keeps pandas from examining every value.
+        return pandas.Series(table.take(numpy.frombuffer(codes, numpy.uint32)), dtype=object, copy=False)
+
+    def numbers(packed: bytearray) -> Any:
+        return numpy.frombuffer(packed, numpy.float64) if floats else objects(packed)
+
     columns = {
         "seq": numpy.frombuffer(seq, numpy.int64),
         "time": pandas.DatetimeIndex(numpy.frombuffer(time, "datetime64[ns]"), tz="UTC"),
-        "symbol": _objects(symbol),
+        "symbol": objects(symbol),
         "price": numbers(price),
         "qty": numbers(qty),
-        "side": _objects(side),
-        "ref": _objects(ref),
+        "side": objects(side),
+        "ref": objects(ref),
     }
     return pandas.DataFrame(columns, copy=False)
-
-
-def _floats(values: Any) -> Any:
-    return numpy.frombuffer(values, numpy.float64)
-
-
-def _objects(values: Any) -> Any:
-    return numpy.array(values, object)
