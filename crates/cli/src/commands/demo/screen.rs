@@ -16,8 +16,8 @@ use crate::output::{Stdout, is_terminal};
 const FRAME: Duration = Duration::from_millis(100);
 /// Plain output gives each query a line this many frames apart.
 const FRAMES_PER_LINE: u64 = 10;
-/// Room for the script's notes up to the restarts.
-const NOTE_LINES: usize = 7;
+/// Room for all of the script's notes, in a terminal tall enough to show some rows of each table too.
+const NOTE_LINES: usize = 9;
 
 /// Keeps the output up to date until dropped.
 pub async fn present(show: &Mutex<Show>) -> Result<()> {
@@ -90,13 +90,14 @@ fn page(show: &Show, height: usize) -> Vec<String> {
             .push(show.nodes.iter().filter(|node| node.role == role).map(|node| badge(show, node)).collect());
     }
     lines.push(format!("Try your own queries in a browser: {}", style(&show.page_url).cyan().underlined()));
-    lines.push(String::new());
 
     // The notes stay where they are while the tables fill.
-    let table_lines = height.saturating_sub(lines.len() + NOTE_LINES + 1);
-    lines.extend(show.tables.lines(table_lines));
-    lines.resize(height.saturating_sub(NOTE_LINES + 1), String::new());
-    lines.extend(show.notes.iter().skip(show.notes.len().saturating_sub(NOTE_LINES)).map(note_line));
+    let note_lines = (height.saturating_sub(18) / 2).clamp(1, NOTE_LINES);
+    let notes_at = height.saturating_sub(note_lines + 1);
+    lines.extend((note_lines > 3).then(String::new));
+    lines.extend(show.tables.lines(notes_at.saturating_sub(lines.len())));
+    lines.resize(notes_at, String::new());
+    lines.extend(show.notes.iter().skip(show.notes.len().saturating_sub(note_lines)).map(note_line));
     lines.resize(height - 1, String::new());
     lines.push(style(totals(show)).bold().to_string());
     lines
@@ -104,7 +105,7 @@ fn page(show: &Show, height: usize) -> Vec<String> {
 
 fn badge(show: &Show, node: &NodeInfo) -> String {
     let name = &node.name;
-    let text = |mark: &str, state: &str| style(format!("{:<20}", format!("{mark} {name} {state}")));
+    let text = |mark: &str, state: &str| style(format!("{:<19}", format!("{mark} {name} {state}")));
     match name {
         _ if show.down.contains(name) => text("✕", "dead").red(),
         _ if show.shunned.contains(name) => text("✕", "lied").red(),
