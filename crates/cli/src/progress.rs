@@ -1,8 +1,18 @@
-//! A live count of acknowledged trades, shown only when standard error is a terminal.
+//! Progress in publishing, shown only when standard error is a terminal.
 
 use std::time::Duration;
 
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
+
+/// So that the display also moves while nothing is acknowledged, as when the exchange has no leader.
+const TICK: Duration = Duration::from_millis(200);
+
+/// A spinner that disappears when dropped.
+pub fn checking() -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message("checking every row");
+    spinner.enable_steady_tick(TICK);
+    spinner
+}
 
 /// A bar if the total is known, and otherwise a counter. It disappears when dropped.
 pub fn acknowledged(done: u64, total: Option<u64>) -> ProgressBar {
@@ -19,8 +29,7 @@ pub fn acknowledged(done: u64, total: Option<u64>) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("both templates parse").with_key("rate", rate);
     let bar = bar.with_style(style).with_position(done).with_finish(ProgressFinish::AndClear);
     bar.reset_eta();
-    // So that the rate visibly falls while the exchange has no leader.
-    bar.enable_steady_tick(Duration::from_millis(200));
+    bar.enable_steady_tick(TICK);
     bar
 }
 

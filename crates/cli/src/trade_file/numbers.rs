@@ -62,8 +62,8 @@ impl Notation {
         standard: bool,
         out: &'a mut String,
     ) -> Result<&'a str, Problem> {
-        if self.decimal == Some(Mark::Point) && text.bytes().all(|b| matches!(b, b'0'..=b'9' | b'.' | b'-')) {
-            return Some(text).filter(|text| text.matches('.').count() < 2).ok_or(Problem::NoNumber);
+        if is_plain(text) && (self.decimal == Some(Mark::Point) || all_digits(text)) {
+            return Ok(text);
         }
         let reading = match (Reading::of(text, Mark::Point), Reading::of(text, Mark::Comma)) {
             (None, None) => return Err(Problem::NoNumber),
@@ -135,6 +135,12 @@ impl<'a> Reading<'a> {
         out.extend(self.fraction.chars().chain(zeros(self.exponent)));
         out.insert(point, '.');
     }
+}
+
+/// Whether it has only digits and at most one point, like nearly every number.
+fn is_plain(text: &str) -> bool {
+    let mut others = text.bytes().filter(|byte| !byte.is_ascii_digit());
+    matches!((others.next(), others.next()), (None | Some(b'.'), None))
 }
 
 fn all_digits(text: &str) -> bool {

@@ -9,6 +9,7 @@ use sha2::{Digest, Sha256};
 use tickproof_core::Submission;
 
 use crate::exit::BadInput;
+use crate::progress;
 use crate::trade_file::{Format, Reader};
 
 /// What identifies a list of trades, however its file is named or spelled.
@@ -49,6 +50,7 @@ impl Input {
         let opened = if is_stdin {
             Reader::new(io::stdin(), format).map(|reader| (None, reader))
         } else if fs::metadata(path).is_ok_and(|metadata| metadata.is_file()) {
+            let _spinner = progress::checking();
             Reader::check(open, format, Contents::add).map(|(contents, reader)| (Some(contents), reader))
         } else {
             open().and_then(|pipe| Ok((None, Reader::new(pipe, format)?)))

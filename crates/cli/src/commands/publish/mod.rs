@@ -56,14 +56,16 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     match &args.to {
         Some(to) if !args.dry_run => {
-            let credentials = PublisherFile::load(to)?;
+            let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
             let input = Input::open(&args.file, &args.format)?;
             let stream = stream_name(&args, &input)?;
             let unfinished = Unfinished::new(to, &args.file);
             if args.resume && args.stream.is_none() {
                 unfinished.check_unchanged(&stream)?;
             }
-            publish(&args, &credentials, input, &stream, &unfinished)
+            let trades = publish(&args, &credentials, input, &stream, &unfinished)?;
+            errln!("published {}", progress::summary(trades, started.elapsed()));
+            Ok(())
         }
         _ => {
             let mut input = Input::open(&args.file, &args.format)?;
@@ -91,6 +93,7 @@ fn stream_name(args: &Args, input: &Input) -> Result<String> {
     })
 }
 
+/// Returns how many rows this run added.
 #[tokio::main(flavor = "current_thread")]
 async fn publish(
     args: &Args,
@@ -98,8 +101,7 @@ async fn publish(
     input: Input,
     stream: &str,
     unfinished: &Unfinished,
-) -> Result<()> {
-    let started = Instant::now();
+) -> Result<u64> {
     let mut ack_file =
         args.acks.as_ref().map(|path| AckFile::open(path, args.resume, &args.file)).transpose()?;
     let recorded = ack_file.as_ref().map(AckFile::rows);
@@ -139,8 +141,7 @@ async fn publish(
         format!("stopped with {acknowledged} rows acknowledged (add --resume{name} to continue)")
     })?;
     unfinished.forget();
-    errln!("published {}", progress::summary(acknowledged - earlier, started.elapsed()));
-    Ok(())
+    Ok(acknowledged - earlier)
 }
 
 /// Says so if the exchange is slow to answer, since it may be waited for for minutes.

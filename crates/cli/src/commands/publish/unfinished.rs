@@ -46,6 +46,7 @@ impl Unfinished {
 /// The same for every spelling of a path, whether or not its file exists yet.
 pub fn path_hash(path: &Path) -> String {
     let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-    let resolve = || Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
-    hex::encode(&Sha256::digest(resolve().unwrap_or(path).as_os_str().as_encoded_bytes())[..8])
+    let in_folder = || Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
+    let resolved = path.canonicalize().ok().or_else(in_folder).unwrap_or(path);
+    hex::encode(&Sha256::digest(resolved.as_os_str().as_encoded_bytes())[..8])
 }
