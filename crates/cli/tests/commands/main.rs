@@ -2,10 +2,12 @@
 
 mod support;
 
+mod bench;
 mod demo;
 mod faults;
 mod generate;
 mod lies;
+mod operator;
 mod publish;
 mod up;
 mod usage;

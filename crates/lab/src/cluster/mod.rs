@@ -23,7 +23,7 @@ use tickproof_core::FeedFile;
 use tickproof_exchange::{NodeFiles, Operator, Topology};
 
 pub use self::layout::Layout;
-use self::ports::Ports;
+pub use self::ports::Ports;
 use self::process::Process;
 pub use self::process::{NodeInfo, Role};
 pub use self::spec::Spec;

@@ -16,19 +16,20 @@ const PAIRS: Range<u16> = 5_050..16_000;
 const ATTEMPTS: usize = 1_000;
 
 /// Hands out addresses, and keeps them reserved until it is dropped.
-pub(super) struct Ports {
+pub struct Ports {
     /// With a base port, the next in the row.
     next: Option<u32>,
     guards: Vec<TcpListener>,
 }
 
 impl Ports {
-    pub(super) fn new(base: Option<u16>) -> Self {
+    /// Consecutive ports from `base`, which are not reserved, or else free ones drawn at random.
+    pub fn new(base: Option<u16>) -> Self {
         Self { next: base.map(u32::from), guards: Vec::new() }
     }
 
     /// An address on which nothing listens.
-    pub(super) fn take(&mut self) -> Result<String> {
+    pub fn take(&mut self) -> Result<String> {
         let port = match &mut self.next {
             Some(next) => {
                 let port = u16::try_from(*next).ok().filter(|port| *port > 0);

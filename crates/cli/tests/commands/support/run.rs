@@ -84,13 +84,18 @@ impl Run {
         self.wait_for_line(what, |line| wanted(&serde_json::from_str(line).expect(line)));
     }
 
-    /// Closes standard input, waits for the end and checks the exit code. `None` is death by a signal.
+    /// Closes standard input and waits for the end. `None` is death by a signal.
     #[track_caller]
-    pub fn ends_with(mut self, code: impl Into<Option<i32>>) -> Self {
+    pub fn exit_code(&mut self) -> Option<i32> {
         drop(self.child.stdin.take());
         wait_until("the command ends", || !self.is_running());
         self.readers.drain(..).for_each(|reader| reader.join().unwrap());
-        assert_eq!(self.child.wait().unwrap().code(), code.into());
+        self.child.wait().unwrap().code()
+    }
+
+    #[track_caller]
+    pub fn ends_with(mut self, code: impl Into<Option<i32>>) -> Self {
+        assert_eq!(self.exit_code(), code.into());
         self
     }
 
