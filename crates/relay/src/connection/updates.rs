@@ -43,7 +43,7 @@ impl Connection {
             next = self.queries.iter().map(Served::due).filter(|due| *due >= end).min().unwrap_or(Epoch::MAX);
         }
         if next < Epoch::MAX {
-            cx.wheel.enter(self.key.slot, next, &mut self.entered);
+            cx.wheel.enter(self.key.slot, self.queries[0].stream.locality(), next, &mut self.entered);
         }
         Ok(())
     }

@@ -11,7 +11,8 @@ const EPOCHS: u64 = 64;
 pub(crate) struct Wheel {
     /// The first epoch that has not come.
     end: u64,
-    slots: [Vec<u32>; EPOCHS as usize],
+    /// Each entry's locality and connection.
+    slots: [Vec<(u32, u32)>; EPOCHS as usize],
 }
 
 impl Wheel {
@@ -22,18 +23,20 @@ impl Wheel {
     /// Makes sure that `connection` comes out by `due`, or with the next epoch if that has passed.
     /// `entered` is the connection's own note of its entry, and starts as `None`.
     #[inline]
-    pub fn enter(&mut self, connection: u32, due: Epoch, entered: &mut Option<Epoch>) {
+    pub fn enter(&mut self, connection: u32, locality: u32, due: Epoch, entered: &mut Option<Epoch>) {
         let epoch = due.0.clamp(self.end, self.end + EPOCHS - 1);
         if entered.is_none_or(|entered| !(self.end..=epoch).contains(&entered.0)) {
-            self.slots[(epoch % EPOCHS) as usize].push(connection);
+            self.slots[(epoch % EPOCHS) as usize].push((locality, connection));
             *entered = Some(Epoch(epoch));
         }
     }
 
-    /// Moves the connections of every epoch before `end` to `due`.
+    /// Moves the connections of every epoch before `end` to `due`, those that read the same trees together.
     pub fn turn(&mut self, end: Epoch, due: &mut VecDeque<u32>) {
         for epoch in (self.end..end.0).take(EPOCHS as usize) {
-            due.extend(self.slots[(epoch % EPOCHS) as usize].drain(..));
+            let entries = &mut self.slots[(epoch % EPOCHS) as usize];
+            entries.sort_by_key(|(locality, _)| *locality);
+            due.extend(entries.drain(..).map(|(_, connection)| connection));
         }
         self.end = self.end.max(end.0);
     }
@@ -47,9 +50,9 @@ mod tests {
     fn nobody_is_missed_across_jumps_and_far_epochs() {
         for (due, stride) in [(3, 1), (64, 1), (1000, 1), (1000, 7), (5, 500), (1000, 500)] {
             let (mut wheel, mut entered, mut out) = (Wheel::new(), None, VecDeque::new());
-            wheel.enter(9, Epoch(due), &mut entered);
+            wheel.enter(9, 0, Epoch(due), &mut entered);
             for end in (stride..=due + stride).step_by(stride as usize) {
-                wheel.enter(9, Epoch(due), &mut entered);
+                wheel.enter(9, 0, Epoch(due), &mut entered);
                 out.clear();
                 wheel.turn(Epoch(end), &mut out);
                 assert!(out.len() <= 1);
