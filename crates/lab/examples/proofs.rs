@@ -97,7 +97,7 @@ fn main() -> Result<()> {
         rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(move |_| name.into()).build()
     };
     let (exchange, follower, server) = (core("index")?, core("rebuild")?, core("prove")?);
-    let (mut indexing, mut following) = (Duration::ZERO, Duration::ZERO);
+    let (mut indexing, mut following, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
 
     let templates: Vec<Template> =
         workload.subscribers.iter().map(|group| Template::new(group, &tape.market)).collect::<Result<_>>()?;
@@ -120,6 +120,7 @@ fn main() -> Result<()> {
         let started = Instant::now();
         let view = follower.install(|| forest.extend(body, Vec::new(), &signer))?;
         (indexing, following) = (indexing + took, following + started.elapsed());
+        slowest = slowest.max(started.elapsed());
         let signed = view.latest().context("an epoch was added")?;
         let (head, mut head_frame) = (signed.check(&mut keyring)?, Vec::new());
         Reply::Head(signed.head).encode(&mut head_frame);
@@ -151,7 +152,7 @@ fn main() -> Result<()> {
         ((seconds * per_second) as f64, view.latest().map_or(0, |signed| signed.details.trade_count) as f64);
     let disk = forest.archive().bytes_on_disk() as f64 / trades;
     println!(
-        "an epoch: index {:.0} µs, rebuild {:.0} µs; disk {disk:.2} B a trade",
+        "an epoch: index {:.0} µs, rebuild {:.0} µs (at most {slowest:.1?}); disk {disk:.2} B a trade",
         micros(indexing) / epochs,
         micros(following) / epochs
     );
