@@ -150,7 +150,7 @@ impl<'a> Rebuild<'a> {
             _ if depth > MAX_DEPTH => return Err(Malformed("a body is too deep")),
             (Tag::Trades, _) => {}
             (Tag::Symbol, name @ [_, ..]) => _ = hasher.put(&self.segment(utf8(name)?, depth + 1)?.0),
-            (Tag::List, [children, ..]) => {
+            (Tag::List, [children]) => {
                 for _ in 0..*children {
                     hasher.put(&self.subtree(depth + 1)?.0);
                 }

@@ -5,7 +5,6 @@
 //! tier splits between prices, so a price bound cuts one leaf at most, and then between quantities.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 
 use tickproof_core::codec::Encoded;
 use tickproof_core::proof::leaf::{Entry, put_leaf};
@@ -29,16 +28,6 @@ const TIER_TRADES: usize = 8;
 const MARKET_FAN_OUT: usize = 8;
 /// Past this depth, splits halve by position, so that no choice of prices makes a tree deep.
 const MAX_SPLIT_DEPTH: u32 = 24;
-
-fn setting(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
-}
-
-/// 0: tiers. 1: price order alone. 2: a kd-tree. 3: an index for each attribute.
-static SHAPE: LazyLock<usize> = LazyLock::new(|| setting("SHAPE", 0));
-static MIXED: LazyLock<usize> = LazyLock::new(|| setting("MIXED", MIXED_LEAF_TRADES));
-static LEVEL: LazyLock<usize> = LazyLock::new(|| setting("LEVEL", LEVEL_LEAF_TRADES));
-static FAN: LazyLock<usize> = LazyLock::new(|| setting("FAN", MARKET_FAN_OUT));
 
 /// What the items of a batch leave out.
 pub(crate) struct Context<'a> {
@@ -79,11 +68,7 @@ pub(crate) fn segment(context: &Context<'_>, name: &str, items: &mut [Item]) -> 
     };
     let symbol = Node { tag: Tag::Symbol, label: name.as_bytes() };
     symbol.put(&mut builder.out);
-    let Subtree { digest, summary } = match *SHAPE {
-        0 => builder.by_tier(items, TIER_TRADES),
-        3 if items.len() > *MIXED => builder.both(items),
-        _ => builder.by_price(items, 0),
-    };
+    let Subtree { digest, summary } = builder.by_tier(items, TIER_TRADES);
     Segment {
         bytes: builder.out,
         low: summary.total().low,
@@ -96,8 +81,8 @@ pub(crate) fn market(segments: Vec<Segment>) -> Vec<u8> {
     fn join(segments: &[&Segment], out: &mut Vec<u8>) -> Subtree {
         let start = out.len();
         let mut group = 1;
-        while group * *FAN < segments.len() {
-            group *= *FAN;
+        while group * MARKET_FAN_OUT < segments.len() {
+            group *= MARKET_FAN_OUT;
         }
         let child = |segments: &[&Segment]| match segments {
             [Segment { bytes, subtree, .. }] => {
@@ -170,7 +155,7 @@ struct Builder<'a> {
 impl Builder<'_> {
     /// Splits off at most `tier` of the largest trades, then larger and larger tiers.
     fn by_tier(&mut self, items: &mut [Item], tier: usize) -> Subtree {
-        if items.len() <= (*MIXED).max(4 * tier) {
+        if items.len() <= MIXED_LEAF_TRADES.max(4 * tier) {
             return self.by_price(items, 0);
         }
         let mut sizes: Vec<u64> = items.iter().map(|item| item.qty.0).collect();
@@ -184,37 +169,15 @@ impl Builder<'_> {
         fork(&mut self.out, start, &children)
     }
 
-    /// Two trees of the same trades, of which a proof opens one.
-    fn both(&mut self, items: &mut [Item]) -> Subtree {
-        let (start, mut copy) = (self.out.len(), items.to_vec());
-        let (prices, sizes) = (self.by_price(items, 0), self.by_qty(&mut copy));
-        let list = Node { tag: Tag::List, label: &[2, 1] };
-        let digest = list.digest(&[prices.digest, sizes.digest]);
-        summarise(&mut self.out, start, Some(list), Subtree { digest, summary: prices.summary })
-    }
-
-    fn by_qty(&mut self, items: &mut [Item]) -> Subtree {
-        let count = if items.len() > *MIXED { self.split(items, |item| item.qty) } else { None };
-        let Some(count) = count.or((items.len() > *LEVEL).then_some(items.len() / 2)) else {
-            return self.leaf(items);
-        };
-        let (start, (left, right)) = (self.out.len(), items.split_at_mut(count));
-        let children = [self.by_qty(left), self.by_qty(right)];
-        fork(&mut self.out, start, &children)
-    }
-
     fn by_price(&mut self, items: &mut [Item], depth: u32) -> Subtree {
-        if items.len() <= *MIXED {
+        if items.len() <= MIXED_LEAF_TRADES {
             return self.leaf(items);
         }
         let mut count = None;
         if depth < MAX_SPLIT_DEPTH {
-            if *SHAPE == 2 && depth % 2 == 1 {
-                count = self.split(items, |item| item.qty);
-            }
-            count = count.or_else(|| self.split(items, |item| item.price));
+            count = self.split(items, |item| item.price);
         }
-        if count.is_none() && items.len() <= *LEVEL {
+        if count.is_none() && items.len() <= LEVEL_LEAF_TRADES {
             return self.leaf(items);
         }
         if depth < MAX_SPLIT_DEPTH {

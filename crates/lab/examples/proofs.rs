@@ -33,7 +33,6 @@ struct Seat {
     subscription: Subscription,
     stream: Stream,
     frames: Vec<u8>,
-    query: tickproof_core::Query,
 }
 
 /// A market on a grid of epochs whose epoch `history` starts at the market's millisecond 0.
@@ -110,13 +109,12 @@ fn main() -> Result<()> {
         let query = templates[group].draw(&tape.market, 0, &mut random).parse()?;
         let subscription = Subscription::new(&feed, &query, Epoch(history + random.below(per_second)))?;
         let stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor())?;
-        Ok(Seat { group, kind: 0, subscription, stream, frames: Vec::new(), query })
+        Ok(Seat { group, kind: 0, subscription, stream, frames: Vec::new() })
     };
     let mut seats: Vec<Seat> = (0..subscribers).map(seat).collect::<Result<_>>()?;
     let (mut prover, mut keyring, mut costs) =
         (Prover::default(), Keyring::new(feed, 0), vec![[Cost::default(); 2]; templates.len()]);
     let mut out = Vec::new();
-    let (fresh, each_epoch) = (std::env::var("FRESH").is_ok(), std::env::var("EACH_EPOCH").is_ok());
     for epoch in history..history + seconds * per_second {
         let (body, took) = exchange.install(|| tape.body(epoch));
         let started = Instant::now();
@@ -126,32 +124,19 @@ fn main() -> Result<()> {
         let signed = view.latest().context("an epoch was added")?;
         let (head, mut head_frame) = (signed.check(&mut keyring)?, Vec::new());
         Reply::Head(signed.head).encode(&mut head_frame);
-        let mut due: Vec<&mut Seat> = seats
-            .iter_mut()
-            .filter(|seat| {
-                seat.stream.due() < view.end()
-                    || (each_epoch && seat.stream.cursor().known > seat.stream.cursor().first)
-            })
-            .collect();
+        let mut due: Vec<&mut Seat> =
+            seats.iter_mut().filter(|seat| seat.stream.due() < view.end()).collect();
         due.sort_by_key(|seat| seat.stream.locality());
         let mut prove = |seat: &mut Seat| -> Result<()> {
             let cursor = seat.stream.cursor();
             seat.kind = usize::from(cursor.known > cursor.first);
             out.clear();
-            let completes = seat.stream.due() < view.end();
-            if fresh {
-                seat.subscription = Subscription::new(&feed, &seat.query, seat.stream.due())?;
-                seat.stream = Stream::new(seat.subscription.plan(), seat.subscription.cursor())?;
-            }
             let started = Instant::now();
-            while prover.advance_to(&view, &mut seat.stream, 0, view.end(), &mut out)? {}
-            let (cost, bytes) = (
-                &mut costs[seat.group][seat.kind],
-                out.len() + if out.is_empty() { 0 } else { head_frame.len() },
-            );
+            while prover.advance(&view, &mut seat.stream, 0, &mut out)? {}
+            let (cost, bytes) = (&mut costs[seat.group][seat.kind], out.len() + head_frame.len());
             cost.proving += started.elapsed();
             (cost.count, cost.bytes, cost.most_bytes) =
-                (cost.count + u32::from(completes), cost.bytes + bytes, cost.most_bytes.max(bytes));
+                (cost.count + 1, cost.bytes + bytes, cost.most_bytes.max(bytes));
             seat.frames.clone_from(&out);
             Ok(())
         };

@@ -9,7 +9,7 @@ use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::{Digest, Epoch, Hasher, Price, Tag};
 
 /// Epochs in a page: the unit of the trees over time, and of storage.
-pub const PAGE_EPOCHS: u64 = if option_env!("SMALL_PAGES").is_some() { 2 } else { 32 };
+pub const PAGE_EPOCHS: u64 = 32;
 
 /// Every tag that a node can have, indexed by its code.
 const NODE_TAGS: [Tag; 11] = {

@@ -43,11 +43,6 @@ impl Filter {
         (self.price, self.qty) != (Self::ALL.price, Self::ALL.qty)
     }
 
-    /// Which of a segment's two indexes to open.
-    pub fn index(&self) -> usize {
-        usize::from(self.qty != Self::ALL.qty)
-    }
-
     /// Whether one trade matches.
     #[inline]
     pub fn matches(&self, price: Price, qty: Qty, side: Side) -> bool {

@@ -83,12 +83,6 @@ impl<'a, 'r> Walk<'a, 'r> {
             Tag::Trades => self.note(Finding { symbol, epochs, found: Found::Leaf(node.label) }),
             Tag::Bars => self.note(Finding { symbol, epochs, found: Found::Bars(node.label) }),
             Tag::Symbol => child(self.subtree(utf8(node.label)?, epochs, depth)?),
-            Tag::List if node.label.len() == 2 => {
-                for index in 0..2 {
-                    let chosen = index == self.pass.plan.filter.index();
-                    child(if chosen { self.subtree(symbol, epochs.clone(), depth)? } else { self.closed()? });
-                }
-            }
             Tag::List => {
                 for _ in 0..Reader::new(node.label).byte()? {
                     child(self.subtree(symbol, epochs.clone(), depth)?);

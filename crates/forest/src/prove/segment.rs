@@ -152,15 +152,6 @@ impl<'a> Source<'a> {
                 Ok(())
             }
             (Tag::Symbol, _) => self.prove(pass, true, out),
-            (Tag::List, _) if node.label.len() == 2 => (0..2).try_for_each(|index| {
-                if index == pass.plan.filter.index() {
-                    return self.prove(pass, one_symbol, out);
-                }
-                let (node, child) = self.next()?;
-                node.digest(child.map(|(digest, _)| digest).as_slice()).encode(out);
-                self.at += child.map_or(0, |(_, len)| len);
-                Ok(())
-            }),
             (Tag::List, _) => (0..node.label[0]).try_for_each(|_| self.prove(pass, one_symbol, out)),
             _ => Ok(()),
         }
