@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rayon::prelude::*;
 use tickproof_core::subscriber::Choice;
 
 use crate::network::{Network, TABLE, User, VWAP, end_of, ms};
@@ -97,44 +98,49 @@ fn first_results_come_at_once_or_spread_as_far_as_a_relay_may_ask() {
     }
 }
 
-/// Each relay is one core that takes 40 µs for a connection and 10 µs for a write.
-#[test]
-#[ignore = "a measurement: cargo test --release -p tickproof-lab --test subscriber -- --ignored --nocapture"]
-fn measure_forty_thousand_displaced() {
-    type Fault = fn(&mut Network);
-    fn pause(network: &mut Network, hides_stalls: bool) {
-        (0..6).for_each(|relay| network.conduct(relay).hides_stalls = hides_stalls);
-        network.exchange.down = true;
-        network.run(700);
-        network.exchange.down = false;
+/// 80,000 subscribers on six relays, as a tenth of them at ten times the cost. A relay is one queue with no
+/// priorities, in which a connection costs four writes. `load` is the survivors' once they hold everyone.
+fn measure(name: &str, load: u32, fault: fn(&mut Network)) -> String {
+    let mut network = crowd(1, 6, 8000);
+    for relay in &mut network.relays {
+        relay.conduct.write_cost = Duration::from_nanos(1339) * load;
+        relay.conduct.accept_cost = 4 * relay.conduct.write_cost;
     }
-    let faults: [(&str, Fault); 4] = [
-        ("3 of 6 killed", |network| (0..3).for_each(|relay| network.kill(relay))),
-        ("3 of 6 frozen", |network| (0..3).for_each(|relay| network.conduct(relay).frozen = true)),
-        ("700 ms election", |network| pause(network, false)),
-        ("700 ms election, no notice", |network| pause(network, true)),
-    ];
-    let measure = |(name, fault): (&str, Fault)| {
-        let mut network = crowd(1, 6, 80_000);
-        for relay in &mut network.relays {
-            (relay.conduct.accept_cost, relay.conduct.write_cost) =
-                (Duration::from_micros(40), Duration::from_micros(10));
-        }
-        let before = connections(&network);
-        fault(&mut network);
-        network.run(4000);
-        let summary = |waits: Vec<Duration>| {
-            let at = |percent: usize| {
-                waits.get(waits.len().saturating_sub(1) * percent / 100).map_or(0, Duration::as_millis)
-            };
-            format!("{} (p50 {}, p99 {}, max {} ms)", waits.len(), at(50), at(99), at(100))
-        };
-        let (moved, stayed) = (summary(waits(&network, true)), summary(waits(&network, false)));
-        let stale = network.users.iter().filter(|user| !user.stales(0).is_empty()).count();
-        println!(
-            "{name}: moved {moved}, stayed {stayed}, {} connections, {stale} stale",
-            connections(&network) - before
-        );
+    let before = connections(&network);
+    fault(&mut network);
+    network.run(5000);
+    let summary = |waits: Vec<Duration>| {
+        let at =
+            |percent| waits.get(waits.len().saturating_sub(1) * percent / 100).map_or(0, Duration::as_millis);
+        format!("{:4} (p99 {:4}, max {:4} ms)", waits.len(), at(99), at(100))
     };
-    std::thread::scope(|scope| faults.into_iter().for_each(|fault| _ = scope.spawn(move || measure(fault))));
+    let (moved, stayed) = (summary(waits(&network, true)), summary(waits(&network, false)));
+    let stale = network.users.iter().filter(|user| !user.stales(0).is_empty()).count();
+    let connections = connections(&network) - before;
+    format!(
+        "{name:20} load {load}%: moved {moved}, stayed {stayed}, {connections:5} connections, {stale} stale"
+    )
+}
+
+fn elect(network: &mut Network, hides_stalls: bool) {
+    (0..6).for_each(|relay| network.conduct(relay).hides_stalls = hides_stalls);
+    network.exchange.down = true;
+    network.run(700);
+    network.exchange.down = false;
+}
+
+#[test]
+#[ignore = "a measurement: cargo test -p tickproof-lab --test subscriber measure -- --ignored --nocapture"]
+fn measure_mass_failover() {
+    type Fault = fn(&mut Network);
+    let faults: [(&str, Fault); 4] = [
+        ("half killed", |network| (0..3).for_each(|relay| network.kill(relay))),
+        ("half frozen", |network| (0..3).for_each(|relay| network.conduct(relay).frozen = true)),
+        ("election", |network| elect(network, false)),
+        ("election, no notice", |network| elect(network, true)),
+    ];
+    let runs = faults
+        .into_par_iter()
+        .flat_map_iter(|(name, fault)| [25, 50, 75].map(|load| measure(name, load, fault)));
+    println!("{}", runs.collect::<Vec<_>>().join("\n"));
 }
