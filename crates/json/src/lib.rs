@@ -162,3 +162,37 @@ fn string_field(out: &mut Vec<u8>, name: &str, value: &str) {
     write_name(out, b',', name);
     write_string(out, value);
 }
+
+#[cfg(test)]
+mod tests {
+    use tickproof_core::Rejection;
+    use tickproof_core::subscriber::QueryId;
+
+    use super::*;
+
+    #[test]
+    fn each_notice_has_its_fields() {
+        let (query, relay, reason) = (QueryId(3), || "a:1".into(), || "\"why\"".to_owned());
+        let refusal = Refusal::OverLimit;
+        for (event, fields) in [
+            (Event::Stale { query }, r#""stale","query":3"#),
+            (Event::Ended { query, reason: reason() }, r#""ended","query":3,"reason":"\"why\"""#),
+            (
+                Event::Rejected { relay: relay(), rejection: Rejection::RetiredKey(1) },
+                r#""rejected","relay":"a:1","reason":"signing key 1 is retired""#,
+            ),
+            (
+                Event::Refused { relay: relay(), query: Some(query), refusal, reason: reason() },
+                r#""refused","query":3,"relay":"a:1","refusal":"over_limit","reason":"\"why\"""#,
+            ),
+            (
+                Event::Switched { from: relay(), to: "b:2".into(), reason: reason() },
+                r#""switched","from":"a:1","to":"b:2","reason":"\"why\"""#,
+            ),
+        ] {
+            let mut out = Vec::new();
+            write_event(&mut out, &event);
+            assert_eq!(String::from_utf8(out).unwrap(), format!(r#"{{"event":{fields}}}"#));
+        }
+    }
+}

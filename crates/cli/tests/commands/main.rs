@@ -3,6 +3,7 @@
 mod support;
 
 mod bench;
+mod clients;
 mod demo;
 mod faults;
 mod generate;

@@ -1,0 +1,145 @@
+//! The Rust library, and the corners of `watch`: its files, TLS and other people's text.
+
+use std::fs;
+use std::time::Duration;
+
+use tickproof_client::{Client, Event, QueryId};
+use tickproof_core::Digest;
+
+use crate::support::{Network, Run, results};
+
+const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
+
+fn watch(network: &Network, args: &[&str]) -> Run {
+    network.run(&[&["watch", "--feed", "feed.toml"], args].concat())
+}
+
+fn epochs(run: &Run) -> Vec<u64> {
+    results(&run.events(), 0).iter().map(|result| result["epoch"].as_u64().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn the_library_loses_nothing_to_cancelling_and_takes_queries_at_any_time() {
+    let network = Network::start(2);
+    let mut client = Client::new(&network.feed_file());
+    assert_eq!(client.next().await, None);
+    client.subscribe(COUNT).unwrap();
+    let task = tokio::spawn(async move {
+        let mut epochs = [Vec::new(), Vec::new()];
+        loop {
+            match tokio::time::timeout(Duration::from_millis(3), client.next()).await {
+                Ok(Some(Event::Result { query, answer, .. })) => {
+                    epochs[query.0 as usize].push(answer.epoch().0);
+                    match (query, epochs[query.0 as usize].len()) {
+                        (QueryId(0), 5) => _ = client.subscribe(COUNT).unwrap(),
+                        (_, 10) => client.unsubscribe(query),
+                        _ => {}
+                    }
+                }
+                Ok(None) => return epochs,
+                _ => {}
+            }
+        }
+    });
+    for epochs in task.await.unwrap() {
+        assert_eq!(epochs, Vec::from_iter(epochs[0]..epochs[0] + 10));
+    }
+}
+
+#[test]
+fn a_resumed_watch_carries_on_its_recording_past_a_torn_frame() {
+    let network = Network::start(1);
+    let args = ["--json", "--count", "3", "--from", "2", "--cursor", "place", "--record", "proofs", COUNT];
+    assert_eq!(epochs(&watch(&network, &args).succeeds()), [2, 3, 4]);
+    let path = network.dir().join("proofs");
+    fs::write(&path, [&fs::read(&path).unwrap()[..], &[100, 4, 1]].concat()).unwrap();
+    let verify = || network.run(&["verify", "--feed", "feed.toml", "--json", "proofs"]);
+    assert!(verify().ends_with(1).stderr().contains("cut short"));
+
+    assert_eq!(epochs(&watch(&network, &args).succeeds()), [5, 6, 7]);
+    let verified = verify().succeeds();
+    assert_eq!(epochs(&verified), [2, 3, 4, 5, 6, 7]);
+    assert!(verified.stderr().contains(COUNT));
+
+    let end_ns: i128 = verified.events()[1]["end_ns"].as_str().unwrap().parse().unwrap();
+    let time = |time_ns| jiff::Timestamp::from_nanosecond(time_ns).unwrap().to_string();
+    for (from, epoch) in [(end_ns.to_string(), 3), (time(end_ns), 3), (time(end_ns + 1), 4), (time(0), 0)] {
+        assert_eq!(
+            epochs(&watch(&network, &["--json", "--count", "1", "--from", &from, COUNT]).succeeds()),
+            [epoch]
+        );
+    }
+}
+
+#[test]
+fn files_that_hold_something_else_are_refused_and_kept() {
+    let network = Network::start(1);
+    watch(&network, &["--count", "1", "--cursor", "place", "--record", "proofs", COUNT]).succeeds();
+    let contents =
+        || ["place", "proofs", "feed.toml"].map(|name| fs::read(network.dir().join(name)).unwrap());
+    let before = contents();
+    watch(&network, &["--cursor", "place", "SELECT vwap FROM trades WINDOW 1s"]).refuses("other queries");
+    watch(&network, &["--cursor", "feed.toml", COUNT]).refuses("no cursor file");
+    watch(&network, &["--cursor", "absent/place", COUNT]).refuses("--cursor absent/place");
+    watch(&network, &["--record", "proofs", COUNT]).refuses("exists");
+    watch(&network, &["--cursor", "place", "--record", "feed.toml", COUNT]).refuses("exists");
+    watch(&network, &["--from", "yesterday", COUNT]).refuses("2027-01-05T13:00:00Z");
+    watch(&network, &["--relay", "7101", COUNT]).refuses("HOST:PORT");
+
+    let mut other = network.feed_file();
+    other.feed.id = Digest([1; 32]);
+    fs::write(network.dir().join("other.toml"), other.to_string()).unwrap();
+    network.run(&["watch", "--feed", "other.toml", "--cursor", "place", COUNT]).refuses("another feed");
+    let ended = network.run(&["watch", "--feed", "other.toml", "--json", COUNT]).ends_with(1);
+    assert_eq!(ended.events().pop().unwrap()["event"], "ended");
+    assert_eq!(contents(), before);
+}
+
+#[test]
+fn a_tls_relay_is_used_only_if_its_certificate_is_trusted() {
+    let keys = tempfile::tempdir().unwrap();
+    let save = |name: &str, pem: String| {
+        fs::write(keys.path().join(name), pem).unwrap();
+        keys.path().join(name).to_str().unwrap().to_owned()
+    };
+    let [ours, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    let (chain, other) = (save("chain", ours.cert.pem()), save("other", other.cert.pem()));
+    let key = save("key", ours.signing_key.serialize_pem());
+    let network = Network::with(|spec| {
+        spec.relays = 1;
+        spec.relay_args = ["--tls-cert", &chain, "--tls-key", &key].map(String::from).into();
+    });
+    let relay = format!("tls://{}", network.relay(0));
+    let trusting =
+        |roots| watch(&network, &["--json", "--count", "20", "--relay", &relay, "--tls-ca", roots, COUNT]);
+    assert_eq!(epochs(&trusting(&chain).succeeds()).len(), 20);
+    trusting(&key).refuses("no usable PEM certificate");
+
+    let mut doubting = trusting(&other);
+    doubting.wait_for_event("it turns stale", |event| event["event"] == "stale");
+    let doubting = doubting.killed();
+    assert!(epochs(&doubting).is_empty() && doubting.stderr().contains("certificate"));
+}
+
+#[test]
+fn symbols_and_refs_stay_text_in_every_form() {
+    let network = Network::start(1);
+    let (symbol, reference) = ("\u{1b}[2J\u{9b}A\u{202e}", "x qty=9\n# fresh");
+    fs::write(
+        network.dir().join("odd.csv"),
+        format!("symbol,price,qty,ref\n{symbol},1.50,2,\"{reference}\"\n"),
+    )
+    .unwrap();
+    network.run(&["publish", "--to", "publisher.toml", "odd.csv"]).succeeds();
+    let queries =
+        ["SELECT * FROM trades WINDOW 1h", "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 1h"];
+    let [plain, json] = [&[][..], &["--json"]]
+        .map(|flags| watch(&network, &[flags, &["--count", "1"], &queries].concat()).succeeds());
+    for output in [plain.stdout(), json.stdout()] {
+        assert!(output.chars().all(|character| matches!(character, ' '..='~' | '\n')), "{output:?}");
+    }
+    assert!(plain.stdout().contains(r#"price=1.5 qty=2 ref="x qty=9\\n# fresh""#), "{}", plain.stdout());
+    let events = json.events();
+    let trade = &results(&events, 0)[0]["added"][0];
+    assert_eq!((&trade["symbol"], &trade["ref"]), (&symbol.into(), &reference.into()));
+}
