@@ -164,7 +164,7 @@ fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
         }
         Event::Stalled(stalled) => shared.tell_workers(|| Mail::Stalled(stalled)),
         Event::Relays(list) => shared.tell_workers(|| Mail::Relays(list.clone())),
-        // A query that lacks a file tries again at every epoch.
+        // A query that lacks a file tries again at every tick.
         Event::Filled => {}
     };
     Ok(Follower::start(following, handle)?)

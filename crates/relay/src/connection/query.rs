@@ -23,8 +23,10 @@ pub(super) struct Served {
     pub stream: Stream,
     /// Whether the backlog is proving its next update, from a copy of the stream.
     pub away: bool,
-    /// Nothing is sent before the view of this epoch: the budget is spent, or a file is being fetched.
-    pub not_before: Epoch,
+    /// Whether it waits for a file of history that is being fetched.
+    pub lacks_file: bool,
+    /// Nothing is sent before the view of this epoch, because the budget is spent.
+    not_before: Epoch,
     /// From this epoch on, the connection alone carries the updates, without a gap.
     pub unconfirmed: Epoch,
     /// Whether it has an update among the frames about to be sent.
@@ -54,6 +56,7 @@ impl Served {
             id,
             stream: Stream::new(plan, cursor).map_err(Declined::invalid)?,
             away: false,
+            lacks_file: false,
             not_before: Epoch(0),
             unconfirmed: Epoch(0),
             just_proven: false,
@@ -67,10 +70,10 @@ impl Served {
         })
     }
 
-    /// The epoch whose view lets it send more. None does while it is away.
+    /// The epoch whose view lets it send more. None does while it waits for something else.
     #[inline]
     pub fn due(&self) -> Epoch {
-        if self.away { Epoch::MAX } else { self.stream.due().max(self.not_before) }
+        if self.away || self.lacks_file { Epoch::MAX } else { self.stream.due().max(self.not_before) }
     }
 
     /// Whether its next update is quick enough for a worker to prove.

@@ -48,6 +48,12 @@ impl Connection {
         Ok(())
     }
 
+    /// Tries the queries that lacked a file again.
+    pub fn retry(&mut self, cx: &mut Context) -> Result<(), End> {
+        self.queries.iter_mut().for_each(|query| query.lacks_file = false);
+        self.serve(cx)
+    }
+
     /// Proves and sends the quick updates. Says whether the turn ended before they did.
     #[inline]
     fn send_quick(&mut self, end: Epoch, cx: &mut Context) -> bool {
@@ -67,7 +73,11 @@ impl Connection {
                 reliable |= std::mem::take(&mut query.reliable);
                 if let Err(unavailable) = prove(query, &mut clock, cx) {
                     reliable = true;
-                    gone.extend(postpone(query, unavailable, cx).err().map(|declined| (query.id, declined)));
+                    gone.extend(
+                        postpone(self.key.slot, query, unavailable, cx)
+                            .err()
+                            .map(|declined| (query.id, declined)),
+                    );
                     break;
                 }
             }
@@ -133,7 +143,9 @@ impl Connection {
             query.away = false;
             let outcome = match (update, latest) {
                 (Err(Failure::Declined(declined)), _) => Err(declined),
-                (Err(Failure::Unavailable(unavailable)), _) => postpone(query, unavailable, cx),
+                (Err(Failure::Unavailable(unavailable)), _) => {
+                    postpone(self.key.slot, query, unavailable, cx)
+                }
                 // Try again: the key changed meanwhile, and a subscriber that has seen the new one rejects
                 // the old. Or the backlog had not been given this worker's view yet.
                 (Ok(_), None) => Ok(()),
@@ -178,10 +190,18 @@ fn prove(query: &mut Served, clock: &mut Instant, cx: &mut Context) -> Result<()
 }
 
 /// Lets a query wait for history that is being fetched, or declines it if that has expired.
-fn postpone(query: &mut Served, unavailable: Unavailable, cx: &Context) -> Result<(), Declined> {
-    query.not_before = cx.end();
+fn postpone(
+    slot: u32,
+    query: &mut Served,
+    unavailable: Unavailable,
+    cx: &mut Context,
+) -> Result<(), Declined> {
     match unavailable {
-        Unavailable::Missing(file) if cx.follower.want(file) => Ok(()),
+        Unavailable::Missing(file) if cx.follower.want(file) => {
+            query.lacks_file = true;
+            cx.lacking.insert(slot);
+            Ok(())
+        }
         _ => Err(Declined(
             Refusal::HistoryGone,
             "this relay no longer keeps the history that the query needs".into(),

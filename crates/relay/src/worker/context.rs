@@ -1,6 +1,6 @@
 //! What a worker's connections share.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -32,6 +32,8 @@ pub(crate) struct Context<'a> {
     pub wheel: Wheel,
     /// Connections with a live update to send, in order.
     pub due: VecDeque<u32>,
+    /// Connections with a query that lacks a file.
+    pub lacking: HashSet<u32>,
     /// Nonces that have not gone upstream yet.
     pub nonces: Vec<(Key, Nonce)>,
     /// The frames for the connection in hand.
@@ -68,6 +70,7 @@ impl<'a> Context<'a> {
             prover: Prover::default(),
             wheel: Wheel::new(),
             due: VecDeque::new(),
+            lacking: HashSet::new(),
             nonces: Vec::new(),
             out: Vec::new(),
             scratch: Box::new([0; READ_BYTES]),

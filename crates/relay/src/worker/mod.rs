@@ -48,6 +48,8 @@ pub(crate) struct Worker<'a> {
     times: VecDeque<time::Answers>,
     /// Connections that may have news to hear, each once.
     uninformed: Vec<u32>,
+    /// Connections to try again after a file was missing.
+    retries: Vec<u32>,
     upkeep: upkeep::Upkeep,
 }
 
@@ -64,6 +66,7 @@ impl<'a> Worker<'a> {
             pieces: VecDeque::new(),
             times: VecDeque::new(),
             uninformed: Vec::new(),
+            retries: Vec::new(),
             upkeep: upkeep::Upkeep::new(cx.now),
             cx,
         }
@@ -91,7 +94,7 @@ impl<'a> Worker<'a> {
             self.ask_time();
             self.keep_up();
             self.cx.send_datagrams();
-            pause = if unfinished { Duration::ZERO } else { self.pause() };
+            pause = if unfinished || !self.retries.is_empty() { Duration::ZERO } else { self.pause() };
         }
     }
 
@@ -151,8 +154,9 @@ impl<'a> Worker<'a> {
             let arrived = self.arrivals.pop_front().map(|(socket, claim)| self.open(socket, claim)).is_some();
             let exchanged = self.ready.pop_front().map(|slot| self.exchange(slot)).is_some();
             let informed = self.uninformed.pop().map(|slot| self.visit(slot, Connection::inform)).is_some();
+            let retried = self.retries.pop().map(|slot| self.visit(slot, Connection::retry)).is_some();
             let timed = self.answer_time();
-            if !(self.send_piece() || arrived || exchanged || informed || timed) {
+            if !(self.send_piece() || arrived || exchanged || informed || retried || timed) {
                 return false;
             }
         }

@@ -1,4 +1,4 @@
-//! A worker's chores: knocks, time limits and metrics.
+//! A worker's chores: knocks, retries, time limits and metrics.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -42,6 +42,9 @@ impl Worker<'_> {
         }
         self.upkeep.last_tick = now;
         self.read_knocks();
+        if self.retries.is_empty() {
+            self.retries.extend(self.cx.lacking.drain());
+        }
         let share =
             (self.connections.capacity() as f64 * passed.div_duration_f64(REVIEW_EVERY)).ceil() as usize;
         if self.upkeep.unreviewed.0.is_empty() && now - self.upkeep.unreviewed.1 >= REVIEW_EVERY {
