@@ -1,5 +1,6 @@
 //! Well-formed false updates, made by the real prover over a doctored copy of the feed.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -147,7 +148,8 @@ impl Doctor {
         let mut fork: Option<View> = None;
         for epoch in base.end().0..genuine.end().0 {
             let signed = genuine.epoch(Epoch(epoch)).ok()?;
-            let trades = signed.body.trades(feed, Epoch(epoch));
+            let decode = || Cow::Owned(signed.body.trades(feed, Epoch(epoch)));
+            let trades = self.recent.get(&epoch).map_or_else(decode, |recent| Cow::from(&recent.trades));
             let kept = trades.iter().enumerate().filter_map(|(position, trade)| {
                 edits.get(&(epoch, position)).map_or(Some(trade), Option::as_ref)
             });
