@@ -1,0 +1,40 @@
+//! No decoder panics, and a frame that decodes has no other encoding.
+#![no_main]
+
+use tickproof_core::recording::{self, Replay};
+use tickproof_core::wire::{Reply, Request, split_frame};
+use tickproof_core::{FeedFile, Keyring};
+use tickproof_feed::wire as feed;
+use tickproof_fuzz::random;
+use tickproof_relay::websocket::WebSocket;
+
+const HANDSHAKE: &[u8] = b"GET / HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+    Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+
+fn assert_canonical(bytes: &[u8], encode: impl FnOnce(&mut Vec<u8>)) {
+    let mut frame = Vec::new();
+    encode(&mut frame);
+    assert_eq!(split_frame(&frame, usize::MAX), Ok(Some((bytes, frame.len()))));
+}
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    if let Ok(request) = Request::decode(bytes) {
+        assert_canonical(bytes, |out| request.encode(out));
+    }
+    if let Ok(reply) = Reply::decode(bytes) {
+        assert_canonical(bytes, |out| reply.encode(out));
+    }
+    _ = feed::Request::decode(bytes).map(|request| request.frame());
+    _ = feed::Reply::decode(&bytes::Bytes::copy_from_slice(bytes)).map(|reply| reply.frame());
+    _ = str::from_utf8(bytes).map(str::parse::<FeedFile>);
+
+    let recording = [&recording::header(&random::feed()), bytes].concat();
+    _ = recording::whole_frames(&recording);
+    _ = Replay::new(Keyring::new(random::feed(), 0)).read(&recording, &mut Vec::new());
+
+    for opening in [&HANDSHAKE[..4], HANDSHAKE] {
+        let mut socket = WebSocket::default();
+        let mut pieces = [opening].into_iter().chain(bytes.chunks(7));
+        _ = pieces.try_for_each(|piece| socket.receive(piece, &mut Vec::new(), &mut Vec::new()));
+    }
+});
