@@ -62,10 +62,6 @@ impl Subscriber {
         if !self.is_due(overdue_at.min(nonce_overdue_at).min(link.leave_at), now) {
             return self.close_links(|link| !link.current);
         }
-        if self.links.len() == 1 {
-            self.give_up(current, Fault::Failed, "a result was overdue", now);
-            return self.tick(now);
-        }
         if !self.is_due(self.probing.next_at, now) {
             return;
         }
