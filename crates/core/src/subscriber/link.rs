@@ -27,6 +27,8 @@ pub(super) struct Link {
     pub has_served: bool,
     /// Its notice that its upstream is quiet holds until a little after its next head.
     pub stalled_until: Nanos,
+    /// How much later than the best its last head came.
+    pub lag: Nanos,
     /// When to look for another relay although this one still serves.
     pub leave_at: Nanos,
     pub datagrams: Option<Box<Datagrams>>,
@@ -64,6 +66,7 @@ impl Link {
             has_answered: false,
             has_served: false,
             stalled_until: 0,
+            lag: 0,
             leave_at: NEVER,
             datagrams: None,
             streams: Vec::new(),

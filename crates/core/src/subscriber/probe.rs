@@ -11,7 +11,7 @@ use super::random::Random;
 use super::slot::{Slot, Standing};
 use super::timing::{
     CALM, DRAIN_SPREAD, JITTER, LAST_CHANCE, NEVER, NEXT_PROBE, Nanos, PATIENCE, PROBE_BACKOFF,
-    STALLED_PATIENCE,
+    STALLED_PATIENCE, TOLERATED_LAG,
 };
 use crate::Epoch;
 use crate::wire::Request;
@@ -114,12 +114,15 @@ impl Subscriber {
     fn overdue_at(&self, slot: &Slot, current: &Link, now: Nanos) -> Nanos {
         let jitter = self.probing.jitter;
         let usual = slot.overdue_at(PATIENCE, &self.clock, now) + jitter;
-        if now >= current.stalled_until || slot.standing != Standing::Asked {
+        if slot.standing != Standing::Asked {
             return usual;
         }
-        // The notice is unproven, so it must leave time to move before the query is stale.
+        // A relay that is slow but delivering is probably overloaded, and probes would spread the overload.
+        let slow = usual + current.lag.min(TOLERATED_LAG);
+        let stalled = (usual + STALLED_PATIENCE + 2 * jitter).min(current.stalled_until);
+        // Either is in a relay's power to feign, so they must leave time to move before the query is stale.
         let last_chance = slot.stale_at(&self.clock, now) - LAST_CHANCE - jitter / 4;
-        (usual + STALLED_PATIENCE + 2 * jitter).min(last_chance).min(current.stalled_until).max(usual)
+        slow.max(stalled).min(last_chance).max(usual)
     }
 
     fn nonce_overdue_at(&self, current: &Link) -> Nanos {

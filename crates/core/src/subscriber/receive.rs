@@ -124,12 +124,17 @@ impl Subscriber {
         now: Nanos,
     ) -> Result<Proven, Rejection> {
         let head = self.keyring.verify(signed)?;
-        if self.clock.saw_head(head.epoch(), now) {
-            self.tick_soon();
-        }
-        if self.links[link].stalled_until == NEVER {
+        let soonest = self.clock.saw_head(head.epoch(), now);
+        let lag = self.clock.arrival(head.epoch(), now).map_or(0, |arrival| now - arrival);
+        let state = &mut self.links[link];
+        let caught_up = std::mem::replace(&mut state.lag, lag) - lag > self.clock.span(1);
+        let stall_ended = state.stalled_until == NEVER;
+        if stall_ended {
             // The results behind this head may take a few more reads.
-            self.links[link].stalled_until = now + RESUME_GRACE;
+            state.stalled_until = now + RESUME_GRACE;
+        }
+        // Each of these brings a timer forward.
+        if soonest || caught_up || stall_ended {
             self.tick_soon();
         }
         self.links[link].has_answered = true;

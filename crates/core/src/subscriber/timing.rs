@@ -41,7 +41,9 @@ pub(super) const PATIENCE: Nanos = 300 * MS;
 pub(super) const JITTER: Nanos = 200 * MS;
 /// Added after a notice that the upstream has stalled, with twice more the jitter. It outlasts an election.
 pub(super) const STALLED_PATIENCE: Nanos = 600 * MS;
-/// Such a notice never postpones a probe past this long before the query turns stale.
+/// The lag of a relay's last head is added too, up to this.
+pub(super) const TOLERATED_LAG: Nanos = 500 * MS;
+/// Neither postpones a probe past this long before the query turns stale.
 pub(super) const LAST_CHANCE: Nanos = 40 * MS;
 /// What a relay gets to answer a resume, or to go on with a catch-up.
 pub(super) const RESUME_GRACE: Nanos = 400 * MS;

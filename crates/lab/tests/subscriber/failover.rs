@@ -22,6 +22,16 @@ fn crowd(seed: u64, relays: usize, users: usize) -> Network {
     network
 }
 
+/// Sets the costs at which this many relays would be busy for this `percent` of the time with the whole crowd. A
+/// relay is one queue with no priorities, and a connection costs as much as four writes.
+fn load_survivors(network: &mut Network, survivors: u32, percent: u32) {
+    let writes_a_second = network.users.len() as u32 * 28 / 10;
+    for relay in &mut network.relays {
+        relay.conduct.write_cost = ms(10) * percent * survivors / writes_a_second;
+        relay.conduct.accept_cost = 4 * relay.conduct.write_cost;
+    }
+}
+
 fn connections(network: &Network) -> usize {
     network.relays.iter().map(|relay| relay.counts.connections).sum()
 }
@@ -43,6 +53,18 @@ fn subscribers_spread_evenly_also_when_neighbouring_relays_die() {
     network.assert_well();
     assert!(network.relays[3..].iter().all(|relay| (165..235).contains(&relay.connections())));
     assert!(waits(&network, true).pop().unwrap() < ms(100));
+}
+
+#[test]
+fn a_dead_sites_subscribers_land_on_survivors_near_capacity_with_no_cascade() {
+    let mut network = crowd(0, 4, 800);
+    load_survivors(&mut network, 2, 75);
+    network.kill(0);
+    network.kill(1);
+    network.run(5000);
+    network.assert_well();
+    assert!(network.users.iter().all(|user| user.stales(0).is_empty()));
+    assert!(connections(&network) < 800 + 600, "{} connections", connections(&network));
 }
 
 #[test]
@@ -98,14 +120,10 @@ fn first_results_come_at_once_or_spread_as_far_as_a_relay_may_ask() {
     }
 }
 
-/// 80,000 subscribers on six relays, as a tenth of them at ten times the cost. A relay is one queue with no
-/// priorities, in which a connection costs four writes. `load` is the survivors' once they hold everyone.
+/// Only the load matters to the queues, so 8,000 subscribers stand for any larger crowd.
 fn measure(name: &str, load: u32, fault: fn(&mut Network)) -> String {
     let mut network = crowd(1, 6, 8000);
-    for relay in &mut network.relays {
-        relay.conduct.write_cost = Duration::from_nanos(1339) * load;
-        relay.conduct.accept_cost = 4 * relay.conduct.write_cost;
-    }
+    load_survivors(&mut network, 3, load);
     let before = connections(&network);
     fault(&mut network);
     network.run(5000);
