@@ -5,6 +5,7 @@ mod screen;
 mod script;
 mod show;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use tickproof_lab::cluster::{Cluster, Spec};
 use tickproof_lab::load;
 use tickproof_lab::market::{Market, MarketSpec};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
 use self::page::Page;
@@ -47,15 +49,20 @@ pub struct Args {
     port: Option<u16>,
 }
 
+pub fn run(args: Args) -> Result<()> {
+    // It outlives the runtime, and so every task that keeps the cluster going.
+    let dir = tempfile::Builder::new().prefix("tickproof-demo-").tempdir().context("no temporary folder")?;
+    perform(&args, dir.path())
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(args: Args) -> Result<()> {
-    // Caught from here on, so that an early Ctrl-C also removes the folder.
-    let stop = signals::stop()?;
+async fn perform(args: &Args, dir: &Path) -> Result<()> {
+    // Caught from here on, so that an early Ctrl-C or a closed terminal also removes the folder.
+    let (stop, mut hangup) = (signals::stop()?, signal(SignalKind::hangup())?);
     let length = args.seconds.or((!output::is_terminal()).then_some(PIPED_LENGTH));
     let page = Page::bind(args.port.unwrap_or(0)).await.context("cannot listen on the page's port")?;
-    let dir = tempfile::Builder::new().prefix("tickproof-demo-").tempdir().context("no temporary folder")?;
-    outln!("Starting 3 exchange nodes and 4 relays in {}", dir.path().display())?;
-    let mut spec = Spec::new(std::env::current_exe()?, dir.path());
+    outln!("Starting 3 exchange nodes and 4 relays in {}", dir.display())?;
+    let mut spec = Spec::new(std::env::current_exe()?, dir);
     // Each is honest until the script or the page says otherwise.
     spec.liars = (0..spec.relays).map(|relay| (relay, None)).collect();
     spec.retention_s = Some(RETENTION_S);
@@ -74,6 +81,7 @@ pub async fn run(args: Args) -> Result<()> {
         Err(error) = screen::present(&show) => return Err(error),
         () = tokio::time::sleep(length.unwrap_or(Duration::MAX)) => {}
         () = stop => {}
+        _ = hangup.recv() => return Ok(()),
     }
     screen::conclude(&mut show.lock())
 }
