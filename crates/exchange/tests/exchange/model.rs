@@ -111,6 +111,19 @@ impl<const N: usize> State<N> {
             && self.majority(|node| node.acknowledged[ballot as usize] >= length)
     }
 
+    /// Whether one more ballot could elect a node that lacks a committed entry.
+    fn could_forget(&self) -> bool {
+        let supports = |voter: &Node, log: Log| {
+            !voter.recovering && log.position() >= self.log_of(voter).position().max(voter.floor)
+        };
+        self.nodes.iter().any(|candidate| {
+            let log = self.log_of(candidate);
+            !log.holds(self.committed)
+                && supports(candidate, log)
+                && self.majority(|voter| supports(voter, log))
+        })
+    }
+
     fn adopt(&mut self, i: usize, ballot: u8) {
         if ballot > self.nodes[i].ballot {
             // Saving the vote waits for the entries before it.
@@ -161,6 +174,9 @@ impl<const N: usize> Model<N> {
         let first = State { nodes: [Node::default(); N], ballots, surveys, surveys_used: 0, committed };
         let (mut seen, mut unexplored) = (FxHashSet::from_iter([first]), vec![first]);
         while let Some(state) = unexplored.pop() {
+            if state.could_forget() {
+                return Err("a committed entry could be lost");
+            }
             let mut step = |change: &dyn Fn(&mut State<N>)| {
                 let mut next = state;
                 change(&mut next);
@@ -319,18 +335,21 @@ fn explore<const N: usize>(rule: Rule, ballots: u8, restarts: u8) -> Result<usiz
 #[test]
 fn recovery_keeps_one_history_on_three_nodes() {
     explore::<3>(Rule::AsBuilt, 2, 1).unwrap();
+    explore::<3>(Rule::AsBuilt, 1, 3).unwrap();
 }
 
 #[test]
 fn recovery_keeps_one_history_on_five_nodes() {
     explore::<5>(Rule::AsBuilt, 2, 1).unwrap();
+    explore::<5>(Rule::AsBuilt, 1, 2).unwrap();
 }
 
 #[test]
 fn every_simpler_rule_breaks_a_promise() {
-    explore::<3>(Rule::TrustTheDisk, 2, 1).unwrap_err();
-    explore::<3>(Rule::NoBallotInTheFloor, 2, 1).unwrap_err();
-    explore::<5>(Rule::AskAllButOne, 2, 1).unwrap_err();
+    explore::<3>(Rule::TrustTheDisk, 1, 1).unwrap_err();
+    explore::<3>(Rule::NoBallotInTheFloor, 1, 1).unwrap_err();
+    explore::<5>(Rule::AskAllButOne, 1, 1).unwrap_err();
+    explore::<5>(Rule::OneRound, 1, 2).unwrap_err();
 }
 
 #[test]
@@ -338,6 +357,5 @@ fn every_simpler_rule_breaks_a_promise() {
 fn recovery_keeps_one_history_with_more_faults() {
     explore::<3>(Rule::AsBuilt, 2, 2).unwrap();
     explore::<3>(Rule::AsBuilt, 3, 1).unwrap();
-    explore::<5>(Rule::OneRound, 2, 2).unwrap_err();
-    explore::<5>(Rule::AsBuilt, 2, 2).unwrap();
+    explore::<5>(Rule::AsBuilt, 1, 3).unwrap();
 }
