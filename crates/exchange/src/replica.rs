@@ -7,8 +7,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, Feed, Nonce, Seq, Signer};
+use rustc_hash::FxHashSet;
+use tickproof_core::{Epoch, Feed, MAX_SYMBOLS, Nonce, Seq, Signer};
 use tickproof_forest::{Batch, PAGE_EPOCHS};
+use tickproof_publisher::protocol::Rows;
 
 use crate::command::{Command, Outcome, Stamped};
 use crate::ledger::{Ledger, OpenEpoch};
@@ -46,6 +48,8 @@ pub(crate) struct Replica {
     ledger: Arc<Mutex<Ledger>>,
     sealer: Sealer,
     signer: Option<Arc<Signer>>,
+    /// Every symbol that has traded. A snapshot has them in its checkpoint.
+    symbols: FxHashSet<Box<str>>,
     /// The open epoch's trades and roots. They are empty at a page end, so no snapshot holds them.
     trades: Batch,
     nonce_roots: Vec<Nonce>,
@@ -56,7 +60,17 @@ impl Replica {
     /// Takes no commands before [`restore`](Self::restore).
     pub(crate) fn new(feed: Feed, vault_key: Secret, ledger: Arc<Mutex<Ledger>>, sealer: Sealer) -> Self {
         let trades = Batch::new(Seq(1));
-        Self { feed, vault_key, ledger, sealer, signer: None, trades, nonce_roots: Vec::new(), image: None }
+        Self {
+            feed,
+            vault_key,
+            ledger,
+            sealer,
+            signer: None,
+            symbols: FxHashSet::default(),
+            trades,
+            nonce_roots: Vec::new(),
+            image: None,
+        }
     }
 
     /// An error is this node's own failure, and stops it.
@@ -73,13 +87,34 @@ impl Replica {
     }
 
     fn add(&mut self, epoch: Epoch, batches: &[Stamped], nonce_roots: Vec<Nonce>) -> Result<Outcome> {
-        let mut ledger = self.ledger.lock();
-        if ledger.open.epoch != epoch {
+        if self.ledger.lock().open.epoch != epoch {
             return Ok(Outcome::Refused(format!("epoch {epoch} is not open")));
         }
-        batches.iter().try_for_each(|batch| ledger.add(&self.feed, batch, &mut self.trades))?;
+        for batch in batches {
+            let symbols_fit = self.symbols_fit(&batch.rows);
+            // The ledger is unlocked for the slow part, as the sequencer and the publishers' tasks read it.
+            let Some(time_ns) = self.ledger.lock().add(&self.feed, batch, symbols_fit) else { continue };
+            for trade in batch.rows.submissions() {
+                let (trade, symbols_before) = (trade?, self.trades.symbol_count());
+                self.trades.push(time_ns, &trade);
+                // Only a symbol that is new to the epoch can be new to the feed.
+                if self.trades.symbol_count() > symbols_before && !self.symbols.contains(trade.symbol) {
+                    self.symbols.insert(trade.symbol.into());
+                }
+            }
+        }
+        let mut ledger = self.ledger.lock();
         self.nonce_roots.extend(nonce_roots.into_iter().filter(|_| ledger.open.admit_nonce_root()));
         Ok(Outcome::Done)
+    }
+
+    fn symbols_fit(&self, rows: &Rows) -> bool {
+        let new = || {
+            let names = rows.submissions().map_while(Result::ok).map(|trade| trade.symbol);
+            names.filter(|name| !self.symbols.contains(*name)).collect::<FxHashSet<_>>().len()
+        };
+        let room = MAX_SYMBOLS - self.symbols.len();
+        rows.count as usize <= room || new() <= room
     }
 
     async fn seal(&mut self, until: Epoch) -> Result<Outcome> {
@@ -136,7 +171,7 @@ impl Replica {
         let signer =
             ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault_key)?;
         ledger.delegation = Some(*signer.delegation());
-        ledger.symbols = self.sealer.restore(checkpoint).await?.symbols().map(Into::into).collect();
+        self.symbols = self.sealer.restore(checkpoint).await?.symbols().map(Into::into).collect();
         self.signer = Some(Arc::new(signer));
         self.trades = Batch::new(Seq(ledger.trades + 1));
         self.nonce_roots.clear();

@@ -55,6 +55,11 @@ impl Batch {
         self.reference_edges.len() - 1
     }
 
+    /// The number of different symbols.
+    pub fn symbol_count(&self) -> usize {
+        self.symbols.len()
+    }
+
     /// Whether there are no trades.
     pub fn is_empty(&self) -> bool {
         self.len() == 0

@@ -19,8 +19,9 @@ impl TradeBatch {
     /// Appends a trade. If it fails [`Submission::check`], the exchange refuses the batch and all after it.
     pub fn push(&mut self, trade: &Submission<'_>) {
         self.trades.put_blob(trade.symbol.as_bytes());
-        self.trades.put_signed(trade.price.0);
-        self.trades.put_varint(trade.qty.0);
+        // Varints of billionths are hardly shorter, and slow for every node to decode.
+        self.trades.extend(trade.price.0.to_le_bytes());
+        self.trades.extend(trade.qty.0.to_le_bytes());
         self.trades.push(trade.side as u8);
         self.trades.put_blob(trade.reference.as_bytes());
         self.count += 1;
@@ -72,12 +73,18 @@ impl Rows {
 #[inline]
 fn read_trade<'a>(reader: &mut Reader<'a>) -> Result<Submission<'a>, Malformed> {
     Ok(Submission {
-        symbol: reader.text()?,
-        price: Price(reader.signed()?),
-        qty: Qty(reader.varint()?),
+        symbol: read_text(reader)?,
+        price: Price(i64::from_le_bytes(reader.array()?)),
+        qty: Qty(u64::from_le_bytes(reader.array()?)),
         side: *Side::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown side"))?,
-        reference: reader.text()?,
+        reference: read_text(reader)?,
     })
+}
+
+/// [`Reader::text`], with a short cut for the empty ref that most trades have.
+#[inline]
+fn read_text<'a>(reader: &mut Reader<'a>) -> Result<&'a str, Malformed> {
+    if reader.rest().starts_with(&[0]) { reader.byte().map(|_| "") } else { reader.text() }
 }
 
 #[cfg(test)]

@@ -4,11 +4,9 @@ mod streams;
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Delegation, Epoch, Feed, MAX_SYMBOLS, Symbol};
-use tickproof_forest::{Batch, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
+use tickproof_core::{Delegation, Epoch, Feed, MAX_SYMBOLS};
+use tickproof_forest::{MAX_BODY_BYTES, MAX_NONCE_ROOTS};
 use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::Rows;
 
@@ -59,9 +57,7 @@ pub(crate) struct Ledger {
     /// What `key` may sign.
     #[serde(skip)]
     pub(crate) delegation: Option<Delegation>,
-    /// A snapshot has them in its checkpoint.
-    #[serde(skip)]
-    pub(crate) symbols: FxHashSet<Symbol>,
+
     last_time_ns: u64,
     members: BTreeSet<NodeId>,
     /// Former members, whose certificates no longer count.
@@ -69,33 +65,24 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    /// Sequences a batch into `open`, unless its stream does not expect it.
-    pub(crate) fn add(&mut self, feed: &Feed, batch: &Stamped, open: &mut Batch) -> Result<()> {
+    /// Gives a batch the next sequence numbers and returns its time, unless its stream does not take it.
+    pub(crate) fn add(&mut self, feed: &Feed, batch: &Stamped, symbols_fit: bool) -> Option<u64> {
         let Stamped { time_ns, writer, rows } = batch;
         // Even an ignored batch counts, as it did for the leader that made room for it.
         let admitted = self.open.admit_rows(rows);
-        let Some(stream) = self.streams.expecting(*writer, rows.first_row) else { return Ok(()) };
-        if !admitted || !has_room_for_symbols(&self.symbols, rows) {
+        let stream = self.streams.expecting(*writer, rows.first_row)?;
+        let (epoch, first_row, count) = (self.open.epoch, rows.first_row, u64::from(rows.count));
+        if !admitted || !symbols_fit {
             let limit =
                 if admitted { format!("its {MAX_SYMBOLS} symbols") } else { "an epoch's size".into() };
-            stream.refusal =
-                Some(format!("the batch at row {} would take the feed past {limit}", rows.first_row));
-            return Ok(());
+            stream.refusal = Some(format!("the batch at row {first_row} would take the feed past {limit}"));
+            return None;
         }
-        let epoch = self.open.epoch;
         let time_ns = (*time_ns).max(self.last_time_ns).clamp(feed.start_ns(epoch), feed.end_ns(epoch) - 1);
-        for trade in rows.submissions() {
-            let trade = trade?;
-            if !self.symbols.contains(trade.symbol) {
-                self.symbols.insert(trade.symbol.into());
-            }
-            open.push(time_ns, &trade);
-        }
-        let (first_row, count) = (rows.first_row, u64::from(rows.count));
         stream.record(Ack { first_row, count, first_seq: self.trades + 1, time_ns, epoch: epoch.0 });
         self.trades += count;
         self.last_time_ns = time_ns;
-        Ok(())
+        Some(time_ns)
     }
 
     pub(crate) fn set_members(&mut self, members: BTreeSet<NodeId>) {
@@ -111,12 +98,4 @@ impl Ledger {
     pub(crate) fn unused_node_id(&self) -> NodeId {
         self.members.union(&self.retired).max().map_or(0, |highest| highest + 1)
     }
-}
-
-fn has_room_for_symbols(symbols: &FxHashSet<Symbol>, rows: &Rows) -> bool {
-    let new = || {
-        let names = rows.submissions().map_while(Result::ok).map(|trade| trade.symbol);
-        names.filter(|name| !symbols.contains(*name)).collect::<FxHashSet<_>>().len()
-    };
-    symbols.len() + rows.count as usize <= MAX_SYMBOLS || symbols.len() + new() <= MAX_SYMBOLS
 }
