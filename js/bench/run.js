@@ -73,9 +73,14 @@ async function compare(/** @type {string[]} */ modules) {
       /** @type {Record<string, Cost[]>} */
       const costs = {};
       for (let repeat = 0; repeat < REPEATS; repeat++) {
-        (costs.native ??= []).push(await measureNative(cluster.feedPath, query, count));
-        for (const path of modules)
-          (costs[basename(path)] ??= []).push(parse(await run("node", [...self, path])));
+        // Live results are timed side by side, so that all get the same epochs.
+        const runs = [];
+        for (const path of ["native", ...modules]) {
+          const cost = path === "native" ? measureNative(cluster.feedPath, query, count) : run("node", [...self, path]).then(parse);
+          runs.push(cost.then((each) => (costs[basename(path)] ??= []).push(/** @type {Cost} */ (each))));
+          if (count === 1) await cost;
+        }
+        await Promise.all(runs);
       }
       console.log(`${query}: medians, for each of ${count} results`);
       console.table(
