@@ -9,22 +9,22 @@ import { fileURLToPath } from "node:url";
 import { Client } from "../dist/index.js";
 import { parse, PROGRAM, run, startCluster } from "../test/support/cluster.js";
 
-/** @typedef {{ cpuMs: number, wallMs: number, rows?: number, bytes?: number, peakMb?: number }} Cost */
+/** @typedef {{ cpuMs: number, wallMs: number, coldCpuMs?: number, rows?: number, bytes?: number, peakMb?: number }} Cost */
 
 const REPEATS = 3;
 const HISTORY_S = 30;
 /** Each shape's query, and how many results are timed. A single one is a first window, from history. */
 const SHAPES = /** @type {const} */ ([
-  ["SELECT vwap FROM trades WHERE symbol = 'COPPER' WINDOW 1s", 100],
+  ["SELECT vwap FROM trades WHERE symbol = 'COPPER' WINDOW 1s", 50],
   ["SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 1s", 50],
   ["SELECT * FROM trades WHERE qty >= 10 WINDOW 100ms", 50],
   ["SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 25s", 1],
   ["SELECT * FROM trades WHERE symbol = 'GOLD' WINDOW 25s", 1],
 ]);
 
-/** @type {(feedPath: string, query: string, count: number, wasmPath: string) => Promise<Cost>} */
-async function measure(feedPath, query, count, wasmPath) {
-  const client = await Client.open(readFileSync(feedPath, "utf8"), [], { wasm: readFileSync(wasmPath) });
+/** @type {(feedPath: string, query: string, count: number, wasm: WebAssembly.Module) => Promise<Cost>} */
+async function measure(feedPath, query, count, wasm) {
+  const client = await Client.open(readFileSync(feedPath, "utf8"), [], { wasm });
   const [cpuBefore, wallBefore] = [process.cpuUsage(), performance.now()];
   client.subscribe(query);
   let [results, rows, bytes] = [0, 0, 0];
@@ -59,7 +59,12 @@ function summarise(costs, count) {
     Number(
       ((costs.map((cost) => cost[key] ?? NaN).sort((a, b) => a - b)[REPEATS >> 1] ?? NaN) / per).toFixed(2),
     );
-  const each = { rows: median("rows", count), bytes: median("bytes", count), cpuMs: median("cpuMs", count) };
+  const each = {
+    rows: median("rows", count),
+    bytes: median("bytes", count),
+    cpuMs: median("cpuMs", count),
+    coldCpuMs: median("coldCpuMs", count),
+  };
   return { ...each, ...(count === 1 && { wallMs: median("wallMs") }), peakMb: median("peakMb") };
 }
 
@@ -76,7 +81,10 @@ async function compare(/** @type {string[]} */ modules) {
         // Live results are timed side by side, so that all get the same epochs.
         const runs = [];
         for (const path of ["native", ...modules]) {
-          const cost = path === "native" ? measureNative(cluster.feedPath, query, count) : run("node", [...self, path]).then(parse);
+          const cost =
+            path === "native"
+              ? measureNative(cluster.feedPath, query, count)
+              : run("node", [...self, path]).then(parse);
           runs.push(cost.then((each) => (costs[basename(path)] ??= []).push(/** @type {Cost} */ (each))));
           if (count === 1) await cost;
         }
@@ -95,7 +103,12 @@ async function compare(/** @type {string[]} */ modules) {
 const args = process.argv.slice(2);
 if (args[0] === "--one") {
   const [, feedPath = "", query = "", count, wasmPath = ""] = args;
-  console.log(JSON.stringify(await measure(feedPath, query, Number(count), wasmPath)));
+  const wasm = await WebAssembly.compile(readFileSync(wasmPath));
+  // The first run also pays for the engine's optimising compiler, on other threads.
+  const cold = await measure(feedPath, query, Number(count), wasm);
+  await sleep(500);
+  const warm = await measure(feedPath, query, Number(count), wasm);
+  console.log(JSON.stringify({ ...warm, coldCpuMs: cold.cpuMs, peakMb: cold.peakMb }));
 } else {
   await compare([fileURLToPath(new URL("../dist/tickproof.wasm", import.meta.url)), ...args]);
 }

@@ -1,7 +1,7 @@
 /** The WebAssembly module behind ordinary arguments. `wasm/src/lib.rs` describes each call. */
 
 import { FeedError, QueryError } from "./errors.js";
-import type { ClientEvent, Column } from "./events.js";
+import type { ClientEvent, Column, Trade } from "./events.js";
 
 type Flag = 0 | 1;
 
@@ -10,6 +10,8 @@ interface Exports {
   input(length: number): number;
   output(): number;
   output_length(): number;
+  table(): number;
+  table_length(): number;
   open(lowestSerial: number): Flag;
   epoch_ending(timeNs: bigint): number;
   subscribe(first: number, nowMs: number): Flag;
@@ -44,6 +46,8 @@ export interface Query {
 }
 
 const SEED_BYTES = 32;
+/** The numbers in each record of `wasm/src/trades.rs`. */
+const RECORD_LENGTH = 8;
 const encoder = new TextEncoder();
 const decoder = new TextDecoder();
 
@@ -79,7 +83,10 @@ export class Verifier {
   }
 
   pollEvent(nowMs: number): ClientEvent | undefined {
-    return this.calls.poll_event(nowMs) ? (JSON.parse(this.#text()) as ClientEvent) : undefined;
+    if (!this.calls.poll_event(nowMs)) return undefined;
+    const event = JSON.parse(this.#text()) as ClientEvent;
+    if ("added" in event) event.added = this.#trades(event.added);
+    return event;
   }
 
   pollAction(): Action | undefined {
@@ -88,6 +95,30 @@ export class Verifier {
     const [link, bytes] = [new DataView(output.buffer).getUint32(1, true), output.subarray(5)];
     if (output[0] === 0) return { kind: "connect", link, relay: decoder.decode(bytes) };
     return output[0] === 1 ? { kind: "send", link, bytes } : { kind: "close", link };
+  }
+
+  #trades(texts: readonly unknown[]): Trade[] {
+    const { calls } = this;
+    const table = new Uint32Array(
+      calls.memory.buffer,
+      calls.table() >>> 0,
+      calls.table_length() * RECORD_LENGTH,
+    );
+    const text = (at: number) => texts[table[at]!] as string;
+    const trades: Trade[] = [];
+    for (let at = 0; at < table.length; at += RECORD_LENGTH) {
+      const trade: Trade = {
+        seq: table[at]! + table[at + 1]! * 2 ** 32,
+        time_ns: text(at + 2),
+        symbol: text(at + 3),
+        price: text(at + 4),
+        qty: text(at + 5),
+        side: text(at + 6) as Trade["side"],
+      };
+      if (table[at + 7]) trade.ref = text(at + 7);
+      trades.push(trade);
+    }
+    return trades;
   }
 
   #write(bytes: Uint8Array): void {

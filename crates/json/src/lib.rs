@@ -5,12 +5,10 @@
 
 mod text;
 
-pub use text::{is_harmless, write_decimal};
+pub use text::{is_harmless, write_decimal, write_integer, write_string};
 use tickproof_core::subscriber::Event;
 use tickproof_core::wire::Refusal;
 use tickproof_core::{Answer, Change, Content, Rows, Trade, Value};
-
-use crate::text::{write_integer, write_string};
 
 /// Appends an event as one JSON object.
 pub fn write_event(out: &mut Vec<u8>, event: &Event) {
@@ -58,6 +56,20 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
 
 /// Appends a `result` event. One from a recording has no relay.
 pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, fresh: bool, relay: Option<&str>) {
+    write_result_with(out, query, answer, fresh, relay, |out, added| {
+        write_list(out, added.iter(), write_trade)
+    });
+}
+
+/// Like [`write_result`], but `write_added` writes the value of `added`.
+pub fn write_result_with(
+    out: &mut Vec<u8>,
+    query: u32,
+    answer: &Answer,
+    fresh: bool,
+    relay: Option<&str>,
+    write_added: impl FnOnce(&mut Vec<u8>, &[Trade]),
+) {
     out.extend_from_slice(br#"{"event":"result""#);
     integer_field(out, "query", query.into());
     integer_field(out, "epoch", answer.epoch().0);
@@ -69,7 +81,7 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, fresh: bool,
     }
     match answer.content() {
         Content::Rows(rows) => write_rows(out, rows),
-        Content::Trades(change) => write_change(out, change),
+        Content::Trades(change) => write_change(out, change, write_added),
     }
     out.push(b'}');
 }
@@ -104,14 +116,14 @@ fn write_rows(out: &mut Vec<u8>, rows: &Rows) {
     });
 }
 
-fn write_change(out: &mut Vec<u8>, change: &Change) {
+fn write_change(out: &mut Vec<u8>, change: &Change, write_added: impl FnOnce(&mut Vec<u8>, &[Trade])) {
     if change.reset {
         out.extend_from_slice(br#","reset":true"#);
     }
     integer_field(out, "size", change.size);
     integer_field(out, "expired", change.expired);
     write_name(out, b',', "added");
-    write_list(out, change.added.iter(), write_trade);
+    write_added(out, &change.added);
 }
 
 fn write_trade(out: &mut Vec<u8>, trade: &Trade) {

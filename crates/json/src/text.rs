@@ -8,7 +8,8 @@ pub fn is_harmless(character: char) -> bool {
         && !matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
-pub(crate) fn write_string(out: &mut Vec<u8>, text: &str) {
+/// Appends text as a JSON string, with all that is not [harmless](is_harmless) escaped.
+pub fn write_string(out: &mut Vec<u8>, text: &str) {
     out.push(b'"');
     if text.bytes().all(|byte| matches!(byte, b' '..=b'~') && byte != b'"' && byte != b'\\') {
         out.extend_from_slice(text.as_bytes());
@@ -26,7 +27,8 @@ pub(crate) fn write_string(out: &mut Vec<u8>, text: &str) {
     out.push(b'"');
 }
 
-pub(crate) fn write_integer(out: &mut Vec<u8>, value: u64) {
+/// Appends an integer's digits.
+pub fn write_integer(out: &mut Vec<u8>, value: u64) {
     out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
 }
 

@@ -3,6 +3,8 @@
 //! An instance is one subscriber. Numbers pass as arguments. Anything longer is written to [`input`] before a
 //! call, and read from [`output`] after it. Times are milliseconds on the caller's clock.
 
+mod trades;
+
 use std::cell::RefCell;
 use std::error::Error;
 use std::io::Write;
@@ -18,6 +20,7 @@ type Outcome = Result<(), Box<dyn Error>>;
 thread_local! {
     static INPUT: RefCell<Vec<u8>> = RefCell::default();
     static OUTPUT: RefCell<Vec<u8>> = RefCell::default();
+    static TABLE: RefCell<Vec<trades::Record>> = RefCell::default();
     static OPENED: RefCell<Option<(Subscriber, Feed)>> = RefCell::default();
 }
 
@@ -40,6 +43,18 @@ pub extern "C" fn output() -> *const u8 {
 #[unsafe(no_mangle)]
 pub extern "C" fn output_length() -> usize {
     OUTPUT.with_borrow(Vec::len)
+}
+
+/// Where the [`trades::Record`]s of the last result of a `SELECT *` are.
+#[unsafe(no_mangle)]
+pub extern "C" fn table() -> *const trades::Record {
+    TABLE.with_borrow(|table| table.as_ptr())
+}
+
+/// How many there are.
+#[unsafe(no_mangle)]
+pub extern "C" fn table_length() -> usize {
+    TABLE.with_borrow(Vec::len)
 }
 
 /// Comes first. The input is a secret seed of 32 bytes, a line of relays that replace the feed's if there are
@@ -94,7 +109,9 @@ pub extern "C" fn unsubscribe(query: u32, now_ms: f64) {
 /// The input is a connection's next bytes.
 #[unsafe(no_mangle)]
 pub extern "C" fn handle_bytes(link: u32, now_ms: f64) {
-    INPUT.with_borrow(|bytes| opened(|subscriber, _| subscriber.handle_bytes(LinkId(link), bytes, time(now_ms))));
+    INPUT.with_borrow(|bytes| {
+        opened(|subscriber, _| subscriber.handle_bytes(LinkId(link), bytes, time(now_ms)))
+    });
 }
 
 /// The input is why a connection has ended.
@@ -116,17 +133,21 @@ pub extern "C" fn handle_clock_jump(now_ms: f64) {
     opened(|subscriber, _| subscriber.handle_clock_jump(time(now_ms)));
 }
 
-/// Whether there was an event. The output is its JSON form, to which a result adds `bytes`.
+/// Whether there was an event. The output is its JSON form, to which a result adds `bytes`. In place of
+/// trades, `added` has the texts that [`table`] refers to.
 #[unsafe(no_mangle)]
 pub extern "C" fn poll_event(now_ms: f64) -> bool {
     let Some(event) = opened(|subscriber, _| subscriber.poll_event(time(now_ms))) else { return false };
     attempt(|_, output| {
-        tickproof_json::write_event(output, &event);
-        if let Event::Result { bytes, .. } = event {
-            output.pop();
-            write!(output, r#","bytes":{bytes}}}"#)?;
-        }
-        Ok(())
+        let Event::Result { query, answer, fresh, relay, bytes } = &event else {
+            tickproof_json::write_event(output, &event);
+            return Ok(());
+        };
+        tickproof_json::write_result_with(output, query.0, answer, *fresh, Some(relay), |output, added| {
+            TABLE.set(trades::tabulate(output, added));
+        });
+        output.pop();
+        Ok(write!(output, r#","bytes":{bytes}}}"#)?)
     })
 }
 
@@ -185,7 +206,10 @@ fn opened<T>(act: impl FnOnce(&mut Subscriber, &Feed) -> T) -> T {
 fn attempt(act: impl FnOnce(&[u8], &mut Vec<u8>) -> Outcome) -> bool {
     OUTPUT.with_borrow_mut(|output| {
         output.clear();
-        INPUT.with_borrow(|input| act(input, output)).map_err(|error| *output = error.to_string().into()).is_ok()
+        INPUT
+            .with_borrow(|input| act(input, output))
+            .map_err(|error| *output = error.to_string().into())
+            .is_ok()
     })
 }
 

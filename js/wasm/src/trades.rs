@@ -1,0 +1,65 @@
+//! Trades as a table of numbers and a list of distinct texts.
+//!
+//! Writing and parsing an object for each trade took three times as long as verifying it. Times, symbols, prices
+//! and quantities repeat, so this way few strings are made, and the trades that have one share it.
+
+use rustc_hash::FxHashMap;
+use tickproof_core::{Price, Qty, Trade};
+use tickproof_json::{write_decimal, write_integer, write_string};
+
+/// The low and high halves of `seq`, and then the places in the list of `time_ns`, `symbol`, `price`, `qty`,
+/// `side` and `ref`.
+pub type Record = [u32; 8];
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Text<'a> {
+    Time(u64),
+    Price(Price),
+    Qty(Qty),
+    Plain(&'a str),
+}
+
+/// Appends the list as a JSON array that starts with `null`, and returns the table.
+pub fn tabulate(out: &mut Vec<u8>, trades: &[Trade]) -> Vec<Record> {
+    out.extend_from_slice(b"[null");
+    let mut places = FxHashMap::default();
+    let mut place = |text: Option<_>| {
+        let Some(text) = text else { return 0 };
+        let next = places.len() as u32 + 1;
+        *places.entry(text).or_insert_with(|| {
+            append(out, text);
+            next
+        })
+    };
+    let records = trades.iter().map(|trade| {
+        [
+            trade.seq.0 as u32,
+            (trade.seq.0 >> 32) as u32,
+            place(Some(Text::Time(trade.time_ns))),
+            place(Some(Text::Plain(&trade.symbol))),
+            place(Some(Text::Price(trade.price))),
+            place(Some(Text::Qty(trade.qty))),
+            place(trade.side.name().map(Text::Plain)),
+            place((!trade.reference.is_empty()).then_some(Text::Plain(&trade.reference))),
+        ]
+    });
+    let table = records.collect();
+    out.push(b']');
+    table
+}
+
+fn append(out: &mut Vec<u8>, text: Text<'_>) {
+    out.push(b',');
+    match text {
+        Text::Time(time_ns) => quote(out, |out| write_integer(out, time_ns)),
+        Text::Price(price) => quote(out, |out| write_decimal(out, price.into())),
+        Text::Qty(qty) => quote(out, |out| write_decimal(out, qty.into())),
+        Text::Plain(plain) => write_string(out, plain),
+    }
+}
+
+fn quote(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    out.push(b'"');
+    write(out);
+    out.push(b'"');
+}
