@@ -11,6 +11,9 @@ use crate::node::Shared;
 use crate::peer::{Member, NodeId};
 use crate::vault::WrappedKey;
 
+/// A node this many seconds behind the time is not ready, since what it serves would be stale.
+const BEHIND_S: u64 = 2;
+
 /// Every order is answered by the [`NodeStatus`] after it. All but the first are for the leader.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Order {
@@ -59,7 +62,11 @@ impl NodeStatus {
         let Shared { id, consensus, .. } = shared;
         let leading = *consensus.leader().borrow() == Some(*id);
         let obstacle = shared.door.borrow().as_ref().err().filter(|_| leading).cloned();
-        let waiting = consensus.waiting().or(obstacle);
+        let signed_ns = shared.feed.start_ns(*shared.signed.borrow());
+        let behind_s =
+            shared.clock.now_ns().map_or(0, |now_ns| now_ns.saturating_sub(signed_ns) / 1_000_000_000);
+        let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
+        let waiting = consensus.waiting().or(obstacle).or(behind);
         let members = consensus.members().borrow().addresses.clone();
         let (next_epoch, missing_files) = (shared.signed.borrow().0, shared.outlet.missing_files());
         let (term, log_bytes) = (consensus.elections(), consensus.log_bytes() as u64);

@@ -45,6 +45,10 @@ const STUCK_TIME: Duration = Duration::from_secs(1);
 /// The pause before a leader that could not sequence tries again.
 const RETRY: Duration = Duration::from_millis(5);
 
+/// A reason is logged once it has lasted this many tries. Every new leader fails a few, until a
+/// majority has answered it.
+const QUIET_RETRIES: u64 = 20;
+
 /// The way in to the sequencer. Its channels close when this spell of leading ends; what was sent
 /// through them may or may not have been committed.
 #[derive(Clone)]
@@ -56,7 +60,7 @@ pub(crate) struct Door {
 
 /// Sequences whenever this node leads, and otherwise keeps the reason in [`Shared::door`].
 pub(crate) async fn run(shared: &Shared) {
-    let mut leader = shared.consensus.leader();
+    let (mut leader, mut retries) = (shared.consensus.leader(), 0);
     loop {
         let known = *leader.borrow_and_update();
         let reason = match known {
@@ -67,12 +71,15 @@ pub(crate) async fn run(shared: &Shared) {
             Some(id) => format!("exchange-{id} leads"),
             None => "no leader is elected".into(),
         };
-        let before = shared.door.send_replace(Err(reason.clone()));
+        if shared.door.send_replace(Err(reason.clone())).err().as_ref() != Some(&reason) {
+            retries = 0;
+        }
         if known != Some(shared.id) {
             leader.changed().await.ok();
             continue;
         }
-        if before.err().is_none_or(|before| before != reason) {
+        retries += 1;
+        if retries == QUIET_RETRIES {
             tracing::warn!(reason, "taking no trades");
         }
         sleep(RETRY).await;
@@ -198,7 +205,11 @@ impl Tenure<'_> {
 const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a majority";
 
 async fn give_way(shared: &Shared) -> Result<Infallible, String> {
-    shared.consensus.hand_over().await;
+    // If it is the commits that are slow, the next leader would wait for the same disks.
+    if shared.consensus.has_backlog() {
+        tracing::warn!("handing over the lead, since signing is stuck here");
+        shared.consensus.hand_over().await;
+    }
     Err("this node was elected, but what it proposes is not committed and signed in time".into())
 }
 

@@ -315,6 +315,14 @@ impl Consensus {
         Ok(())
     }
 
+    /// Whether committed entries are waiting to be applied here.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.raft().is_ok_and(|raft| {
+            let metrics = raft.metrics().borrow_watched().clone();
+            metrics.cluster_committed > metrics.last_applied
+        })
+    }
+
     /// If this node leads, makes the most advanced follower lead, which spares the feed an election timeout.
     pub(crate) async fn hand_over(&self) {
         let Ok(raft) = self.raft() else { return };
