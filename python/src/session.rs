@@ -212,7 +212,9 @@ impl State {
         let (class, fields) = match event {
             Event::Result { query, answer, fresh, relay, .. } => {
                 let (id, epoch, end_ns, relay) = (query.0, answer.epoch(), answer.end_ns(), &*relay);
-                (result, is_fresh) = (Some((query, epoch)), fresh);
+                self.cursor.iter_mut().try_for_each(|cursor| cursor.anchor(id as usize, epoch))?;
+                // The disk may have kept it waiting.
+                (result, is_fresh) = (Some((query, epoch)), fresh && self.client.is_fresh(&answer));
                 match answer.into_content() {
                     Content::Rows(rows) => {
                         ("Aggregate", (id, epoch.0, end_ns, relay, Table(rows)).into_pyobject(py))

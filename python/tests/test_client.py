@@ -126,6 +126,13 @@ def test_a_cursor_resumes_after_the_last_result_that_was_dealt_with(network: Net
         Client(network.feed, TICK, TICK, cursor=cursor)
 
 
+def test_a_cursor_keeps_a_first_result_that_was_never_dealt_with(network: Network, tmp_path: Path) -> None:
+    # Dropped without being closed, as in a crash.
+    first = next(ticks(network, cursor=tmp_path / "place"))
+    with ticks(network, cursor=tmp_path / "place") as results:
+        assert next(results).epoch == first.epoch
+
+
 def test_a_lie_is_caught_and_changes_no_result(network: Network) -> None:
     honest, liar = network.relays
     results: list[Trades] = []

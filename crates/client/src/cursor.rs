@@ -105,6 +105,17 @@ impl CursorFile {
         self.saved.queries[query].next_epoch
     }
 
+    /// Call before acting on a result. For a query's very first, it saves the file at once, with every earlier
+    /// [`Self::advance`]: a crash would otherwise leave no place, and the next run would start at its own present.
+    pub fn anchor(&mut self, query: usize, epoch: Epoch) -> io::Result<()> {
+        if self.saved.queries[query].next_epoch.is_none() {
+            (self.saved.queries[query].next_epoch, self.changed) = (Some(epoch), true);
+            self.prepare(self.saved.lowest_serial)?;
+            self.commit()?;
+        }
+        Ok(())
+    }
+
     /// Notes that the query at this index has had its result for `epoch`.
     pub fn advance(&mut self, query: usize, epoch: Epoch) {
         self.saved.queries[query].next_epoch = Some(Epoch(epoch.0 + self.steps[query]));

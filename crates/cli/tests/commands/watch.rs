@@ -1,10 +1,11 @@
 //! `watch` and `verify`.
 
 use std::fs;
+use std::process::Command;
 
 use serde_json::Value;
 
-use crate::support::{Ledger, Network, QUERIES, Scene, results};
+use crate::support::{Ledger, Network, PROGRAM, QUERIES, Scene, results};
 
 #[test]
 fn a_cursor_carries_on_after_a_kill_with_no_result_skipped() {
@@ -34,6 +35,18 @@ fn a_cursor_carries_on_after_a_kill_with_no_result_skipped() {
             assert!(after[0] == next || repeatable.contains(&after[0]), "{last}, then {}", after[0]);
         }
     }
+}
+
+#[test]
+fn a_cursor_holds_the_place_of_a_first_result_that_could_not_be_printed() {
+    let network = Network::start(1);
+    let args = ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--count", "1", QUERIES[0]];
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    Command::new(PROGRAM).current_dir(network.dir()).args(args).stdout(writer).status().unwrap();
+    let epoch = |args: &[&str]| results(&network.run(args).succeeds().events(), 0)[0]["epoch"].as_u64();
+    let later = epoch(&[&args[..4], &args[6..]].concat());
+    assert!(epoch(&args) < later);
 }
 
 #[test]

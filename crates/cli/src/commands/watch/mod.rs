@@ -160,6 +160,13 @@ impl Watch {
             record.append(&self.client.take_recording())?;
         }
         if let Some(cursor) = &mut self.cursor {
+            let results = batch.iter().filter_map(|event| match event {
+                Event::Result { query, answer, .. } => Some((query.0 as usize, answer.epoch())),
+                _ => None,
+            });
+            let anchored = results.clone().try_for_each(|(query, epoch)| cursor.anchor(query, epoch));
+            anchored.context("cannot save the cursor")?;
+            results.for_each(|(query, epoch)| cursor.advance(query, epoch));
             cursor.prepare(self.client.lowest_serial()).context("cannot save the cursor")?;
         }
         for mut event in batch {
@@ -174,11 +181,8 @@ impl Watch {
 
     fn account(&mut self, event: &Event) {
         match event {
-            Event::Result { query, answer, .. } => {
+            Event::Result { query, .. } => {
                 let owed = &mut self.owed[query.0 as usize];
-                if let Some(cursor) = &mut self.cursor {
-                    cursor.advance(query.0 as usize, answer.epoch());
-                }
                 *owed -= 1;
                 if *owed == 0 {
                     self.client.unsubscribe(*query);
