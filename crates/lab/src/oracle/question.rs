@@ -4,6 +4,7 @@ use std::cmp::Ordering::{self, Equal, Greater, Less};
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
+use num_bigint::BigInt;
 use tickproof_core::Side;
 
 /// What a query asks.
@@ -153,5 +154,7 @@ fn billionths(number: &str) -> Result<i128> {
     let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
     let fraction = fraction.trim_end_matches('0');
     ensure!(fraction.len() <= 9, "{number} has over 9 decimals");
-    Ok(format!("{whole}{fraction:0<9}").parse()?)
+    // Numbers too long to hold compare like any other that is beyond all data.
+    let units: BigInt = format!("{whole}{fraction:0<9}").parse()?;
+    Ok(units.clamp((-1i128 << 100).into(), (1i128 << 100).into()).try_into()?)
 }
