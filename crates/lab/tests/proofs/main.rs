@@ -8,4 +8,6 @@ mod lies;
 mod oracle;
 mod properties;
 mod random;
+mod stored;
+mod vectors;
 mod world;

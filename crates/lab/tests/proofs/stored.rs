@@ -1,0 +1,149 @@
+//! The stored folder of an exchange node, which every version that reads format 1 must go on opening.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tickproof_core::{Digest, Epoch, FeedFile, Keyring, Seq, Subscription, Trade};
+use tickproof_exchange::{Host, Node, NodeAddresses, NodeFile, Options, RealHost, Topology};
+use tickproof_forest::{PAGE_EPOCHS, Prover, Stream, View};
+use tickproof_lab::oracle::Oracle;
+use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
+use tokio::sync::watch;
+
+use crate::lies::{QUERIES, history};
+use crate::vectors::stored;
+use crate::world::update;
+
+/// An acknowledged batch: the next [`BATCH`] trades of [`history`].
+#[derive(Serialize, Deserialize)]
+struct Acknowledged {
+    first_seq: u64,
+    time_ns: u64,
+    epoch: Epoch,
+    /// The digest of the head that signed it.
+    head: Digest,
+}
+
+const BATCH: usize = 100;
+
+/// A clock that is set back by this many nanoseconds, so that the node has no years of epochs to sign.
+struct SetBack(u64);
+
+impl Host for SetBack {
+    fn wall_ns(&self) -> u64 {
+        RealHost.wall_ns() - self.0
+    }
+}
+
+struct Running {
+    node: Node,
+    views: watch::Receiver<Option<View>>,
+}
+
+impl Running {
+    async fn start(file: NodeFile, host: SetBack) -> Self {
+        let (sender, views) = watch::channel(None);
+        let on_view = Box::new(move |view: &View| _ = sender.send(Some(view.clone())));
+        Self {
+            node: Node::start(file, Options { host: Arc::new(host), on_view, ..Options::default() })
+                .await
+                .unwrap(),
+            views,
+        }
+    }
+
+    /// Waits until it has signed `epoch`.
+    async fn view_of(&mut self, epoch: Epoch) -> View {
+        let signed = self.views.wait_for(|view| view.as_ref().is_some_and(|view| view.end() > epoch));
+        tokio::time::timeout(Duration::from_secs(60), signed)
+            .await
+            .expect("the node signs")
+            .unwrap()
+            .clone()
+            .unwrap()
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_folder(&from, &to) } else { _ = fs::copy(from, to).unwrap() }
+    }
+}
+
+/// Leaves some trades in the forest's files, and the last in the replicated log alone.
+async fn write(to: &Path) {
+    let dir = tempfile::tempdir().unwrap();
+    let [address, feed] = [(); 2]
+        .map(|()| TcpListener::bind("127.0.0.1:0").unwrap())
+        .map(|port| port.local_addr().unwrap().to_string());
+    let topology = Topology { exchange: vec![NodeAddresses::new(address, feed)], ..Topology::default() };
+    let files = tickproof_exchange::init(dir.path(), &topology).unwrap().remove(0);
+    let mut running = Running::start(NodeFile::load(&files.config).unwrap(), SetBack(0)).await;
+    let file = PublisherFile::load(&dir.path().join("publisher.toml")).unwrap();
+    let (mut publisher, mut acks) = Publisher::open(&file, "stored", Start::New).await.unwrap();
+    let mut acknowledged = Vec::new();
+    for (index, trades) in (0..).zip(history().chunks_exact(BATCH)) {
+        running.view_of(Epoch(index * PAGE_EPOCHS / 2 + 4)).await;
+        let mut batch = TradeBatch::default();
+        trades.iter().for_each(|trade| batch.push(&trade.submission()));
+        publisher.send(batch).await.unwrap();
+        let ack = acks.next().await.unwrap().unwrap();
+        let (epoch, view) = (Epoch(ack.epoch), running.view_of(Epoch(ack.epoch)).await);
+        let head = view.epoch(epoch).unwrap().head.head.digest(view.feed());
+        acknowledged.push(Acknowledged { first_seq: ack.first_seq, time_ns: ack.time_ns, epoch, head });
+    }
+    running.node.stop().await;
+    _ = fs::remove_dir_all(to);
+    copy_folder(files.config.parent().unwrap(), to);
+    fs::copy(dir.path().join("feed.toml"), to.join("feed.toml")).unwrap();
+    fs::write(to.join("acknowledged.json"), serde_json::to_string_pretty(&acknowledged).unwrap()).unwrap();
+}
+
+async fn reopen(dir: &Path) {
+    let read = |name| fs::read_to_string(dir.join(name)).unwrap();
+    let feed = read("feed.toml").parse::<FeedFile>().unwrap().feed;
+    let acknowledged: Vec<Acknowledged> = serde_json::from_str(&read("acknowledged.json")).unwrap();
+    let mut file = NodeFile::load(&dir.join("node.toml")).unwrap();
+    (file.addresses.listen, file.addresses.feed_listen) =
+        (Some("127.0.0.1:0".into()), Some("127.0.0.1:0".into()));
+    let resumed = Epoch(acknowledged.last().unwrap().epoch.0 + 10);
+    let mut running =
+        Running::start(file, SetBack(RealHost.wall_ns().saturating_sub(feed.start_ns(resumed)))).await;
+    let view = running.view_of(resumed).await;
+
+    let oracle = Oracle::new(&feed);
+    for (ack, batch) in acknowledged.iter().zip(history().chunks_exact(BATCH)) {
+        let sequenced =
+            |(seq, trade): (u64, &Trade)| Trade { seq: Seq(seq), time_ns: ack.time_ns, ..trade.clone() };
+        let (trades, signed) =
+            (Vec::from_iter((ack.first_seq..).zip(batch).map(sequenced)), view.epoch(ack.epoch).unwrap());
+        assert_eq!(signed.head.head.digest(&feed), ack.head);
+        assert_eq!(signed.body.trades(&feed, ack.epoch), trades);
+        oracle.record_trades(&trades);
+    }
+    let head = view.latest().unwrap().check(&mut Keyring::new(feed, 0)).unwrap();
+    for query in QUERIES {
+        let mut subscription = Subscription::new(&feed, &query.parse().unwrap(), Epoch(40)).unwrap();
+        let mut stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor()).unwrap();
+        let (mut answers, mut frame) = (Vec::new(), Vec::new());
+        while Prover::default().advance(&view, &mut stream, 0, &mut frame).unwrap() {
+            answers.extend(subscription.apply(&head, &update(&std::mem::take(&mut frame))).unwrap());
+        }
+        assert!(answers.len() > 5);
+        oracle.assert_exact(query, &answers);
+    }
+    running.node.stop().await;
+}
+
+#[test]
+fn a_stored_exchange_node_starts_with_every_acknowledged_trade_under_the_same_heads() {
+    let (runtime, dir) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+    copy_folder(&stored("exchange", |to| runtime.block_on(write(to))), dir.path());
+    runtime.block_on(reopen(dir.path()));
+}
