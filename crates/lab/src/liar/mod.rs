@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::RwLock;
+use rustix::process::{Resource, getrlimit};
 use tickproof_core::Feed;
 use tickproof_relay::{Config, Relay};
 use tokio::sync::oneshot;
@@ -65,8 +66,8 @@ impl Liar {
     /// Starts an honest relay on a private port, and serves `listener` from it. Needs a Tokio runtime.
     pub fn start(mut config: Config, listener: TcpListener) -> Result<Self> {
         let (feed, address) = (config.feed.feed, listener.local_addr()?);
-        let usual = Config::new(config.feed.clone(), config.dir.clone()).limits.subscribers;
-        config.limits.subscribers = config.limits.subscribers.min(usual / 3);
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        config.limits.files = config.limits.files.min(files / 3);
         listener.set_nonblocking(true)?;
         let listener = tokio::net::TcpListener::from_std(listener)?;
         let relay = Arc::new(Relay::start(config, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?);
