@@ -59,12 +59,10 @@ impl Running {
     /// Waits until it has signed `epoch`.
     async fn view_of(&mut self, epoch: Epoch) -> View {
         let signed = self.views.wait_for(|view| view.as_ref().is_some_and(|view| view.end() > epoch));
-        tokio::time::timeout(Duration::from_secs(60), signed)
-            .await
-            .expect("the node signs")
-            .unwrap()
-            .clone()
-            .unwrap()
+        match tokio::time::timeout(Duration::from_secs(60), signed).await.expect("the node signs") {
+            Ok(view) => view.clone().unwrap(),
+            Err(_) => panic!("the node stopped: {}", self.node.failure().await),
+        }
     }
 }
 
