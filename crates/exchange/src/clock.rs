@@ -99,7 +99,7 @@ impl Clock {
 /// when the majority needs that clock.
 fn agreed(mut clocks_ns: Vec<u64>, majority: usize) -> Option<u64> {
     clocks_ns.sort_unstable();
-    let time_ns = clocks_ns[clocks_ns.len().checked_sub(majority)?];
+    let time_ns = *clocks_ns.get(clocks_ns.len().checked_sub(majority)?)?;
     let near = clocks_ns.iter().filter(|ns| u128::from(ns.abs_diff(time_ns)) <= TOLERANCE.as_nanos());
     (near.count() >= majority).then_some(time_ns)
 }
@@ -120,6 +120,7 @@ mod tests {
 
     #[test]
     fn without_a_majority_that_agrees_there_is_no_time() {
+        assert_eq!(agreed(vec![], 0), None, "a node with an empty disk knows no members");
         assert_eq!(agreed(vec![NOW], 2), None);
         assert_eq!(agreed(vec![NOW, NOW + HOUR], 2), None);
         assert_eq!(agreed(vec![NOW - HOUR, NOW, NOW], 3), None);

@@ -188,7 +188,10 @@ impl Consensus {
         loop {
             let now = roles.borrow_watched().clone();
             let members = Members::from(now.membership_config.membership());
-            self.members.send_if_modified(|known| std::mem::replace(known, members) != *known);
+            // Raft's first report is blank, even if the disk names members.
+            if !members.voters.is_empty() {
+                self.members.send_if_modified(|known| std::mem::replace(known, members) != *known);
+            }
             if self.leader.send_if_modified(|known| std::mem::replace(known, now.current_leader) != *known) {
                 tracing::info!(
                     leader = now.current_leader,
