@@ -6,7 +6,7 @@
 most of that budget before any hashing.
 
 **Choice.** The feed carries the trees already laid out, in the form that is also stored and that proofs copy from. A relay checks every digest from the
-leaves up and compares the root: 3.2 to 4.6 ms an epoch. The price is that the feed carries summaries and digests, about 2 B a trade. It also made the index a
+leaves up and compares the root: 3.2 to 4.6 ms an epoch. The price is that the feed carries summaries and digests as well as trades. It also made the index a
 private choice of the exchange, which is why [four of them](attribute-index.md) could be compared behind one switch.
 
 Sending raw trades was not built; the indexing time above is what it would add to every relay.
@@ -27,8 +27,8 @@ Reads use `pread` with a checksum in each kilobyte. A memory map would save the 
 
 ## Proving was bound by memory, and not by building proofs
 
-The starting design shares finished proofs among subscribers. I expected to need that cache, and profiled first. The profile was flat: no function took over a tenth, and the time went to
-first touches of memory. With interest spread over 1,000 symbols and ten phases, a cache of proofs would mostly have missed as well. So the layout changed instead:
+The starting design shares finished proofs among subscribers. I expected to need that cache, and profiled first. The profile was flat, and led by the functions that
+touch a node first. With interest spread over 1,000 symbols and ten phases, a cache of proofs would mostly have missed as well. So the layout changed instead:
 
 | Before (`088a691`) | After |
 |---|---|
@@ -45,7 +45,7 @@ first touches of memory. With interest spread over 1,000 symbols and ten phases,
 | Rebuilding an epoch, ms | 7.2, 7.5, 4.5 | 4.4, 4.6, 3.2 |
 | First window of trades above a price, ms | 1.59, 1.84, 1.43 | 2.05, 1.95, 1.31 |
 
-The proofs are byte for byte the same, so sharing happens by copying stored nodes. Only the table of all symbols is built once for each head and kept. First windows did not gain:
+The proofs had the same sizes, but for first windows with a side and price filter, which the earlier build still cut wrongly. Sharing happens by copying stored nodes. Only the table of all symbols is built once for each head and kept. First windows did not gain:
 they are bound by one read for each segment.
 
 The same change mended a latency fault that the mean had hidden. Finishing a page took 40 ms on a loaded machine, on the exchange and again on each relay, and one epoch in 32 is more than 1%,
