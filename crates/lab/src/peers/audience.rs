@@ -13,7 +13,7 @@ use super::dialect::{self, Item};
 use super::{CONNECT_EVERY_NS, Orders, Peer};
 use crate::bench::run::{Clock, MS};
 use crate::bench::waits::{FOR_EVER_NS, Waits};
-use crate::swarm::Link;
+use crate::swarm::{BREATH, Link};
 
 /// How long before its first frame a subscription starts, and after its last it ends.
 const MARGIN_NS: u64 = 250 * MS;
@@ -113,6 +113,9 @@ fn listen(orders: &Orders, clock: Clock, thread: usize) -> Result<Heard> {
         poll.poll(&mut events, Some(clock.until(wake_ns)))?;
         for event in &events {
             listeners[event.token().0].read(orders, clock, &mut buffer, &mut heard)?;
+        }
+        if (1..events.capacity()).contains(&events.iter().count()) {
+            thread::sleep(BREATH);
         }
     }
     heard.waits.record(FOR_EVER_NS, owed.saturating_sub(heard.frames));

@@ -25,6 +25,7 @@ pub(crate) use link::Link;
 pub use processes::{Swarm, serve_orders};
 pub use record::{Arrival, Stint, Track, Visit};
 use seat::Seat;
+pub(crate) use worker::BREATH;
 use worker::Worker;
 
 /// Some or all of a run's subscribers.

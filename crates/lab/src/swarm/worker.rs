@@ -21,6 +21,9 @@ use super::seat::{Seat, Turn};
 const TURN_BYTES: usize = 32 << 10;
 /// How soon an idle worker notices that the run is over.
 const IDLE: Duration = Duration::from_millis(100);
+/// The pause after a round with work. A thread that sleeps in `poll` must be woken for each write on loopback,
+/// at the writer's expense, which is no part of a server's cost on a network.
+pub const BREATH: Duration = Duration::from_micros(500);
 const WAKER: Token = Token(usize::MAX);
 
 pub struct Worker {
@@ -94,6 +97,9 @@ impl Worker {
                 }
             }
             self.fire_timers(scene, &mut buffer)?;
+            if self.readable.is_empty() && (1..events.capacity()).contains(&events.iter().count()) {
+                std::thread::sleep(BREATH);
+            }
         }
         Ok(self.visits)
     }
