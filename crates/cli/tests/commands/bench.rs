@@ -1,4 +1,9 @@
-use crate::support::tickproof;
+use std::net::TcpListener;
+use std::time::SystemTime;
+
+use tickproof_lab::cluster::Node;
+
+use crate::support::{Network, tickproof, wait_until};
 
 const WORKLOAD: &str = r#"
 seed = 1
@@ -37,4 +42,48 @@ fn a_workload_with_a_fault_is_run_checked_and_reported() {
     assert!(report["failover_wait_ms"]["max"].is_number(), "{report}");
     assert_eq!((&report["subscribers"], report["groups"].as_array().unwrap().len()), (&40.into(), 2));
     assert_eq!(dir.path().read_dir().unwrap().count(), 1, "only the workload is left");
+}
+
+#[test]
+fn the_floor_delivers_what_the_relay_did() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("calm.toml"), WORKLOAD.split("[[fault]]").next().unwrap()).unwrap();
+    let args = ["bench", "calm.toml", "--subscribers", "20", "--duration", "2s", "--epoch", "50ms"];
+    let run = tickproof(dir.path(), &[&args[..], &["--against", "floor", "--json"]].concat()).succeeds();
+    let report = &run.events()[0];
+    assert_eq!(report["epoch_ms"], 50);
+    assert!(report["results_per_second"].as_u64() > Some(0), "{report}");
+    // A first result that falls in the measured span is left out on both sides.
+    assert_eq!(report["peers"]["floor"]["results_per_second"], report["results_per_second"]);
+}
+
+#[test]
+fn parts_that_ran_apart_merge_into_one_report_with_a_fault_from_outside() {
+    let network = Network::start(2);
+    std::fs::write(network.dir().join("small.toml"), WORKLOAD).unwrap();
+    let now_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let start_s = now_s() + 6;
+    let ledger = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let bench = |words: &str| network.run(&format!("bench {words}").split(' ').collect::<Vec<_>>());
+    let play = |part: &str, rest: String| {
+        bench(&format!("{part} small.toml --feed feed.toml --start {start_s} {rest}"))
+    };
+
+    let _load = play("load", format!("--to publisher.toml --listen {ledger} --out load"));
+    let swarm = |part| {
+        let crowd = format!("--subscribers 40 --part {part} --parts 2");
+        play("swarm", format!("{crowd} --ledger {ledger} --fault-slack 1m --out swarm-{part}"))
+    };
+    let [first, second] = [0, 1].map(|relay| network.node(Node::Relay(relay)).pid);
+    let parts = [swarm(0), swarm(1), play("meter", format!("--relay {first} --relay {second} --out meter"))];
+    wait_until("the fault is due", || now_s() >= start_s + 2);
+    network.kill(Node::Relay(0)).unwrap();
+    parts.into_iter().for_each(|part| drop(part.succeeds()));
+
+    let report = &bench("merge load swarm-0 swarm-1 meter --json").succeeds().events()[0];
+    assert!(report["results"].as_u64() > Some(0) && report["checked"] == report["results"], "{report}");
+    assert!(report["faults"][0]["displaced"].as_u64() > Some(0), "{report}");
+    assert!(report["subscribers"] == 40 && report["relay_rss_mb"].as_u64() > Some(0), "{report}");
+    assert!(bench("merge load swarm-1").ends_with(1).stdout().contains("swarm parts are missing: [0]"));
+    bench("merge load swarm-1 swarm-1").refuses("repeats part 1");
 }

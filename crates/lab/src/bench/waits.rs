@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 /// Stands for the wait of a result that never came: a billion milliseconds.
 pub const FOR_EVER_NS: u64 = 1_000_000_000_000_000;
 
-/// Microseconds, to three figures, rounded up.
+/// The resolution. A finer one would make each machine's part of a report several times as long.
+const UNIT_NS: u64 = 100_000;
+
+/// To three figures, rounded up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
 pub struct Waits(Histogram<u64>);
@@ -28,7 +31,7 @@ impl Waits {
     /// Adds `count` waits of one length.
     pub fn record(&mut self, wait_ns: u64, count: u64) {
         if count > 0 {
-            self.0.saturating_record_n(wait_ns.min(FOR_EVER_NS) / 1000, count);
+            self.0.saturating_record_n(wait_ns.min(FOR_EVER_NS).div_ceil(UNIT_NS), count);
         }
     }
 
@@ -40,8 +43,9 @@ impl Waits {
     /// The summary that reports show.
     pub fn quantiles(&self) -> Quantiles {
         let at = |quantile| {
-            (!self.0.is_empty())
-                .then(|| self.0.value_at_quantile(quantile).min(FOR_EVER_NS / 1000) as f64 / 1e3)
+            (!self.0.is_empty()).then(|| {
+                self.0.value_at_quantile(quantile).min(FOR_EVER_NS / UNIT_NS) as f64 / (1e6 / UNIT_NS as f64)
+            })
         };
         Quantiles { p50: at(0.5), p99: at(0.99), max: at(1.0) }
     }
@@ -49,7 +53,7 @@ impl Waits {
 
 impl Default for Waits {
     fn default() -> Self {
-        Self(Histogram::new_with_max(FOR_EVER_NS / 1000, 3).expect("the bounds are valid"))
+        Self(Histogram::new_with_max(FOR_EVER_NS / UNIT_NS, 3).expect("the bounds are valid"))
     }
 }
 
@@ -62,7 +66,7 @@ impl AddAssign for Waits {
 impl From<Vec<(u64, u64)>> for Waits {
     fn from(buckets: Vec<(u64, u64)>) -> Self {
         let mut waits = Self::default();
-        buckets.into_iter().for_each(|(us, count)| waits.record(us.saturating_mul(1000), count));
+        buckets.into_iter().for_each(|(units, count)| waits.record(units.saturating_mul(UNIT_NS), count));
         waits
     }
 }

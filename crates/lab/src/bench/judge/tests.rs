@@ -118,7 +118,7 @@ fn only_a_fault_on_its_own_relay_excuses_a_wait() {
     let displaced = report(&hit(0), |visit| fail_over(visit, true));
     assert_eq!((displaced.held, displaced.faults[0].left), (1, 1));
     assert_eq!(displaced.wait_ms.max.map(f64::round), Some(100.0), "it had caught up at the wait of 200 ms");
-    assert_eq!(displaced.failover_wait_ms.unwrap().max.map(f64::round), Some(1000.0));
+    assert_eq!(displaced.failover_wait_ms.unwrap().max.map(|ms| ms as u64), Some(1000));
 
     let undisturbed = report(&hit(2), |visit| fail_over(visit, true));
     assert_eq!((undisturbed.held, undisturbed.faults[0].displaced), (0, 0));
