@@ -258,6 +258,50 @@ fn a_bound_from_a_slow_exchange_clock_is_raised_by_any_newer_head() {
 }
 
 #[test]
+#[ignore = "a measurement: cargo test -p tickproof-lab --test subscriber measure -- --ignored --nocapture"]
+fn measure_the_bound() {
+    let crowd = |latency| {
+        let mut network = Network::new(1);
+        network.conduct(0).latency = ms(latency);
+        for _ in 0..100 {
+            network.join(&[VWAP]);
+            network.run(11);
+        }
+        network
+    };
+    let count = |network: &Network, wanted: fn(&Taken) -> bool| -> usize {
+        network.users.iter().map(|user| user.results(0).into_iter().filter(wanted).count()).sum()
+    };
+    let report = |name: &str, network: &Network| {
+        let falsely_fresh = count(network, |taken| taken.fresh && taken.wait() > ms(2000));
+        let needlessly_stale = count(network, |taken| !taken.fresh && taken.wait() <= ms(2000));
+        let stale = network.users.iter().flat_map(|user| user.results(0)).filter(|taken| !taken.fresh);
+        let (all, youngest) = (count(network, |_| true), stale.map(|taken| taken.wait()).min());
+        println!(
+            "{name}: of {all}, {falsely_fresh} falsely fresh, {needlessly_stale} needlessly stale, from {youngest:?}"
+        );
+    };
+    for latency in [0, 20] {
+        let mut network = crowd(latency);
+        for lag in 0..250 {
+            network.conduct(0).lag = ms(10 * lag);
+            network.run(100);
+        }
+        report(&format!("falling behind, {latency} ms away"), &network);
+    }
+    let mut network = Network::new(1);
+    network.conduct(0).lag = ms(3000);
+    (0..100).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(20_000);
+    report("3 s behind from the start", &network);
+
+    let mut network = crowd(0);
+    network.conduct(0).holds_nonces = ms(10_000);
+    network.run(90_000);
+    report("nonces held for 10 s", &network);
+}
+
+#[test]
 fn a_key_rotation_misses_nothing() {
     let mut network = served(2, &QUERIES);
     network.exchange.rotate_key();
@@ -287,11 +331,8 @@ fn a_retired_key_is_refused_but_a_relay_that_is_merely_late_is_not_shunned() {
     network.run(3000);
     network.assert_safe();
     assert_eq!(network.users[0].rejections()[0], (1, Rejection::RetiredKey(1)));
-    assert!(never_stale_since_start(&network.users[0].results(0)));
-}
-
-fn never_stale_since_start(results: &[Taken]) -> bool {
-    results.iter().all(|taken| taken.fresh) && results.last().unwrap().relay == 1
+    let results = network.users[0].results(0);
+    assert!(results.iter().all(|taken| taken.fresh) && results.last().unwrap().relay == 1);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use tickproof_core::Rejection;
 use super::{Network, Taken, end_of, ms};
 
 impl Network {
-    /// No result is wrong, skipped, repeated or falsely fresh, and no honest relay is called a liar.
+    /// No result is wrong, skipped, repeated or falsely fresh, no silence goes unmarked, and no honest relay is called a liar.
     #[track_caller]
     pub fn assert_safe(&self) {
         for (number, user) in self.users.iter().enumerate() {
@@ -15,6 +15,16 @@ impl Network {
                 self.exchange.oracle.assert_exact(query, &answers);
                 for pair in results.windows(2) {
                     assert_eq!(pair[1].epoch().0, pair[0].epoch().0 + step, "subscriber {number}: {query}");
+                }
+                let (stales, limit) = (user.stales(id as u32), ms(2000).max(ms(100 * step + 1000)));
+                for pair in results.windows(2).filter(|pair| user.attentive && pair[0].fresh) {
+                    let span = pair[0].at..=end_of(pair[0].epoch()) + limit;
+                    let marked = span.contains(&pair[1].at) || stales.iter().any(|at| span.contains(at));
+                    assert!(
+                        marked,
+                        "subscriber {number} was not told that {query} was stale by {:?}",
+                        span.end()
+                    );
                 }
                 let falsely_fresh = results.iter().find(|taken| taken.fresh && taken.wait() > ms(2000));
                 assert!(falsely_fresh.is_none(), "subscriber {number}: {falsely_fresh:?}");

@@ -18,6 +18,8 @@ pub struct User {
     pub reading: bool,
     /// Whether the whole process is stopped.
     pub stopped: bool,
+    /// Whether it has always been running and reading.
+    pub attentive: bool,
     /// Its clock's reading at the genesis, and how many millionths it gains.
     pub origin: Duration,
     pub drift: f64,
@@ -58,6 +60,7 @@ impl User {
             subscriber,
             reading: true,
             stopped: false,
+            attentive: true,
             origin: ms(123_456),
             drift: 0.0,
             events: Vec::new(),
@@ -88,6 +91,7 @@ impl User {
     }
 
     pub fn drive(&mut self, relays: &[Relay], transit: &mut Transit) {
+        self.attentive &= self.reading && !self.stopped;
         if self.stopped {
             return;
         }
