@@ -228,6 +228,15 @@ fn a_held_nonce_does_not_taint_the_next_relay() {
 }
 
 #[test]
+fn a_held_nonce_does_not_spoil_a_good_bound() {
+    let mut network = served(1, &[VWAP]);
+    network.conduct(0).holds_nonces = ms(10_000);
+    network.run(120_000);
+    network.assert_well();
+    assert!(never_stale(&network) && network.relays[0].counts.nonces > 2);
+}
+
+#[test]
 fn a_relay_that_serves_but_holds_nonces_is_left_while_the_old_bound_lasts() {
     let mut network = served(2, &[VWAP]);
     network.conduct(0).holds_nonces = ms(1_000_000);
