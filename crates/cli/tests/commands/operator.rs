@@ -1,6 +1,7 @@
 //! The commands of a real deployment.
 
 use std::fs;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -88,6 +89,7 @@ fn a_dead_member_is_replaced_and_then_counts() {
     let (address, feed) = (ports.take().unwrap(), ports.take().unwrap());
     operate(network.dir(), &["members", "prepare", "--address", &address, "--feed", &feed]);
     let _joined = network.run(&["exchange", "--config", "exchange-3/node.toml"]);
+    wait_until("the new node listens", || TcpStream::connect(&address).is_ok());
     operate(network.dir(), &["members", "replace", "exchange-2", "exchange-3"]);
     network.kill(Node::Exchange(1)).unwrap();
     scene.wait_until_live();
