@@ -5,7 +5,6 @@ mod log;
 mod machine;
 mod network;
 mod recovery;
-mod segments;
 mod snapshots;
 mod types;
 

@@ -160,3 +160,42 @@ impl<'a> Survey<'a> {
         Some(Floor { ballot: Some(entry.leader_id), last: Some(entry) })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A round of five members, in which member N's log ends at index N.
+    fn round_without(silent: &[NodeId]) -> Round {
+        let members = Members { voters: (0..5).collect(), majority: 3, ..Members::default() };
+        let standing = |id| {
+            let (ballot, last) =
+                (Ballot { term: 9 - id, node_id: id }, LogId::new(Ballot { term: 1, node_id: 0 }, id));
+            let members = members.clone();
+            Standing {
+                boot: id,
+                ballot: Some(ballot),
+                last: Some(last),
+                whole: true,
+                leading: false,
+                members,
+            }
+        };
+        (0..5).filter(|id| !silent.contains(id)).map(|id| (id, standing(id))).collect()
+    }
+
+    #[test]
+    fn the_floor_is_the_highest_of_all_answers() {
+        let Floor { ballot, last } = floor(&round_without(&[]), &round_without(&[])).unwrap();
+        assert_eq!((ballot.unwrap().term, last.unwrap().index), (9, 4));
+    }
+
+    #[test]
+    fn every_voter_must_answer_twice_without_restarting() {
+        assert!(floor(&round_without(&[]), &round_without(&[4])).is_err());
+        assert!(floor(&round_without(&[4]), &round_without(&[])).is_err());
+        let mut restarted = round_without(&[]);
+        restarted.get_mut(&4).unwrap().boot += 1;
+        assert!(floor(&round_without(&[]), &restarted).is_err());
+    }
+}

@@ -60,6 +60,16 @@ fn the_only_copy_is_awaited<const N: usize>(older_disk: bool) {
     losers.iter().for_each(|id| cluster.wait_for_reason(*id, "no answer from exchange-0,"));
     cluster.assert_halted();
     assert!(losers.iter().all(|id| !cluster.status(*id).serving));
+
+    // The keeper answers, but cannot lead. The others now know what they lack, and must elect none of themselves.
+    cluster.isolate(&[keeper]);
+    cluster.restart(keeper);
+    *cluster.machines[&keeper].disk.lock() = Disk::SyncFails;
+    cluster.heal();
+    losers.iter().for_each(|id| cluster.wait_for_reason(*id, "catching up"));
+    cluster.assert_halted();
+    cluster.kill(&[keeper]);
+
     cluster.restart(keeper);
     assert_eq!(stream.ack().first_seq, 11);
     cluster.finish(15);

@@ -8,4 +8,5 @@ mod machine;
 mod model;
 mod operations;
 mod publishing;
+mod stored;
 mod witness;

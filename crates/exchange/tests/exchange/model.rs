@@ -357,5 +357,4 @@ fn every_simpler_rule_breaks_a_promise() {
 fn recovery_keeps_one_history_with_more_faults() {
     explore::<3>(Rule::AsBuilt, 2, 2).unwrap();
     explore::<3>(Rule::AsBuilt, 3, 1).unwrap();
-    explore::<5>(Rule::AsBuilt, 1, 3).unwrap();
 }

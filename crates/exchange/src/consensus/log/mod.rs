@@ -1,5 +1,9 @@
 //! The replicated log and the vote: held in memory, and written behind by one thread in order.
 
+mod segments;
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::ops::{Bound, RangeBounds};
@@ -13,8 +17,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use self::segments::{Record, Scan, Segments};
 use super::folder::Folder;
-use super::segments::{Record, Scan, Segments};
 use super::types::{Entry, LogId, Membership, Types, Vote, entry_bytes};
 use crate::halt::Halt;
 

@@ -12,8 +12,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::folder::Folder;
-use super::types::Entry;
+use crate::consensus::folder::Folder;
+use crate::consensus::types::Entry;
 
 /// A file is closed at this size. Space is freed a file at a time.
 const SEGMENT_BYTES: u64 = 32 << 20;
