@@ -48,8 +48,9 @@ A is the code before commit 41653b8. The other rows change its constants in `tim
   missed the target for a freeze. What tells the cases apart is that an overloaded relay has been delivering late, and a
   frozen one was on time until it stopped.
 - **Still a miss in the model:** a freeze with survivors at 75% load. No option came under 1.8 s. The chosen one is among the
-  worst there, because one-second queries reach their stale mark and then all probe. It was kept for its margin at 50%,
-  and because a relay must not be able to hold a subscriber until it is stale just by being slow.
+  worst there. It was kept for its margin at 50%, and because a relay must not be able to hold a subscriber until it is stale
+  just by being slow. The guess that queries turning stale drive this cascade was mostly wrong: probing sparingly
+  while the current relay lags cut the connections only to 34,856, left the p99 at 2,864 ms, and was dropped.
 
 ## On real processes
 
