@@ -112,14 +112,22 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     return this.#verifier.calls.is_fresh(result.epoch, this.#clock.now()) === 1;
   }
 
-  /** The place after the last result that was taken. Store it together with what was made of that result. */
-  cursor(): Cursor {
-    const places = Array.from(this.#places.values());
+  /**
+   * The place after the last result that was taken, or with `pending` just before that result.
+   *
+   * Until its first result a query has no place, and would start again at the present. So unless a result's effect
+   * and the cursor are stored in one step, store `cursor(result)` before acting on it.
+   */
+  cursor(pending?: Pick<Result, "query" | "epoch">): Cursor {
+    const places = Array.from(this.#places.values(), ({ query, next }) => ({
+      query: query.text,
+      next_epoch: query.id === pending?.query ? pending.epoch : (next ?? null),
+    }));
     return {
       version: CURSOR_VERSION,
       feed: this.#verifier.feedId,
       lowest_serial: this.#verifier.calls.lowest_serial(),
-      queries: places.map(({ query, next }) => ({ query: query.text, next_epoch: next ?? null })),
+      queries: places,
     };
   }
 

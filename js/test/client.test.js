@@ -83,6 +83,15 @@ test("a cursor resumes with no gap or repeat, here and in `watch`", async () => 
   await assertExact(cluster, TABLE, results);
 });
 
+test("a crash while the very first result is handled skips nothing", async () => {
+  const first = await Client.open(feed, [TABLE]);
+  const results = await takeResults(first, 1);
+  first.close();
+  const again = await Client.open(feed, [TABLE], { cursor: first.cursor(results[0]) });
+  assert.deepEqual((await takeResults(again, 1)).map(content), results.map(content));
+  again.close();
+});
+
 test("`from` names the first result by epoch or by time", async () => {
   const [result] = await cluster.watch(1, TABLE);
   assert.ok(result);
