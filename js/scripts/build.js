@@ -1,7 +1,7 @@
 // Builds dist/: the WebAssembly module, and the JavaScript with its types.
 
 import { execFileSync } from "node:child_process";
-import { readdirSync, rmSync } from "node:fs";
+import { copyFileSync, readdirSync, rmSync } from "node:fs";
 import { homedir } from "node:os";
 import { join, resolve } from "node:path";
 
@@ -23,6 +23,7 @@ run("cargo", ["build", "--release", ...cargo, "--target-dir", "wasm/target"], {
 
 rmSync("dist", { recursive: true, force: true });
 run("tsc", ["--project", "tsconfig.build.json"]);
+copyFileSync("../LICENSE", "dist/LICENSE");
 const features = ["bulk-memory", "sign-ext", "nontrapping-float-to-int"].map((name) => `--enable-${name}`);
 const built = `wasm/target/${TARGET}/release/tickproof_wasm.wasm`;
 run("wasm-opt", ["-Os", ...features, built, "--output", "dist/tickproof.wasm"]);
