@@ -39,6 +39,9 @@ struct Args {
     /// This many relays take the first slots, and later withhold every epoch
     #[arg(long, default_value_t = 0)]
     liars: usize,
+    /// Narrow each node's line to this many bytes a second, and later clog it for half a second
+    #[arg(long)]
+    line: Option<u64>,
     /// The length of each phase
     #[arg(long, default_value_t = 3)]
     seconds: u64,
@@ -66,6 +69,7 @@ fn main() {
     let mut network = Network::new(NODES, args.relays, [limits, Limits::RELAY], market);
     thread::sleep(Duration::from_millis(200));
     let threads = threads_named("feed");
+    let lines = args.line.map(|bytes_per_s| network.front_exchange(Fault::Narrow(bytes_per_s)));
     for index in 0..args.relays {
         if index == args.liars && index > 0 {
             network.relays().for_each(|relay| relay.passes(&network.exchange, 2));
@@ -81,6 +85,11 @@ fn main() {
     };
     run.phase("joining");
     run.phase("steady");
+    if let Some(lines) = lines {
+        lines.iter().for_each(|line| line.clog(Duration::from_millis(500)));
+        ["lines clog", "after that", "later still"].into_iter().for_each(|name| run.phase(name));
+        return;
+    }
     if args.liars > 0 {
         (0..args.liars).for_each(|index| run.network.proxy(index).set(Fault::Withhold));
         ["liars withhold", "after that", "later still"].into_iter().for_each(|name| run.phase(name));

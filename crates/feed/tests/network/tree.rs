@@ -1,5 +1,8 @@
 //! Relays that have only the feed file, and arrange themselves.
 
+use std::time::Duration;
+
+use tickproof_core::codec::Encoded;
 use tickproof_feed::Limits;
 
 use crate::rig::{Fault, Market, Network, eventually};
@@ -49,6 +52,22 @@ fn liars_that_hold_every_slot_cannot_cut_off_an_honest_relay() {
     }
     assert!((0..8).any(|index| network.proxy(index).spoiled() > 0));
     eventually("an honest relay has won a slot", || network.at_depth(1).iter().any(|index| *index >= 8));
+}
+
+#[test]
+fn a_hiccup_does_not_leave_every_relay_pulling_through_the_exchanges_narrow_line() {
+    let mut network = network(16);
+    network.exchange.advance(1);
+    // Room for five copies at each node: its two slots, and not the eight relays that would be its share.
+    let lines = network.front_exchange(Fault::Narrow(
+        5 * 10 * network.exchange.view().latest().unwrap().to_bytes().len() as u64,
+    ));
+    (0..16).for_each(|index| network.start(index, None));
+    settles(&network);
+    let pulled = network.exchange.total("pulled_bytes");
+    lines.iter().for_each(|line| line.clog(Duration::from_millis(500)));
+    eventually("relays pull", || network.exchange.total("pulled_bytes") > pulled);
+    settles(&network);
 }
 
 #[test]

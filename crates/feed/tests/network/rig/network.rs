@@ -34,6 +34,16 @@ impl Network {
         Self { exchange, relay_limits: limits[1], retention: market.retention, places: places.collect() }
     }
 
+    /// Has relays that start from now on reach the exchange through proxies.
+    pub fn front_exchange(&mut self, fault: Fault) -> Vec<Proxy> {
+        let front = |node: &mut String| {
+            let proxy = Proxy::new(node, fault);
+            node.clone_from(&proxy.address);
+            proxy
+        };
+        self.exchange.file.upstreams.iter_mut().map(front).collect()
+    }
+
     /// Starts a relay. With a `fault`, a proxy takes its listed port.
     pub fn start(&mut self, index: usize, fault: Option<Fault>) {
         let place = &mut self.places[index];

@@ -20,6 +20,8 @@ pub enum Fault {
     None,
     /// Everything comes this much later.
     Delay(Duration),
+    /// Epochs to all followers queue for one line of this many bytes a second.
+    Narrow(u64),
     /// Nothing comes, and nothing closes.
     Freeze,
     /// Epochs, files and checkpoints have a changed byte.
@@ -41,6 +43,8 @@ pub struct Proxy {
 struct State {
     fault: Mutex<Fault>,
     spoiled: AtomicUsize,
+    /// When the narrow line is free.
+    free_at: Mutex<Instant>,
 }
 
 impl Proxy {
@@ -50,7 +54,8 @@ impl Proxy {
 
     pub fn on(listener: TcpListener, target: &str, fault: Fault) -> Self {
         let address = listener.local_addr().unwrap().to_string();
-        let state = Arc::new(State { fault: fault.into(), spoiled: 0.into() });
+        let state =
+            Arc::new(State { fault: fault.into(), spoiled: 0.into(), free_at: Instant::now().into() });
         let (background, shared, target) =
             (Background::start("proxy").unwrap(), state.clone(), target.to_owned());
         listener.set_nonblocking(true).unwrap();
@@ -67,9 +72,23 @@ impl Proxy {
         *self.state.fault.lock() = fault;
     }
 
+    /// Keeps the narrow line busy for `time`.
+    pub fn clog(&self, time: Duration) {
+        self.state.queue(time);
+    }
+
     /// Frames that a fault has hit.
     pub fn spoiled(&self) -> usize {
         self.state.spoiled.load(Relaxed)
+    }
+}
+
+impl State {
+    /// Takes the narrow line for `time`, and returns how long from now that ends.
+    fn queue(&self, time: Duration) -> Duration {
+        let (mut free_at, now) = (self.free_at.lock(), Instant::now());
+        *free_at = now.max(*free_at) + time;
+        *free_at - now
     }
 }
 
@@ -83,7 +102,13 @@ async fn carry(mut near: TcpStream, target: String, state: Arc<State>) -> io::Re
         loop {
             let frame = wire::read_frame(&mut replies, usize::MAX).await?;
             let fault = *state.fault.lock();
-            let delay = if let Fault::Delay(delay) = fault { delay } else { Duration::ZERO };
+            let delay = match fault {
+                Fault::Delay(delay) => delay,
+                Fault::Narrow(bytes_per_s) if matches!(Reply::decode(&frame), Ok(Reply::Epoch(..))) => {
+                    state.queue(Duration::from_secs_f64(frame.len() as f64 / bytes_per_s as f64))
+                }
+                _ => Duration::ZERO,
+            };
             let sent = spoil(&frame, fault);
             state.spoiled.fetch_add((sent.as_ref() != Some(&frame) || !delay.is_zero()).into(), Relaxed);
             let _ = sent.map(|frame| line.send((Instant::now() + delay, frame)));
