@@ -130,7 +130,7 @@ impl Run {
         let (epochs, after, seconds) = (from..exchange.view().end(), counts(), start.elapsed().as_secs_f64());
         let [sent, notices, cpu, roots] = [0, 1, 2, 3].map(|index| (after[index] - before[index]) / seconds);
         self.next_epoch.set(epochs.end);
-        relays().for_each(|relay| relay.passes(exchange, 0));
+        relays().for_each(|relay| relay.reaches(epochs.end));
         let mut delays = Vec::new();
         for relay in relays() {
             let seen = relay.seen.lock().epochs.clone();

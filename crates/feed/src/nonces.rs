@@ -146,9 +146,9 @@ impl Batcher {
         departures
     }
 
-    /// Has every root in flight leave again, because the way that they took is gone.
-    pub fn lose_all(&self) {
-        self.state.lock().flights.values_mut().for_each(|flight| flight.left = None);
+    /// Has a root leave again, because the way that it took is gone.
+    pub fn lose(&self, root: &Nonce) {
+        self.state.lock().flights.entry(*root).and_modify(|flight| flight.left = None);
     }
 
     /// Whether `root` waits for an answer.

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::link::LinkId;
 use super::parent::Parent;
-use super::sources::{Source, Sources};
+use super::sources::{ADRIFT, Source, Sources};
 
 /// Links to peers: a parent, and two to compare it with and to fall back on.
 const PEERS: usize = 3;
@@ -27,6 +27,8 @@ const PEER_PAUSE: Duration = Duration::from_secs(3);
 const HEAD_START: Duration = Duration::from_millis(50);
 /// How long a peer has to say where it stands.
 const GREETING_TIME: Duration = Duration::from_millis(500);
+/// How long one that has a parent has to catch up.
+const CATCH_UP_TIME: Duration = Duration::from_secs(3);
 /// How often one peer is swapped for another: without a parent, and when a nearer one may exist.
 const SEARCH_EVERY: Duration = Duration::from_millis(50);
 const IMPROVE_EVERY: Duration = Duration::from_secs(1);
@@ -115,7 +117,8 @@ impl Dialer {
     ) -> Option<LinkId> {
         let peers = || sources.iter().filter(|(id, source)| !source.anchor && Some(*id) != busy);
         let useless = |(id, source): &(LinkId, &Source)| {
-            let mute = !sources.is_current(source) && now >= source.opened_at + GREETING_TIME;
+            let grace = if source.depth() < ADRIFT { CATCH_UP_TIME } else { GREETING_TIME };
+            let mute = !sources.is_current(source) && now >= source.opened_at + grace;
             let idle = mute || sources.is_shunned(&source.address, now) || !needs_peers(sources, parent);
             !self.listed.contains(&source.address) || idle && !parent.involves(*id)
         };
@@ -127,7 +130,11 @@ impl Dialer {
             return None;
         }
         self.swapped_at = now;
-        let settled = peers().filter(|(id, source)| source.standing.is_some() && !parent.involves(*id));
+        // A peer with a parent that is catching up may be what this relay catches up from.
+        let known = |source: &Source| {
+            sources.is_current(source) || source.standing.is_some() && source.depth() == ADRIFT
+        };
+        let settled = peers().filter(|(id, source)| known(source) && !parent.involves(*id));
         let (id, worst) = settled.max_by_key(|(_, source)| (source.depth(), now - source.opened_at))?;
         let better_exists = match depth {
             None => self.listed.iter().any(|relay| self.suits(relay, sources, now)),

@@ -129,7 +129,7 @@ impl Driver {
         // Replaying from far behind is the way only while no checkpoint is to be had.
         if !far_behind || self.may_jump_at.is_some_and(|at| at > now) {
             let gap = self.intake.gap(progress.rebuilt());
-            pull_at = match self.puller.step(&mut self.sources, self.parent.link, gap, now) {
+            pull_at = match self.puller.step(&self.sources, self.parent.link, gap, now) {
                 Step::Idle => None,
                 Step::WaitUntil(at) => Some(at),
                 Step::Pulled(deadline) => {
@@ -338,6 +338,7 @@ impl Driver {
             if time.delegation.serial != head.serial || !time.delegation.covers(head.epoch) {
                 return Err(Rejection::UnknownKey(head.serial));
             }
+            self.upward.answered(&time.root);
             nonces.answer(&time.root, time.delegation, time.proof);
         }
         Ok(())

@@ -3,7 +3,7 @@
 //! Lateness is measured from another source's announcement of the same epoch, not from a clock. So a parent
 //! that is dead, frozen, lying or merely slow is caught alike, and an exchange that pauses sets nothing off.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tickproof_core::Epoch;
@@ -25,8 +25,15 @@ const PULL_PATIENCE: Duration = Duration::from_millis(50);
 const BYTES_PER_S: f64 = 12e6;
 /// The most time allowed for one epoch's bytes, since their announced number is unsigned.
 const MAX_BYTES_TIME: Duration = Duration::from_millis(120);
-/// How long a source that lacked an epoch, or sat on a pull, is not asked again.
+/// How long a source that lacked an epoch is not asked again.
 const DECLINE_PAUSE: Duration = Duration::from_millis(200);
+/// The same for one that sits on a pull, whose answer is most likely on its way.
+const OVERDUE_PAUSE: Duration = Duration::from_secs(1);
+/// The most that slow anchors add to the wait for each, and how quickly that is forgotten.
+const MAX_SLACK: Duration = Duration::from_secs(1);
+const SLACK_HALF_LIFE: Duration = Duration::from_secs(1);
+/// A relay further behind than this is catching up.
+const LIVE_EPOCHS: u64 = 3;
 /// Epochs in one pull.
 const MAX_PULL_EPOCHS: u64 = 32;
 
@@ -35,10 +42,14 @@ pub(super) struct Puller {
     /// The length of the last epoch taken.
     last_bytes: u64,
     pending: Option<Pending>,
+    /// When the last epoch came.
+    took_at: Instant,
+    /// See [`Self::slack`]: its value, and when it had it.
+    slack: (Duration, Instant),
     /// After a pull has failed, the next goes to an anchor.
     failed: bool,
-    /// Those that have sat on a pull since the last epoch came.
-    overdue: BTreeSet<LinkId>,
+    /// Those that have sat on a pull since the last epoch came, and when that was noticed.
+    overdue: BTreeMap<LinkId, Instant>,
     /// Since when every epoch has had to be pulled from an anchor.
     pub unfed_since: Option<Instant>,
 }
@@ -47,6 +58,8 @@ struct Pending {
     link: LinkId,
     to: Epoch,
     deadline: Instant,
+    /// When an anchor was asked, until the first epoch comes.
+    timed_from: Option<Instant>,
 }
 
 /// The epochs that a relay lacks and has room for.
@@ -69,14 +82,32 @@ fn time_for(bytes: u64) -> Duration {
 
 impl Puller {
     pub fn new() -> Self {
-        let jitter = ANCHOR_JITTER.mul_f64(rand::random());
+        let (jitter, now) = (ANCHOR_JITTER.mul_f64(rand::random()), Instant::now());
         Self {
             jitter,
             last_bytes: 0,
             pending: None,
+            took_at: now,
+            slack: (Duration::ZERO, now),
             failed: false,
-            overdue: BTreeSet::new(),
+            overdue: BTreeMap::new(),
             unfed_since: None,
+        }
+    }
+
+    /// Twice the time that anchors have lately taken to answer.
+    ///
+    /// A slow answer means that the exchange's line is full, so that the parent's copy is slow too. Waiting longer
+    /// then is what lets the line clear. Otherwise every relay would find every epoch late, and pull for ever.
+    fn slack(&self, now: Instant) -> Duration {
+        let (slack, at) = self.slack;
+        slack.mul_f64((-(now - at).div_duration_f64(SLACK_HALF_LIFE)).exp2())
+    }
+
+    /// Notes how long the pending pull has taken, if it is an anchor's.
+    fn time_anchor(&mut self, now: Instant) {
+        if let Some(asked_at) = self.pending.as_mut().and_then(|pending| pending.timed_from.take()) {
+            self.slack = (self.slack(now).max(2 * (now - asked_at)).min(MAX_SLACK), now);
         }
     }
 
@@ -88,16 +119,17 @@ impl Puller {
     /// Notes that `link` was first with an epoch of `bytes`.
     pub fn took(&mut self, sources: &mut Sources, link: LinkId, bytes: usize, now: Instant) {
         // Missing a deadline may be this relay's own fault. Being overtaken as well is not.
-        for overtaken in std::mem::take(&mut self.overdue).into_iter().filter(|overdue| *overdue != link) {
+        for overtaken in std::mem::take(&mut self.overdue).into_keys().filter(|overdue| *overdue != link) {
             sources.shun(overtaken, now);
         }
         let anchor = sources.links.get(&link).is_some_and(|source| source.anchor);
-        self.last_bytes = bytes as u64;
-        self.failed = false;
+        (self.last_bytes, self.took_at, self.failed) = (bytes as u64, now, false);
+        self.time_anchor(now);
+        let slack = if anchor { self.slack(now) } else { Duration::ZERO };
         let pull = self.pending.as_mut().filter(|pending| pending.link == link);
         self.unfed_since = (pull.is_some() && anchor).then(|| self.unfed_since.unwrap_or(now));
         if let Some(pending) = pull {
-            pending.deadline += time_for(self.last_bytes);
+            pending.deadline = (pending.deadline + time_for(self.last_bytes)).max(now + slack);
         }
     }
 
@@ -107,25 +139,27 @@ impl Puller {
     }
 
     /// Asks for the start of `gap` if it is time to.
-    pub fn step(&mut self, sources: &mut Sources, parent: Option<LinkId>, gap: Gap, now: Instant) -> Step {
-        if let Some(pending) = self.pending.take().filter(|pending| pending.to > gap.from) {
-            if now < pending.deadline {
-                return Step::WaitUntil(self.pending.insert(pending).deadline);
+    pub fn step(&mut self, sources: &Sources, parent: Option<LinkId>, gap: Gap, now: Instant) -> Step {
+        self.pending.take_if(|pending| pending.to <= gap.from);
+        if let Some(Pending { link, deadline, .. }) = self.pending {
+            if now < deadline {
+                return Step::WaitUntil(deadline);
             }
-            self.failed = true;
-            if let Some(source) = sources.links.get_mut(&pending.link) {
-                source.declined_at = Some(now);
-                self.overdue.insert(pending.link);
-            }
+            self.time_anchor(now);
+            (self.pending, self.failed) = (None, true);
+            self.overdue.insert(link, now);
         }
-        self.overdue.retain(|link| sources.links.contains_key(link));
+        self.overdue.retain(|link, _| sources.links.contains_key(link));
         if gap.from >= gap.to {
             return Step::Idle;
         }
         let sizes = sources.iter().filter(|(_, source)| source.anchor);
         let bytes = sizes.filter_map(|(_, source)| source.announced(gap.from)).map(|word| word.bytes).min();
         let bytes_time = time_for(bytes.unwrap_or(self.last_bytes));
-        let due = |(id, source)| Some((self.due(sources, source, parent, gap.from, bytes_time, now)?, id));
+        let due = |(id, source)| {
+            let due = self.due(sources, source, parent, gap.from, bytes_time, now)?;
+            Some((self.overdue.get(&id).map_or(due, |at| due.max(*at + OVERDUE_PAUSE)), id))
+        };
         let mut candidates: Vec<(Instant, LinkId)> = sources.iter().filter_map(due).collect();
         let Some(&(first_due, _)) = candidates.iter().min() else { return Step::Idle };
         candidates.retain(|(due, _)| *due <= now);
@@ -144,8 +178,9 @@ impl Puller {
         let source = &sources.links[&link];
         let to = gap.to.min(source.end()).min(Epoch(gap.from.0 + MAX_PULL_EPOCHS));
         source.link.send(Request::Want { from: gap.from, to });
-        let deadline = now + PULL_PATIENCE + source.round_trip + bytes_time;
-        self.pending = Some(Pending { link, to, deadline });
+        let slack = if source.anchor { self.slack(now) } else { Duration::ZERO };
+        let deadline = now + PULL_PATIENCE + source.round_trip + bytes_time + slack;
+        self.pending = Some(Pending { link, to, deadline, timed_from: source.anchor.then_some(now) });
         Step::Pulled(deadline)
     }
 
@@ -167,16 +202,19 @@ impl Puller {
         let parent = parent.and_then(|id| sources.links.get(&id));
         let push_coming = parent.is_some_and(|parent| parent.end() <= epoch);
         let will_have_it = |(_, peer): (LinkId, &Source)| {
-            let fed = peer.depth() < ADRIFT && sources.is_current(peer);
+            let fed = peer.standing.is_none() || peer.depth() < ADRIFT;
             !peer.anchor && fed && peer.end() <= epoch && !sources.is_shunned(&peer.address, now)
         };
         let patience = match source.anchor {
             true if push_coming || sources.iter().any(will_have_it) => {
-                ANCHOR_PATIENCE + self.jitter + bytes_time
+                ANCHOR_PATIENCE + self.jitter + bytes_time + self.slack(now)
             }
             false if push_coming => PEER_PATIENCE + bytes_time,
             _ => Duration::ZERO,
         };
-        Some(source.declined_at.map_or(announced_at, |at| at + DECLINE_PAUSE).max(announced_at + patience))
+        // While many catch up at once, each old epoch gives the peers their chance anew.
+        let catching_up = source.anchor && source.end().0 > epoch.0 + LIVE_EPOCHS;
+        let from = if catching_up { announced_at.max(self.took_at) } else { announced_at };
+        Some(source.declined_at.map_or(from, |at| at + DECLINE_PAUSE).max(from + patience))
     }
 }

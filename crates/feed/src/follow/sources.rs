@@ -16,12 +16,12 @@ const MAX_ANNOUNCEMENTS: usize = 16;
 pub(super) const ADRIFT: u8 = 8;
 /// The longest round trip allowed for, since a source can make it seem longer.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// How long a source is passed over after its first fault. Each further fault doubles that.
-const FIRST_SHUN: Duration = Duration::from_secs(2);
-/// The longest for a peer, and how long good conduct takes to clear its record.
-const LONGEST_SHUN: Duration = Duration::from_secs(300);
-/// The longest for an anchor, of which there are few.
-const LONGEST_ANCHOR_SHUN: Duration = Duration::from_secs(16);
+/// How long a peer is passed over after its first fault, and at most. Each further fault doubles the time.
+const PEER_SHUN: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(300)];
+/// The same for an anchor, of which there are few.
+const ANCHOR_SHUN: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(16)];
+/// How long good conduct takes to clear a record.
+const PARDON: Duration = Duration::from_secs(300);
 
 pub(super) struct Source {
     pub address: Arc<str>,
@@ -35,7 +35,7 @@ pub(super) struct Source {
     /// Half the time that connecting and greeting took.
     pub round_trip: Duration,
     pub standing: Option<Standing>,
-    /// When it last declined a request for a slot or an epoch.
+    /// When it last lacked an epoch that it had announced.
     pub declined_at: Option<Instant>,
     /// The serial of the newest relay list sent to it.
     pub list_sent: u64,
@@ -137,12 +137,12 @@ impl Sources {
 
     /// Passes a source over for a while, unless that is so already.
     pub fn shun(&mut self, id: LinkId, now: Instant) {
-        self.shunned.retain(|_, (until, _)| *until + LONGEST_SHUN > now);
+        self.shunned.retain(|_, (until, _)| *until + PARDON > now);
         let Some(source) = self.links.get(&id).filter(|source| !self.is_shunned(&source.address, now)) else {
             return;
         };
-        let longest = if source.anchor { LONGEST_ANCHOR_SHUN } else { LONGEST_SHUN };
-        let time = self.shunned.get(&source.address).map_or(FIRST_SHUN, |(_, last)| (*last * 2).min(longest));
+        let [first, longest] = if source.anchor { ANCHOR_SHUN } else { PEER_SHUN };
+        let time = self.shunned.get(&source.address).map_or(first, |(_, last)| (*last * 2).min(longest));
         self.shunned.insert(source.address.clone(), (now + time, time));
     }
 }

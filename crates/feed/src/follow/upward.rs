@@ -1,7 +1,9 @@
 //! Sends nonce roots towards the exchange: through the parent, or round it if it loses them.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
+use tickproof_core::Nonce;
 use tokio::time::Instant;
 
 use super::link::LinkId;
@@ -13,17 +15,15 @@ use crate::wire::Request;
 const PARENT_GAP: Duration = Duration::from_millis(10);
 /// The same straight to an anchor, where all relays could be doing it at once.
 const BYPASS_GAP: Duration = Duration::from_millis(50);
-/// How long a way that lost a root is avoided.
+/// How long a link that lost a root is avoided.
 const AVOID: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Upward {
-    /// The link that the last root took.
-    way: Option<LinkId>,
-    /// Links that lost a root, and when.
-    lossy: Vec<(LinkId, Instant)>,
-    /// Whether the roots that leave again do so because their link closed.
-    closed: bool,
+    /// The link that each unanswered root last took.
+    ways: HashMap<Nonce, LinkId>,
+    /// When each link last lost a root.
+    lossy: HashMap<LinkId, Instant>,
 }
 
 impl Upward {
@@ -35,38 +35,41 @@ impl Upward {
         parent: Option<LinkId>,
         now: Instant,
     ) -> Option<Instant> {
-        self.lossy.retain(|(_, at)| now < *at + AVOID);
-        let mut way = self.choose(sources, parent)?;
+        self.lossy.retain(|_, at| now < *at + AVOID);
+        let way = self.choose(sources, parent, true)?;
         let gap = if Some(way) == parent { PARENT_GAP } else { BYPASS_GAP };
         let roots = shared.nonces.depart(now, sources.end(), gap, &shared.meters);
-        if !std::mem::take(&mut self.closed) && !roots.lost.is_empty() {
-            self.lossy.retain(|(link, _)| Some(*link) != self.way);
-            self.lossy.extend(self.way.map(|link| (link, now)));
-            way = self.choose(sources, parent)?;
+        if !roots.lost.is_empty() {
+            self.lossy.extend(roots.lost.iter().filter_map(|root| Some((*self.ways.get(root)?, now))));
+            // A root that has waited once is not trusted to another relay.
+            self.send(sources, self.choose(sources, parent, false).unwrap_or(way), roots.lost);
         }
-        let all: Vec<_> = roots.new.into_iter().chain(roots.lost).collect();
-        if !all.is_empty() {
-            sources.send(way, Request::Nonces(all));
-            self.way = Some(way);
+        if let Some(root) = roots.new {
+            self.send(sources, self.choose(sources, parent, true).unwrap_or(way), vec![root]);
         }
         roots.next
     }
 
-    pub fn closed(&mut self, shared: &Shared, link: LinkId) {
-        if self.way.take_if(|way| *way == link).is_some() {
-            shared.nonces.lose_all();
-            self.closed = true;
-        }
+    pub fn answered(&mut self, root: &Nonce) {
+        self.ways.remove(root);
     }
 
-    /// The parent or an anchor: one that keeps up, and that has gone longest without losing a root.
-    fn choose(&self, sources: &Sources, parent: Option<LinkId>) -> Option<LinkId> {
-        let ways = sources
-            .iter()
-            .filter(|(id, source)| source.standing.is_some() && (source.anchor || Some(*id) == parent));
-        let lost_at = |id| self.lossy.iter().find(|(link, _)| *link == id).map(|(_, at)| *at);
+    pub fn closed(&mut self, shared: &Shared, link: LinkId) {
+        self.ways.extract_if(|_, way| *way == link).for_each(|(root, _)| shared.nonces.lose(&root));
+    }
+
+    fn send(&mut self, sources: &Sources, way: LinkId, roots: Vec<Nonce>) {
+        self.ways.extend(roots.iter().map(|root| (*root, way)));
+        sources.send(way, Request::Nonces(roots));
+    }
+
+    /// An anchor, or with `peer_too` any parent: one that keeps up, and has gone longest without losing a root.
+    fn choose(&self, sources: &Sources, parent: Option<LinkId>, peer_too: bool) -> Option<LinkId> {
+        let ways = sources.iter().filter(|(id, source)| {
+            source.standing.is_some() && (source.anchor || peer_too && Some(*id) == parent)
+        });
         let best = ways.min_by_key(|(id, source)| {
-            (!sources.is_current(source), lost_at(*id), Some(*id) != parent, source.luck)
+            (!sources.is_current(source), self.lossy.get(id), Some(*id) != parent, source.luck)
         });
         best.map(|(id, _)| id)
     }

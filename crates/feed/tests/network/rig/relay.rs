@@ -74,9 +74,14 @@ impl Relay {
     /// Waits until it has rebuilt `more` epochs beyond those that the exchange has signed so far.
     #[track_caller]
     pub fn passes(&self, exchange: &Exchange, more: u64) {
-        let end = exchange.view().end().0 + more;
+        self.reaches(Epoch(exchange.view().end().0 + more));
+    }
+
+    /// Waits until it has rebuilt the epochs before `end`.
+    #[track_caller]
+    pub fn reaches(&self, end: Epoch) {
         eventually("the relay caught up", || {
-            self.seen.lock().view.as_ref().is_some_and(|view| view.end().0 >= end)
+            self.seen.lock().view.as_ref().is_some_and(|view| view.end() >= end)
         });
     }
 
