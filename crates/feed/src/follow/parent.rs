@@ -93,7 +93,10 @@ impl Parent {
     /// Notes that another source was first with an epoch that the parent owed, and shuns it if that is a habit.
     pub fn strike(&mut self, sources: &mut Sources, epoch_time: Duration, now: Instant) {
         self.strikes.retain(|at| now < *at + epoch_time * STRIKE_MEMORY_EPOCHS);
-        self.strikes.push_back(now);
+        // Epochs that come together are one delay.
+        if self.strikes.back().is_none_or(|last| now >= *last + epoch_time / 2) {
+            self.strikes.push_back(now);
+        }
         if let Some(link) = self.link.filter(|_| self.strikes.len() >= MAX_STRIKES) {
             sources.shun(link, now);
         }

@@ -42,6 +42,9 @@ pub(super) struct Puller {
     /// The length of the last epoch taken.
     last_bytes: u64,
     pending: Option<Pending>,
+    /// Epochs in the next pull from an anchor other than the parent. It doubles with each pull that is on time,
+    /// and falls to one otherwise, since every relay may be pulling at once.
+    window: u64,
     /// When the last epoch came.
     took_at: Instant,
     /// See [`Self::slack`]: its value, and when it had it.
@@ -56,8 +59,10 @@ pub(super) struct Puller {
 
 struct Pending {
     link: LinkId,
+    from: Epoch,
     to: Epoch,
     deadline: Instant,
+    anchor: bool,
     /// When an anchor was asked, until the first epoch comes.
     timed_from: Option<Instant>,
 }
@@ -87,6 +92,7 @@ impl Puller {
             jitter,
             last_bytes: 0,
             pending: None,
+            window: 1,
             took_at: now,
             slack: (Duration::ZERO, now),
             failed: false,
@@ -140,13 +146,17 @@ impl Puller {
 
     /// Asks for the start of `gap` if it is time to.
     pub fn step(&mut self, sources: &Sources, parent: Option<LinkId>, gap: Gap, now: Instant) -> Step {
-        self.pending.take_if(|pending| pending.to <= gap.from);
+        if let Some(done) = self.pending.take_if(|pending| pending.to <= gap.from)
+            && done.anchor
+        {
+            self.window = (2 * (done.to.0 - done.from.0)).min(MAX_PULL_EPOCHS);
+        }
         if let Some(Pending { link, deadline, .. }) = self.pending {
             if now < deadline {
                 return Step::WaitUntil(deadline);
             }
             self.time_anchor(now);
-            (self.pending, self.failed) = (None, true);
+            (self.pending, self.failed, self.window) = (None, true, 1);
             self.overdue.insert(link, now);
         }
         self.overdue.retain(|link, _| sources.links.contains_key(link));
@@ -176,11 +186,19 @@ impl Puller {
             return Step::WaitUntil(first_due);
         };
         let source = &sources.links[&link];
-        let to = gap.to.min(source.end()).min(Epoch(gap.from.0 + MAX_PULL_EPOCHS));
+        let most = if source.anchor && Some(link) != parent { self.window } else { MAX_PULL_EPOCHS };
+        let to = gap.to.min(source.end()).min(Epoch(gap.from.0 + most));
         source.link.send(Request::Want { from: gap.from, to });
         let slack = if source.anchor { self.slack(now) } else { Duration::ZERO };
         let deadline = now + PULL_PATIENCE + source.round_trip + bytes_time + slack;
-        self.pending = Some(Pending { link, to, deadline, timed_from: source.anchor.then_some(now) });
+        self.pending = Some(Pending {
+            link,
+            from: gap.from,
+            to,
+            deadline,
+            anchor: source.anchor,
+            timed_from: source.anchor.then_some(now),
+        });
         Step::Pulled(deadline)
     }
 
@@ -206,6 +224,7 @@ impl Puller {
             !peer.anchor && fed && peer.end() <= epoch && !sources.is_shunned(&peer.address, now)
         };
         let patience = match source.anchor {
+            _ if parent.is_some_and(|parent| parent.address == source.address) => Duration::ZERO,
             true if push_coming || sources.iter().any(will_have_it) => {
                 ANCHOR_PATIENCE + self.jitter + bytes_time + self.slack(now)
             }
