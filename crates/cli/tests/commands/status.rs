@@ -1,0 +1,70 @@
+//! `status` and `relays`.
+
+use serde_json::Value;
+use tickproof_lab::cluster::Node;
+
+use crate::support::{Network, wait_until};
+
+/// The output of `status --json`, once it has ended with `code`.
+fn status(network: &Network, args: &[&str], code: i32) -> Value {
+    network.run(&[&["status", "--json"], args].concat()).ends_with(code).events().remove(0)
+}
+
+fn relays_in(status: &Value) -> Vec<&str> {
+    let relays = status["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "relay");
+    relays.map(|node| node["address"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn status_shows_every_node_and_warns_of_a_dead_one_and_of_a_key_that_ends_soon() {
+    let network = Network::start(2);
+    let mut healthy = None;
+    wait_until("status finds nothing wrong", || {
+        let mut run = network.run(&["status", "--operator", "operator.toml"]);
+        run.wait_for_line("the last node is shown", |line| line.contains(&network.relay(1)));
+        wait_until("status ends", || !run.is_running());
+        healthy =
+            Some(run).filter(|run| !run.stdout().contains("WARNING") && !run.stdout().contains("warning"));
+        healthy.is_some()
+    });
+    let text = healthy.unwrap().succeeds().stdout();
+    assert_eq!((text.matches(" ok\n").count(), text.matches(" leader ").count()), (8, 1), "{text}");
+
+    network.run(&["keys", "rotate", "--operator", "operator.toml", "--days", "3"]).succeeds();
+    network.kill(Node::Relay(1)).unwrap();
+    wait_until("status warns of both", || {
+        let warnings = status(&network, &["--feed", "feed.toml"], 1)["warnings"].to_string();
+        warnings.contains("the feed halts in 3.0 days")
+            && warnings.contains(&format!("relay {}: no answer", network.relay(1)))
+    });
+}
+
+#[test]
+fn a_changed_relay_list_reaches_those_with_the_old_feed_file() {
+    let network = Network::start(2);
+    let (first, second) = (network.relay(0), network.relay(1));
+    std::fs::copy(network.feed_path(), network.dir().join("old.toml")).unwrap();
+    let relays = |action, relay| network.run(&["relays", action, "--operator", "operator.toml", relay]);
+    let listed = || {
+        std::fs::read_to_string(network.feed_path())
+            .unwrap()
+            .parse::<tickproof_core::FeedFile>()
+            .unwrap()
+            .relays
+    };
+
+    network.kill(Node::Exchange(0)).unwrap();
+    relays("remove", &first).succeeds();
+    assert_eq!(listed(), [second.as_str()]);
+    assert_eq!(relays_in(&status(&network, &["--feed", "old.toml"], 1)), [&second]);
+    relays("remove", &first).refuses("is not on the list");
+    relays("remove", &second).refuses("is the last relay");
+    relays("add", "no port").refuses("is not an address");
+    relays("add", &first).succeeds();
+    relays("add", &first).succeeds();
+    assert_eq!(relays_in(&status(&network, &["--feed", "old.toml"], 1)), [&second, &first]);
+
+    network.kill(Node::Exchange(1)).unwrap();
+    assert!(relays("remove", &first).ends_with(1).stderr().contains("nothing was changed"));
+    assert_eq!(listed(), [second.as_str(), &first]);
+}
