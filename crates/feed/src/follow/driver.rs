@@ -29,8 +29,12 @@ use crate::wire::{Refusal, Reply, Request, Time};
 const TICK: Duration = Duration::from_millis(25);
 /// A relay this far behind starts over from a checkpoint, and fetches the gap as files.
 const JUMP_BEYOND_EPOCHS: u64 = 4 * PAGE_EPOCHS;
-/// So does one that is behind and gets no epoch for this long, which is also the pause between tries.
+/// So does one that is behind and gets no epoch for this long, because its anchors lack the next one.
 const JUMP_AFTER: Duration = Duration::from_millis(500);
+/// Or for this long, for any reason.
+const JUMP_AT_LATEST: Duration = Duration::from_secs(5);
+/// The pause between searches for a checkpoint.
+const JUMP_PAUSE: Duration = Duration::from_millis(500);
 /// How long after an epoch was due the feed counts as stalled.
 const STALLED_AFTER: Duration = Duration::from_millis(125);
 
@@ -144,7 +148,10 @@ impl Driver {
         let depth = self.parent.source(&self.sources).map(|parent| parent.depth() + 1);
         shared.set_depth(depth.filter(|depth| *depth < ADRIFT));
         let nonces_at = self.upward.step(shared, &self.sources, self.parent.link, now);
-        if far_behind || self.stuck || now >= self.progressed_at + JUMP_AFTER {
+        let lacks =
+            |(_, source): (LinkId, &Source)| source.anchor && source.declined_at > Some(self.progressed_at);
+        let patience = if self.sources.iter().any(lacks) { JUMP_AFTER } else { JUMP_AT_LATEST };
+        if far_behind || self.stuck || now >= self.progressed_at + patience {
             self.seek_checkpoint(end, now);
         }
         [pull_at, nonces_at]
@@ -246,7 +253,7 @@ impl Driver {
             }
             Input::Stuck => self.stuck = true,
             Input::Jumped(view) => {
-                self.may_jump_at = Some(now + JUMP_AFTER);
+                self.may_jump_at = Some(now + JUMP_PAUSE);
                 if let Some(view) = view {
                     (self.stuck, self.progressed_at) = (false, now);
                     self.restart_at(&view);
@@ -309,7 +316,7 @@ impl Driver {
         let Some(source) = self.sources.links.get_mut(&link) else { return Ok(()) };
         source.announce(Announcement { end: epoch.next(), at: now, bytes: bytes.len() as u64 });
         if first {
-            self.puller.took(&mut self.sources, link, bytes.len(), now);
+            self.puller.took(&mut self.sources, link, self.parent.link, bytes.len(), now);
             let owed = self.parent.source(&self.sources).is_some_and(|parent| parent.end() <= epoch);
             if owed {
                 self.parent.strike(&mut self.sources, self.context.shared.epoch_time(), now);

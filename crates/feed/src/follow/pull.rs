@@ -4,6 +4,7 @@
 //! that is dead, frozen, lying or merely slow is caught alike, and an exchange that pauses sets nothing off.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tickproof_core::Epoch;
@@ -63,8 +64,8 @@ struct Pending {
     to: Epoch,
     deadline: Instant,
     anchor: bool,
-    /// When an anchor was asked, until the first epoch comes.
-    timed_from: Option<Instant>,
+    /// When an anchor with a clear line would answer. Taken when it does.
+    timely: Option<Range<Instant>>,
 }
 
 /// The epochs that a relay lacks and has room for.
@@ -101,7 +102,7 @@ impl Puller {
         }
     }
 
-    /// Twice the time that anchors have lately taken to answer.
+    /// At least twice the time that anchors have lately taken to answer, and doubled by each late answer.
     ///
     /// A slow answer means that the exchange's line is full, so that the parent's copy is slow too. Waiting longer
     /// then is what lets the line clear. Otherwise every relay would find every epoch late, and pull for ever.
@@ -112,8 +113,9 @@ impl Puller {
 
     /// Notes how long the pending pull has taken, if it is an anchor's.
     fn time_anchor(&mut self, now: Instant) {
-        if let Some(asked_at) = self.pending.as_mut().and_then(|pending| pending.timed_from.take()) {
-            self.slack = (self.slack(now).max(2 * (now - asked_at)).min(MAX_SLACK), now);
+        if let Some(timely) = self.pending.as_mut().and_then(|pending| pending.timely.take()) {
+            let slack = self.slack(now) * if now >= timely.end { 2 } else { 1 };
+            self.slack = (slack.max(2 * (now - timely.start)).min(MAX_SLACK), now);
         }
     }
 
@@ -123,10 +125,21 @@ impl Puller {
     }
 
     /// Notes that `link` was first with an epoch of `bytes`.
-    pub fn took(&mut self, sources: &mut Sources, link: LinkId, bytes: usize, now: Instant) {
+    pub fn took(
+        &mut self,
+        sources: &mut Sources,
+        link: LinkId,
+        parent: Option<LinkId>,
+        bytes: usize,
+        now: Instant,
+    ) {
         // Missing a deadline may be this relay's own fault. Being overtaken as well is not.
         for overtaken in std::mem::take(&mut self.overdue).into_keys().filter(|overdue| *overdue != link) {
-            sources.shun(overtaken, now);
+            // A busy anchor's free slot is still worth having.
+            if Some(overtaken) == parent || sources.links.get(&overtaken).is_some_and(|source| !source.anchor)
+            {
+                sources.shun(overtaken, now);
+            }
         }
         let anchor = sources.links.get(&link).is_some_and(|source| source.anchor);
         (self.last_bytes, self.took_at, self.failed) = (bytes as u64, now, false);
@@ -190,14 +203,15 @@ impl Puller {
         let to = gap.to.min(source.end()).min(Epoch(gap.from.0 + most));
         source.link.send(Request::Want { from: gap.from, to });
         let slack = if source.anchor { self.slack(now) } else { Duration::ZERO };
-        let deadline = now + PULL_PATIENCE + source.round_trip + bytes_time + slack;
+        let timely = now..now + PULL_PATIENCE + source.round_trip + bytes_time;
+        let deadline = timely.end + slack;
         self.pending = Some(Pending {
             link,
             from: gap.from,
             to,
             deadline,
             anchor: source.anchor,
-            timed_from: source.anchor.then_some(now),
+            timely: source.anchor.then_some(timely),
         });
         Step::Pulled(deadline)
     }
