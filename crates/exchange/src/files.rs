@@ -34,6 +34,8 @@ pub struct NodeFile {
     pub data_dir: PathBuf,
     /// Seconds after which it deletes trades; by default it never does.
     pub retention_s: Option<u64>,
+    /// Relays that it pushes whole epochs to, if not the default number.
+    pub feed_slots: Option<usize>,
     pub(crate) vault_key: Secret,
     /// What it binds, and where others reach it.
     pub addresses: NodeAddresses,
@@ -102,6 +104,7 @@ impl OperatorFile {
             id,
             data_dir: "data".into(),
             retention_s: self.retention_s,
+            feed_slots: None,
             vault_key: self.vault_key.clone(),
             addresses: addresses.clone(),
             feed,

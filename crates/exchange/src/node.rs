@@ -96,7 +96,7 @@ impl Node {
 
         let halt = Halt::default();
         let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
-        let (outlet, nonce_roots) = Outlet::start(&file.feed, data_dir)?;
+        let (outlet, nonce_roots) = Outlet::start(&file.feed, data_dir, file.feed_slots)?;
         let shared = Arc::new(Shared {
             id,
             feed,

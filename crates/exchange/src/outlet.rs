@@ -30,9 +30,14 @@ pub(crate) struct Outlet {
 
 impl Outlet {
     /// Returns the nonce roots that relays send, for [`forward_nonce_roots`].
-    pub(crate) fn start(feed: &FeedFile, data_dir: &Path) -> Result<(Self, mpsc::Receiver<Nonce>)> {
+    pub(crate) fn start(
+        feed: &FeedFile,
+        data_dir: &Path,
+        slots: Option<usize>,
+    ) -> Result<(Self, mpsc::Receiver<Nonce>)> {
         let (roots, roots_in) = mpsc::channel(WAITING_ROOTS);
-        let server = Server::start(feed, data_dir, Limits::EXCHANGE, move |root| _ = roots.try_send(root))?;
+        let limits = Limits { slots: slots.unwrap_or(Limits::EXCHANGE.slots), ..Limits::EXCHANGE };
+        let server = Server::start(feed, data_dir, limits, move |root| _ = roots.try_send(root))?;
         Ok((Self { server, filler: Mutex::default(), serving: AtomicBool::new(false) }, roots_in))
     }
 

@@ -10,6 +10,7 @@ mod follow;
 mod limits;
 mod meters;
 mod nonces;
+mod pace;
 mod report;
 mod roster;
 mod server;

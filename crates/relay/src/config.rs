@@ -17,6 +17,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// Where to take the feed from. If empty, the exchange and the listed relays.
     pub upstreams: Vec<String>,
+    /// Other relays that it passes whole epochs on to.
+    pub feed_slots: usize,
     /// How long single trades are kept: by default the longest window that needs them, and 15 minutes to resume.
     pub keep_trades: Duration,
     /// How long summaries are kept: by default the longest window of all, and an hour to resume.
@@ -80,6 +82,7 @@ impl Config {
             feed,
             dir,
             upstreams: Vec::new(),
+            feed_slots: tickproof_feed::Limits::RELAY.slots,
             keep_trades: Duration::from_secs(75 * 60),
             keep_summaries: Duration::from_secs(25 * 3600),
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(4),

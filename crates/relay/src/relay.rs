@@ -153,6 +153,7 @@ fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
     let following = tickproof_feed::Config {
         retention: config.retention(),
         upstreams: config.upstreams.clone(),
+        limits: tickproof_feed::Limits { slots: config.feed_slots, ..tickproof_feed::Limits::RELAY },
         ..tickproof_feed::Config::new(config.feed.clone(), config.dir.clone(), port)
     };
     let shared = shared.clone();

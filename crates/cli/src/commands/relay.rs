@@ -27,6 +27,9 @@ pub struct Args {
     /// Take the feed only from these nodes [default: the exchange and the listed relays]
     #[arg(long, value_name = "ADDR")]
     upstream: Vec<String>,
+    /// Pass the feed on to at most this many other relays [default: 10]
+    #[arg(long, value_name = "N")]
+    feed_slots: Option<usize>,
     /// Serve /metrics, /healthz and /readyz here
     #[arg(long, value_name = "ADDR")]
     metrics: Option<String>,
@@ -76,6 +79,7 @@ impl Args {
     pub fn config(&self) -> Result<Config> {
         let mut config = Config::new(tickproof_client::load_feed(&self.feed)?, self.dir.clone());
         config.upstreams = self.upstream.clone();
+        config.feed_slots = self.feed_slots.unwrap_or(config.feed_slots);
         config.keep_trades = self.keep_trades.unwrap_or(config.keep_trades);
         config.keep_summaries = self.keep_summaries.unwrap_or(config.keep_summaries);
         config.threads = self.threads.map_or(config.threads, usize::from);

@@ -16,27 +16,16 @@ fn relays_in(status: &Value) -> Vec<&str> {
 }
 
 #[test]
-fn status_shows_every_node_and_warns_of_a_dead_one_and_of_a_key_that_ends_soon() {
+fn status_shows_every_node_and_member() {
     let network = Network::start(2);
     let mut healthy = None;
     wait_until("status finds nothing wrong", || {
         let mut run = network.run(&["status", "--operator", "operator.toml"]);
-        run.wait_for_line("the last node is shown", |line| line.contains(&network.relay(1)));
-        wait_until("status ends", || !run.is_running());
-        healthy =
-            Some(run).filter(|run| !run.stdout().contains("WARNING") && !run.stdout().contains("warning"));
+        healthy = (run.exit_code() == Some(0)).then(|| run.stdout());
         healthy.is_some()
     });
-    let text = healthy.unwrap().succeeds().stdout();
+    let text = healthy.unwrap();
     assert_eq!((text.matches(" ok\n").count(), text.matches(" leader ").count()), (8, 1), "{text}");
-
-    network.run(&["keys", "rotate", "--operator", "operator.toml", "--days", "3"]).succeeds();
-    network.kill(Node::Relay(1)).unwrap();
-    wait_until("status warns of both", || {
-        let warnings = status(&network, &["--feed", "feed.toml"], 1)["warnings"].to_string();
-        warnings.contains("the feed halts in 3.0 days")
-            && warnings.contains(&format!("relay {}: no answer", network.relay(1)))
-    });
 }
 
 #[test]

@@ -283,6 +283,7 @@ impl Driver {
                     self.context.shared.meters.parent_changes.add(1);
                 }
             }
+            Reply::Have(have) if have.head.head.epoch < source.end() => {}
             Reply::Have(have) => {
                 self.keyring.admit(&have.delegation)?;
                 let end = self.keyring.verify(&have.head)?.epoch().next();
@@ -317,8 +318,7 @@ impl Driver {
         source.announce(Announcement { end: epoch.next(), at: now, bytes: bytes.len() as u64 });
         if first {
             self.puller.took(&mut self.sources, link, self.parent.link, bytes.len(), now);
-            let owed = self.parent.source(&self.sources).is_some_and(|parent| parent.end() <= epoch);
-            if owed {
+            if self.parent.link != Some(link) && self.parent.owes(&self.sources, epoch) {
                 self.parent.strike(&mut self.sources, self.context.shared.epoch_time(), now);
             }
         }

@@ -10,10 +10,15 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 use super::driver::Input;
+use crate::pace::Pace;
 use crate::wire::{self, Hello, Request};
 
 /// Requests waiting for the socket. A source that takes none is soon left, so more are dropped.
 const MAX_QUEUED_REQUESTS: usize = 128;
+/// Frames read from one source, so that a flood of genuine ones cannot take the thread.
+const MAX_FRAMES_PER_S: u64 = 4000;
+/// A frame counts once more for each so many bytes, which allows 256 MiB a second.
+const FRAME_BYTES: usize = 64 << 10;
 /// An idle link says that it is alive this often.
 const PING_EVERY: Duration = Duration::from_secs(1);
 
@@ -58,12 +63,14 @@ async fn carry(
     let (reader, mut writer) = wire::connect(address, hello).await?.into_split();
     let read = async {
         let mut reader = BufReader::new(reader);
-        while inputs
-            .send(Input::Frame(id, wire::read_frame(&mut reader, wire::MAX_LINK_BYTES).await?))
-            .await
-            .is_ok()
-        {}
-        Ok(())
+        let pace = Pace::new(MAX_FRAMES_PER_S);
+        loop {
+            let frame = wire::read_frame(&mut reader, wire::MAX_LINK_BYTES).await?;
+            pace.pass(1 + frame.len() / FRAME_BYTES).await;
+            if inputs.send(Input::Frame(id, frame)).await.is_err() {
+                return Ok(());
+            }
+        }
     };
     let write = async {
         while let Some(request) = timeout(PING_EVERY, queued.recv()).await.unwrap_or(Some(Request::Ping)) {

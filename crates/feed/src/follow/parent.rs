@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tickproof_core::Epoch;
 use tokio::time::Instant;
 
 use super::link::LinkId;
+use super::pull::LIVE_EPOCHS;
 use super::sources::{ADRIFT, Source, Sources};
 use crate::server::Shared;
 use crate::wire::Request;
@@ -23,6 +25,8 @@ const URGENT_AFTER: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Parent {
     pub link: Option<LinkId>,
+    /// The first epoch that it had not announced when it gave the slot.
+    owes_from: Epoch,
     strikes: VecDeque<Instant>,
     asked: Option<(LinkId, Instant)>,
     refused: Vec<(LinkId, Instant)>,
@@ -32,6 +36,12 @@ pub(super) struct Parent {
 impl Parent {
     pub fn source<'a>(&self, sources: &'a Sources) -> Option<&'a Source> {
         sources.links.get(&self.link?)
+    }
+
+    /// Whether the parent should have pushed `epoch`. One that is far past it may have, in a burst that found no room.
+    pub fn owes(&self, sources: &Sources, epoch: Epoch) -> bool {
+        epoch >= self.owes_from
+            && self.source(sources).is_some_and(|parent| parent.end().0 <= epoch.0 + LIVE_EPOCHS)
     }
 
     /// Whether `link` is the parent or has been asked to be.
@@ -84,6 +94,7 @@ impl Parent {
             // The old parent is kept until here, so that no epoch falls between the two.
             self.leave(sources);
             self.link = Some(link);
+            self.owes_from = self.source(sources).map_or(Epoch(0), Source::end);
         } else if self.link != Some(link) {
             sources.send(link, Request::Unfollow);
         }

@@ -34,7 +34,7 @@ const OVERDUE_PAUSE: Duration = Duration::from_secs(1);
 const MAX_SLACK: Duration = Duration::from_secs(1);
 const SLACK_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A relay further behind than this is catching up.
-const LIVE_EPOCHS: u64 = 3;
+pub(super) const LIVE_EPOCHS: u64 = 3;
 /// Epochs in one pull.
 const MAX_PULL_EPOCHS: u64 = 32;
 

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use super::pace::Pace;
 use crate::Limits;
+use crate::pace::Pace;
 use crate::roster::Roster;
 
 /// Connections from one IP address, beside those of listed nodes there. Loopback has no such limit.

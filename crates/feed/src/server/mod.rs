@@ -3,7 +3,6 @@
 mod calls;
 mod gate;
 mod link;
-mod pace;
 mod recent;
 mod slots;
 

@@ -74,6 +74,7 @@ fn a_parent_that_alters_an_epoch_is_left() {
 #[test]
 fn a_parent_that_announces_epochs_and_never_sends_them_is_left() {
     leaves_its_parent(Fault::Withhold);
+    leaves_its_parent(Fault::Deny);
 }
 
 #[test]

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tickproof_feed::wire::{self, Reply, Standing};
+use tickproof_core::codec::Encoded;
+use tickproof_feed::wire::{self, Lack, Reply, Standing};
+use tickproof_forest::SignedEpoch;
 use tickproof_ops::Background;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -28,6 +30,8 @@ pub enum Fault {
     Alter,
     /// It claims the best place in the tree and a free slot, and sends no epoch, file or time proof.
     Withhold,
+    /// It announces each epoch, and then says that it lacks it.
+    Deny,
     /// Time proofs do not come.
     LoseNonces,
     /// Time proofs have a step too few.
@@ -110,6 +114,9 @@ async fn carry(mut near: TcpStream, target: String, state: Arc<State>) -> io::Re
                 _ => Duration::ZERO,
             };
             let sent = spoil(&frame, fault);
+            if fault == Fault::Deny && sent.as_ref() != Some(&frame) {
+                let _ = line.send((Instant::now(), Reply::Lacking(Lack::Missing).frame()));
+            }
             state.spoiled.fetch_add((sent.as_ref() != Some(&frame) || !delay.is_zero()).into(), Relaxed);
             let _ = sent.map(|frame| line.send((Instant::now() + delay, frame)));
         }
@@ -138,9 +145,8 @@ fn spoil(frame: &Bytes, fault: Fault) -> Option<Bytes> {
             *frame.last_mut()? ^= 1;
             Some(frame.into())
         }
-        (Fault::Withhold, Reply::Epoch(_, bytes)) => {
-            use tickproof_core::codec::Encoded;
-            let signed = tickproof_forest::SignedEpoch::from_bytes(&bytes).unwrap();
+        (Fault::Withhold | Fault::Deny, Reply::Epoch(_, bytes)) => {
+            let signed = SignedEpoch::from_bytes(&bytes).unwrap();
             let have = wire::Have { delegation: signed.delegation, head: signed.head, bytes: u64::MAX };
             Some(Reply::Have(Box::new(have)).frame())
         }

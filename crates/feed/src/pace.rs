@@ -10,7 +10,7 @@ const BURST: Duration = Duration::from_millis(250);
 
 /// A rate that its users share first come, first served.
 #[derive(Debug)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     per_s: f64,
     /// When all that has passed will be paid for.
     paid_at: Mutex<Instant>,
