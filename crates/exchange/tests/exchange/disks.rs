@@ -256,6 +256,25 @@ fn a_failing_disk_stops_acknowledgements_with_a_clear_error() {
 }
 
 #[test]
+fn a_node_that_cannot_store_history_stops_and_keeps_its_log() {
+    let mut cluster = Cluster::start(1);
+    let (forest, aside) = (cluster.data_dir(0).join("forest"), cluster.dir.path().join("aside"));
+    let mut stream = cluster.stream("a");
+    let rows = stream.during(|| {
+        fs::rename(&forest, &aside).unwrap();
+        let error = cluster.failure(0);
+        assert!(error.contains("cannot write in"), "{error}");
+        cluster.kill(&[0]);
+        fs::rename(&aside, &forest).unwrap();
+        cluster.restart(0);
+        cluster.wait_for_compaction();
+    });
+    assert_eq!(cluster.status(0).missing_files, 0);
+    assert!(forest.join("000000000000.trades").exists());
+    cluster.finish(rows);
+}
+
+#[test]
 fn another_feeds_data_is_refused_and_left_alone() {
     let (mut cluster, mut other) = (Cluster::start(1), Cluster::start(1));
     cluster.stop(0);
