@@ -1,0 +1,49 @@
+# Simulated subscribers, and brokers to compare with
+
+**Problem.** Tens of thousands of real state machines share a machine with the relay that they measure. Whatever
+they do badly shows up as the relay's wait or the relay's CPU.
+
+## The swarm's shape
+
+A subscriber is the product's state machine on a non-blocking socket, in one `epoll` loop with about a thousand
+others. It cost 0.61 core and 268 MiB for 5,000 subscribers of the standard mix (1cced69). Three choices were made
+from reasoning, and their alternatives were not built:
+
+- A first window can be megabytes (2.2 MB on average for one class of `window-hour.toml`), so subscribers verify it
+  on a thread of their own kind and only then move to a thread for live updates.
+- A turn reads at most 32 KiB, and a timeout first reads what has arrived, so that the swarm's own delay does not
+  make a subscriber blame its relay.
+- On loopback each subscriber has its own source address and its own datagram socket. One address has 28,000
+  ports, and one shared datagram socket would make the relay's sends look cheaper than they are.
+
+## The server was paying to wake its readers
+
+A profile of the relay with 18,000 subscribers put 15% of its live threads' time in waking the swarm. On loopback
+a `write` runs the receiver's side too, and if the reader sleeps in `epoll_wait` the writer wakes it. On a network
+that is the other machine's work. It also tilts a comparison: a peer's subscribers verify nothing and sleep more,
+so the peer would pay more of it than the relay.
+
+Readers now pause for 0.5 ms after a round with work, and are seldom in `epoll_wait` during a burst. Alternate
+runs, 18,000 subscribers over TCP, 40,000 trades/s, 8 s each, on 32 shared cores at a load of 18 to 59:
+
+| Readers | Relay, cores | Floor, cores | Relay over floor | Relay's wait p50, ms | Floor's wait p50, ms |
+|---|---|---|---|---|---|
+| Sleep in `epoll_wait` | 0.842, 0.905 | 0.606, 0.665 | 1.39, 1.36 | 29, 23 | 483, 252 |
+| Pause 0.5 ms | 0.650, 0.680 | 0.416, 0.492 | 1.56, 1.38 | 20, 20 | 22, 33 |
+
+The pause was expected to add a little wait, and the medians fell. The floor's waits of hundreds of milliseconds
+at two thirds of a core were not explained. Woken readers taking its processor would fit, but that was not checked.
+
+The tag `baseline` is older than the pause, so about a quarter of any fall in relay CPU since then may be this
+change to the harness. To compare like with like, apply the commit "Pause the swarm's threads briefly after each
+round of reading" to it.
+
+## What a peer is given
+
+Keeping the relay's real frames would take about 3.6 GB a minute at 18,000 subscribers (3,300 B a second each).
+No peer compresses, so only their lengths matter, and the swarm records those anyway. A peer gets one topic for
+each query and phase, and at each epoch's end a frame of the mean length that the topic's subscribers read. In the
+first run of all three peers, each delivered the relay's 5,600 results a second and 2,247 B a second a subscriber.
+
+Where there was a choice it favours the peer. It sends no first windows, its subscribers keep their connections
+when they change query, and it has its frames at the epoch's end, 5 to 14 ms (median) before the exchange has signed.
