@@ -18,7 +18,7 @@ use crate::{PublishError, PublisherFile};
 
 /// A leader that is silent this long is left. It is about what the others need to replace it, and
 /// leaving a live one costs only a handshake.
-const LEADER_SILENCE: Duration = Duration::from_millis(400);
+const LEADER_SILENCE: Duration = Duration::from_millis(300);
 
 /// How long a handshake, or a waiting node's silence, may last. Other nodes are tried meanwhile.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);

@@ -47,10 +47,10 @@ const HAND_OVER_TIME: Duration = Duration::from_millis(500);
 fn raft_config() -> Result<Config> {
     let config = Config {
         // A follower campaigns after the leader's lease, which is the maximum, and then a timeout:
-        // 320 to 400 ms of silence, or eight missed heartbeats.
-        heartbeat_interval: 40,
-        election_timeout_min: 120,
-        election_timeout_max: 200,
+        // 250 to 300 ms of silence. That outlasts one TCP retransmission, which takes 200 ms.
+        heartbeat_interval: 30,
+        election_timeout_min: 100,
+        election_timeout_max: 150,
         enable_pre_vote: Some(true),
         // Elections wait for the floor.
         enable_elect: false,
