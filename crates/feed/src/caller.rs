@@ -2,9 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tickproof_core::{Feed, RelayList};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::Report;
 use crate::wire::{self, Hello, Refusal, Reply, Request, invalid};
@@ -13,6 +15,11 @@ use crate::wire::{self, Hello, Refusal, Reply, Request, invalid};
 const MAX_PEER_BYTES: usize = 256 << 20;
 /// The longest taken from a configured upstream: a page of the longest epochs, with room for its framing.
 const MAX_ANCHOR_BYTES: usize = 33 * wire::MAX_LINK_BYTES;
+
+/// How long a peer has for a whole call, so that one that trickles holds up little.
+const PEER_TIME: Duration = Duration::from_secs(2);
+/// The same for a configured upstream.
+const ANCHOR_TIME: Duration = Duration::from_secs(10);
 
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +38,8 @@ pub(crate) struct Callee {
     pub address: Arc<str>,
     /// Whether it is a configured upstream.
     pub anchor: bool,
+    /// Whether all others have been tried, so that it may take as long as its bytes keep coming.
+    pub last_resort: bool,
 }
 
 /// Makes calls, and keeps its last connection for the next.
@@ -50,7 +59,13 @@ impl Caller {
             Some((address, socket)) if address == callee.address => socket,
             _ => wire::connect(&callee.address, self.hello).await?,
         };
-        let reply = round_trip(&mut socket, request, limit).await?;
+        let time = match callee {
+            Callee { last_resort: true, .. } => Duration::MAX,
+            Callee { anchor: true, .. } => ANCHOR_TIME,
+            _ => PEER_TIME,
+        };
+        let reply =
+            timeout(time, round_trip(&mut socket, request, limit)).await.map_err(io::Error::from)??;
         self.open = Some((callee.address.clone(), socket));
         Ok(reply)
     }

@@ -127,7 +127,11 @@ impl Work {
         shunned.retain(|_, until| *until > Instant::now());
         let (last, first): (Vec<_>, Vec<_>) =
             sources.iter().partition(|source| shunned.contains_key(&source.address));
-        first.into_iter().chain(last.into_iter().filter(|source| source.anchor)).cloned().collect()
+        let last = last
+            .into_iter()
+            .filter(|source| source.anchor)
+            .map(|source| Callee { last_resort: true, ..source.clone() });
+        first.into_iter().cloned().chain(last).collect()
     }
 
     pub fn shun(&self, source: &Callee) {

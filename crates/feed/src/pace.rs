@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// How much may pass at once after a quiet spell, in time at the full rate.
@@ -12,7 +12,7 @@ const BURST: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 pub(crate) struct Pace {
     per_s: f64,
-    /// When all that has passed will be paid for.
+    /// When all that has passed will be paid for. Its lock is the queue.
     paid_at: Mutex<Instant>,
 }
 
@@ -21,17 +21,28 @@ impl Pace {
         Self { per_s: per_s.max(1) as f64, paid_at: Mutex::new(Instant::now()) }
     }
 
-    /// Waits until what passed before is paid for, and then lets `amount` pass.
+    /// Waits until what passed before is paid for, and then lets `amount` pass. Giving up the wait costs nothing.
     pub async fn pass(&self, amount: usize) {
-        let now = Instant::now();
-        let turn = {
-            let mut paid_at = self.paid_at.lock();
-            let turn = now.max(*paid_at);
-            *paid_at = turn + Duration::from_secs_f64(amount as f64 / self.per_s);
-            turn
-        };
-        if turn > now + BURST {
-            sleep_until(turn - BURST).await;
+        let mut paid_at = self.paid_at.lock().await;
+        if *paid_at > Instant::now() + BURST {
+            sleep_until(*paid_at - BURST).await;
         }
+        *paid_at = Instant::now().max(*paid_at) + Duration::from_secs_f64(amount as f64 / self.per_s);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn what_passes_is_charged_and_those_who_hang_up_leave_no_debt() {
+        let (pace, start) = (Pace::new(100), Instant::now());
+        pace.pass(200).await;
+        for _ in 0..1000 {
+            assert!(tokio::time::timeout(Duration::ZERO, pace.pass(1000)).await.is_err());
+        }
+        pace.pass(1).await;
+        assert_eq!(start.elapsed().as_millis(), 1750);
     }
 }

@@ -197,7 +197,11 @@ impl Driver {
         };
         let mut sources: Vec<&Source> = self.sources.links.values().filter(usable).collect();
         sources.sort_by_key(|source| (!self.sources.is_current(source), source.anchor, source.luck));
-        let callee = |source: &Source| Callee { address: source.address.clone(), anchor: source.anchor };
+        let callee = |source: &Source| Callee {
+            address: source.address.clone(),
+            anchor: source.anchor,
+            last_resort: false,
+        };
         self.context.work.set_sources(sources.into_iter().map(callee).collect());
     }
 

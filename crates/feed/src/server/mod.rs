@@ -160,7 +160,10 @@ impl Server {
             Filler::start(self.shared.clone(), self.history.handle(), self.shared.hello(port), || {});
         sources.shuffle(&mut rand::rng());
         filler.work.set_sources(
-            sources.into_iter().map(|address| Callee { address: address.into(), anchor: true }).collect(),
+            sources
+                .into_iter()
+                .map(|address| Callee { address: address.into(), anchor: true, last_resort: false })
+                .collect(),
         );
         filler
     }

@@ -6,7 +6,7 @@ use tickproof_core::Epoch;
 use tickproof_feed::Limits;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, Unavailable};
 
-use crate::rig::{Exchange, Fault, Market, Proxy, Relay, eventually};
+use crate::rig::{Exchange, Fault, Market, Network, Proxy, Relay, eventually};
 
 fn old_exchange(market: Market) -> Exchange {
     let exchange = Exchange::new(1, Limits::EXCHANGE, market, Vec::new());
@@ -95,6 +95,21 @@ fn altered_checkpoints_and_files_are_refused_and_fetched_elsewhere() {
     assert!(relay.seen.lock().view.is_none());
     honest.set(Fault::None);
     comes_to_hold_everything(&relay, &exchange);
+}
+
+#[test]
+fn a_peer_that_trickles_checkpoints_and_files_is_given_up() {
+    let mut network =
+        Network::new(1, 2, [Limits { slots: 1, ..Limits::EXCHANGE }, Limits::RELAY], Market::SMALL);
+    network.exchange.advance(10 * PAGE_EPOCHS);
+    network.start(0, Some(Fault::Trickle));
+    comes_to_hold_everything(network.relay(0), &network.exchange);
+    // The newcomer hears only from its peer at first.
+    let front = network.front_exchange(Fault::Freeze).remove(0);
+    network.start(1, None);
+    eventually("it has asked the peer", || network.proxy(0).spoiled() > 0);
+    front.set(Fault::None);
+    comes_to_hold_everything(network.relay(1), &network.exchange);
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub enum Fault {
     Withhold,
     /// It announces each epoch, and then says that it lacks it.
     Deny,
+    /// Files and checkpoints are 200 MB of zeros, just fast enough to keep the connection alive.
+    Trickle,
     /// Time proofs do not come.
     LoseNonces,
     /// Time proofs have a step too few.
@@ -113,6 +115,15 @@ async fn carry(mut near: TcpStream, target: String, state: Arc<State>) -> io::Re
                 }
                 _ => Duration::ZERO,
             };
+            if fault == Fault::Trickle && matches!(Reply::decode(&frame), Ok(Reply::Data(_))) {
+                state.spoiled.fetch_add(1, Relaxed);
+                let (now, zeros) = (Instant::now(), Bytes::from(vec![0; 100_000]));
+                let _ = line.send((now, Bytes::copy_from_slice(&200_000_000u32.to_le_bytes())));
+                (0..2000).for_each(|piece| {
+                    _ = line.send((now + Duration::from_millis(80) * piece, zeros.clone()))
+                });
+                return std::future::pending().await;
+            }
             let sent = spoil(&frame, fault);
             if fault == Fault::Deny && sent.as_ref() != Some(&frame) {
                 let _ = line.send((Instant::now(), Reply::Lacking(Lack::Missing).frame()));
