@@ -136,6 +136,7 @@ impl Admission {
 }
 
 /// The share of recent time that something was in use.
+#[derive(Clone, Copy)]
 pub(crate) struct Load {
     share: f64,
     as_of: Instant,
@@ -158,7 +159,12 @@ impl Load {
     /// Counts a share that is about to be used. The guess fades just as fast as measurements replace it,
     /// so a crowd that arrives at once is not admitted on the load from before it came.
     pub fn expect(&mut self, share: f64, now: Instant) {
-        (self.share, self.as_of) = (self.share(now) + share, now.max(self.as_of));
+        (self.share, self.as_of) = ((self.share(now) + share).max(0.0), now.max(self.as_of));
+    }
+
+    /// Takes back what is left of a guess that was expected, since its cause is gone.
+    pub fn retract(&mut self, guess: Self, now: Instant) {
+        self.expect(-guess.share(now), now);
     }
 }
 

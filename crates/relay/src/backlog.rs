@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tickproof_core::wire::{MAX_REPLY_BYTES, Refusal};
 use tickproof_forest::{Prover, Stream, Unavailable, View};
 
 use crate::admission::{Class, Declined, Load};
@@ -161,6 +162,29 @@ fn prove(shared: &Shared, job: &mut Job, view: &View, prover: &mut Prover) -> Re
         shared.budget.weigh(job.stream.plan(), view, prover).map_err(Failure::Declined)?;
     }
     let mut update = Vec::new();
-    prover.advance(view, &mut job.stream, job.id, &mut update).map_err(Failure::Unavailable)?;
+    advance(prover, view, &mut job.stream, job.id, &mut update)?;
     Ok(update)
+}
+
+/// [`Prover::advance`], except that a frame so long that a subscriber would take it for a lie is declined.
+#[inline]
+pub(crate) fn advance(
+    prover: &mut Prover,
+    view: &View,
+    stream: &mut Stream,
+    id: u32,
+    out: &mut Vec<u8>,
+) -> Result<bool, Failure> {
+    let start = out.len();
+    let advanced = prover.advance(view, stream, id, out).map_err(Failure::Unavailable)?;
+    let bytes = out.len() - start;
+    if bytes > MAX_REPLY_BYTES {
+        out.truncate(start);
+        let reason = format!(
+            "one update of this query takes {bytes} bytes, and a frame holds {MAX_REPLY_BYTES}; \
+             name fewer symbols or shorten the window"
+        );
+        return Err(Failure::Declined(Declined(Refusal::OverLimit, reason)));
+    }
+    Ok(advanced)
 }

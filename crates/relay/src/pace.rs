@@ -7,8 +7,11 @@ use crate::admission::Load;
 
 /// Live updates that a worker sends back to back. All workers' together fit a usual transmit queue of 1,000.
 pub(crate) const BURST: usize = 200;
-/// Pacing stretches an epoch's updates over at most this share of the epoch, however many there are.
-const MAX_STRETCH: f64 = 0.25;
+/// The pace rises so that a usual epoch's updates take at most this share of an epoch. An epoch with more,
+/// as when `ALIGNED` queries are due, may take all of one.
+const USUAL_STRETCH: f64 = 0.25;
+/// How many epochs the usual number of updates is averaged over.
+const USUAL_EPOCHS: f64 = 20.0;
 /// How far ahead of the byte limit live updates may run. Other work may not, so it only gets what is left.
 const LIVE_CREDIT: Duration = Duration::from_millis(500);
 
@@ -17,7 +20,8 @@ pub(crate) struct Pacer {
     usual_gap: Duration,
     /// The same for the updates now waiting.
     gap: Duration,
-    stretch: Duration,
+    epoch: Duration,
+    usual_updates: f64,
     next_burst: Instant,
     seconds_per_byte: f64,
     /// When the bytes sent so far will have left at the permitted rate.
@@ -32,7 +36,8 @@ impl Pacer {
         Self {
             usual_gap: gap,
             gap,
-            stretch: Duration::from_nanos(config.feed.feed.epoch_ns).mul_f64(MAX_STRETCH),
+            epoch: Duration::from_nanos(config.feed.feed.epoch_ns),
+            usual_updates: 0.0,
             next_burst: now,
             seconds_per_byte: config.limits.bytes_per_second.map_or(0.0, share),
             drained: now,
@@ -42,7 +47,9 @@ impl Pacer {
 
     /// Sets the pace for an epoch in which `updates` are due.
     pub fn begin_epoch(&mut self, updates: usize) {
-        self.gap = self.usual_gap.min(self.stretch / updates.max(1) as u32);
+        self.usual_updates += (updates as f64 - self.usual_updates) / USUAL_EPOCHS;
+        let per_epoch = (self.usual_updates / USUAL_STRETCH).max(updates as f64).max(1.0);
+        self.gap = self.usual_gap.min(self.epoch.div_f64(per_epoch));
     }
 
     /// How long the next burst of live updates must wait.
@@ -76,5 +83,38 @@ impl Pacer {
     /// The share of the byte limit that live updates take.
     pub fn load(&self, now: Instant) -> f64 {
         self.live_bytes.share(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tickproof_core::{Digest, FORMAT_VERSION, Feed, FeedFile, PublicKey};
+
+    use super::*;
+
+    /// How many milliseconds the last of these epochs' updates take.
+    fn stretch(epochs: impl IntoIterator<Item = usize>) -> u128 {
+        let feed = Feed {
+            id: Digest([0; 32]),
+            root_key: PublicKey::of(&[0; 32]),
+            genesis_ns: 0,
+            epoch_ns: 100_000_000,
+        };
+        let file =
+            FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 0, upstreams: vec![], relays: vec![] };
+        let now = Instant::now();
+        let mut pacer = Pacer::new(&Config { threads: 1, ..Config::new(file, "".into()) }, now);
+        let last = epochs.into_iter().inspect(|updates| pacer.begin_epoch(*updates)).last().unwrap();
+        pacer.sent_burst(last, now);
+        pacer.live_wait(now + Duration::from_micros(500)).as_millis() + 1
+    }
+
+    #[test]
+    fn a_peak_is_paced_and_a_steady_load_is_not_held_back() {
+        let aligned = |updates| (1..=200).map(move |epoch| if epoch % 10 == 0 { updates } else { 0 });
+        assert_eq!(stretch([2000; 200]), 10);
+        assert_eq!(stretch([18_000; 200]), 25);
+        assert_eq!(stretch(aligned(18_000)), 90);
+        assert_eq!(stretch(aligned(100_000)), 100);
     }
 }

@@ -51,6 +51,8 @@ pub(crate) struct Connection {
     blocked: Option<(Claim, Instant)>,
     /// Whether it is in the worker's queue of ready connections.
     queued: bool,
+    /// Whether its last turn ended early, and it is in the worker's queue for another.
+    continues: bool,
     /// What live updates do not need, kept out of their cache lines.
     cold: Box<Cold>,
 }
@@ -139,6 +141,7 @@ impl Connection {
             delegation_number: 0,
             blocked: None,
             queued: false,
+            continues: false,
             cold: Box::new(cold),
         }
     }
@@ -221,6 +224,7 @@ impl Connection {
     }
 
     pub fn close(mut self, end: End, registry: &Registry, cx: &mut Context) {
+        self.queries.iter().for_each(|query| cx.busy.retract(query.guess, cx.now));
         self.cold.job.inspect(|job| cx.shared.backlog.cancel(*job));
         match end {
             End::Closed(error) => {

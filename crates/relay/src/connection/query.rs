@@ -7,7 +7,7 @@ use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Epoch};
 use tickproof_forest::Stream;
 
-use crate::admission::{Class, Declined};
+use crate::admission::{Class, Declined, Load};
 use crate::budget::{Budget, Spending};
 use crate::quota::Claim;
 
@@ -35,6 +35,8 @@ pub(super) struct Served {
     pub reliable: bool,
     /// Whether it is a join that has yet to be tried against the byte budget.
     pub unweighed: bool,
+    /// What it added to its worker's load on arrival.
+    pub guess: Load,
     strikes: u8,
     arrival: Class,
     /// The view's end at its arrival. What came before is history, which the budget does not count.
@@ -50,6 +52,7 @@ impl Served {
         cursor: Cursor,
         arrival: Class,
         arrived: Epoch,
+        guess: Load,
         claim: Claim,
     ) -> Result<Self, Declined> {
         Ok(Self {
@@ -62,6 +65,7 @@ impl Served {
             just_proven: false,
             reliable: true,
             unweighed: arrival == Class::Join,
+            guess,
             strikes: 0,
             arrival,
             arrived,
@@ -74,6 +78,21 @@ impl Served {
     #[inline]
     pub fn due(&self) -> Epoch {
         if self.away || self.lacks_file { Epoch::MAX } else { self.stream.due().max(self.not_before) }
+    }
+
+    /// Something from each of its cache lines, and from its plan's.
+    #[inline]
+    pub fn warm(&self) -> impl Sized {
+        let plan = self.stream.plan();
+        (
+            self.stream.locality(),
+            self.stream.cursor(),
+            self.spending,
+            self.id,
+            self.strikes,
+            plan.step,
+            plan.filter.price,
+        )
     }
 
     /// Whether its next update is quick enough for a worker to prove.

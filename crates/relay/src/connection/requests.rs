@@ -9,7 +9,7 @@ use tickproof_core::{Cursor, Query};
 
 use super::query::Served;
 use super::{Connection, End, Stage, refuse};
-use crate::admission::{Class, Declined};
+use crate::admission::{Class, Declined, Load};
 use crate::datagram::Route;
 use crate::metrics::Count;
 use crate::worker::Context;
@@ -76,7 +76,7 @@ impl Connection {
                 Err(busy @ Declined(Refusal::Busy, _)) if !self.is_seated() => return Err(busy.into()),
                 Err(declined) => refuse(Some(id), &declined, cx),
             },
-            Request::Unsubscribe(id) => self.forget(id),
+            Request::Unsubscribe(id) => self.forget(id, cx),
             Request::Nonce(_) if self.cold.nonces == MAX_NONCES => {
                 return Err(Declined(Refusal::OverLimit, "too many nonces are unanswered".into()).into());
             }
@@ -113,28 +113,30 @@ impl Connection {
         let (feed, admission) = (&cx.shared.config.feed.feed, &cx.shared.admission);
         // A refusal ends whichever query has this id, here as at the subscriber.
         if self.queries.iter().any(|query| query.id == id) {
-            self.forget(id);
+            self.forget(id, cx);
             return Err(Declined::invalid("this id is in use"));
         }
         let plan =
             text.parse::<Query>().and_then(|query| Plan::new(feed, &query)).map_err(Declined::invalid)?;
         let (class, step_ns) = (Class::of_arrival(&plan, cursor), plan.step * feed.epoch_ns);
         let claim = admission.query(&plan, class, self.queries.len(), cx.load())?;
-        let query = Served::new(id, Arc::new(plan), cursor, class, cx.end(), claim)?;
-        let cost = if self.is_seated() {
-            GUESSED_SHARED_RESULT_COST
-        } else {
+        let cost = if self.is_seated() { GUESSED_SHARED_RESULT_COST } else { GUESSED_RESULT_COST };
+        let mut guess = Load::new(cx.now);
+        guess.expect(cost.div_duration_f64(Duration::from_nanos(step_ns)), cx.now);
+        let query = Served::new(id, Arc::new(plan), cursor, class, cx.end(), guess, claim)?;
+        if !self.is_seated() {
             self.cold.seat = Some(admission.seat(class)?);
             self.queries.reserve_exact(1);
-            GUESSED_RESULT_COST
-        };
+        }
         self.queries.push(query);
-        cx.busy.expect(cost.div_duration_f64(Duration::from_nanos(step_ns)), cx.now);
+        cx.busy.expect(guess.share(cx.now), cx.now);
         Ok(())
     }
 
-    pub(super) fn forget(&mut self, id: u32) {
-        self.queries.retain(|query| query.id != id);
+    pub(super) fn forget(&mut self, id: u32, cx: &mut Context) {
+        for query in self.queries.extract_if(.., |query| query.id == id) {
+            cx.busy.retract(query.guess, cx.now);
+        }
         if self.queries.is_empty() {
             self.cold.seat = None;
             self.queries = Vec::new();

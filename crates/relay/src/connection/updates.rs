@@ -9,7 +9,7 @@ use tickproof_forest::Unavailable;
 use super::query::Served;
 use super::{Connection, End, refuse};
 use crate::admission::{Class, Declined};
-use crate::backlog::{Failure, Job, Piece};
+use crate::backlog::{Failure, Job, Piece, advance};
 use crate::metrics::Count;
 use crate::worker::Context;
 
@@ -19,13 +19,28 @@ const TURN: (usize, Duration) = (256 * 1024, Duration::from_millis(2));
 const LARGE_BYTES: usize = 32 * 1024;
 
 impl Connection {
+    /// Takes a turn in the worker's queue of due connections.
+    #[inline]
+    pub fn take_turn(&mut self, continuing: bool, cx: &mut Context) -> Result<(), End> {
+        self.continues &= !continuing;
+        self.serve(cx)
+    }
+
+    /// Reads what a turn will read. Done for many in a row, the cache misses overlap.
+    #[inline]
+    pub fn warm(&self) {
+        if let Some(query) = self.queries.first() {
+            std::hint::black_box((query.warm(), self.route.is_some(), self.link.is_blocked(), self.entered));
+        }
+    }
+
     /// Sends what is due, and arranges the next visit.
     ///
     /// While the socket is full nothing is proven, so a slow reader costs its cursors. It is served again
     /// when the socket has room.
     #[inline]
     pub fn serve(&mut self, cx: &mut Context) -> Result<(), End> {
-        if self.link.is_blocked() {
+        if self.link.is_blocked() || self.continues {
             return Ok(());
         }
         let end = cx.end();
@@ -35,7 +50,8 @@ impl Connection {
             next = next.min(query.due());
         }
         if unfinished {
-            cx.due.push_back(self.key.slot);
+            self.continues = true;
+            cx.due.push_back((self.key.slot, true));
         }
         if next < end {
             self.submit_job(end, cx);
@@ -71,10 +87,10 @@ impl Connection {
                 }
                 let query = &mut self.queries[index];
                 reliable |= std::mem::take(&mut query.reliable);
-                if let Err(unavailable) = prove(query, &mut clock, cx) {
+                if let Err(failure) = prove(query, &mut clock, cx) {
                     reliable = true;
                     gone.extend(
-                        postpone(self.key.slot, query, unavailable, cx)
+                        postpone(self.key.slot, query, failure, cx)
                             .err()
                             .map(|declined| (query.id, declined)),
                     );
@@ -91,7 +107,7 @@ impl Connection {
         // The queries that missed their turn are first in the next.
         unfinished.inspect(|index| self.queries.rotate_left(*index));
         for (id, declined) in gone {
-            self.forget(id);
+            self.forget(id, cx);
             refuse(Some(id), &declined, cx);
         }
         unfinished.is_some()
@@ -142,10 +158,7 @@ impl Connection {
         if let Some(query) = self.queries.iter_mut().find(|query| query.id == job.id && query.away) {
             query.away = false;
             let outcome = match (update, latest) {
-                (Err(Failure::Declined(declined)), _) => Err(declined),
-                (Err(Failure::Unavailable(unavailable)), _) => {
-                    postpone(self.key.slot, query, unavailable, cx)
-                }
+                (Err(failure), _) => postpone(self.key.slot, query, failure, cx),
                 // Try again: the key changed meanwhile, and a subscriber that has seen the new one rejects
                 // the old. Or the backlog had not been given this worker's view yet.
                 (Ok(_), None) => Ok(()),
@@ -166,7 +179,7 @@ impl Connection {
                 }
             };
             if let Err(declined) = outcome {
-                self.forget(job.id);
+                self.forget(job.id, cx);
                 refuse(Some(job.id), &declined, cx);
             }
         }
@@ -176,10 +189,10 @@ impl Connection {
 
 /// Appends a quick query's next update to `out`. `clock` goes from when that began to when it ended.
 #[inline]
-fn prove(query: &mut Served, clock: &mut Instant, cx: &mut Context) -> Result<(), Unavailable> {
+fn prove(query: &mut Served, clock: &mut Instant, cx: &mut Context) -> Result<(), Failure> {
     let (id, before, length, end) = (query.id, query.stream.cursor(), cx.out.len(), cx.end());
     if let Some(newest) = &cx.newest {
-        let advanced = cx.prover.advance(&newest.view, &mut query.stream, id, &mut cx.out)?;
+        let advanced = advance(&mut cx.prover, &newest.view, &mut query.stream, id, &mut cx.out)?;
         assert!(advanced, "a stream that is due has an update");
     }
     let start = std::mem::replace(clock, Instant::now());
@@ -189,15 +202,11 @@ fn prove(query: &mut Served, clock: &mut Instant, cx: &mut Context) -> Result<()
     Ok(())
 }
 
-/// Lets a query wait for history that is being fetched, or declines it if that has expired.
-fn postpone(
-    slot: u32,
-    query: &mut Served,
-    unavailable: Unavailable,
-    cx: &mut Context,
-) -> Result<(), Declined> {
-    match unavailable {
-        Unavailable::Missing(file) if cx.follower.want(file) => {
+/// Lets a query wait for history that is being fetched, and declines it after any other failure.
+fn postpone(slot: u32, query: &mut Served, failure: Failure, cx: &mut Context) -> Result<(), Declined> {
+    match failure {
+        Failure::Declined(declined) => Err(declined),
+        Failure::Unavailable(Unavailable::Missing(file)) if cx.follower.want(file) => {
             query.lacks_file = true;
             cx.lacking.insert(slot);
             Ok(())

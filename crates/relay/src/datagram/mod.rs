@@ -6,6 +6,7 @@ use std::io::{self, IoSlice};
 use std::net::{SocketAddr, UdpSocket};
 
 use rustix::net::addr::SocketAddrArg;
+use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny};
 use socket2::SockRef;
 use tickproof_core::wire::DatagramTag;
@@ -21,6 +22,11 @@ pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
     SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    // Never fragment: on a narrower path the datagram is lost, and its subscriber falls back to TCP.
+    if address.is_ipv6() {
+        sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?;
+    }
+    sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
     Ok(socket)
 }
 

@@ -30,8 +30,8 @@ pub(crate) struct Context<'a> {
     pub relays: Option<Arc<RelayList>>,
     pub prover: Prover,
     pub wheel: Wheel,
-    /// Connections with a live update to send, in order.
-    pub due: VecDeque<u32>,
+    /// Connections with a live update to send, in order, and whether each continues a turn that ended early.
+    pub due: VecDeque<(u32, bool)>,
     /// Connections with a query that lacks a file.
     pub lacking: HashSet<u32>,
     /// Nonces that have not gone upstream yet.

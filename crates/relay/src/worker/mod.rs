@@ -33,6 +33,8 @@ const SLICE_WHILE_DUE: Duration = Duration::from_micros(150);
 const MAX_BURST_TIME: Duration = Duration::from_millis(3);
 /// Datagrams go out after this many connections, while their bytes are still in the nearest cache.
 const DATAGRAM_BATCH: usize = 50;
+/// Connections whose memory is fetched together, ahead of their turns.
+const WARM_AHEAD: usize = 25;
 
 pub(crate) struct Worker<'a> {
     index: u8,
@@ -132,9 +134,13 @@ impl<'a> Worker<'a> {
         let mut sent = 0;
         while sent < BURST
             && self.cx.now - start < MAX_BURST_TIME
-            && let Some(slot) = self.cx.due.pop_front()
+            && let Some((slot, continuing)) = self.cx.due.pop_front()
         {
-            self.visit(slot, Connection::serve);
+            if sent % WARM_AHEAD == 0 {
+                let next = self.cx.due.iter().take(WARM_AHEAD);
+                next.filter_map(|(slot, _)| self.connections.get(*slot as usize)).for_each(Connection::warm);
+            }
+            self.visit(slot, |connection, cx| connection.take_turn(continuing, cx));
             sent += 1;
             if sent % DATAGRAM_BATCH == 0 {
                 self.cx.send_datagrams();

@@ -32,11 +32,11 @@ impl Wheel {
     }
 
     /// Moves the connections of every epoch before `end` to `due`, those that read the same trees together.
-    pub fn turn(&mut self, end: Epoch, due: &mut VecDeque<u32>) {
+    pub fn turn(&mut self, end: Epoch, due: &mut VecDeque<(u32, bool)>) {
         for epoch in (self.end..end.0).take(EPOCHS as usize) {
             let entries = &mut self.slots[(epoch % EPOCHS) as usize];
             entries.sort_by_key(|(locality, _)| *locality);
-            due.extend(entries.drain(..).map(|(_, connection)| connection));
+            due.extend(entries.drain(..).map(|(_, connection)| (connection, false)));
         }
         self.end = self.end.max(end.0);
     }
@@ -57,7 +57,7 @@ mod tests {
                 wheel.turn(Epoch(end), &mut out);
                 assert!(out.len() <= 1);
             }
-            assert_eq!(out, [9], "due at {due}, {stride} epochs at a time");
+            assert_eq!(out, [(9, false)], "due at {due}, {stride} epochs at a time");
         }
     }
 }

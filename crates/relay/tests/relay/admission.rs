@@ -1,7 +1,7 @@
 //! Who is refused, and that the refusal says why.
 
-use tickproof_core::Digest;
 use tickproof_core::wire::{Refusal, Request};
+use tickproof_core::{Cursor, Digest, Epoch};
 
 use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
 use crate::source::{Source, TestRelay, wait_until};
@@ -115,4 +115,34 @@ fn queries_nonces_and_requests_have_limits() {
         flood.expect_refusal(None, Refusal::OverLimit, words);
     }
     hold(&mut source, &mut peers, 3);
+}
+
+#[test]
+fn queries_that_come_and_go_leave_no_load_behind() {
+    let source = Source::new(10);
+    let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 0.05));
+    let mut held = Peer::held(&source, &relay, VWAP);
+    let cursor = Cursor { first: Epoch(1000), known: Epoch(1000) };
+    for _ in 0..10 {
+        let mut passing = Peer::held(&source, &relay, VWAP);
+        for id in 1..1000 {
+            passing.send(&Request::Subscribe { id, cursor, query: VWAP });
+            passing.send(&Request::Unsubscribe(id));
+        }
+        passing.probe();
+    }
+    held.subscribe(VWAP, source.newest());
+    held.follow(&source);
+}
+
+#[test]
+fn a_connection_with_many_queries_gets_them_all_over_several_turns() {
+    let mut source = Source::new(300);
+    let relay = source.relay(|_| {});
+    let mut peers = [(); 2].map(|()| Peer::held(&source, &relay, VWAP));
+    (0..300).for_each(|_| peers[0].subscribe("SELECT * FROM trades WINDOW 100ms", source.newest()));
+    for _ in 0..5 {
+        hold(&mut source, &mut peers, 1);
+        peers[0].send(&Request::Probe);
+    }
 }
