@@ -8,5 +8,4 @@ mod machine;
 mod model;
 mod operations;
 mod publishing;
-mod stored;
 mod witness;
