@@ -1,0 +1,77 @@
+# A node that cannot trust its disk
+
+## The problem
+
+Raft is safe only if nodes remember. A trade is acknowledged on A and B while C is cut off; A stops; B returns with
+an empty disk or last night's copy. B and C elect a leader that never saw the trade, and sign its epoch again. An
+empty disk can be noticed. An old one cannot, so whatever is done must be done at every start.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trust the disk | Loses the trade above. With recovery switched off, 7 of the 13 disk tests failed |
+| Commit a boot id through a leader, and nothing else | Needs a leader, so a restart of all nodes never ends |
+| Ask a majority of the others for their logs | The model finds a lost commit: the one left out is the leader, about to count the asker's forgotten copy |
+| Ask all the others, once | The starting design. The model finds a lost commit, below |
+| **Ask all the others twice, or commit a boot id, whichever works first** | Kept |
+
+Both ways end in the same thing, a floor, so the rest of the node has one path. Raft is not even constructed until
+the floor is known. The floor's ballot is then written into Raft's own vote file, and its log position is a single
+check in front of the vote requests. openraft itself is unchanged.
+
+## One round was not enough
+
+Writing the argument down, the step "the leader still has the entry when it is asked" had no support, since the
+answers are not simultaneous. With five nodes:
+
+1. L sends an entry to X, and it is in flight to Y. X acknowledges it and is wiped.
+2. X asks Y, Z and W. None has it.
+3. Y gets it, and L commits on L, X and Y.
+4. L is wiped, and X asks L. Its floor is empty, and X, Z and W can elect Z.
+
+Only two of five disks were lost. Two rounds with the same boot ids rule this out, and cost one more round trip.
+
+## The model was too big twice
+
+| Model | States, for 5 nodes, 2 ballots and 1 restart |
+|---|---|
+| Every order of answers, with nodes sorted to remove symmetry | 12,959,653, in over a minute |
+| All answers but one at the same instant; dead ballots' votes dropped | 1,192,462 |
+| An old disk always has the lowest ballot that its log allows | 843,770 |
+
+The case above needs two restarts. With two ballots that still ran out of 20 GB after 15 minutes, for both the right
+rule and the wrong one. The way out was a stronger invariant and not a faster search: in every state, ask whether
+one more election *could* choose a node that lacks a commit. That needs a ballot fewer. The one-round rule then failed
+in under 25 s, and the two-round rule held in 2,467,191 states. Five nodes with three restarts is still out of
+reach at 16 GB, and membership changes are not modelled.
+
+## Known losses are counted
+
+The survey assumes that only a minority has lost anything. If two of three disks are empty, the third may simply be
+the one that was cut off, and carrying on from it is a guess. A node therefore records that it found its disk empty or
+damaged, before it repairs anything, and a survey that meets a majority of such nodes waits for an operator.
+
+That needs a torn tail told from damage: the first follows any power cut and must heal unattended, and the second must
+stop a lone node. "A bad record with nothing valid after it is torn" was the first idea. It takes a flipped bit in the
+last record, which may be a signed epoch's seal, for a tear. An 8-byte mark after each fsync settles it with no
+further fsync.
+
+## Would the tests notice?
+
+Each rule was removed in turn.
+
+| Removed | Failed |
+|---|---|
+| The floor's check on vote requests | 2 tests, both with "epochs were signed" |
+| All recovery | 7 |
+| The majority clock | 1 |
+| Waiting for the signature before acknowledging | 3 |
+
+For the first row those tests were given a further step. When the node with the only copy came back it could win the
+election by luck, so now it first comes back able to answer and unable to lead.
+
+## The price
+
+With three nodes, one down and another restarting halts the feed until the first returns or an operator vouches.
+Five nodes do not have that gap, because three others can commit a boot id.

@@ -1,0 +1,29 @@
+# Exchange time
+
+An epoch signed in the future cannot be taken back, and a nonce committed to an epoch that has already ended makes
+old results look fresh. So no single clock may decide, the leader's least of all. These were weighed by what goes
+wrong, and only the last was built.
+
+| Option | What goes wrong |
+|---|---|
+| The leader's clock, with followers refusing entries that look wrong | A leader with a bad clock stays leader and commits nothing, and the refusal has to live inside Raft |
+| The leader's clock, if a majority is near it | A leader that is 200 ms fast still moves the feed, and one that is an hour off must be deposed |
+| The median of the clocks that answer | With one of three down, two clocks an hour apart have no safe median |
+| **The latest time that a majority has reached, if a majority is near it** | Two clocks that disagree halt the feed, which is right |
+
+A leader with a wrong clock keeps leading, on the others' time. Followers read the clocks too, so a new leader does not
+start with a round trip.
+
+A remote reading is only known to within its round trip. Taking its middle, as NTP does, would add scheduling noise to
+every stamp, in both directions. Taking its lower end would make every epoch close late. Instead the node uses the point
+of that interval nearest to its own clock. With good clocks that is its own clock exactly, which a test relies on: no
+trade is stamped before it was sent. With a bad one, the error is at most that round trip.
+
+Stamps are rounded up to 100 µs, not down, so that the grid never backdates a trade. A batch is read from the queue
+before the clock is, for the same reason.
+
+Certificates never expire, since a node whose clock had stepped could otherwise fail its handshakes, and with them the
+readings that would correct it.
+
+One bug got through: a node with an empty disk knows no members, and the choice of the majority's clock indexed an empty
+list. It was unreachable until the status report began to say how far behind a node is, and then the disk tests crashed on it.
