@@ -2,7 +2,7 @@
 
 use tickproof_lab::liar::{self, Mode};
 
-use crate::support::{Scene, wait_until, watch};
+use crate::support::{Network, Scene, wait_until, watch};
 use crate::up::up;
 
 fn is_caught(mode: Mode) {
@@ -35,3 +35,16 @@ macro_rules! modes {
 }
 
 modes!(drop forge alter replay swap skip lag stall garbage any);
+
+#[test]
+fn the_only_relay_starts_lying_on_an_open_connection_and_then_stops() {
+    let network = Network::with(|spec| (spec.relays, spec.liars) = (1, [(0, None)].into()));
+    let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));
+    assert_eq!(network.lies_told(0), 0);
+    network.lie(0, Some(Mode::Forge)).unwrap();
+    scene.watch.wait_for_event("a lie is caught", |event| event["event"] == "rejected");
+    wait_until("the lie is counted", || network.lies_told(0) > 0);
+    network.lie(0, None).unwrap();
+    scene.wait_until_live();
+    scene.finish();
+}
