@@ -1,0 +1,61 @@
+# Trying to break the verifier
+
+The question was whether any relay can make a subscriber accept a wrong, skipped, repeated or falsely fresh result, panic,
+hang, use much memory, or reject honest relays afterwards. The methods were reading, property tests against the
+[oracle](oracle.md), and fuzzing.
+
+## Wrong results that verified
+
+Neither needed a liar, and in neither was a hash wrong. Both were in the rules that prover and verifier share, which
+is the price of sharing them: the two agree even when they are wrong. Live tests with a small first window passed both.
+
+**A span cut by both a filter and a piece.** A first window comes in pieces, and a span that the subscriber holds belongs to
+the piece that it starts in. So the next piece skipped it. But a span that the filter cuts is opened, not held, and only up to the
+piece's end; the rest was never sent. Reading suggested it, and the first run of the tests showed it with an honest prover:
+a count of 22,408 where 37,341 was right. The subscriber also lacked held nodes that the relay later split, and then rejected
+the honest relay with "bytes left over". A full-rate run before the fix saw that message twice. The fix is a fourth use of a summary,
+`Begun`: skip it if it settles the filter, and open it otherwise.
+
+**A catch-up on a feed younger than the window.** The leaving edge split held spans from the first new window start on, and
+dropped what lay before. That assumes that every result of the update starts there or later, which is false while windows still reach back
+to the genesis. Reading had gone over this very line and judged it right. The property test found it at seed 0.
+
+The test that matters most lets a relay end an update at any epoch and then hands the cursor to an honest one. For that the prover gained
+`advance_to`. The honest prover cuts only past 256 KB, which small random markets rarely reach. With that limit set to 900 bytes, each of
+the five property tests passed on 600 further markets of 30 queries.
+
+## Memory
+
+| Finding | Before | Now |
+|---|---|---|
+| Two bytes of false proof made one finding, kept until the root was compared | 4.2 MB took 654 MB, and a frame may be 64 MiB | Under 32 MiB |
+| One short update could complete 256 results with a row for every symbol, and an honest catch-up did | 1.28 million rows at 5,000 symbols | At most 65,536 rows, or one result |
+
+For the first, always checking the root before collecting would hash every proof twice. Smaller findings would only lower the
+factor. So a walk keeps 65,536 findings, and a proof with more is walked again once its root has matched. Only very large first
+windows pay.
+
+## Getting stuck
+
+A keyring kept the eight delegations seen last. On a feed with more keys than that, a relay could push the current one out with genuine
+old ones before any head had retired them, and an honest relay's head would then be rejected. Now the lowest serial makes room.
+
+## Found nothing
+
+- Nineteen ways of doctoring a history, at four moments and for nine queries, whole and spliced into the genuine proof.
+- A flipped bit, a truncation, an insertion and a deletion at every byte of those 36 genuine updates, and of a delegation, a head and a time proof.
+- Reading the freshness clock: a relay can make the bound only too high.
+
+The fuzzers found nothing in the product, and one bug in the oracle. They ran on one core each, with overflow checks, for between
+40 seconds and 16 minutes, which is short. Inputs tried:
+
+| `query` | `frames` | `update` | `subscriber` | `cursor` | `upstream` |
+|---|---|---|---|---|---|
+| 3,183,218 | 704,135 | 802,079 | 468,854 | 507,912 | 560,794 |
+
+## Left open
+
+- A relay can spend a subscriber's CPU in proportion to the bytes that it sends, as with genuine heads repeated without end. The subscriber
+  leaves only once that makes a result late.
+- A first window with a high, low, open or close for every symbol is one frame: 9.0 MB for 10,000 symbols and 46 MB for 50,000, over 100 s. It grows
+  with the logarithm of the window, and no frame may pass 64 MiB.
