@@ -20,6 +20,8 @@ const MAX_ANCHOR_BYTES: usize = 33 * wire::MAX_LINK_BYTES;
 const PEER_TIME: Duration = Duration::from_secs(2);
 /// The same for a configured upstream.
 const ANCHOR_TIME: Duration = Duration::from_secs(10);
+/// The same for one that has failed lately, when nobody else will do: its line may just be slow.
+const LAST_RESORT_TIME: Duration = Duration::from_secs(60);
 
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +40,7 @@ pub(crate) struct Callee {
     pub address: Arc<str>,
     /// Whether it is a configured upstream.
     pub anchor: bool,
-    /// Whether all others have been tried, so that it may take as long as its bytes keep coming.
+    /// Whether it has failed lately, and is asked after all others.
     pub last_resort: bool,
 }
 
@@ -60,7 +62,7 @@ impl Caller {
             _ => wire::connect(&callee.address, self.hello).await?,
         };
         let time = match callee {
-            Callee { last_resort: true, .. } => Duration::MAX,
+            Callee { last_resort: true, .. } => LAST_RESORT_TIME,
             Callee { anchor: true, .. } => ANCHOR_TIME,
             _ => PEER_TIME,
         };
