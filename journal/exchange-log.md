@@ -63,3 +63,19 @@ trades, looked each symbol up twice and read varints of billionths. Fixed-width 
 loop cut the profile samples of decoding and look-ups at a million trades/s from about 2,000 to 1,300. Total CPU hardly moved (9,614 to 9,515
 samples), since the longer batches cost more to copy and write. The change stayed because it shortens the stage that
 sets the ceiling.
+
+## Throughput
+
+Three nodes and their publishers on 32 shared cores, by `crates/lab/examples/acks.rs`:
+
+| Offered, publishers | Load | Acknowledged | Due to acknowledged, p99 |
+|---|---|---|---|
+| 4 million, 4; before the serial stage was shortened | 87 | 2.67 million/s | 6.6 s |
+| 4 million, 4 | 59 | 3.91 | 0.94 s |
+| 4 million, 4 | 49 | 3.42 | 3.6 s |
+| 4.4 million, 8; three runs of 15 s | 22–27 | 4.37, 4.37, 4.36 | 165, 197, 205 ms |
+| 6.4 million, 8; one run of 8 s | 45 | 6.16 | 346 ms |
+
+The rate includes the wait for the last acknowledgements. The second and third rows are misses, on a machine with more
+runnable threads than cores and one disk under all three nodes; why the third was slower than the last, seconds later,
+was not found. No run had an election. The limit on an epoch's size caps the rate at about 7 million a second.
