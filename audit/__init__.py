@@ -1,0 +1,1 @@
+"""An independent check of tickproof's promises, written from its manual. See docs/audit.md."""

@@ -1,0 +1,1 @@
+"""Judges a record against the promises. Nothing here touches a cluster."""

@@ -1,0 +1,79 @@
+"""Acknowledged trades are signed first, and then kept exactly once."""
+
+from bisect import bisect_left
+from collections import Counter
+from itertools import accumulate, pairwise
+
+from audit.check.history import History, Subscriber
+from audit.check.oracle import printed
+from audit.check.tape import Tape
+from audit.check.verdict import Promise, Verdict
+from audit.folder import MILLISECOND
+
+
+def check_kept(history: History, census: Subscriber, tape: Tape, verdict: Verdict) -> None:
+    def broken(evidence: str) -> None:
+        verdict.broken(Promise.KEPT, evidence)
+
+    for each in history.publications:
+        if [ack.fields["row"] for ack in each.acks] != list(range(1, each.rows + 1)):
+            broken(f"{each.name} has {len(each.acks)} acknowledgements, not rows 1 to {each.rows}")
+        if each.trades != sorted(each.trades):
+            broken(f"{each.name}'s rows were sequenced out of order")
+    for one, other in pairwise(tape.own):
+        if one.seq == other.seq or (one.time_ns or 0) > (other.time_ns or 0):
+            broken(f"these acknowledgements conflict: {one} and {other}")
+
+    listed = [fields for result in census.results(1) for fields in result["added"]]
+    by_seq = {fields["seq"]: fields for fields in listed}
+    for seq, times in Counter(fields["seq"] for fields in listed).items():
+        if times > 1:
+            broken(f"the feed has trade {seq} {times} times")
+    for trade in tape.own:
+        found = by_seq.pop(trade.seq, None)
+        if found != printed(trade):
+            broken(f"{trade} was acknowledged, and the feed has {found}")
+        elif (
+            not trade.epoch
+            == tape.epoch_of(trade.seq)
+            == history.settings.epoch_at(trade.time_ns or 0)
+        ):
+            broken(f"{trade} does not lie in its epoch, by its time or by its number")
+    for fields in by_seq.values():
+        broken(f"the feed has {fields}, which nobody was told of")
+
+    sent = tape.generated + sum(each.rows for each in history.publications)
+    if tape.edges[-1] != sent:
+        broken(f"{sent} trades were published, and the feed has {tape.edges[-1]}")
+    verdict.counts["trades published"] = sent
+    verdict.counts["trades with their acknowledgements checked"] = len(tape.own)
+
+
+def check_signed_first(history: History, verdict: Verdict) -> None:
+    settings = history.settings
+    acks = sorted(
+        (ack.present_at, ack.fields["epoch"]) for each in history.publications for ack in each.acks
+    )
+    for seen, epoch in acks:
+        early = settings.end_ns(epoch) - seen - settings.clock_error_ns
+        if early > 0:
+            ms = early / MILLISECOND
+            verdict.broken(Promise.SIGNED_FIRST, f"epoch {epoch} was acknowledged {ms} ms too soon")
+
+    # Whoever acknowledged has signed, so if all members answer, one of them has that epoch. A
+    # member that has just restarted may not have signed it again, so the probe before counts too.
+    newest = list(accumulate((epoch for _, epoch in acks), max))
+    for before, probe in pairwise(history.events["probe"]):
+        epochs = [
+            node["epoch"] for node in probe["nodes"] + before["nodes"] if node["role"] == "exchange"
+        ]
+        seen = bisect_left(acks, (probe["started"],))
+        if None in epochs or not seen or acks[seen - 1][0] < before["at"]:
+            continue
+        verdict.counts["probes that followed an acknowledgement"] += 1
+        if max(epochs) < newest[seen - 1]:
+            verdict.broken(
+                Promise.SIGNED_FIRST,
+                f"epoch {newest[seen - 1]} was acknowledged before {probe['started']}, "
+                f"when no member had signed past {max(epochs)}",
+            )

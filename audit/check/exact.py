@@ -1,0 +1,102 @@
+"""Compares every result with the oracle's."""
+
+import hashlib
+import json
+from collections.abc import Iterator
+from itertools import zip_longest
+
+from audit.check.history import Subscriber
+from audit.check.oracle import Aggregate, Series, printed, window
+from audit.check.tape import Tape
+from audit.check.verdict import Promise, Verdict
+from audit.folder import Json, Settings
+from audit.query import Query, Trade
+
+IN_FULL = "results checked in full"
+Opinions = dict[tuple[Query, int], bytes]
+"""Digests of the results that the tape settles only in part, to compare among subscribers."""
+
+
+def check(subscriber: Subscriber, tape: Tape, settings: Settings, verdict: Verdict) -> Opinions:
+    opinions: Opinions = {}
+    for number, query in enumerate(subscriber.queries):
+        results = list(subscriber.results(number))
+        if not results:
+            continue
+        epochs = [result["epoch"] for result in results]
+        matching = tape.matching(query, range(window(query, min(epochs)).start, max(epochs) + 1))
+        if query.columns:
+            errors = _aggregates(query, results, matching, tape)
+        else:
+            errors = _listings(query, results, matching, settings)
+        for result, error in zip(results, errors, strict=True):
+            epoch = result["epoch"]
+            if int(result["end_ns"]) != settings.end_ns(epoch):
+                error = f"end_ns is {result['end_ns']}"
+            if error:
+                where = f"{subscriber.name} query {number} epoch {epoch} from {result['relay']}"
+                verdict.broken(Promise.EXACT, f"{where}: {error}; {query.text(settings.epoch_ns)}")
+            if tape.settles(query, window(query, epoch)):
+                verdict.counts[IN_FULL] += 1
+            else:
+                verdict.counts["results checked in part"] += 1
+                text = json.dumps(result["rows"], sort_keys=True)
+                opinions[query, epoch] = hashlib.sha256(text.encode()).digest()
+            verdict.counts["trades listed in results"] += len(result.get("added", ()))
+    return opinions
+
+
+def _aggregates(
+    query: Query, results: list[Json], matching: list[Trade], tape: Tape
+) -> Iterator[str | None]:
+    oracle = Aggregate(query, matching)
+    for result in results:
+        epoch, rows = result["epoch"], result["rows"]
+        epochs = window(query, epoch)
+        if tape.settles(query, epochs):
+            yield _difference(rows, oracle.rows(epoch))
+        elif (
+            "count" in query.columns
+            and not query.filtered
+            and (count := sum(row["count"] for row in rows)) != tape.count(epochs)
+        ):
+            yield f"counts {count} trades, and the census {tape.count(epochs)}"
+        elif query.grouped:
+            known = [row for row in rows if row["symbol"] in tape.known]
+            yield _difference(known, oracle.rows(epoch, tape.known))
+        else:
+            yield None
+
+
+def _listings(
+    query: Query, results: list[Json], matching: list[Trade], settings: Settings
+) -> Iterator[str | None]:
+    series = Series(matching)
+    before: tuple[int, int] | None = None
+    for result in results:
+        start, stop = series.span(window(query, result["epoch"]))
+        held, before = before, (start, stop)
+        if not result.get("reset"):
+            if held is None:
+                yield "the first result is no reset"
+                continue
+            expired = min(start, held[1]) - held[0]
+            if result["expired"] != expired:
+                yield f"{result['expired']} expired, and {expired} should have"
+                continue
+        new = matching[start if result.get("reset") or not held else max(start, held[1]) : stop]
+        added = [dict(fields) for fields in result["added"]]
+        for fields, trade in zip(added, new, strict=False):
+            # All that is known of a generated trade's time is its epoch.
+            if trade.time_ns is None and settings.epoch_at(int(fields["time_ns"])) == trade.epoch:
+                del fields["time_ns"]
+        yield _difference(added, list(map(printed, new))) or (
+            None if result["size"] == stop - start else f"size {result['size']}, not {stop - start}"
+        )
+
+
+def _difference(got: list[Json], expected: list[Json]) -> str | None:
+    for one, other in zip_longest(got, expected):
+        if one != other:
+            return f"got {one}, expected {other}"
+    return None

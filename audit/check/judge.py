@@ -1,0 +1,91 @@
+"""Runs every check on a record."""
+
+import multiprocessing
+import os
+from collections.abc import Iterable
+from concurrent.futures import ProcessPoolExecutor
+
+from audit.check import acknowledged, exact, freshness, heads, order
+from audit.check.history import History
+from audit.check.tape import Tape
+from audit.check.verdict import Promise, Verdict
+from audit.folder import CENSUS
+
+MAX_WORKERS = 5
+"""Each ends up with its own copy of much of the tape."""
+_inherited: tuple[History, Tape]
+
+
+def judge(history: History, market: Iterable[bytes]) -> Verdict:
+    """`market` is the generator's CSV."""
+    verdict = Verdict()
+    census = history.subscriber(CENSUS)
+    tape = Tape(history, census, market)
+    acknowledged.check_kept(history, census, tape, verdict)
+    acknowledged.check_signed_first(history, verdict)
+    heads.check(history, verdict)
+    _check_subscribers(history, tape, verdict)
+    for event in history.events["stuck"]:
+        epoch = history.settings.epoch_at(event["at"])
+        verdict.broken(Promise.PROGRESS, f"in epoch {epoch}: {event['what']}")
+    _check_tested(history, verdict)
+    return verdict
+
+
+def _check_subscribers(history: History, tape: Tape, verdict: Verdict) -> None:
+    names = history.subscriber_names
+    verdict.counts["subscribers"] = len(names)
+    agreed: exact.Opinions = {}
+    workers = min(MAX_WORKERS, os.cpu_count() or 1)
+    fork = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(workers, fork, _inherit, (history, tape)) as pool:
+        for name, (part, opinions) in zip(names, pool.map(_check_subscriber, names), strict=True):
+            verdict.absorb(part)
+            for (query, epoch), digest in opinions.items():
+                if agreed.setdefault((query, epoch), digest) != digest:
+                    text = query.text(history.settings.epoch_ns)
+                    verdict.broken(Promise.EXACT, f"{name} disagrees at epoch {epoch} on {text}")
+
+
+def _inherit(history: History, tape: Tape) -> None:
+    global _inherited
+    _inherited = history, tape
+
+
+def _check_subscriber(name: str) -> tuple[Verdict, exact.Opinions]:
+    history, tape = _inherited
+    subscriber, verdict = history.subscriber(name), Verdict()
+    order.check_order(subscriber, history, verdict)
+    order.check_notices(subscriber, history, verdict)
+    freshness.check_fresh(subscriber, history.settings, verdict)
+    freshness.check_stale(subscriber, history.settings, verdict)
+    return verdict, exact.check(subscriber, tape, history.settings, verdict)
+
+
+def _check_tested(history: History, verdict: Verdict) -> None:
+    """Goes by what the recorder saw, so it holds for faults that came from outside too."""
+    for fault in history.events["fault"]:
+        if fault["hit"]:
+            verdict.counts["faults that hit"] += 1
+            verdict.counts[f"faults: {fault['what']}"] += 1
+            verdict.counts[f"faults on: {fault['role']}"] += 1
+        else:
+            verdict.counts["faults that missed"] += 1
+    for fault in history.events["client fault"]:
+        verdict.counts[f"client faults: {fault['what']}"] += 1
+    begin = history.events["begin"][0]["at"]
+    troubled = sum(
+        any(node["problem"] for node in probe["nodes"])
+        for probe in history.events["probe"]
+        if probe["started"] > begin
+    )
+    needs = {
+        "no fault was seen to hit a node": troubled,
+        "no lie reached a subscriber": verdict.counts["notices: rejected"],
+        "no subscriber changed relays": verdict.counts["notices: switched"],
+        "no heads were compared": verdict.counts[heads.COMPARED],
+        "no result was checked": verdict.counts[exact.IN_FULL],
+    }
+    for complaint, count in needs.items():
+        if not count:
+            verdict.broken(Promise.TESTED, complaint)

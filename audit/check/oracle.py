@@ -1,0 +1,85 @@
+"""What a query's result must be, by docs/queries.md, in integers."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from itertools import accumulate
+
+from audit.decimals import divide_half_even, show
+from audit.folder import Json
+from audit.query import Query, Trade
+
+
+def window(query: Query, epoch: int) -> range:
+    return range(max(0, epoch + 1 - query.window), epoch + 1)
+
+
+class Series:
+    """Trades in sequence order, which can be cut at epochs."""
+
+    def __init__(self, trades: list[Trade]) -> None:
+        self.trades = trades
+        self._epochs = [trade.epoch for trade in trades]
+        self._prices = [trade.price for trade in trades]
+        self._volume = [0, *accumulate(trade.qty for trade in trades)]
+        self._turnover = [0, *accumulate(trade.price * trade.qty for trade in trades)]
+
+    def span(self, epochs: range) -> tuple[int, int]:
+        return bisect_left(self._epochs, epochs.start), bisect_left(self._epochs, epochs.stop)
+
+    def value(self, column: str, start: int, stop: int) -> int | str | None:
+        volume = self._volume[stop] - self._volume[start]
+        turnover = self._turnover[stop] - self._turnover[start]
+        match column:
+            case "count":
+                return stop - start
+            case "volume":
+                return show(volume)
+            case "turnover":
+                return show(turnover, 18)
+            case "vwap":
+                return show(divide_half_even(turnover, volume)) if volume else None
+            case _ if start == stop:
+                return None
+            case "open":
+                return show(self._prices[start])
+            case "close":
+                return show(self._prices[stop - 1])
+            case _:
+                return show({"high": max, "low": min}[column](self._prices[start:stop]))
+
+
+class Aggregate:
+    def __init__(self, query: Query, matching: list[Trade]) -> None:
+        self._query = query
+        groups: dict[str, list[Trade]] = defaultdict(list) if query.grouped else {"": []}
+        for trade in matching:
+            groups[trade.symbol if query.grouped else ""].append(trade)
+        self._groups = {name: Series(groups[name]) for name in sorted(groups, key=str.encode)}
+
+    def rows(self, epoch: int, only: set[str] | None = None) -> list[Json]:
+        query, rows = self._query, []
+        for symbol, series in self._groups.items():
+            if only is not None and symbol not in only:
+                continue
+            start, stop = series.span(window(query, epoch))
+            if query.grouped and start == stop:
+                continue
+            row: Json = {column: series.value(column, start, stop) for column in query.columns}
+            rows.append({"symbol": symbol} | row if query.grouped else row)
+        return rows
+
+
+def printed(trade: Trade) -> Json:
+    """A trade as `watch --json` shows it, without its time if that is not known."""
+    fields: Json = {
+        "seq": trade.seq,
+        "symbol": trade.symbol,
+        "price": show(trade.price),
+        "qty": show(trade.qty),
+        "side": trade.side,
+    }
+    if trade.time_ns is not None:
+        fields["time_ns"] = str(trade.time_ns)
+    if trade.ref is not None:
+        fields["ref"] = trade.ref
+    return fields

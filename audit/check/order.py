@@ -1,0 +1,56 @@
+"""Each due result comes once and in order, to the end, and only lies are rejected."""
+
+from audit.check.history import History, Subscriber
+from audit.check.verdict import Promise, Verdict
+from audit.query import Query
+
+REPEATS_AFTER_KILL = 64
+"""docs/clients.md: a `watch --cursor` that is killed may print its last batch again."""
+
+
+def check_order(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
+    for number, query in enumerate(subscriber.queries):
+        for problem in _disorder(subscriber, number, query, history):
+            verdict.broken(Promise.IN_ORDER, f"{subscriber.name} query {number}: {problem}")
+
+
+def _disorder(subscriber: Subscriber, number: int, query: Query, history: History) -> list[str]:
+    settings, step, first = history.settings, query.step, subscriber.first_epoch
+    problems = []
+    due: int | None = None
+    may_repeat = 0
+    for run in subscriber.runs:
+        for event, _, _ in run.lines:
+            if event["event"] != "result" or event["query"] != number:
+                continue
+            epoch = event["epoch"]
+            if query.aligned and settings.end_ns(epoch) % (step * settings.epoch_ns):
+                problems.append(f"epoch {epoch} is not aligned")
+            if due is not None:
+                if epoch not in range(due - may_repeat * step, due + 1, step):
+                    problems.append(f"epoch {epoch} came when {due} was due")
+            elif first is not None and not 0 <= epoch - first < (step if query.aligned else 1):
+                problems.append(f"epoch {epoch} came first, with --from {first}")
+            due, may_repeat = epoch + step, 0
+        if run.stop["killed"]:
+            may_repeat = REPEATS_AFTER_KILL
+    if subscriber.runs[-1].stop["final"] and (due is None or due <= history.last_epoch):
+        problems.append(f"epoch {due} never came, and the run went to {history.last_epoch}")
+    return problems
+
+
+def check_notices(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
+    for run in subscriber.runs:
+        if run.stop["exited"] is not None:
+            verdict.broken(Promise.PROGRESS, f"{subscriber.name} exited with {run.stop['exited']}")
+        for event, _, at in run.lines:
+            kind = event["event"]
+            if kind == "result":
+                continue
+            evidence = f"{subscriber.name} in epoch {history.settings.epoch_at(at)}: {event}"
+            if kind == "rejected" and event["relay"] not in history.settings.liars:
+                verdict.broken(Promise.HONEST, evidence)
+            elif kind == "ended":
+                verdict.broken(Promise.PROGRESS, evidence)
+            else:
+                verdict.counts[f"notices: {kind} {event.get('refusal', '')}".strip()] += 1

@@ -1,0 +1,55 @@
+"""What the checks found."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from enum import Enum
+
+EXAMPLES = 5
+EXAMPLE_LENGTH = 700
+
+
+class Promise(Enum):
+    EXACT = "every result is exact"
+    KEPT = "each acknowledged trade is kept, once"
+    SIGNED_FIRST = "a trade is signed before it is acknowledged"
+    ONE_HEAD = "no epoch is signed two ways"
+    IN_ORDER = "no result is skipped or repeated"
+    FRESH = "no result is falsely fresh"
+    STALE = "staleness is marked in time"
+    HONEST = "no honest relay is rejected"
+    PROGRESS = "a healed cluster catches up"
+    TESTED = "the run met faults and lies"
+
+
+@dataclass
+class Verdict:
+    violations: Counter[Promise] = field(default_factory=Counter)
+    examples: dict[Promise, list[str]] = field(default_factory=lambda: defaultdict(list))
+    counts: Counter[str] = field(default_factory=Counter)
+    maxima: dict[str, int] = field(default_factory=dict)
+
+    def broken(self, promise: Promise, evidence: str) -> None:
+        self.violations[promise] += 1
+        if len(self.examples[promise]) < EXAMPLES:
+            self.examples[promise].append(evidence[:EXAMPLE_LENGTH])
+
+    def peak(self, name: str, value: int) -> None:
+        self.maxima[name] = max(value, self.maxima.get(name, value))
+
+    def absorb(self, other: "Verdict") -> None:
+        self.violations += other.violations
+        self.counts.update(other.counts)
+        for promise, examples in other.examples.items():
+            self.examples[promise] = (self.examples[promise] + examples)[:EXAMPLES]
+        for name, value in other.maxima.items():
+            self.peak(name, value)
+
+    def report(self) -> str:
+        figures = sorted(self.counts.items()) + sorted(self.maxima.items())
+        lines = [f"{value:>14,}  {name}" for name, value in figures] + [""]
+        for promise in Promise:
+            count = self.violations[promise]
+            lines.append(f"{f'BROKEN {count:,}' if count else 'ok':>14}  {promise.value}")
+            lines += [f"{'':16}- {example!a}" for example in self.examples[promise]]
+        failed = len(self.violations)
+        return "\n".join([*lines, f"audit: {len(Promise) - failed} passed, {failed} failed"])

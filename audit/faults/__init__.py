@@ -1,0 +1,1 @@
+"""Runs a local cluster and breaks it."""

@@ -1,0 +1,104 @@
+"""A local cluster: made by `tickproof up`, and then run node by node from `nodes.json`."""
+
+import json
+import os
+import shutil
+import signal
+import threading
+import time
+import tomllib
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from audit import processes
+from audit.faults import sandbox
+from audit.folder import Json
+from audit.processes import AuditError, Children
+
+RELAYS = 5
+SMALL_RELAY = "relay-3"
+SMALL_RELAY_FLAGS = ["--max-subscribers", "4", "--max-bytes", "150KB"]
+"""So little that this relay is always overloaded."""
+LIAR = RELAYS - 1
+RETENTION_S = 120
+"""Room for the longest window of single trades, a start in the past and an outage."""
+START_TIMEOUT_S = 120
+
+
+class Node:
+    def __init__(self, entry: Json, feed_address: str, group: int, children: Children) -> None:
+        self.name: str = entry["name"]
+        self.role: str = entry["role"]
+        self.feed_address = feed_address
+        addresses = {entry["address"], feed_address}
+        self.host = sandbox.Host(group, tuple(int(a.rpartition(":")[2]) for a in addresses))
+        self.home = Path(entry["data_dir"]).parent
+        self.disk = self.home / "disk"
+        self.data = self.disk / "data"
+        self.backup = self.disk / "backup"
+        self.clock = self.home / "clock"
+        self.argv: list[str] = entry["argv"] + SMALL_RELAY_FLAGS * (self.name == SMALL_RELAY)
+        self.can_fill = False
+        self.busy = threading.Lock()
+        """Held while a fault has this node."""
+        self._sandboxed = False
+        self._env = dict(os.environ)
+        self._children = children
+
+    def move_in(self, sandboxed: bool, in_memory: bool, cleanup: ExitStack) -> None:
+        """Puts its data on a disk of its own, and gives it a clock of its own."""
+        self.disk.mkdir()
+        cleanup.callback(shutil.rmtree, self.disk, ignore_errors=True)
+        self._sandboxed = sandboxed
+        self.can_fill = sandboxed and in_memory
+        if self.can_fill:
+            sandbox.mount_disk(self.disk)
+            cleanup.callback(sandbox.unmount_disk, self.disk)
+        shutil.move(self.home / "data", self.data)
+        (self.home / "data").symlink_to(self.data)
+        if sandboxed and self.role == "exchange":
+            processes.replace_text(self.clock, "+0")
+            self._env |= processes.false_clock(self.clock)
+
+    def start(self) -> None:
+        group = self.host.group if self._sandboxed else None
+        self.process = self._children.start(self.argv, self.home / "log", None, self._env, group)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+@contextmanager
+def local_cluster(
+    program: Path, folder: Path, members: int, sandboxed: bool, children: Children
+) -> Iterator[list[Node]]:
+    """Yields the running nodes. Afterwards their data is gone, and their logs remain."""
+    _create(program, folder, members, children)
+    upstreams = tomllib.loads((folder / "feed.toml").read_text())["upstreams"]
+    nodes: list[Node] = []
+    with ExitStack() as cleanup:
+        for number, entry in enumerate(json.loads((folder / "nodes.json").read_text())):
+            address = upstreams[number] if entry["role"] == "exchange" else entry["address"]
+            nodes.append(Node(entry, address, sandbox.GROUPS[number], children))
+            nodes[-1].move_in(sandboxed, number % 2 == 0, cleanup)
+        processes.replace_text(nodes[-1].home / "orders", "honest")
+        for node in nodes:
+            node.start()
+            cleanup.callback(node.kill)
+        yield nodes
+
+
+def _create(program: Path, folder: Path, members: int, children: Children) -> None:
+    log = folder.with_name("up.log")
+    argv = [str(program), "up", "--dir", str(folder), "--exchange", str(members)]
+    argv += ["--relays", str(RELAYS), "--lie", f"{LIAR}=any", "--retention-s", str(RETENTION_S)]
+    up = children.start([*argv, "--", "--keep-trades", f"{RETENTION_S}s"], log)
+    deadline = time.monotonic() + START_TIMEOUT_S
+    while "\nready" not in log.read_text():
+        if up.poll() is not None or time.monotonic() > deadline:
+            raise AuditError(f"the cluster did not start:\n{log.read_text()}")
+        time.sleep(0.1)
+    up.send_signal(signal.SIGINT)
+    processes.wait(up)

@@ -1,0 +1,121 @@
+"""Each kind of fault. One breaks a node, lasts a while, heals it, and says whether it hit."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from audit import processes
+from audit.faults import disks, sandbox
+from audit.faults.cluster import Node
+from audit.folder import Json
+
+
+@dataclass(frozen=True)
+class Blow:
+    node: Node
+    peers: list[Node]
+    """The exchange's other nodes."""
+    rng: random.Random
+    lasts_s: float
+
+
+def _while_down(blow: Blow, change: Callable[[], object]) -> None:
+    blow.node.kill()
+    change()
+    time.sleep(blow.lasts_s)
+    blow.node.start()
+
+
+def kill(blow: Blow) -> Json:
+    """It also leaves a backup, so that a later old disk can be minutes old."""
+    _while_down(blow, lambda: disks.back_up(blow.node.data, blow.node.backup))
+    return {"hit": True}
+
+
+def terminate(blow: Blow) -> Json:
+    blow.node.process.terminate()
+    code = processes.wait(blow.node.process)
+    blow.node.start()
+    return {"hit": True, "exit_code": code}
+
+
+def pause(blow: Blow) -> Json:
+    blow.node.process.send_signal(signal.SIGSTOP)
+    time.sleep(blow.lasts_s)
+    blow.node.process.send_signal(signal.SIGCONT)
+    return {"hit": True}
+
+
+def wipe(blow: Blow) -> Json:
+    _while_down(blow, lambda: disks.wipe(blow.node.data))
+    return {"hit": True}
+
+
+def old_disk(blow: Blow) -> Json:
+    node = blow.node
+    if not node.backup.exists():
+        node.kill()
+        disks.back_up(node.data, node.backup)
+        node.start()
+        time.sleep(blow.rng.uniform(2, 5))
+    age_s = round(time.time() - node.backup.stat().st_ctime, 1)
+    _while_down(blow, lambda: disks.restore(node.data, node.backup))
+    return {"hit": True, "age_s": age_s}
+
+
+def _damage(blow: Blow, truncate: bool) -> Json:
+    files: list[str] = []
+    _while_down(blow, lambda: files.extend(disks.damage(blow.node.data, blow.rng, truncate)))
+    return {"hit": bool(files), "files": files}
+
+
+def flip_bits(blow: Blow) -> Json:
+    return _damage(blow, truncate=False)
+
+
+def truncate_files(blow: Blow) -> Json:
+    return _damage(blow, truncate=True)
+
+
+def partition(blow: Blow) -> Json:
+    direction = blow.rng.choice(["both", "both", "in", "out"])
+    scope = blow.rng.choice(["everyone", "exchange", "one member"])
+    hosts = [peer.host for peer in blow.peers]
+    others = {"everyone": None, "exchange": hosts, "one member": [blow.rng.choice(hosts)]}[scope]
+    name = f"cut{blow.node.host.group}"
+    sandbox.cut(name, blow.node.host, others, direction)
+    time.sleep(blow.lasts_s)
+    dropped = sandbox.mend(name)
+    return {"hit": dropped > 0, "direction": direction, "from": scope, "packets": dropped}
+
+
+def full_disk(blow: Blow) -> Json:
+    node, full = blow.node, False
+    deadline = time.monotonic() + blow.lasts_s + 3.2  # a relay writes once a page
+    while time.monotonic() < deadline and node.process.poll() is None:
+        sandbox.fill_disk(node.disk)
+        full |= shutil.disk_usage(node.disk).free <= 4096
+        time.sleep(0.1)
+    sandbox.free_disk(node.disk)
+    time.sleep(0.5)  # a node that has just met the full disk may be on its way out
+    code = node.process.poll()
+    node.kill()
+    node.start()
+    return {"hit": full, "exit_code": code}
+
+
+def step_clock(blow: Blow) -> Json:
+    offset_s = blow.rng.choice([-3600, 3600, -3, 3, -0.2, 0.2])
+    processes.replace_text(blow.node.clock, f"{offset_s:+}")
+    time.sleep(blow.lasts_s + 2)  # the file is read once a second
+    processes.replace_text(blow.node.clock, "+0")
+    time.sleep(2)
+    return {"hit": True, "offset_s": offset_s}
+
+
+Kind = Callable[[Blow], Json]
+HARMLESS: list[Kind] = [kill, terminate, pause]
+LOSING_DATA: list[Kind] = [wipe, old_disk, flip_bits, truncate_files]

@@ -1,0 +1,72 @@
+"""The folder that the recorder writes and the checker reads.
+
+| `run.json`     | The settings                                                     |
+| `events.jsonl` | What was done and seen: starts, stops, faults and status probes  |
+| `growth.jsonl` | When each output file was seen to grow, which dates its lines    |
+| `NAME.out`     | What one run of `watch --json` printed; `NAME.err` is its stderr |
+| `NAME.rec`     | Its recording, if it made one                                    |
+| `NAME.csv`     | A publisher's trades; `NAME.acks` has their acknowledgements     |
+"""
+
+import json
+import threading
+import time
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any, Self
+
+VERSION = 1
+SECOND = 10**9
+MILLISECOND = 10**6
+CENSUS = "census"
+"""The subscriber whose query 0 counts each epoch's trades, and query 1 lists the audit's own."""
+
+Json = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Settings:
+    seed: int
+    seconds: int
+    rate: int
+    genesis_ns: int
+    epoch_ns: int
+    liars: list[str]
+    publishers: list[str]
+    tracked: list[str]
+    """The generator's symbols whose every trade the checker works out."""
+    clock_error_ns: int
+    """How far the recorder's clock may be from exchange time."""
+
+    def end_ns(self, epoch: int) -> int:
+        return self.genesis_ns + (epoch + 1) * self.epoch_ns
+
+    def epoch_at(self, time_ns: int) -> int:
+        return (time_ns - self.genesis_ns) // self.epoch_ns
+
+    def save(self, folder: Path) -> None:
+        (folder / "run.json").write_text(json.dumps({"version": VERSION} | asdict(self)))
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        fields = json.loads((folder / "run.json").read_text())
+        if fields.pop("version") != VERSION:
+            raise ValueError(f"{folder} is a record of another version")
+        return cls(**fields)
+
+
+def market_arguments(seed: int, rate: int, seconds: int) -> list[str]:
+    """The command that yields the same background trades, published or as CSV."""
+    return ["generate", "--seed", str(seed), "--rate", str(rate), "--seconds", str(seconds)]
+
+
+class EventLog:
+    """Appends dated events, from any thread."""
+
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / "events.jsonl"
+        self._lock = threading.Lock()
+
+    def add(self, kind: str, **fields: object) -> None:
+        with self._lock, self._path.open("a") as file:
+            file.write(json.dumps({"kind": kind, "at": time.time_ns()} | fields) + "\n")

@@ -1,0 +1,98 @@
+"""Queries as data. The audit writes their text and never parses any."""
+
+import operator
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, NamedTuple, Self
+
+from audit import decimals
+
+COMPARISONS: dict[str, Callable[[int, int], bool]] = {
+    "=": operator.eq,
+    "<": operator.lt,
+    "<=": operator.le,
+    ">": operator.gt,
+    ">=": operator.ge,
+}
+
+
+class Trade(NamedTuple):
+    seq: int
+    epoch: int
+    time_ns: int | None  # unknown for the generator's trades, which have no acknowledgements
+    symbol: str
+    price: int
+    qty: int
+    side: str | None
+    ref: str | None
+
+
+class Bound(NamedTuple):
+    column: str  # price or qty
+    comparison: str  # a key of COMPARISONS, or BETWEEN
+    value: int
+    upper: int = 0  # with BETWEEN
+
+    def holds(self, trade: Trade) -> bool:
+        number = trade.price if self.column == "price" else trade.qty
+        if self.comparison == "BETWEEN":
+            return self.value <= number <= self.upper
+        return COMPARISONS[self.comparison](number, self.value)
+
+    def text(self) -> str:
+        text = f"{self.column} {self.comparison} {decimals.show(self.value)}"
+        return f"{text} AND {decimals.show(self.upper)}" if self.comparison == "BETWEEN" else text
+
+
+@dataclass(frozen=True)
+class Query:
+    """Windows and steps count epochs. No columns means `SELECT *`, and no symbols means all."""
+
+    columns: tuple[str, ...]
+    window: int
+    step: int = 1
+    aligned: bool = False
+    grouped: bool = False
+    symbols: tuple[str, ...] = ()
+    bounds: tuple[Bound, ...] = ()
+    side: str | None = None
+
+    @classmethod
+    def from_json(cls, fields: dict[str, Any]) -> Self:
+        tuples: dict[str, Any] = {
+            "columns": tuple(fields["columns"]),
+            "symbols": tuple(fields["symbols"]),
+            "bounds": tuple(Bound(*bound) for bound in fields["bounds"]),
+        }
+        return cls(**(fields | tuples))
+
+    @property
+    def filtered(self) -> bool:
+        return bool(self.bounds or self.side)
+
+    def matches(self, trade: Trade) -> bool:
+        return (
+            (not self.symbols or trade.symbol in self.symbols)
+            and (self.side is None or trade.side == self.side)
+            and all(bound.holds(trade) for bound in self.bounds)
+        )
+
+    def text(self, epoch_ns: int) -> str:
+        names = ["'" + symbol.replace("'", "''") + "'" for symbol in self.symbols]
+        conditions = [bound.text() for bound in self.bounds]
+        if names:
+            among = f"= {names[0]}" if len(names) == 1 else f"IN ({', '.join(names)})"
+            conditions.append(f"symbol {among}")
+        if self.side:
+            conditions.append(f"side = '{self.side}'")
+        columns = ("symbol", *self.columns) if self.grouped else self.columns
+        epoch_ms = epoch_ns // 10**6
+        text = f"SELECT {', '.join(columns) or '*'} FROM trades"
+        if conditions:
+            text += " WHERE " + " AND ".join(conditions)
+        if self.grouped:
+            text += " GROUP BY symbol"
+        text += f" WINDOW {self.window * epoch_ms}ms"
+        if self.step > 1:
+            text += f" EVERY {self.step * epoch_ms}ms" + " ALIGNED" * self.aligned
+        return text

@@ -1,0 +1,1 @@
+"""Drives publishers and subscribers, and writes down what they send and get."""

@@ -1,0 +1,86 @@
+"""Draws queries of every shape whose answers the checker can work out."""
+
+import random
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+from audit import decimals
+from audit.decimals import UNIT
+from audit.folder import market_arguments
+from audit.query import COMPARISONS, Bound, Query
+from audit.record import awkward
+
+SUMS = ("count", "volume", "turnover", "vwap")
+COLUMNS = (*SUMS, "open", "high", "low", "close")
+TRACKED_RANKS = (60, 200, 600)
+
+CENSUS_QUERIES = [Query(("count",), 1), Query((), 10, symbols=awkward.SYMBOLS)]
+HEARTBEAT = Query(("count",), 1, symbols=(awkward.NEVER,))
+"""The cheapest query that brings every epoch's head."""
+BAIT = Query(COLUMNS, 20, symbols=("AU.EDGE", "AU.CROSS"), grouped=True)
+"""Has matching trades in every epoch, so a liar always has something to lie about."""
+
+MARKET_QUERIES = [
+    Query(SUMS, 600, 10, grouped=True),
+    Query(SUMS, 2, 7, grouped=True),
+    Query(COLUMNS, 3, 5, grouped=True),
+    Query(COLUMNS, 2),
+    Query(SUMS, 3000, 10, aligned=True),
+    Query(COLUMNS, 2, 3, bounds=(Bound("qty", ">=", 500 * UNIT),), side="buy"),
+    Query(COLUMNS, 2, 4, grouped=True, bounds=(Bound("price", ">", 9100 * UNIT),)),
+]
+"""These match trades of untracked symbols. They are few, so that subscribers can be compared."""
+
+
+def sample_prices(program: Path, seed: int, rate: int) -> dict[str, list[int]]:
+    """COPPER and a few quieter symbols of the background market, with their first prices."""
+    argv = [str(program), *market_arguments(seed, rate, 1)]
+    text = subprocess.run(argv, capture_output=True, text=True, check=True).stdout
+    rows = [line.split(",") for line in text.splitlines()[1:]]
+    ranked = [symbol for symbol, _ in Counter(row[0] for row in rows).most_common()]
+    prices = {"COPPER": [9100 * UNIT]}
+    prices.update((ranked[rank], []) for rank in TRACKED_RANKS if rank < len(ranked))
+    for symbol, price, *_ in rows:
+        if symbol in prices:
+            prices[symbol].append(decimals.parse(price))
+    return prices
+
+
+def draw(rng: random.Random, tracked: dict[str, list[int]], brief: bool) -> Query:
+    """One query. Only a `brief` subscriber lists COPPER's trades, which would fill the record."""
+    if rng.random() < 0.12:
+        return rng.choice(MARKET_QUERIES)
+    listing = rng.random() < 0.35
+    prices = awkward.PRICES | tracked | {awkward.NEVER: [0]}
+    names = [name for name in prices if brief or not listing or name != "COPPER"]
+    bounds = []
+    if rng.random() < 0.15:
+        symbols: tuple[str, ...] = ()
+        bounds.append(Bound("price", "<", rng.choice([0, -1, -2, -4 * UNIT])))
+    else:
+        symbols = tuple(rng.choices(names, k=rng.choice([1, 1, 1, 2, 3, 8])))
+        while rng.random() < 0.35:
+            bounds.append(_bound(rng, "price", prices[rng.choice(symbols)]))
+    if rng.random() < 0.25:
+        bounds.append(_bound(rng, "qty", awkward.QUANTITIES))
+    kinds = rng.choice([SUMS, COLUMNS])
+    step = rng.choice([1, 1, 1, 2, 3, 7, 10, 10, 20, 33])
+    return Query(
+        columns=() if listing else tuple(rng.sample(kinds, rng.randint(1, len(kinds)))),
+        window=rng.choice([1, 2, 5, 10, 31, 32, 33, 64, 100, 257]),
+        step=step,
+        aligned=step > 1 and rng.random() < 0.3,
+        grouped=not listing and rng.random() < 0.4,
+        symbols=symbols,
+        bounds=tuple(bounds),
+        side=rng.choice(["buy", "sell", None, None, None, None]),
+    )
+
+
+def _bound(rng: random.Random, column: str, values: list[int]) -> Bound:
+    """A threshold on a traded value, or a billionth nearer to zero."""
+    low, high = sorted(rng.choices(values, k=2))
+    if low and rng.random() < 0.3:
+        low -= 1 if low > 0 else -1
+    return Bound(column, rng.choice([*COMPARISONS, "BETWEEN"]), low, high)

@@ -1,0 +1,220 @@
+"""Loads a cluster and records its clients. It needs only the cluster's three files."""
+
+import itertools
+import random
+import signal
+import threading
+import time
+import tomllib
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from audit import processes
+from audit.folder import CENSUS, EventLog, Settings, market_arguments
+from audit.processes import Children
+from audit.query import Query
+from audit.record import awkward, questions
+from audit.record.clients import Desk, Publisher, Watcher
+from audit.record.growth import Growth
+from audit.record.probes import Prober
+
+PUBLISHER_RATES = {"steady": 400, "trickle": 23}
+PROGRESS_TIMEOUT_S = 120
+"""How long a healed cluster may take over each step of catching up, on a busy machine."""
+WITNESS_FLAGS = ["--keep-trades", "60s", "--keep-summaries", "5m", "--threads", "1"]
+
+
+@dataclass(frozen=True)
+class Plan:
+    program: Path
+    cluster: Path
+    """Holds `feed.toml`, `publisher.toml` and `operator.toml`."""
+    folder: Path
+    seed: int
+    seconds: int
+    rate: int
+    subscribers: int
+    liars: list[str]
+    clock_error_ns: int
+    false_clocks: bool
+
+
+class Recorder:
+    def __init__(self, plan: Plan, children: Children) -> None:
+        feed_file = plan.cluster / "feed.toml"
+        self._feed = tomllib.loads(feed_file.read_text())
+        self._plan = plan
+        self._children = children
+        self._prices = questions.sample_prices(plan.program, plan.seed, plan.rate)
+        self._numbers = itertools.count()
+        self._quiet = threading.Event()
+        self._watchers: list[Watcher] = []
+        self._publishers: list[Publisher] = []
+        self.settings = Settings(
+            plan.seed,
+            plan.seconds,
+            plan.rate,
+            self._feed["genesis_ns"],
+            self._feed["epoch_ns"],
+            plan.liars,
+            list(PUBLISHER_RATES),
+            list(self._prices),
+            plan.clock_error_ns,
+        )
+        self.settings.save(plan.folder)
+        self.log = EventLog(plan.folder)
+        self.prober = Prober(plan.program, plan.cluster / "operator.toml", self.log)
+        self.over = threading.Event()
+        """Set when the time for faults is up."""
+        self._desk = Desk(
+            plan.program,
+            feed_file,
+            plan.cluster / "publisher.toml",
+            plan.folder,
+            self._feed["epoch_ns"],
+            children,
+            self.log,
+            Growth(plan.folder),
+        )
+
+    def run(self, faults: Sequence[Callable[[], None]] = ()) -> None:
+        """Records for the planned time. Each of `faults` runs until `over`, and heals its own."""
+        plan, children = self._plan, self._children
+        observers = [
+            children.thread(lambda: self._desk.growth.run(self._quiet)),
+            children.thread(lambda: self.prober.run(self._quiet)),
+        ]
+        if not self.wait_for(lambda: self.prober.whole(0), "the cluster to be ready"):
+            raise processes.AuditError(f"the cluster is not ready: {self.prober.latest}")
+        self._start_subscribers()
+        self._start_publishers()
+        argv = [str(plan.program), *market_arguments(plan.seed, plan.rate, plan.seconds)]
+        market = children.start([*argv, "--to", self._desk.publisher], plan.folder / "market.err")
+        self.log.add("begin")
+        print(f"recording for {plan.seconds} s in {plan.folder}", flush=True)
+        lanes = [children.thread(work) for work in (self._visits, self._client_faults, *faults)]
+        for _ in range(plan.seconds):
+            time.sleep(1)
+            children.raise_failures()
+        self.over.set()
+        for lane in lanes:
+            lane.join()
+        self._require_progress(market)
+        self._quiet.set()
+        for observer in observers:
+            observer.join()
+        children.raise_failures()
+        self.log.add("end")
+
+    def wait_for(self, done: Callable[[], bool], what: str) -> bool:
+        """Waits for something that the cluster owes, and records it if it never comes."""
+        deadline = time.monotonic() + PROGRESS_TIMEOUT_S
+        while not done():
+            self._children.raise_failures()
+            if time.monotonic() > deadline:
+                self.log.add("stuck", what=f"waited {PROGRESS_TIMEOUT_S} s for {what}")
+                return False
+            time.sleep(0.1)
+        return True
+
+    def visitor(self, rng: random.Random, first_relay: str | None = None) -> Watcher:
+        """Starts a short-lived subscriber, which the caller stops."""
+        queries = self._draw(rng, brief=True)
+        relays = rng.sample(self._feed["relays"], len(self._feed["relays"]))
+        if first_relay:
+            relays.sort(key=lambda relay: relay != first_relay)
+        if relays[0] in self._plan.liars:
+            queries.append(questions.BAIT)
+        flags = [word for relay in relays for word in ("--relay", relay)]
+        now = self.settings.epoch_at(time.time_ns())
+        first = max(0, now - rng.randrange(200)) if rng.random() < 0.3 else None
+        name = f"visitor-{next(self._numbers)}"
+        return Watcher(self._desk, name, queries, flags, first_epoch=first, recording=True)
+
+    def _draw(self, rng: random.Random, brief: bool) -> list[Query]:
+        return [questions.draw(rng, self._prices, brief) for _ in range(rng.randint(1, 4))]
+
+    def _rng(self, purpose: str) -> random.Random:
+        return random.Random(f"{self._plan.seed} {purpose}")
+
+    def _start_subscribers(self) -> None:
+        desk, plan, rng = self._desk, self._plan, self._rng("subscribers")
+        self._watchers = [Watcher(desk, CENSUS, questions.CENSUS_QUERIES, first_epoch=0)]
+        self._watchers += [Watcher(desk, f"market-{n}", questions.MARKET_QUERIES) for n in (0, 1)]
+        for number, upstream in enumerate(self._feed["upstreams"]):
+            self._watchers.append(self._witness(f"witness-{number}", upstream))
+        for number in range(plan.subscribers):
+            offset = rng.choice([0, 0, -3600, -5, 300]) if plan.false_clocks else 0
+            watcher = Watcher(
+                desk,
+                f"resident-{number}",
+                self._draw(rng, brief=False),
+                ["--no-datagrams"] * (number % 2),
+                cursor=number % 3 == 0,
+                clock_offset_s=offset,
+            )
+            self._watchers.append(watcher)
+
+    def _witness(self, name: str, upstream: str) -> Watcher:
+        """Records the heads that one exchange node signs, through a relay fed by it alone."""
+        desk, address = self._desk, processes.free_address()
+        argv = [str(desk.program), "relay", "--feed", str(desk.feed), "--listen", address]
+        argv += ["--dir", str(desk.folder / "scratch" / name), "--upstream", upstream]
+        self._children.start(argv + WITNESS_FLAGS, desk.folder / f"{name}.log")
+        return Watcher(desk, name, [questions.HEARTBEAT], ["--relay", address], recording=True)
+
+    def _start_publishers(self) -> None:
+        for name, rate in PUBLISHER_RATES.items():
+            path = self._plan.folder / f"{name}.csv"
+            awkward.write_trades(path, self._rng(name), rate, self._plan.seconds)
+            self._publishers.append(Publisher(self._desk, name, rate))
+
+    def _visits(self) -> None:
+        rng = self._rng("visits")
+        present: list[Watcher] = []
+        while not self.over.wait(rng.uniform(0.5, 3)):
+            present.append(self.visitor(rng))
+            if len(present) > max(2, self._plan.subscribers // 4):
+                present.pop(0).stop()
+        for watcher in present:
+            watcher.stop()
+
+    def _client_faults(self) -> None:
+        rng = self._rng("client faults")
+        residents = [watcher for watcher in self._watchers if watcher.name.startswith("resident")]
+        while not self.over.wait(rng.uniform(1, 3)):
+            how, lasts_s = rng.choice([signal.SIGKILL, signal.SIGTERM]), rng.uniform(0, 4)
+            watcher, publisher = rng.choice(residents), rng.choice(self._publishers)
+            if rng.random() < 0.25:
+                self.log.add("client fault", what=f"{how.name} a publisher", name=publisher.name)
+                publisher.stop(how)
+                publisher.resume()
+            elif watcher.cursor:
+                self.log.add("client fault", what=f"{how.name} a subscriber", name=watcher.name)
+                watcher.stop(how)
+                time.sleep(lasts_s)
+                watcher.start()
+            else:
+                self.log.add("client fault", what="pause a subscriber", name=watcher.name)
+                with watcher.paused():
+                    time.sleep(lasts_s)
+
+    def _require_progress(self, market: processes.Process) -> None:
+        healed = time.time_ns()
+        self.wait_for(lambda: self.prober.whole(healed), "every node to recover")
+        for publisher in self._publishers:
+            publisher.finish(PROGRESS_TIMEOUT_S)
+        # The generator need not make up for outages, which can have lasted the whole run.
+        if (code := processes.wait(market, PROGRESS_TIMEOUT_S + self._plan.seconds)) != 0:
+            self.log.add("stuck", what=f"the generator did not finish: exit code {code}")
+        last = self.settings.epoch_at(time.time_ns() + self._plan.clock_error_ns) + 1
+        self.log.add("last epoch", epoch=last)
+        for watcher in self._watchers:
+            watcher.skip_output()
+        self.wait_for(
+            lambda: all(watcher.has_reached(last) for watcher in self._watchers),
+            "every subscriber to be fresh",
+        )
+        for watcher in self._watchers:
+            watcher.stop(final=True)

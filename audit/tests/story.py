@@ -1,0 +1,134 @@
+"""A small, sound history, which tests spoil and then write as a record.
+
+Epochs last 100 ms from time 0. The trades, by sequence number, are:
+
+    1  epoch 1  COPPER  9100     2  generated
+    2  epoch 1  A       -1.5     1  ours
+    3  epoch 2  ZINC    3        4  generated
+    4  epoch 2  A       0.000000002  1  ours
+    5  epoch 3  COPPER  9101     1  generated
+"""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from audit.check.history import History
+from audit.check.judge import judge
+from audit.check.verdict import Verdict
+from audit.folder import CENSUS, MILLISECOND, Json, Settings
+from audit.query import Query
+
+SETTINGS = Settings(1, 1, 3, 0, 100 * MILLISECOND, ["liar"], ["ours"], ["COPPER"], 0)
+MARKET = b"COPPER,9100,2,buy,\nZINC,3,4,sell,\nCOPPER,9101,1,sell,\n"
+OURS = "symbol,price,qty,side,ref\nA,-1.5,1,,first\nA,0.000000002,1,buy,\n"
+QUERIES = {
+    CENSUS: [Query(("count",), 1), Query((), 2, symbols=("A",))],
+    "desk": [
+        Query(("vwap", "high"), 2, grouped=True),
+        Query((), 2, 2, aligned=True, symbols=("COPPER",)),
+    ],
+}
+PROBES = [(190, 0), (260, 1), (360, 2)]  # when each starts, in ms, and the epoch that it finds
+
+Timed = tuple[int, Json]
+"""A line, and the millisecond at which it is written."""
+
+
+def result(query: int, epoch: int, **fields: object) -> Timed:
+    end = SETTINGS.end_ns(epoch)
+    head = {"event": "result", "query": query, "epoch": epoch, "end_ns": str(end)}
+    return end // MILLISECOND + 20, head | {"fresh": True, "relay": "honest"} | fields
+
+
+def _trade(seq: int, ms: int, symbol: str, price: str, qty: str, side: str | None) -> Json:
+    time = str(ms * MILLISECOND)
+    return dict(seq=seq, time_ns=time, symbol=symbol, price=price, qty=qty, side=side)  # noqa: C408
+
+
+def _census() -> list[Timed]:
+    first = _trade(2, 150, "A", "-1.5", "1", None) | {"ref": "first"}
+    second = _trade(4, 200, "A", "0.000000002", "1", "buy")
+    return [
+        *(result(0, epoch, rows=[{"count": n}]) for epoch, n in enumerate([0, 2, 2, 1, 0])),
+        result(1, 0, size=0, expired=0, added=[], reset=True),
+        result(1, 1, size=1, expired=0, added=[first]),
+        result(1, 2, size=2, expired=0, added=[second]),
+        result(1, 3, size=1, expired=1, added=[]),
+        result(1, 4, size=0, expired=1, added=[]),
+    ]
+
+
+def _desk() -> list[Timed]:
+    def rows(*groups: tuple[str, str, str]) -> list[Json]:
+        return [{"symbol": symbol, "vwap": vwap, "high": high} for symbol, vwap, high in groups]
+
+    tiny, zinc, copper = "0.000000002", ("ZINC", "3", "3"), ("COPPER", "9100", "9100")
+    later = ("COPPER", "9101", "9101")
+    early = _trade(1, 100, "COPPER", "9100", "2", "buy")
+    return [
+        result(0, 1, rows=rows(("A", "-1.5", "-1.5"), copper)),
+        result(0, 2, rows=rows(("A", "-0.749999999", tiny), copper, zinc)),
+        result(0, 3, rows=rows(("A", tiny, tiny), later, zinc)),
+        result(0, 4, rows=rows(later)),
+        result(1, 1, size=1, expired=0, added=[early], reset=True),
+        result(1, 3, size=1, expired=1, added=[_trade(5, 399, "COPPER", "9101", "1", "sell")]),
+        (250, {"event": "rejected", "relay": "liar", "reason": "a wrong root"}),
+        (251, {"event": "switched", "from": "liar", "to": "honest", "reason": "it lied"}),
+    ]
+
+
+def _acks() -> list[Timed]:
+    return [
+        (210, {"row": 1, "seq": 2, "time_ns": "150000000", "epoch": 1}),
+        (310, {"row": 2, "seq": 4, "time_ns": "200000000", "epoch": 2}),
+    ]
+
+
+def _events() -> list[Json]:
+    def probe(ms: int, epoch: int | None, problem: str | None) -> Json:
+        nodes = [{"role": "exchange", "epoch": epoch, "problem": problem}]
+        at = ms * MILLISECOND
+        return {"kind": "probe", "started": at, "at": at + MILLISECOND, "nodes": nodes}
+
+    return [
+        {"kind": "begin", "at": 0},
+        *(probe(ms, epoch, None) for ms, epoch in PROBES),
+        probe(400, None, "no answer"),
+        {"kind": "last epoch", "epoch": 3},
+        {"kind": "end"},
+    ]
+
+
+@dataclass
+class Story:
+    census: list[Timed] = field(default_factory=_census)
+    desk: list[Timed] = field(default_factory=_desk)
+    acks: list[Timed] = field(default_factory=_acks)
+    events: list[Json] = field(default_factory=_events)
+    heads: list[bytes] = field(default_factory=lambda: [b"\x01same", b"\x01same"])
+    market: bytes = MARKET
+    stop_ms: int = 600
+
+    def judge(self, folder: Path) -> Verdict:
+        SETTINGS.save(folder)
+        (folder / "ours.csv").write_text(OURS)
+        for number, head in enumerate(self.heads):
+            frame = bytes([len(head) + 1, 4]) + head
+            (folder / f"witness-{number}.rec").write_bytes(b"TPR1" + bytes(32) + frame)
+        growth = []
+        for name, lines in {CENSUS: self.census, "desk": self.desk, "ours.acks": self.acks}.items():
+            text = ""
+            for ms, fields in sorted(lines, key=lambda line: line[0]):
+                text += json.dumps(fields) + "\n"
+                growth.append([name, len(text), (ms - 1) * MILLISECOND, (ms + 1) * MILLISECOND])
+            (folder / name).write_text(text)
+        events = list(self.events)
+        stop = {"killed": False, "final": True, "exited": None, "at": self.stop_ms * MILLISECOND}
+        for name, queries in QUERIES.items():
+            asked = {"queries": [asdict(query) for query in queries], "first_epoch": None}
+            events.append({"kind": "subscriber", "name": name} | asked)
+            events.append({"kind": "stop", "name": name, "file": name} | stop)
+        (folder / "events.jsonl").write_text("\n".join(map(json.dumps, events)))
+        (folder / "growth.jsonl").write_text("\n".join(map(json.dumps, growth)))
+        return judge(History(folder), [self.market])

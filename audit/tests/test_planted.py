@@ -1,0 +1,115 @@
+"""The checker passes a sound history, and fails it for each planted violation."""
+
+import tempfile
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+from unittest import mock
+
+from audit.check import tape
+from audit.check.verdict import Promise, Verdict
+from audit.tests.story import Story, result
+
+Plant = Callable[[Story], object]
+
+
+def delay(story: Story, index: int, ms: int) -> None:
+    story.desk[index] = (story.desk[index][0] + ms, story.desk[index][1])
+
+
+def acknowledge_early(story: Story) -> None:
+    story.acks[1] = (290, story.acks[1][1])
+
+
+def fall_silent(story: Story) -> None:
+    story.stop_ms = 3200
+
+
+def publish_unseen(story: Story) -> None:
+    story.market += b"TIN,1,1,buy,\n"
+
+
+def keep_twice(story: Story) -> None:
+    added = story.census[7][1]["added"]
+    added.append(added[0] | {"seq": 6})
+
+
+PLANTS: dict[str, tuple[Promise, Plant]] = {
+    "a billionth off": (
+        Promise.EXACT,
+        lambda s: s.desk[1][1]["rows"][0].update(vwap="-0.749999998"),
+    ),
+    "a group dropped": (Promise.EXACT, lambda s: s.desk[1][1]["rows"].pop()),
+    "groups out of order": (Promise.EXACT, lambda s: s.desk[1][1]["rows"].reverse()),
+    "a trade dropped": (Promise.EXACT, lambda s: s.desk[5][1]["added"].pop()),
+    "a trade altered": (Promise.EXACT, lambda s: s.desk[5][1]["added"][0].update(side="buy")),
+    "a trade moved": (Promise.EXACT, lambda s: s.desk[5][1]["added"][0].update(time_ns="1")),
+    "a trade not expired": (Promise.EXACT, lambda s: s.desk[5][1].update(expired=0)),
+    "a wrong size": (Promise.EXACT, lambda s: s.desk[5][1].update(size=2)),
+    "a wrong end": (Promise.EXACT, lambda s: s.desk[0][1].update(end_ns="1")),
+    "our trade lost": (Promise.KEPT, lambda s: s.census[7][1]["added"].pop()),
+    "our trade made twice": (Promise.KEPT, keep_twice),
+    "a generated trade lost": (Promise.KEPT, publish_unseen),
+    "a row unacknowledged": (Promise.KEPT, lambda s: s.acks.pop()),
+    "one number given twice": (Promise.KEPT, lambda s: s.acks[1][1].update(seq=2)),
+    "acknowledged in an open epoch": (Promise.SIGNED_FIRST, acknowledge_early),
+    "acknowledged unsigned": (
+        Promise.SIGNED_FIRST,
+        lambda s: s.events[3]["nodes"][0].update(epoch=1),
+    ),
+    "two heads": (Promise.ONE_HEAD, lambda s: s.heads.append(b"\x01other")),
+    "a result skipped": (Promise.IN_ORDER, lambda s: s.desk.pop(1)),
+    "a result repeated": (Promise.IN_ORDER, lambda s: s.desk.append(s.desk[1])),
+    "results swapped": (Promise.IN_ORDER, lambda s: delay(s, 1, 150)),
+    "the tail missing": (Promise.IN_ORDER, lambda s: s.desk.pop(5)),
+    "falsely fresh": (Promise.FRESH, lambda s: delay(s, 3, 1990)),
+    "stale and silent": (Promise.STALE, fall_silent),
+    "an honest relay rejected": (Promise.HONEST, lambda s: s.desk[6][1].update(relay="honest")),
+    "a query ended": (
+        Promise.PROGRESS,
+        lambda s: s.desk.append((590, {"event": "ended", "query": 0, "reason": "gone"})),
+    ),
+    "a node stuck": (
+        Promise.PROGRESS,
+        lambda s: s.events.append({"kind": "stuck", "at": 0, "what": "a node"}),
+    ),
+    "no lie": (Promise.TESTED, lambda s: s.desk.pop(6)),
+    "no fault": (Promise.TESTED, lambda s: s.events.pop(4)),
+    "one witness": (Promise.TESTED, lambda s: s.heads.pop()),
+}
+
+
+def judged(plant: Plant) -> Verdict:
+    story = Story()
+    plant(story)
+    with tempfile.TemporaryDirectory() as folder:
+        return story.judge(Path(folder))
+
+
+class Planted(unittest.TestCase):
+    def test_the_sound_history_passes(self) -> None:
+        verdict = judged(lambda _: None)
+        self.assertFalse(verdict.violations, verdict.report())
+        self.assertEqual(verdict.counts["results checked in full"], 16)
+
+    def test_each_violation_is_caught(self) -> None:
+        for name, (promise, plant) in PLANTS.items():
+            with self.subTest(name):
+                self.assertIn(promise, judged(plant).violations)
+
+    def test_each_promise_has_a_planted_violation(self) -> None:
+        self.assertEqual({promise for promise, _ in PLANTS.values()}, set(Promise))
+
+    def test_a_late_result_that_is_marked_passes(self) -> None:
+        def late(story: Story) -> None:
+            story.desk[3] = (2400, result(0, 4, rows=story.desk[3][1]["rows"], fresh=False)[1])
+
+        self.assertFalse(judged(late).violations)
+
+    def test_known_symbols_are_checked_where_the_market_is_not_read_whole(self) -> None:
+        with mock.patch.object(tape.Tape, "_choose_whole_epochs", return_value=set()):
+            sound = judged(lambda _: None)
+            spoiled = judged(lambda s: s.desk[1][1]["rows"][1].update(high="9101"))
+        self.assertFalse(sound.violations)
+        self.assertEqual(sound.counts["results checked in part"], 9)
+        self.assertIn(Promise.EXACT, spoiled.violations)
