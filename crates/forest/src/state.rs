@@ -2,7 +2,9 @@
 //!
 //! Everything is in flat lists by lane, so that proofs made in the order of lanes read memory in order.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::thread;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::Tree;
@@ -19,6 +21,11 @@ use crate::span::{Peak, add_page, split};
 use crate::store::{PageBuilder, PageFile, PageHeader};
 use crate::tables::Tables;
 use crate::{Body, ForestError};
+
+/// One epoch in 32 finishes a page, so that work sets the p99 of every wait. It is shared among threads.
+const SEAL_THREADS: usize = 4;
+/// The fewest lanes that are worth starting a thread for.
+const LANES_A_THREAD: usize = 256;
 
 /// The top of one symbol's tree over time, or the market's.
 #[derive(Clone, Copy, Debug)]
@@ -176,23 +183,24 @@ impl State {
 
     /// Turns each lane's open page, if it has trades, into a peak.
     fn seal(&mut self, changed: &mut [bool]) -> Finished {
-        let (page, strips) = (self.end / PAGE_EPOCHS - 1, std::mem::take(&mut self.strips));
-        let (mut builder, mut bars) = (PageBuilder::new(&self.tables.rows), Vec::new());
-        for (id, changed) in changed.iter_mut().enumerate() {
-            let Some(gathered) = self.gathered[id].take() else {
-                builder.skip_lane();
-                continue;
-            };
-            let (Lane { mask, chain, .. }, mut peaks) = (self.lanes[id], self.peaks[id].to_vec());
-            bars.clear();
-            offsets(mask).for_each(|offset| bars.extend_from_slice(strips[offset].bar(id as u32)));
-            let bars_digest = Node { tag: Tag::Bars, label: &bars }.digest(&[]);
-            let merges =
-                add_page(&mut peaks, page, gathered.summary, Node::PAGE.digest(&[bars_digest, chain]));
-            let places = offsets(mask).map(|offset| strips[offset].link(id as u32).0.place);
-            builder.put_lane(&merges, mask, [bars_digest, chain], &bars, places);
-            self.set_peaks(id, peaks);
-            (self.lanes[id].mask, self.lanes[id].chain, *changed) = (0, *EMPTY, true);
+        let (page, lanes) = (self.end / PAGE_EPOCHS - 1, self.lanes.len());
+        let share = lanes.div_ceil(SEAL_THREADS).max(LANES_A_THREAD);
+        let seal_from = |first: usize| self.seal_lanes(page, first..lanes.min(first + share));
+        let shares: Vec<_> = thread::scope(|scope| {
+            let others: Vec<_> =
+                (share..lanes).step_by(share).map(|first| scope.spawn(move || seal_from(first))).collect();
+            std::iter::once(seal_from(0))
+                .chain(others.into_iter().map(|other| other.join().expect("sealing does not panic")))
+                .collect()
+        });
+        let (mut builder, strips) = (PageBuilder::new(&self.tables.rows), std::mem::take(&mut self.strips));
+        for (records, sealed) in shares {
+            builder.append(&records);
+            for (id, peaks) in sealed {
+                self.set_peaks(id, peaks);
+                (self.lanes[id].mask, self.lanes[id].chain, self.gathered[id], changed[id]) =
+                    (0, *EMPTY, None, true);
+            }
         }
         let (peaks, tables) = (self.tables.peaks.clone(), self.tables.digests.clone());
         let (bodies, finished) = (std::mem::take(&mut self.bodies), self.tables.seal(page));
@@ -200,6 +208,27 @@ impl State {
             builder.finish(PageHeader { page, previous: self.page, bodies, tables, peaks, finished });
         self.page = digest;
         Finished { file: Arc::new(file), strips }
+    }
+
+    /// The records of some lanes, and the new peaks of those that have trades in the page.
+    fn seal_lanes(&self, page: u64, ids: Range<usize>) -> (PageBuilder, Vec<(usize, Vec<Peak>)>) {
+        let (mut records, mut sealed, mut bars) = (PageBuilder::default(), Vec::new(), Vec::new());
+        for id in ids {
+            let Some(gathered) = &self.gathered[id] else {
+                records.skip_lane();
+                continue;
+            };
+            let (Lane { mask, chain, .. }, mut peaks) = (self.lanes[id], self.peaks[id].to_vec());
+            bars.clear();
+            offsets(mask).for_each(|offset| bars.extend_from_slice(self.strips[offset].bar(id as u32)));
+            let bars_digest = Node { tag: Tag::Bars, label: &bars }.digest(&[]);
+            let merges =
+                add_page(&mut peaks, page, gathered.summary, Node::PAGE.digest(&[bars_digest, chain]));
+            let places = offsets(mask).map(|offset| self.strips[offset].link(id as u32).0.place);
+            records.put_lane(&merges, mask, [bars_digest, chain], &bars, places);
+            sealed.push((id, peaks));
+        }
+        (records, sealed)
     }
 
     /// Brings the labels, the roots and the directory up to date.

@@ -34,6 +34,7 @@ pub(crate) struct PageHeader {
 }
 
 /// Lays out a page's rows and records.
+#[derive(Default)]
 pub(crate) struct PageBuilder {
     parts: Vec<u8>,
     ends: Vec<u32>,
@@ -50,6 +51,12 @@ impl PageBuilder {
             builder.ends.push(builder.parts.len() as u32);
         }
         builder
+    }
+
+    /// Adds the records of the next lanes.
+    pub fn append(&mut self, records: &Self) {
+        self.ends.extend(records.ends.iter().map(|end| self.parts.len() as u32 + end));
+        self.parts.extend_from_slice(&records.parts);
     }
 
     /// Ends the next lane's record, which is empty if it has no trades in the page.
