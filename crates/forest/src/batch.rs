@@ -4,8 +4,8 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use tickproof_core::{Epoch, Feed, Price, Qty, Seq, Side, Submission};
 
-use crate::Body;
-use crate::index::{self, Context};
+use crate::index::{self, Context, Shape};
+use crate::{Body, MAX_BODY_BYTES};
 
 /// From this many trades on, an epoch's symbols are indexed on several cores.
 const PARALLEL_TRADES: usize = 20_000;
@@ -65,7 +65,8 @@ impl Batch {
         self.len() == 0
     }
 
-    /// Lays the trades out as trees. The same trades give the same bytes on every node.
+    /// Lays the trades out as trees. The same trades give the same bytes on every node. Trees that
+    /// would pass [`MAX_BODY_BYTES`] give way to plainer ones, which make filtered proofs larger.
     ///
     /// # Panics
     /// If a trade's time is outside `epoch`, or before that of an earlier trade of its symbol.
@@ -78,12 +79,20 @@ impl Batch {
             reference_edges: &self.reference_edges,
         };
         let mut symbols: Vec<(Box<str>, Vec<Item>)> = self.symbols.into_iter().collect();
-        let segment = |(name, items): &mut (Box<str>, Vec<Item>)| index::segment(&context, name, items);
-        let segments = if parallel {
-            symbols.par_iter_mut().map(segment).collect()
-        } else {
-            symbols.iter_mut().map(segment).collect()
+        let lay_out = |symbols: &mut [(Box<str>, Vec<Item>)], shape| {
+            let segment =
+                |(name, items): &mut (Box<str>, Vec<Item>)| index::segment(&context, name, items, shape);
+            index::market(if parallel {
+                symbols.par_iter_mut().map(segment).collect()
+            } else {
+                symbols.iter_mut().map(segment).collect()
+            })
         };
-        Body::from(index::market(segments))
+        let body = lay_out(&mut symbols, Shape::Selective);
+        if body.len() <= MAX_BODY_BYTES {
+            return body.into();
+        }
+        symbols.iter_mut().for_each(|(_, items)| items.sort_unstable_by_key(|item| item.index));
+        lay_out(&mut symbols, Shape::Plain).into()
     }
 }

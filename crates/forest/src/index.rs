@@ -50,8 +50,17 @@ pub(crate) struct Segment {
     subtree: Subtree,
 }
 
-/// Indexes one symbol's trades, which are in sequence order.
-pub(crate) fn segment(context: &Context<'_>, name: &str, items: &mut [Item]) -> Segment {
+/// How a segment is split.
+#[derive(Clone, Copy)]
+pub(crate) enum Shape {
+    /// By quantity and price. The choice of those can make leaves small, and summaries many.
+    Selective,
+    /// By position, into leaves of at least half [`LEVEL_LEAF_TRADES`], so that its size has a close bound.
+    Plain,
+}
+
+/// Indexes one symbol's trades, which are in sequence order, and leaves them in another.
+pub(crate) fn segment(context: &Context<'_>, name: &str, items: &mut [Item], shape: Shape) -> Segment {
     let in_epoch = |item: &Item| context.times.contains(&item.time_ns);
     assert!(
         items.iter().all(in_epoch) && items.is_sorted_by_key(|item| item.time_ns),
@@ -68,7 +77,10 @@ pub(crate) fn segment(context: &Context<'_>, name: &str, items: &mut [Item]) -> 
     };
     let symbol = Node { tag: Tag::Symbol, label: name.as_bytes() };
     symbol.put(&mut builder.out);
-    let Subtree { digest, summary } = builder.by_tier(items, TIER_TRADES);
+    let Subtree { digest, summary } = match shape {
+        Shape::Selective => builder.by_tier(items, TIER_TRADES),
+        Shape::Plain => builder.by_price(items, MAX_SPLIT_DEPTH),
+    };
     Segment {
         bytes: builder.out,
         low: summary.total().low,

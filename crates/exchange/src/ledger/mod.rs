@@ -15,11 +15,13 @@ use crate::command::Stamped;
 use crate::peer::NodeId;
 use crate::vault::WrappedKey;
 
-/// The most that a trade takes in an epoch's body, beyond the bytes that it was submitted in.
-const BODY_BYTES_PER_TRADE: usize = 36;
+/// The most that a trade takes in an epoch's body, beyond the bytes that it was submitted in, when the index
+/// falls back on its plain shape: 11 for the widest numbers, and its share of two summaries a leaf.
+const BODY_BYTES_PER_TRADE: usize = 20;
 
-/// What an epoch's trades may take of its body. The rest is for the segments' own bytes.
-const BODY_BUDGET: usize = MAX_BODY_BYTES - 160 * MAX_SYMBOLS;
+/// What an epoch's trades may take of its body. The rest is for each symbol's summary, of up to 365 bytes,
+/// and its share of the tree above. A body past its limit could not be signed, and would stop every node.
+const BODY_BUDGET: usize = MAX_BODY_BYTES - 448 * MAX_SYMBOLS;
 
 /// The epoch that takes trades, and how full it is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -97,5 +99,60 @@ impl Ledger {
     /// The lowest number above that of every node that ever was a member.
     pub(crate) fn unused_node_id(&self) -> NodeId {
         self.members.union(&self.retired).max().map_or(0, |highest| highest + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use tickproof_core::{Digest, Price, Qty, RootKey, Seq, Side, Submission};
+    use tickproof_forest::Batch;
+    use tickproof_publisher::TradeBatch;
+
+    use super::*;
+
+    /// Fills an epoch with `trade(index)`, as a symbol's number, a price and a quantity.
+    fn assert_fits(mut trade: impl FnMut(usize) -> (usize, i64, u64)) {
+        let root_key = RootKey::new(&[1; 32]).public();
+        let feed = Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns: 1_000_000_000 };
+        let (mut open, mut batch) = (OpenEpoch::default(), Batch::new(Seq(1 << 50)));
+        for index in 0.. {
+            let (number, price, qty) = trade(index);
+            let (symbol, side) = (&format!("{number:x}"), Side::ALL[index % 3]);
+            let trade = Submission { symbol, price: Price(price), qty: Qty(qty), side, reference: "" };
+            let mut rows = TradeBatch::default();
+            rows.push(&trade);
+            if !open.admit_rows(&rows.into_rows(1)) {
+                break;
+            }
+            batch.push(index as u64 * 1001, &trade);
+        }
+        let (count, body) = (batch.len(), batch.index(&feed, Epoch(0)));
+        let bytes = body.bytes().len();
+        assert!(bytes <= MAX_BODY_BYTES, "{bytes} bytes would stop every node");
+        let seqs = body.trades(&feed, Epoch(0)).into_iter().map(|trade| trade.seq.0);
+        assert!(seqs.eq((1 << 50..).take(count)));
+    }
+
+    #[test]
+    fn a_full_epoch_of_the_widest_numbers_in_every_symbol_fits_its_body() {
+        let mut random = StdRng::seed_from_u64(1);
+        assert_fits(|index| (index % MAX_SYMBOLS, random.random(), random.random()));
+    }
+
+    #[test]
+    fn a_full_epoch_of_prices_that_unbalance_every_tree_fits_its_body() {
+        // The index splits at the median of 15 trades, and here the first 8 of them are always the cheapest.
+        let (mut left, mut order): (Vec<usize>, _) = ((0..240).collect(), Vec::new());
+        while left.len() > 48 {
+            let cheapest: Vec<_> = (0..8).map(|sample| left[sample * left.len() / 15]).collect();
+            left.retain(|place| !cheapest.contains(place));
+            order.extend(cheapest);
+        }
+        order.extend(left);
+        let mut prices = [0; 240];
+        (1..).zip(order).for_each(|(rank, place)| prices[place] = rank << 55 | 1);
+        assert_fits(|index| (index / 240, prices[index % 240], u64::MAX));
     }
 }
