@@ -7,6 +7,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::ops::{Bound, RangeBounds};
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
@@ -210,7 +211,7 @@ fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &F
     let fail = |error: anyhow::Error| {
         halt.because(&error.context("the disk failed, so this node acknowledges nothing more"))
     };
-    let mut removal: Option<thread::JoinHandle<()>> = None;
+    let mut removal: Option<thread::JoinHandle<VecDeque<PathBuf>>> = None;
     while let Ok(first) = queue.recv() {
         let mut flushed = Vec::new();
         let mut other = None;
@@ -235,12 +236,11 @@ fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &F
             }
             // Unlinking large files is slow, and no commit should wait for it.
             Some(Work::Purge(index)) => {
-                let (earlier, paths) = (removal.take(), segments.release(index));
+                let (earlier, released, folder) = (removal.take(), segments.release(index), folder.clone());
                 removal = Some(thread::spawn(move || {
-                    earlier.map(thread::JoinHandle::join);
-                    if let Err(error) = paths.iter().try_for_each(std::fs::remove_file) {
-                        tracing::warn!(%error, "cannot remove an old file of the log");
-                    }
+                    let mut paths = earlier.and_then(|earlier| earlier.join().ok()).unwrap_or_default();
+                    paths.extend(released);
+                    remove_in_order(&folder, paths)
                 }));
             }
             Some(Work::Stop) => break,
@@ -248,6 +248,23 @@ fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &F
         }
     }
     removal.map(thread::JoinHandle::join);
+}
+
+/// Removes each file durably before the next, since a gap among them would read as damage to all that
+/// follows. Returns those that are left for the next try.
+fn remove_in_order(folder: &Folder, mut paths: VecDeque<PathBuf>) -> VecDeque<PathBuf> {
+    while let Some(path) = paths.front() {
+        let removed = match std::fs::remove_file(path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => folder.sync(),
+        };
+        if let Err(error) = removed {
+            tracing::warn!(path = %path.display(), %error, "cannot remove an old file of the log");
+            break;
+        }
+        paths.pop_front();
+    }
+    paths
 }
 
 impl RaftLogReader<Types> for Log {

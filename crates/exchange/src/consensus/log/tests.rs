@@ -74,3 +74,19 @@ async fn a_missing_file_counts_as_damage() {
         assert!(dir.path().join("raft/damaged/log-0000000002").exists());
     }
 }
+
+#[tokio::test]
+async fn a_file_that_cannot_be_removed_costs_no_entry() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = three_files(dir.path()).await;
+    // No permission stops root, but a folder stops anyone.
+    let (oldest, aside) = (dir.path().join("raft/log-0000000000"), dir.path().join("aside"));
+    std::fs::rename(&oldest, &aside).and_then(|()| std::fs::create_dir(&oldest)).unwrap();
+    log.purge(id(1, 8)).await.unwrap();
+    log.purge(id(1, 16)).await.unwrap();
+    log.close();
+    std::fs::remove_dir(&oldest).and_then(|()| std::fs::rename(&aside, &oldest)).unwrap();
+
+    let log = open(dir.path(), id(1, 16));
+    assert_eq!((ids(&log), log.is_whole()), (vec![id(1, 17), id(1, 18)], true));
+}
