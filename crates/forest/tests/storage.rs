@@ -174,6 +174,19 @@ fn damage_is_never_served_and_is_healed_from_another_node() {
 }
 
 #[test]
+fn a_page_that_a_power_cut_tore_does_not_count_as_held() {
+    let (good, Origin { dir, feed, forest }) = (origin(), origin());
+    drop(forest);
+    // The cut came before any page was synced, and afterwards the node jumps over them.
+    let torn = FileId { kind: Kind::Trades, page: 5 };
+    fs::remove_file(dir.path().join("checkpoint")).unwrap();
+    flip(&dir.path().join(torn.to_string()), 0.5);
+    let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
+    let view = forest.jump(&good.forest.view().checkpoint().unwrap(), &mut Keyring::new(feed, 0)).unwrap();
+    assert_eq!(view.archive().missing(&view), [torn]);
+}
+
+#[test]
 fn trades_expire_before_summaries() {
     let (Origin { feed, forest, dir: _dir }, dir) = (origin(), TempDir::new().unwrap());
     let retention = Retention { trades_epochs: 2 * PAGE_EPOCHS, pages_epochs: 5 * PAGE_EPOCHS };

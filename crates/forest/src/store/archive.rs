@@ -14,6 +14,7 @@ use tickproof_core::codec::Encoded;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
 use super::blocks::{self, Blocks};
+use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
 use super::{FileId, Kind, PageFile, TradesFile, damaged};
 use crate::{Checkpoint, Unavailable, View};
 
@@ -130,6 +131,21 @@ impl Archive {
     pub fn export(&self, id: FileId) -> Result<Vec<u8>, Unavailable> {
         let blocks = self.blocks(id)?;
         self.checked(id, blocks.read(0..blocks.len()))
+    }
+
+    /// Reads the newest files from `page` on, to find any that a power cut tore before they were synced. A
+    /// node that jumps over those pages would neither write them again nor, perhaps, ever read them.
+    pub(crate) fn check_from(&self, page: u64) {
+        let mut ids: Vec<_> = self.shelf.lock().files.keys().copied().filter(|id| id.page >= page).collect();
+        ids.sort_unstable_by_key(|id| std::cmp::Reverse(id.page));
+        let mut bytes = 0;
+        for id in ids.into_iter().take(MAX_UNSYNCED_FILES) {
+            bytes += self.export(id).map_or(0, |contents| contents.len());
+            // The last page that waits for a sync may pass the limit.
+            if bytes > 2 * MAX_UNSYNCED_BYTES {
+                break;
+            }
+        }
     }
 
     pub(crate) fn page_file(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {

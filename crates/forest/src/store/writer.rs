@@ -15,8 +15,8 @@ use crate::View;
 /// Files are synced once no page has followed for this long, so that a catch-up is not synced page by page.
 const QUIET: Duration = Duration::from_millis(20);
 /// The most files, and about the most bytes, that wait for a sync.
-const MAX_UNSYNCED_FILES: usize = 2048;
-const MAX_UNSYNCED_BYTES: usize = 256 << 20;
+pub(super) const MAX_UNSYNCED_FILES: usize = 2048;
+pub(super) const MAX_UNSYNCED_BYTES: usize = 256 << 20;
 
 enum Job {
     Write(Arc<View>),
