@@ -16,8 +16,8 @@ pub(crate) enum Command {
     Add { epoch: Epoch, batches: Vec<Stamped>, nonce_roots: Vec<Nonce> },
     /// Closes and signs the epochs before `until`, but none past the end of a page.
     Seal { until: Epoch },
-    /// Gives a publisher's stream a writer.
-    Open { publisher: u64, open: Open },
+    /// Gives a publisher's stream a new writer, if `replaces` is still its present one.
+    Open { publisher: u64, open: Open, replaces: Option<u64> },
     /// Changes nothing; being committed without `node` is its whole point.
     Boot { node: NodeId, boot: u64 },
     /// Lets the holder of a certificate publish.

@@ -65,7 +65,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     let door = wait_to_lead(shared, &mut link.outgoing).await?;
     let invalid = Mutex::new(None);
     let session = async {
-        let next_row = open_stream(shared, publisher, &open).await?;
+        let next_row = open_stream(shared, publisher, &open, link).await?;
         link.outgoing.send(&Reply::Opened { next_row }).await?;
         let acknowledger = Acknowledger { shared, publisher, writer: open.writer, invalid: &invalid };
         tokio::select! {
@@ -102,11 +102,18 @@ async fn wait_to_lead(shared: &Shared, outgoing: &mut Outgoing) -> io::Result<Do
 }
 
 /// Returns the first row that the stream lacks. Going through the log makes the answer current.
-async fn open_stream(shared: &Shared, publisher: u64, open: &Open) -> Result<u64, End> {
+async fn open_stream(shared: &Shared, publisher: u64, open: &Open, link: &mut Link) -> Result<u64, End> {
     shared.ledger.lock().streams.may_open(publisher, open).map_err(End::Refused)?;
-    let outcome = shared.consensus.commit(Command::Open { publisher, open: open.clone() }).await;
+    let writer = || shared.ledger.lock().streams.writer_of(publisher, &open.stream);
+    // Noted before the publisher shows that it is alive, so it replaces no writer that came after its death.
+    let replaces = writer();
+    if open.mode != Mode::Reconnect {
+        link.outgoing.send(&Reply::Repeat).await?;
+        timeout(GREETING_TIME, link.incoming.receive::<Open>()).await.map_err(io::Error::from)??;
+    }
+    let outcome = shared.consensus.commit(Command::Open { publisher, open: open.clone(), replaces }).await;
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
-        return Err(End::Refused(reason));
+        return Err(if writer() == replaces { End::Refused(reason) } else { End::Dropped });
     }
     let (next_row, last_ack) = {
         let ledger = shared.ledger.lock();

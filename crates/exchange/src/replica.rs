@@ -78,7 +78,9 @@ impl Replica {
         Ok(match command {
             Command::Add { epoch, batches, nonce_roots } => self.add(epoch, &batches, nonce_roots)?,
             Command::Seal { until } => self.seal(until).await?,
-            Command::Open { publisher, open } => self.ledger.lock().streams.open(publisher, open).into(),
+            Command::Open { publisher, open, replaces } => {
+                self.ledger.lock().streams.open(publisher, open, replaces).into()
+            }
             Command::Boot { .. } => Outcome::Done,
             Command::AddPublisher { name, id } => self.ledger.lock().streams.add_publisher(name, id).into(),
             Command::RevokePublisher { name } => self.ledger.lock().streams.revoke_publisher(&name).into(),

@@ -202,6 +202,7 @@ async fn call(
             Reply::Waiting { reason, members } => {
                 report.send(Progress::Waiting { address: address.into(), reason, members }).await.ok();
             }
+            Reply::Repeat => link.outgoing.send(open).await?,
             Reply::Acks(_) => {}
         }
     }

@@ -1,7 +1,8 @@
 //! What a publisher and a node say to each other.
 //!
 //! A publisher sends [`Open`] to every node at once. Nodes answer [`Reply::Waiting`] until they lead;
-//! the leader answers [`Reply::Opened`], then takes [`Rows`] and returns [`Reply::Acks`].
+//! the leader answers [`Reply::Opened`], then takes [`Rows`] and returns [`Reply::Acks`]. Before it gives a
+//! stream a new writer, it has the request repeated: see [`Reply::Repeat`].
 
 use std::time::Duration;
 
@@ -92,6 +93,9 @@ pub enum Reply {
         /// The addresses of the members, which may have changed since `publisher.toml` was written.
         members: Vec<String>,
     },
+    /// This node leads, and wants the [`Open`] again. That shows that the request is not left over from a
+    /// process that has died, which could otherwise start a stream anew under its successor.
+    Repeat,
     /// The stream is open.
     Opened {
         /// The first row that the exchange lacks.

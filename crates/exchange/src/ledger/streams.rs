@@ -15,6 +15,8 @@ pub(crate) const MAX_LIVE_STREAMS: usize = 64;
 /// This many keep their row count, so that resuming them repeats nothing.
 const MAX_STREAMS: usize = 1024;
 
+const TAKEN_OVER: &str = "another process has opened this stream since";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stream {
     publisher: u64,
@@ -85,18 +87,27 @@ impl Streams {
     pub(crate) fn get(&self, publisher: u64, writer: u64) -> Result<&Stream, String> {
         self.account(publisher)?;
         let stream = self.by_writer.get(&writer).filter(|stream| stream.publisher == publisher);
-        stream.ok_or_else(|| "another process has opened this stream since".into())
+        stream.ok_or_else(|| TAKEN_OVER.into())
     }
 
-    pub(crate) fn open(&mut self, publisher: u64, open: Open) -> Result<(), String> {
+    /// Who writes the publisher's stream of this name.
+    pub(crate) fn writer_of(&self, publisher: u64, name: &str) -> Option<u64> {
+        let named =
+            self.by_writer.iter().find(|(_, stream)| stream.publisher == publisher && stream.name == name);
+        named.map(|(writer, _)| *writer)
+    }
+
+    /// Gives a stream to a new writer, unless its writer is no longer `replaces`.
+    pub(crate) fn open(&mut self, publisher: u64, open: Open, replaces: Option<u64>) -> Result<(), String> {
         let forgot_a_stream = self.account(publisher)?.forgot_a_stream;
         if open.mode == Mode::Reconnect || self.by_writer.contains_key(&open.writer) {
             return self.get(publisher, open.writer).map(drop);
         }
-        let named =
-            |_: &u64, stream: &mut Stream| stream.publisher == publisher && stream.name == open.stream;
-        let (next_row, acks) = match (open.mode, self.by_writer.extract_if(.., named).next()) {
-            (Mode::Resume, Some((_, earlier))) => (earlier.next_row, earlier.acks),
+        if self.writer_of(publisher, &open.stream) != replaces {
+            return Err(TAKEN_OVER.into());
+        }
+        let (next_row, acks) = match (open.mode, replaces.and_then(|writer| self.by_writer.remove(&writer))) {
+            (Mode::Resume, Some(earlier)) => (earlier.next_row, earlier.acks),
             (Mode::Resume, None) if forgot_a_stream => {
                 return Err(format!(
                     "this stream is not among the publisher's last {MAX_STREAMS}, so it cannot be resumed; \
@@ -149,7 +160,8 @@ mod tests {
     use super::*;
 
     fn open(streams: &mut Streams, name: &str, writer: u64, mode: Mode) -> Result<u64, String> {
-        streams.open(1, Open { stream: name.into(), writer, mode, first_unseen_row: 1 })?;
+        let replaces = streams.writer_of(1, name);
+        streams.open(1, Open { stream: name.into(), writer, mode, first_unseen_row: 1 }, replaces)?;
         Ok(streams.get(1, writer)?.next_row)
     }
 
@@ -174,6 +186,17 @@ mod tests {
         assert!(!publish(&mut streams, 10, 3));
         assert!(open(&mut streams, "a", 10, Mode::Reconnect).is_err());
         assert_eq!(open(&mut streams, "a", 12, Mode::New), Ok(1));
+    }
+
+    #[test]
+    fn an_opening_that_another_has_overtaken_changes_nothing() {
+        let mut streams = with_a_publisher();
+        let late = Open { stream: "a".into(), writer: 10, mode: Mode::New, first_unseen_row: 1 };
+        let replaces = streams.writer_of(1, "a");
+        assert_eq!(open(&mut streams, "a", 11, Mode::Resume), Ok(1));
+        assert!(publish(&mut streams, 11, 1));
+        assert!(streams.open(1, late, replaces).is_err());
+        assert!(publish(&mut streams, 11, 2));
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tickproof_core::{MAX_SYMBOLS, Price, Qty, Side, Submission};
 use tickproof_publisher::link::connect_tcp;
+use tickproof_publisher::protocol::{Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -89,6 +90,32 @@ fn a_new_process_resumes_with_the_original_acknowledgements() {
     assert_eq!(second.publish(10).first_seq, 31);
     assert!(first.next(PATIENCE).unwrap().unwrap_err().contains("another process"));
     cluster.finish(40);
+}
+
+#[test]
+fn a_dead_process_does_not_start_its_stream_anew_at_the_next_election() {
+    let mut cluster = Cluster::start(3);
+    let ([leader, b, c], file) = (cluster.roles(), cluster.publisher_file());
+    // Its machine lost power while it asked every node, so no connection was closed.
+    let mut left_open = [b, c].map(|id| {
+        cluster.runtime.block_on(async {
+            let socket = connect_tcp(&cluster.machines[&id].address).await.unwrap();
+            let caller = Caller::new(&file.tls, Identity::Publisher(file.id)).unwrap();
+            let mut link = caller.call(socket, None).await.unwrap();
+            let open = Open { stream: "a".into(), writer: 7, mode: Mode::New, first_unseen_row: 1 };
+            link.outgoing.send(&open).await.unwrap();
+            assert!(matches!(link.incoming.receive().await, Ok(Reply::Waiting { .. })));
+            link
+        })
+    });
+    let resume = Start::Resume { first_unseen_row: u64::MAX };
+    cluster.open(&file, "a", resume).publish(10);
+    cluster.stop(leader);
+    let [successor, _] = cluster.roles();
+    let link = &mut left_open[usize::from(successor == c)].incoming;
+    while let Ok(Reply::Waiting { .. } | Reply::Repeat) = cluster.runtime.block_on(link.receive()) {}
+    assert_eq!(cluster.open(&file, "a", resume).publisher.next_row(), 11);
+    cluster.finish(10);
 }
 
 #[test]
