@@ -21,7 +21,8 @@ pub(crate) enum Order {
     AddPublisher { name: String, id: u64 },
     RevokePublisher { name: String },
     Rotate(WrappedKey),
-    ReplaceMember { old: NodeId, new: NodeId, member: Member },
+    AdmitMember { old: NodeId, new: NodeId, member: Member },
+    ReplaceMember { old: NodeId, new: NodeId },
 }
 
 /// One node's view of itself and of the exchange.
@@ -68,13 +69,15 @@ impl NodeStatus {
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
         let waiting = consensus.waiting().or(obstacle).or(behind);
         let members = consensus.members().borrow().addresses.clone();
+        // Read first: a node that serves has counted its missing files.
+        let serving = shared.outlet.is_serving();
         let (next_epoch, missing_files) = (shared.signed.borrow().0, shared.outlet.missing_files());
         let (term, log_bytes) = (consensus.elections(), consensus.log_bytes() as u64);
         let ledger = shared.ledger.lock();
         Self {
             id: *id,
             leading,
-            serving: shared.outlet.is_serving(),
+            serving,
             waiting,
             term,
             next_epoch,
@@ -100,10 +103,11 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<NodeStatus> {
             Keyring::new(shared.feed, 0).admit(key.signer(&shared.vault_key)?.delegation())?;
             commit(shared, Command::Rotate(key)).await?;
         }
-        Order::ReplaceMember { old, new, member } => {
+        Order::AdmitMember { old, new, member } => {
             ensure!(old != new && !shared.ledger.lock().is_retired(new), "exchange-{new} cannot join again");
-            shared.consensus.replace_member(old, new, member).await?;
+            shared.consensus.admit_member(old, new, member).await?;
         }
+        Order::ReplaceMember { old, new } => shared.consensus.replace_member(old, new).await?,
     }
     Ok(NodeStatus::of(shared))
 }

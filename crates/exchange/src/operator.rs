@@ -24,6 +24,9 @@ const LEADER_TIME: Duration = Duration::from_secs(10);
 /// How long the leader has to carry out an order, which may include a new member's catching up.
 const ORDER_TIME: Duration = Duration::from_secs(600);
 
+/// How long a new member may go without fetching a file of history.
+const FETCH_TIME: Duration = Duration::from_secs(120);
+
 /// The operator's handle on an exchange.
 pub struct Operator {
     path: PathBuf,
@@ -107,8 +110,9 @@ impl Operator {
         )
     }
 
-    /// Waits for the running node `new` to catch up, and gives it the place of `old`, which can never
-    /// return. Updates `operator.toml` and `feed.toml`. If interrupted, it can be repeated.
+    /// Waits for the running node `new` to catch up and fetch the history, and gives it the place of `old`,
+    /// which can never return.
+    /// Updates `operator.toml` and `feed.toml`. If interrupted, it can be repeated.
     pub async fn replace_member(&mut self, old: NodeId, new: NodeId) -> Result<()> {
         let member = NodeFile::load(&files::node_dir(&self.dir(), new).join("node.toml"))?.addresses.member();
         let running = self.send(&member.address, &Order::Status, STATUS_TIME).await.map(|status| status.id);
@@ -118,12 +122,38 @@ impl Operator {
         // The new node may be the leader by the time that this is repeated.
         self.file.members.insert(new, member.clone());
         let (leader, _) = self.wait_for_leader().await?;
-        self.send(&leader, &Order::ReplaceMember { old, new, member }, ORDER_TIME).await?;
+        self.send(&leader, &Order::AdmitMember { old, new, member }, ORDER_TIME).await?;
+        self.wait_for_history(new).await?;
+        let (leader, _) = self.wait_for_leader().await?;
+        self.send(&leader, &Order::ReplaceMember { old, new }, ORDER_TIME).await?;
         self.file.members.remove(&old);
         files::replace_secret(&self.path, &self.file)?;
         self.edit_feed_file(|feed| {
             feed.upstreams = self.file.members.values().map(|member| member.feed.clone()).collect()
         })
+    }
+
+    /// Waits until `new` lacks no more files than the most complete member. A snapshot holds no trades, so
+    /// until then the member that is to leave may have the only copy of some.
+    async fn wait_for_history(&self, new: NodeId) -> Result<()> {
+        let (mut fewest, mut progressed) = (u64::MAX, Instant::now());
+        while progressed.elapsed() < FETCH_TIME {
+            let statuses = self.status().await.into_iter().filter_map(|(_, status)| status.ok());
+            let (own, others): (Vec<_>, Vec<_>) =
+                statuses.filter(|status| status.serving).partition(|status| status.id == new);
+            let missing = own.first().map_or(u64::MAX, |status| status.missing_files);
+            if missing <= others.iter().map(|status| status.missing_files).min().unwrap_or(0) {
+                return Ok(());
+            }
+            if missing < fewest {
+                (fewest, progressed) = (missing, Instant::now());
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        bail!(
+            "exchange-{new} is not getting the history, so nothing was replaced; check that it serves, \
+             reaches the other members' feeds and has their retention_s"
+        )
     }
 
     fn dir(&self) -> PathBuf {

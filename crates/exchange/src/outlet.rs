@@ -7,9 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
 use tickproof_core::{FeedFile, Nonce};
-use tickproof_feed::{Filler, Limits, Server};
+use tickproof_feed::{Limits, Server};
 use tokio::sync::mpsc;
 
 use crate::node::Shared;
@@ -24,7 +23,6 @@ const FORWARD_TIME: Duration = Duration::from_millis(200);
 
 pub(crate) struct Outlet {
     pub(crate) server: Server,
-    filler: Mutex<Option<Filler>>,
     serving: AtomicBool,
 }
 
@@ -38,7 +36,7 @@ impl Outlet {
         let (roots, roots_in) = mpsc::channel(WAITING_ROOTS);
         let limits = Limits { slots: slots.unwrap_or(Limits::EXCHANGE.slots), ..Limits::EXCHANGE };
         let server = Server::start(feed, data_dir, limits, move |root| _ = roots.try_send(root))?;
-        Ok((Self { server, filler: Mutex::default(), serving: AtomicBool::new(false) }, roots_in))
+        Ok((Self { server, serving: AtomicBool::new(false) }, roots_in))
     }
 
     /// Starts to answer relays, and returns the port.
@@ -55,7 +53,7 @@ impl Outlet {
     }
 
     pub(crate) fn missing_files(&self) -> u64 {
-        self.filler.lock().as_ref().map_or(0, |filler| filler.missing() as u64)
+        self.server.missing_files() as u64
     }
 }
 
@@ -66,7 +64,7 @@ pub(crate) async fn fill_history(shared: &Shared, own_feed_port: u16) {
         let mut others = members.borrow_and_update().addresses.clone();
         others.remove(&shared.id);
         let sources = others.into_values().map(|member| member.feed).collect();
-        *shared.outlet.filler.lock() = Some(shared.outlet.server.fill(sources, own_feed_port));
+        let _filler = shared.outlet.server.fill(sources, own_feed_port);
         if members.changed().await.is_err() {
             return;
         }

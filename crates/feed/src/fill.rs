@@ -29,7 +29,6 @@ const MAX_WANTED: usize = 4096;
 
 /// Repairs and completes a node's archive until it is dropped: pages and trades, newest first.
 pub struct Filler {
-    shared: Arc<Shared>,
     pub(crate) work: Arc<Work>,
     task: AbortHandle,
 }
@@ -81,13 +80,8 @@ impl Filler {
         on_filled: impl Fn() + Send + 'static,
     ) -> Self {
         let work = Arc::new(Work::default());
-        let task = runtime.spawn(run(shared.clone(), work.clone(), hello, on_filled)).abort_handle();
-        Self { shared, work, task }
-    }
-
-    /// The files that the archive lacked when it was last asked, less those fetched since.
-    pub fn missing(&self) -> usize {
-        self.shared.missing_files.load(Relaxed)
+        let task = runtime.spawn(run(shared, work.clone(), hello, on_filled)).abort_handle();
+        Self { work, task }
     }
 
     /// Fetches `id` before the rest. False if the upstreams have said that it has expired.

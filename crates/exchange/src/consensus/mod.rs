@@ -298,8 +298,8 @@ impl Consensus {
         Ok(self.raft()?.client_write(command).await.context("this node does not lead")?.data)
     }
 
-    /// Lets `new` catch up, and then gives it the vote of `old`, which leaves for good. Can be repeated.
-    pub(crate) async fn replace_member(&self, old: NodeId, new: NodeId, member: Member) -> Result<()> {
+    /// Replicates to `new`, which is to replace `old`, and waits until its log has caught up. Can be repeated.
+    pub(crate) async fn admit_member(&self, old: NodeId, new: NodeId, member: Member) -> Result<()> {
         let raft = self.raft()?;
         let Members { voters, addresses, .. } = self.members.borrow().clone();
         if !voters.contains(&new) {
@@ -312,8 +312,15 @@ impl Consensus {
             }
             raft.add_learner(new, member, true).await?;
         }
+        Ok(())
+    }
+
+    /// Gives the admitted node `new` the vote of `old`, which leaves for good. Can be repeated.
+    pub(crate) async fn replace_member(&self, old: NodeId, new: NodeId) -> Result<()> {
+        let voters = self.members.borrow().voters.clone();
+        ensure!(voters.contains(&old) || voters.contains(&new), "exchange-{old} is not a member");
         let voters: BTreeSet<_> = voters.into_iter().chain([new]).filter(|id| *id != old).collect();
-        raft.change_membership(voters, false).await?;
+        self.raft()?.change_membership(voters, false).await?;
         Ok(())
     }
 

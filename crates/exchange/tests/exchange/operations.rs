@@ -7,7 +7,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tickproof_core::{Epoch, FeedFile, Price, Qty, Seq, Side, Submission};
 use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost, Topology, init, init_with_history};
-use tickproof_forest::Batch;
+use tickproof_forest::{Batch, FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 
 use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, fresh_addresses};
@@ -159,4 +159,19 @@ fn every_member_is_replaced_while_trades_flow() {
     let feed: FeedFile = fs::read_to_string(cluster.dir.path().join("feed.toml")).unwrap().parse().unwrap();
     assert_eq!(feed.upstreams, upstreams);
     cluster.finish(rows);
+}
+
+#[test]
+fn a_member_leaves_only_once_its_successor_has_the_history() {
+    let mut cluster = Cluster::start(1);
+    let (mut operator, epoch) = (cluster.operator(), cluster.stream("a").publish(5).epoch);
+    cluster.wait_for_compaction();
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(1);
+    cluster.runtime.block_on(operator.replace_member(0, 1)).unwrap();
+    cluster.stop(0);
+    cluster.wipe(0);
+    let trades = FileId { kind: Kind::Trades, page: epoch / PAGE_EPOCHS };
+    assert!(cluster.data_dir(1).join("forest").join(trades.to_string()).exists(), "the trades are lost");
+    cluster.finish(5);
 }

@@ -192,7 +192,7 @@ impl Follower {
 
     /// History files yet to fetch.
     pub fn missing_files(&self) -> usize {
-        self.filler.missing()
+        self.server.missing_files()
     }
 
     /// Whether the relay is level with a moving feed, or why not.

@@ -142,6 +142,10 @@ impl Server {
 
     /// Offers the newest epoch of `view` to followers, and answers the nonces that it commits.
     pub fn publish(&self, view: Arc<View>) {
+        if view.end() != self.shared.recent.lock().end().next() {
+            // After a jump, the history must not pass for whole until the filler next looks.
+            self.shared.missing_files.store(view.archive().missing(&view).len(), Relaxed);
+        }
         let latest = view.latest().cloned();
         self.shared.set_view(view);
         let Some(signed) = latest else { return };
@@ -166,6 +170,11 @@ impl Server {
                 .collect(),
         );
         filler
+    }
+
+    /// The files that the archive lacked when it was last asked, less those fetched since.
+    pub fn missing_files(&self) -> usize {
+        self.shared.missing_files.load(Relaxed)
     }
 
     /// Adds the feed's metrics to `registry`.
