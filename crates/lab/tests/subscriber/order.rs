@@ -152,16 +152,22 @@ fn a_first_window_on_a_slow_link_completes() {
 
 #[test]
 fn a_failover_does_not_start_a_slow_first_window_over() {
-    let mut network = slow_links(2);
-    network.kill(1);
-    network.join(&[LONG_WINDOW]);
-    network.run(7000);
-    assert!(network.users[0].results(0).is_empty());
-    network.restart(1);
-    network.kill(0);
-    network.run(15_000);
-    network.assert_well();
-    assert!(network.users[0].results(0)[0].wait() < ms(15_000));
+    for freeze in [false, true] {
+        let mut network = slow_links(2);
+        network.kill(1);
+        network.join(&[LONG_WINDOW]);
+        network.run(7000);
+        assert!(network.users[0].results(0).is_empty());
+        network.restart(1);
+        network.kill(0);
+        if freeze {
+            network.restart(0);
+            network.conduct(0).frozen = true;
+        }
+        network.run(15_000);
+        network.assert_well();
+        assert!(network.users[0].results(0)[0].wait() < ms(15_000));
+    }
 }
 
 #[test]
