@@ -64,7 +64,7 @@ impl Forest {
 
     fn start(view: View) -> Result<Self, ForestError> {
         view.archive.expire(view.pages());
-        view.archive.check_from(view.pages());
+        view.archive.check_from(view.pages())?;
         Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view) })
     }
 

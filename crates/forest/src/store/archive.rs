@@ -133,19 +133,22 @@ impl Archive {
         self.checked(id, blocks.read(0..blocks.len()))
     }
 
-    /// Reads the newest files from `page` on, to find any that a power cut tore before they were synced. A
-    /// node that jumps over those pages would neither write them again nor, perhaps, ever read them.
-    pub(crate) fn check_from(&self, page: u64) {
+    /// Reads and syncs the newest files from `page` on, which a crash may have left torn or unsynced. A node
+    /// that jumps over those pages would neither write them again nor, perhaps, ever read them.
+    pub(crate) fn check_from(&self, page: u64) -> io::Result<()> {
         let mut ids: Vec<_> = self.shelf.lock().files.keys().copied().filter(|id| id.page >= page).collect();
         ids.sort_unstable_by_key(|id| std::cmp::Reverse(id.page));
-        let mut bytes = 0;
+        let (mut sound, mut bytes) = (Vec::new(), 0);
         for id in ids.into_iter().take(MAX_UNSYNCED_FILES) {
-            bytes += self.export(id).map_or(0, |contents| contents.len());
-            // The last page that waits for a sync may pass the limit.
-            if bytes > 2 * MAX_UNSYNCED_BYTES {
-                break;
+            // Twice, since the last page that waits for a sync may pass the limit.
+            if bytes <= 2 * MAX_UNSYNCED_BYTES
+                && let Ok(contents) = self.export(id)
+            {
+                bytes += contents.len();
+                sound.push(id);
             }
         }
+        if sound.is_empty() { Ok(()) } else { self.sync(&sound) }
     }
 
     pub(crate) fn page_file(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
