@@ -1,6 +1,7 @@
 """Checks tickproof's promises from outside. Exit code 1: one is broken. 2: it cannot tell."""
 
 import argparse
+import gc
 import random
 import shutil
 import signal
@@ -78,17 +79,15 @@ def _record(args: argparse.Namespace, folder: Path) -> None:
     print(f"seed {args.seed}", flush=True)
     if args.plain:
         print("--plain: no partitions, full disks or wrong clocks", flush=True)
-    try:
-        with Children() as children:
-            if args.command == "record":
-                Recorder(_plan(args, folder, args.cluster, args.liar), children).run()
-                return
-            home, sandboxed = folder / "cluster", not args.plain
-            with local_cluster(args.program, home, args.exchange, sandboxed, children) as nodes:
-                recorder = Recorder(_plan(args, folder, home, [nodes[-1].feed_address]), children)
-                recorder.run(Schedule(nodes, recorder, sandboxed).lanes())
-    finally:
-        shutil.rmtree(folder / "scratch", ignore_errors=True)
+    with Children() as children:
+        if args.command == "record":
+            Recorder(_plan(args, folder, args.cluster, args.liar), children).run()
+            return
+        home, sandboxed = folder / "cluster", not args.plain
+        with local_cluster(args.program, home, args.exchange, sandboxed, children) as nodes:
+            plan = _plan(args, folder, home, [nodes[-1].feed_address])
+            recorder = Recorder(plan, children)
+            recorder.run(Schedule(plan, nodes, recorder, sandboxed).lanes())
 
 
 def _audit(args: argparse.Namespace) -> int:
@@ -101,6 +100,7 @@ def _audit(args: argparse.Namespace) -> int:
         _record(args, folder)
     if args.command == "record":
         return 0
+    gc.disable()  # the tape is millions of tuples with no cycle, and collecting doubles the time
     history = History(folder)
     verdict = judge(history, generated_csv(args.program, history.settings))
     print(verdict.report())

@@ -1,7 +1,7 @@
 """The folder that the recorder writes and the checker reads.
 
 | `run.json`     | The settings                                                     |
-| `events.jsonl` | What was done and seen: starts, stops, faults and status probes  |
+| `events.jsonl` | What was done and seen: starts, stops, faults, probes and heads  |
 | `growth.jsonl` | When each output file was seen to grow, which dates its lines    |
 | `NAME.out`     | What one run of `watch --json` printed; `NAME.err` is its stderr |
 | `NAME.rec`     | Its recording, if it made one                                    |

@@ -1,7 +1,5 @@
 """Child processes and threads that fail loudly and never outlive the audit."""
 
-import random
-import socket
 import subprocess
 import threading
 from collections.abc import Callable, Sequence
@@ -77,18 +75,6 @@ def wait(process: Process, timeout_s: float = STOP_TIMEOUT_S) -> int | None:
         process.kill()
         process.wait()
         return None
-
-
-def free_address() -> str:
-    """A loopback port below the ephemeral range, so no outgoing connection can take it."""
-    for port in random.sample(range(10_000, 32_000), 200):
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        return f"127.0.0.1:{port}"
-    raise AuditError("found no free port")
 
 
 def false_clock(offset_file: Path) -> dict[str, str]:

@@ -73,6 +73,7 @@ def _check_tested(history: History, verdict: Verdict) -> None:
             verdict.counts["faults that missed"] += 1
     for fault in history.events["client fault"]:
         verdict.counts[f"client faults: {fault['what']}"] += 1
+    verdict.counts["key rotations asked for"] = len(history.events["rotation"])
     begin = history.events["begin"][0]["at"]
     troubled = sum(
         any(node["problem"] for node in probe["nodes"])

@@ -92,6 +92,42 @@ def partition(blow: Blow) -> Json:
     return {"hit": dropped > 0, "direction": direction, "from": scope, "packets": dropped}
 
 
+def lose_packets(blow: Blow) -> Json:
+    name, percent = f"cut{blow.node.host.group}", blow.rng.choice([5, 30])
+    sandbox.cut(name, blow.node.host, None, "both", percent)
+    time.sleep(blow.lasts_s)
+    dropped = sandbox.mend(name)
+    return {"hit": dropped > 0, "percent": percent, "packets": dropped}
+
+
+def forget_a_commit(blow: Blow) -> Json:
+    """Leaves a majority that knows nothing of the last acknowledged trades. It must wait.
+
+    A bare majority commits them. Then it stops, and one of it returns with an old or empty disk.
+    """
+    node, rng = blow.node, blow.rng
+    peers = rng.sample(blow.peers, len(blow.peers))
+    outsiders, insiders = peers[: len(peers) // 2], peers[len(peers) // 2 :]
+    node.kill()
+    disks.back_up(node.data, node.backup)
+    node.start()
+    time.sleep(2)
+    for peer in outsiders:
+        sandbox.cut(f"cut{peer.host.group}", peer.host, None, "both")
+    time.sleep(2)
+    for member in (*insiders, node):
+        member.kill()
+    disks.restore(node.data, node.backup)
+    if wiped := rng.random() < 0.5:
+        disks.wipe(node.data)
+    node.start()
+    dropped = sum(sandbox.mend(f"cut{peer.host.group}") for peer in outsiders)
+    time.sleep(2 + blow.lasts_s)
+    for peer in insiders:
+        peer.start()
+    return {"hit": dropped > 0, "wiped": wiped}
+
+
 def full_disk(blow: Blow) -> Json:
     node, full = blow.node, False
     deadline = time.monotonic() + blow.lasts_s + 3.2  # a relay writes once a page

@@ -38,7 +38,9 @@ def enter() -> None:
     _add_table("marks", "output", [f"ct state new ct mark set meta skgid map {{ {marks} }}"])
 
 
-def cut(name: str, host: Host, others: list[Host] | None, direction: str) -> None:
+def cut(
+    name: str, host: Host, others: list[Host] | None, direction: str, percent: int = 100
+) -> None:
     """Drops what `host` sends ("out"), gets ("in") or both, to or from `others` or everyone."""
     ports = _set(host.ports)
     if others is None:
@@ -54,7 +56,9 @@ def cut(name: str, host: Host, others: list[Host] | None, direction: str) -> Non
     if direction != "out":
         rules.append(f"ct direction reply {own} {to_others and 'th sport'} {to_others}")
         rules.append(f"ct direction original th dport {ports} {from_others}")
-    _add_table(name, "input", [f"{rule} counter drop" for rule in rules])
+    _add_table(
+        name, "input", [f"{rule} numgen random mod 101 <= {percent} counter drop" for rule in rules]
+    )
 
 
 def mend(name: str) -> int:

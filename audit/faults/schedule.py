@@ -5,16 +5,17 @@ is whole again. Everything else may overlap freely, even if that halts the feed 
 """
 
 import random
+import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from typing import TypeVar
 
 from audit import processes
 from audit.faults import kinds
 from audit.faults.cluster import Node
 from audit.faults.kinds import Blow, Kind
-from audit.record.recorder import Recorder
+from audit.record.recorder import Plan, Recorder
 
 LYING_MODES = "drop forge alter replay swap skip lag stall garbage any".split()  # noqa: SIM905
 LIE_S = 3.5
@@ -28,23 +29,28 @@ def _deal(rng: random.Random, cards: Sequence[T]) -> Iterator[T]:
 
 
 class Schedule:
-    def __init__(self, nodes: list[Node], recorder: Recorder, sandboxed: bool) -> None:
+    def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder, sandboxed: bool) -> None:
         self._members = [node for node in nodes if node.role == "exchange"]
         *self._relays, self._liar = [node for node in nodes if node.role == "relay"]
+        self._plan = plan
         self._recorder = recorder
         self._sandboxed = sandboxed
 
     def lanes(self) -> list[Callable[[], None]]:
-        mild = kinds.HARMLESS + [kinds.partition] * 2 * self._sandboxed
+        mild = (
+            kinds.HARMLESS
+            + [kinds.partition, kinds.partition, kinds.lose_packets] * self._sandboxed
+        )
         severe = mild + kinds.LOSING_DATA + [kinds.full_disk] * self._sandboxed
-        clocks = [kinds.step_clock] * self._sandboxed
+        special = [kinds.step_clock, kinds.forget_a_commit] * self._sandboxed
         return [
-            lambda: self._lane("exchange", self._members, severe + clocks, (0.5, 3)),
+            lambda: self._lane("exchange", self._members, severe + special, (0.5, 3)),
             lambda: self._lane("exchange again", self._members, mild, (8, 25)),
             lambda: self._lane("relays", self._relays, severe, (0.5, 3)),
             lambda: self._lane("relays again", self._relays, severe, (0.5, 3)),
             self._blackouts,
             self._lies,
+            self._rotations,
             self._watch_for_crashes,
         ]
 
@@ -64,21 +70,29 @@ class Schedule:
             own_rng.shuffle(able)
             if own_rng.random() < 0.4:
                 able.sort(key=lambda node: node.name != leader)
-            node = next((node for node in able if node.busy.acquire(blocking=False)), None)
-            if node is None:
-                continue
+            node = next((node for node in able if not node.busy.locked()), able[0])
             role = "leader" if node.name == leader else node.role.replace("exchange", "follower")
             peers = [member for member in self._members if member is not node]
-            self._note_crash(node)
-            started = time.time_ns()
-            outcome = kind(Blow(node, peers, own_rng, own_rng.uniform(0.1, 3.5)))
+            forgets = kind is kinds.forget_a_commit
+            with self._holding(self._members if forgets else [node]):
+                started = time.time_ns()
+                outcome = kind(Blow(node, peers, own_rng, own_rng.uniform(0.1, 3.5)))
             what = kind.__name__.replace("_", " ")
             recorder.log.add(
                 "fault", what=what, role=role, name=node.name, started=started, **outcome
             )
-            node.busy.release()
-            if node.role == "exchange" and kind in kinds.LOSING_DATA and not self._recovers(node):
+            lost_data = forgets or (node.role == "exchange" and kind in kinds.LOSING_DATA)
+            if lost_data and not self._recovers(node):
                 return
+
+    @contextmanager
+    def _holding(self, nodes: list[Node]) -> Iterator[None]:
+        """Keeps other lanes off these nodes. Every lane takes them in the same order."""
+        with ExitStack() as held:
+            for node in nodes:
+                held.enter_context(node.busy)
+                self._note_crash(node)
+            yield
 
     def _recovers(self, node: Node) -> bool:
         recorder, since = self._recorder, time.time_ns()
@@ -92,10 +106,7 @@ class Schedule:
         for nodes in _deal(rng, [self._members, self._relays]):
             if self._recorder.over.wait(rng.uniform(30, 70)):
                 return
-            with ExitStack() as held:
-                for node in nodes:
-                    held.enter_context(node.busy)
-                    self._note_crash(node)
+            with self._holding(nodes):
                 started = time.time_ns()
                 for node in nodes:
                     node.process.kill()
@@ -125,6 +136,14 @@ class Schedule:
             recorder.log.add(
                 "fault", what=f"lie: {mode}", role="relay", started=started, hit=told > 0, told=told
             )
+
+    def _rotations(self) -> None:
+        """Changes the signing key amid the faults. It may fail for want of a leader."""
+        plan, rng = self._plan, self._rng("rotations")
+        argv = [str(plan.program), "keys", "rotate", "--operator", f"{plan.cluster}/operator.toml"]
+        while not self._recorder.over.wait(rng.uniform(15, 90)):
+            self._recorder.log.add("rotation")
+            subprocess.run(argv, capture_output=True, check=False)
 
     def _told(self) -> int:
         path = self._liar.home / "orders.told"

@@ -16,8 +16,6 @@ COLUMNS = (*SUMS, "open", "high", "low", "close")
 TRACKED_RANKS = (60, 200, 600)
 
 CENSUS_QUERIES = [Query(("count",), 1), Query((), 10, symbols=awkward.SYMBOLS)]
-HEARTBEAT = Query(("count",), 1, symbols=(awkward.NEVER,))
-"""The cheapest query that brings every epoch's head."""
 BAIT = Query(COLUMNS, 20, symbols=("AU.EDGE", "AU.CROSS"), grouped=True)
 """Has matching trades in every epoch, so a liar always has something to lie about."""
 

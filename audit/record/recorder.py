@@ -8,6 +8,7 @@ import time
 import tomllib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from audit import processes
@@ -18,11 +19,11 @@ from audit.record import awkward, questions
 from audit.record.clients import Desk, Publisher, Watcher
 from audit.record.growth import Growth
 from audit.record.probes import Prober
+from audit.record.witness import witness
 
 PUBLISHER_RATES = {"steady": 400, "trickle": 23}
 PROGRESS_TIMEOUT_S = 120
 """How long a healed cluster may take over each step of catching up, on a busy machine."""
-WITNESS_FLAGS = ["--keep-trades", "60s", "--keep-summaries", "5m", "--threads", "1"]
 
 
 @dataclass(frozen=True)
@@ -85,6 +86,11 @@ class Recorder:
             children.thread(lambda: self._desk.growth.run(self._quiet)),
             children.thread(lambda: self.prober.run(self._quiet)),
         ]
+        for member in self._feed["upstreams"]:
+            listen = partial(
+                witness, member, bytes.fromhex(self._feed["id"]), self.log, self._quiet
+            )
+            observers.append(children.thread(listen))
         if not self.wait_for(lambda: self.prober.whole(0), "the cluster to be ready"):
             raise processes.AuditError(f"the cluster is not ready: {self.prober.latest}")
         self._start_subscribers()
@@ -142,8 +148,9 @@ class Recorder:
         desk, plan, rng = self._desk, self._plan, self._rng("subscribers")
         self._watchers = [Watcher(desk, CENSUS, questions.CENSUS_QUERIES, first_epoch=0)]
         self._watchers += [Watcher(desk, f"market-{n}", questions.MARKET_QUERIES) for n in (0, 1)]
-        for number, upstream in enumerate(self._feed["upstreams"]):
-            self._watchers.append(self._witness(f"witness-{number}", upstream))
+        for number, liar in enumerate(plan.liars):  # has nowhere else to go
+            queries = [questions.BAIT, *self._draw(rng, brief=False)]
+            self._watchers.append(Watcher(desk, f"captive-{number}", queries, ["--relay", liar]))
         for number in range(plan.subscribers):
             offset = rng.choice([0, 0, -3600, -5, 300]) if plan.false_clocks else 0
             watcher = Watcher(
@@ -155,14 +162,6 @@ class Recorder:
                 clock_offset_s=offset,
             )
             self._watchers.append(watcher)
-
-    def _witness(self, name: str, upstream: str) -> Watcher:
-        """Records the heads that one exchange node signs, through a relay fed by it alone."""
-        desk, address = self._desk, processes.free_address()
-        argv = [str(desk.program), "relay", "--feed", str(desk.feed), "--listen", address]
-        argv += ["--dir", str(desk.folder / "scratch" / name), "--upstream", upstream]
-        self._children.start(argv + WITNESS_FLAGS, desk.folder / f"{name}.log")
-        return Watcher(desk, name, [questions.HEARTBEAT], ["--relay", address], recording=True)
 
     def _start_publishers(self) -> None:
         for name, rate in PUBLISHER_RATES.items():

@@ -29,6 +29,7 @@ QUERIES = {
         Query((), 2, 2, aligned=True, symbols=("COPPER",)),
     ],
 }
+HEAD = b"\x01 and the rest of a head"
 PROBES = [(190, 0), (260, 1), (360, 2)]  # when each starts, in ms, and the epoch that it finds
 
 Timed = tuple[int, Json]
@@ -95,6 +96,8 @@ def _events() -> list[Json]:
         {"kind": "begin", "at": 0},
         *(probe(ms, epoch, None) for ms, epoch in PROBES),
         probe(400, None, "no answer"),
+        {"kind": "head", "member": "one", "head": HEAD.hex()},
+        {"kind": "head", "member": "two", "head": HEAD.hex()},
         {"kind": "last epoch", "epoch": 3},
         {"kind": "end"},
     ]
@@ -106,16 +109,15 @@ class Story:
     desk: list[Timed] = field(default_factory=_desk)
     acks: list[Timed] = field(default_factory=_acks)
     events: list[Json] = field(default_factory=_events)
-    heads: list[bytes] = field(default_factory=lambda: [b"\x01same", b"\x01same"])
+    accepted_head: bytes = HEAD
     market: bytes = MARKET
     stop_ms: int = 600
 
     def judge(self, folder: Path) -> Verdict:
         SETTINGS.save(folder)
         (folder / "ours.csv").write_text(OURS)
-        for number, head in enumerate(self.heads):
-            frame = bytes([len(head) + 1, 4]) + head
-            (folder / f"witness-{number}.rec").write_bytes(b"TPR1" + bytes(32) + frame)
+        frame = bytes([len(self.accepted_head) + 1, 4]) + self.accepted_head
+        (folder / "desk.rec").write_bytes(b"TPR1" + bytes(32) + frame)
         growth = []
         for name, lines in {CENSUS: self.census, "desk": self.desk, "ours.acks": self.acks}.items():
             text = ""

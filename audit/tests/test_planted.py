@@ -57,7 +57,8 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
         Promise.SIGNED_FIRST,
         lambda s: s.events[3]["nodes"][0].update(epoch=1),
     ),
-    "two heads": (Promise.ONE_HEAD, lambda s: s.heads.append(b"\x01other")),
+    "two heads announced": (Promise.ONE_HEAD, lambda s: s.events[5].update(head="01ff")),
+    "another head accepted": (Promise.ONE_HEAD, lambda s: setattr(s, "accepted_head", b"\x01?")),
     "a result skipped": (Promise.IN_ORDER, lambda s: s.desk.pop(1)),
     "a result repeated": (Promise.IN_ORDER, lambda s: s.desk.append(s.desk[1])),
     "results swapped": (Promise.IN_ORDER, lambda s: delay(s, 1, 150)),
@@ -75,7 +76,7 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     ),
     "no lie": (Promise.TESTED, lambda s: s.desk.pop(6)),
     "no fault": (Promise.TESTED, lambda s: s.events.pop(4)),
-    "one witness": (Promise.TESTED, lambda s: s.heads.pop()),
+    "one witness": (Promise.TESTED, lambda s: s.events.pop(5)),
 }
 
 
