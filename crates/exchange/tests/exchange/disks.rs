@@ -88,6 +88,34 @@ fn an_older_disk_waits_for_the_only_copy() {
 }
 
 #[test]
+fn a_leader_that_returns_with_an_older_disk_of_its_own_term_does_not_campaign() {
+    let mut cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    let [leader, keeper, cut_off] = cluster.roles();
+    cluster.isolate(&[cut_off]);
+    stream.publish(5);
+    let (raft, copy) = (cluster.data_dir(leader).join("raft"), cluster.dir.path().join("backup"));
+    // File by file, since the running node's drafts come and go.
+    fs::create_dir(&copy).unwrap();
+    for name in ["vote", "snapshot", LOG] {
+        fs::copy(raft.join(name), copy.join(name)).unwrap();
+    }
+    stream.publish(5);
+    cluster.kill(&[leader]);
+    cluster.wipe(leader);
+    copy_folder(&copy, &raft);
+    // The node that was cut off would vote for it, and the keeper cannot say otherwise.
+    cluster.assert_halted();
+    cluster.heal();
+    cluster.cut(&[keeper], &[cut_off]);
+    cluster.cut(&[cut_off], &[keeper]);
+    cluster.restart(leader);
+    assert_eq!(stream.publish(5).first_seq, 11);
+    cluster.heal();
+    cluster.finish(15);
+}
+
+#[test]
 fn an_entry_in_flight_survives_the_loss_of_its_first_copy() {
     let mut cluster = Cluster::start(5);
     let mut stream = cluster.stream("a");
