@@ -78,4 +78,5 @@ Three nodes and their publishers on 32 shared cores, by `crates/lab/examples/ack
 
 The rate includes the wait for the last acknowledgements. The second and third rows are misses, on a machine with more
 runnable threads than cores and one disk under all three nodes; why the third was slower than the last, seconds later,
-was not found. No run had an election. The limit on an epoch's size caps the rate at about 7 million a second.
+was not found. No run had an election. The limit on an epoch's size capped the rate at about 7 million a second then,
+and at 6.5 million since the [safety review](safety-review.md).
