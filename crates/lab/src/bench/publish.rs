@@ -26,6 +26,8 @@ pub struct Published {
     pub acknowledged: u64,
     /// For each trade scheduled within it, from that time to its acknowledgement.
     pub ack_waits: Waits,
+    /// The longest time between two acknowledgements, the later of them within it.
+    pub ack_gap_ns: u64,
     /// What the exchange's own feeds showed.
     pub findings: Findings,
 }
@@ -52,8 +54,12 @@ pub async fn publish(run: &Run, file: &PublisherFile, from_ns: u64) -> Result<(P
     {
         let (now_ns, index, count) = (clock.now_ns(), first_index + ack.first_row - 1, ack.count);
         ledger.push(Entry { index, count, first_seq: ack.first_seq, time_ns: ack.time_ns });
+        if span.contains(&now_ns) {
+            let before_ns = acked.last().map_or(span.start, |(_, _, before_ns)| *before_ns);
+            published.ack_gap_ns = published.ack_gap_ns.max(now_ns - before_ns);
+            published.acknowledged += count;
+        }
         acked.push((Epoch(ack.epoch), count, now_ns));
-        published.acknowledged += if span.contains(&now_ns) { count } else { 0 };
         let (mut next, end) = (index as i64, (index + count) as i64);
         for ms in market.ms_of(next)..=market.ms_of(end - 1) {
             let (due_ns, upto) = (run.market_time_ns(ms), market.count_before(ms + 1).min(end));

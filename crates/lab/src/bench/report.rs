@@ -26,6 +26,7 @@ pub struct Report {
     pub relays: usize,
     pub trades_per_second: u64,
     pub ack_ms: Quantiles,
+    pub ack_gap_ms: u64,
     pub head_ms: Quantiles,
     #[serde(flatten)]
     pub counts: Counts,
@@ -131,6 +132,7 @@ impl Report {
             relays: run.feed.relays.len(),
             trades_per_second: (published.acknowledged as f64 / seconds) as u64,
             ack_ms: published.ack_waits.quantiles(),
+            ack_gap_ms: published.ack_gap_ns.div_ceil(MS),
             head_ms: published.findings.head_waits.quantiles(),
             counts: tally.counts,
             lost: published.findings.lost,

@@ -14,7 +14,8 @@ impl Display for Report {
             "subscribers",
             format!("{}: {held} held, {refused} refused, {unserved} unserved", self.subscribers),
         )?;
-        line("trades", format!("{}/s, acknowledged in {}", self.trades_per_second, self.ack_ms))?;
+        let (rate, acks, gap) = (self.trades_per_second, self.ack_ms, self.ack_gap_ms);
+        line("trades", format!("{rate}/s, acknowledged in {acks}, at most {gap} ms apart"))?;
         let (results, checked, stale, rate) =
             (counts.results, counts.checked, counts.stale, self.results_per_second);
         line("results", format!("{results} ({rate}/s): {checked} checked, {stale} marked stale"))?;
