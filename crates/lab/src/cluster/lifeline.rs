@@ -3,7 +3,6 @@
 //! The child's standard input is a pipe that only the parent can write to, so it closes with the parent.
 //! A paused child reads nothing, so on Linux one that may be paused also has the kernel kill it then.
 
-use std::os::unix::process::CommandExt;
 use std::process::{self, Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 use std::{env, io, thread};
@@ -14,7 +13,7 @@ const PAUSABLE: &str = "pausable";
 
 /// Makes a `tickproof` command last only as long as its `Child`'s `stdin` stays open.
 pub fn attach(command: &mut Command) -> &mut Command {
-    command.env(VARIABLE, "1").stdin(Stdio::piped()).process_group(0)
+    command.env(VARIABLE, "1").stdin(Stdio::piped())
 }
 
 /// Waits for an attached child to end by itself. `Child::wait` alone would close the lifeline first.
@@ -49,6 +48,9 @@ pub fn hold() {
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
     }
     if env::var_os(VARIABLE).is_some() {
+        // A session of its own keeps the terminal's Ctrl-C for the parent. Linux also shares busy cores by
+        // session, so a node stands for a machine, and is not outvoted by a swarm's many threads.
+        let _ = rustix::process::setsid();
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             process::exit(1);
