@@ -106,10 +106,14 @@ impl Judge<'_> {
         let (mut fate, mut longest_ns) = (Fate::default(), vec![None; tally.faults.len()]);
         for track in &visit.tracks {
             self.count(visit, track, timed, tally, &mut fate);
-            let owed = self.owed(visit, track);
+            let mut owed = self.owed(visit, track);
             let missing = owed.iter().filter(|result| result.wait_ns == FOR_EVER_NS).count();
             tally.counts.skipped += missing as u64;
             fate.dropped |= missing > 0;
+            if fate.refused && self.was_kept_out(visit, track) {
+                // It is not held in any case, and its time outside says nothing of those who were let in.
+                owed.drain(..owed.iter().position(|result| result.wait_ns <= HELD_NS).unwrap_or(owed.len()));
+            }
             if timed {
                 let mut disturbed = vec![false; owed.len()];
                 for (fault, trouble_ns) in &troubles {
@@ -186,6 +190,13 @@ impl Judge<'_> {
             group.first_results.record(wait_ns, 1);
         }
         fate.unserved |= arrived_ns.is_empty();
+    }
+
+    /// Whether it was refused before it had any result.
+    fn was_kept_out(&self, visit: &Visit, track: &Track) -> bool {
+        let first = self.results(track).next();
+        let first_ns = first.map_or(u64::MAX, |(end_ns, arrival)| end_ns + u64::from(arrival.wait_us) * 1000);
+        visit.refusals_ns.first().is_some_and(|refused_ns| *refused_ns < first_ns)
     }
 
     fn owed(&self, visit: &Visit, track: &Track) -> Vec<Owed> {

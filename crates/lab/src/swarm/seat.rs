@@ -273,11 +273,13 @@ impl Guest {
     }
 
     /// It leaves once its time is up and it has all that it is owed, or has run out of patience.
+    ///
+    /// One that was refused and never served is owed nothing. It would only take a seat that the end has freed.
     fn may_leave(&self, scene: &Scene, now_ns: u64) -> bool {
         let (feed, until_ns) = (&scene.run.feed.feed, self.visit.until_ns);
         let paid = |track: &Track| match track.seen.last() {
             Some(last) => feed.end_ns(Epoch(last.epoch.0 + track.step)) >= until_ns,
-            None => false,
+            None => !self.visit.refusals_ns.is_empty(),
         };
         now_ns >= until_ns && (now_ns >= until_ns + PATIENCE_NS || self.visit.tracks.iter().all(paid))
     }

@@ -114,6 +114,22 @@ fn a_subscriber_who_is_let_in_late_is_not_held() {
 }
 
 #[test]
+fn a_refusal_excuses_only_the_waits_of_one_who_was_never_let_in() {
+    let refused_at = |place: usize| {
+        report(&[], |visit| {
+            visit.refusals_ns.push(9_050 * MS + place as u64 * 100 * MS);
+            for (late, arrival) in (0..40).zip(&mut visit.tracks[0].arrivals[place..]) {
+                (arrival.wait_us, arrival.fresh) = (4_200_000 - late * 100_000, false);
+            }
+        })
+    };
+    let figures =
+        |report: Report| (report.held, report.counts.refused, report.wait_ms.max.map(|ms| ms as u64 / 100));
+    assert_eq!(figures(refused_at(0)), (0, 1, Some(0)));
+    assert_eq!(figures(refused_at(30)), (0, 1, Some(42)));
+}
+
+#[test]
 fn only_a_fault_on_its_own_relay_excuses_a_wait() {
     let displaced = report(&hit(0), |visit| fail_over(visit, true));
     assert_eq!((displaced.held, displaced.faults[0].left), (1, 1));
