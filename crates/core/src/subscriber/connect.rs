@@ -8,7 +8,7 @@ use super::event::{Action, Event, LinkId, QueryId};
 use super::link::Link;
 use super::slot::Standing;
 use super::timing::{
-    CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, nanos,
+    CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, SETTLE, nanos,
 };
 use crate::Digest;
 use crate::wire::{PREAMBLE, Request};
@@ -91,12 +91,14 @@ impl Subscriber {
                 slot.grant_grace(now);
             }
         }
-        self.clock.renew_at = now;
+        // With a tight bound, neither a new nonce nor datagrams are urgent, and the relay may be taking in a crowd.
+        let settled_at = now + self.clock.present(now).map_or(0, |_| self.random.about(SETTLE));
+        self.clock.renew_at = self.clock.renew_at.min(settled_at);
         self.probing.start_over(now);
         if let Some(serial) = self.relays.serial() {
             self.send(0, &Request::Relays(serial));
         }
-        self.ask_for_datagrams(0);
+        self.ask_for_datagrams(0, settled_at);
         self.announce_switch(0);
         0
     }
@@ -128,7 +130,7 @@ impl Subscriber {
         }
         let arrivals = self.slots.iter().map(|slot| slot.due().and_then(|due| self.clock.arrival(due, now)));
         let spare = arrivals.min().flatten().map_or(0, |arrival| arrival - now - RECONNECT_LEAD);
-        self.random.below(spare.min(RECONNECT_SPREAD))
+        self.random.about(spare.clamp(0, RECONNECT_SPREAD))
     }
 
     pub(super) fn close_links(&mut self, mut closes: impl FnMut(&Link) -> bool) {

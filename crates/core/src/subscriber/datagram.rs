@@ -17,8 +17,9 @@ use crate::wire::{
 #[derive(Debug)]
 pub(super) struct Datagrams {
     tag: DatagramTag,
-    /// What to knock with, and when.
-    next_knock: Option<(Ticket, Nanos)>,
+    /// What to knock with.
+    ticket: Option<Ticket>,
+    knock_at: Nanos,
     /// Knocks since the last answer.
     knocks: u8,
     confirmed: bool,
@@ -68,7 +69,7 @@ impl Subscriber {
                 Reply::Ticket(ticket) => {
                     let datagrams = self.links[link].datagrams.as_mut().filter(|state| state.knocks > 0)?;
                     (datagrams.knocks, datagrams.confirmed) = (0, true);
-                    datagrams.next_knock.as_mut()?.1 = now + self.random.about(nanos(KNOCK_EVERY));
+                    datagrams.knock_at = now + self.random.about(nanos(KNOCK_EVERY));
                     self.send(link, &Request::Confirm(ticket));
                     self.tick_soon();
                 }
@@ -114,25 +115,26 @@ impl Subscriber {
         }
     }
 
-    pub(super) fn ask_for_datagrams(&mut self, link: usize) {
+    pub(super) fn ask_for_datagrams(&mut self, link: usize, knock_at: Nanos) {
         if self.datagrams {
             let tag = self.random.bytes();
-            let state = Datagrams { tag, next_knock: None, knocks: 0, confirmed: false, rewound: false };
+            let state =
+                Datagrams { tag, ticket: None, knock_at, knocks: 0, confirmed: false, rewound: false };
             self.links[link].datagrams = Some(Box::new(state));
             self.send(link, &Request::Datagrams(tag));
         }
     }
 
-    pub(super) fn read_ticket(&mut self, link: usize, ticket: Ticket, now: Nanos) {
+    pub(super) fn read_ticket(&mut self, link: usize, ticket: Ticket) {
         if let Some(datagrams) = &mut self.links[link].datagrams {
-            datagrams.next_knock.get_or_insert((ticket, now));
+            datagrams.ticket.get_or_insert(ticket);
         }
     }
 
     /// Knocks when it is time, and asks again for results that are late.
     pub(super) fn tend_datagrams(&mut self, link: usize, now: Nanos) {
         let id = self.links[link].id;
-        let Some(Datagrams { next_knock: Some((ticket, at)), knocks, .. }) =
+        let Some(Datagrams { ticket: Some(ticket), knock_at: at, knocks, .. }) =
             self.links[link].datagrams.as_deref_mut()
         else {
             return;

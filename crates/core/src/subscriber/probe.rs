@@ -10,14 +10,16 @@ use super::link::Link;
 use super::random::Random;
 use super::slot::{Slot, Standing};
 use super::timing::{
-    CALM, DRAIN_SPREAD, JITTER, LAST_CHANCE, NEVER, NEXT_PROBE, Nanos, PATIENCE, PROBE_BACKOFF,
-    STALLED_PATIENCE, TOLERATED_LAG,
+    CALM, DRAIN_SPREAD, FUTILE_BACKOFF, JITTER, LAST_CHANCE, NEVER, NEXT_PROBE, Nanos, PATIENCE,
+    PROBE_BACKOFF, SLOW_OR_DEAD, STALLED_PATIENCE, TOLERATED_LAG,
 };
 use crate::Epoch;
 use crate::wire::Request;
 
 /// Probes open at once. A further one replaces the one that has been silent longest.
 const MAX_PROBES: usize = 3;
+/// Probes that may bring no result on time before further ones are held back.
+const FREE_PROBES: u8 = 3;
 
 #[derive(Debug)]
 pub(super) struct Probing {
@@ -27,11 +29,17 @@ pub(super) struct Probing {
     round: u8,
     /// Drawn once. A new draw could make a result that was overdue no longer so.
     jitter: Nanos,
+    /// Probes since a result last came on time, less those that showed the exchange to be late.
+    futile: u8,
+    /// Until then, no probe starts while relays are slow. Neither a move nor turning stale shortens it.
+    held_until: Nanos,
+    /// When they last showed that they are slow and not dead, by a late update or by answering a probe.
+    slow_at: Nanos,
 }
 
 impl Probing {
     pub fn new(random: &mut Random) -> Self {
-        Self { next_at: 0, round: 0, jitter: random.below(JITTER) }
+        Self { next_at: 0, round: 0, jitter: random.below(JITTER), futile: 0, held_until: 0, slow_at: -NEVER }
     }
 
     /// For a new current link, which may need leaving at once.
@@ -42,6 +50,20 @@ impl Probing {
     /// For a query that has just turned stale.
     pub fn hurry(&mut self, now: Nanos, random: &mut Random) {
         self.next_at = self.next_at.min(now + random.below(JITTER));
+    }
+
+    /// For a verified update, whose first result came `on_time` or not.
+    pub fn updated(&mut self, on_time: bool, now: Nanos) {
+        if on_time {
+            (self.futile, self.held_until, self.slow_at) = (0, 0, -NEVER);
+        } else {
+            self.slow_at = now;
+        }
+    }
+
+    /// When the next probe may start. If all relays are late, probes and moves add to what makes them so.
+    fn allowed_at(&self) -> Nanos {
+        self.next_at.max(self.held_until.min(self.slow_at + SLOW_OR_DEAD))
     }
 
     fn back_off(&mut self, now: Nanos, random: &mut Random) {
@@ -62,7 +84,7 @@ impl Subscriber {
         if !self.is_due(overdue_at.min(nonce_overdue_at).min(link.leave_at), now) {
             return self.close_links(|link| !link.current);
         }
-        if !self.is_due(self.probing.next_at, now) {
+        if !self.is_due(self.probing.allowed_at(), now) {
             return;
         }
         // As a last resort, it may be the connection that is dead and not the relay.
@@ -95,7 +117,7 @@ impl Subscriber {
                 self.close_links(silent);
             }
         }
-        self.is_due(self.probing.next_at, now);
+        self.is_due(self.probing.allowed_at(), now);
     }
 
     fn count_probe(&mut self, now: Nanos) {
@@ -109,6 +131,10 @@ impl Subscriber {
             probing.back_off(now, &mut self.random);
         }
         probing.round = probing.round.saturating_add(1);
+        probing.futile = probing.futile.saturating_add(1);
+        if let Some(tries) = probing.futile.checked_sub(FREE_PROBES) {
+            probing.held_until = now + self.random.wait(FUTILE_BACKOFF, tries);
+        }
     }
 
     fn overdue_at(&self, slot: &Slot, current: &Link, now: Nanos) -> Nanos {
@@ -151,6 +177,11 @@ impl Subscriber {
             .filter(|slot| could_answer(&self.slots[*slot]))
             .min_by_key(|slot| self.overdue_at(&self.slots[*slot], current, now));
         self.probing.back_off(now, &mut self.random);
+        if self.slots.iter().all(|slot| slot.due() > Some(newest)) {
+            (self.probing.futile, self.probing.held_until) = (self.probing.futile.saturating_sub(1), 0);
+        } else {
+            self.probing.slow_at = now;
+        }
         match trial {
             Some(slot) => self.ask(probe, slot),
             None if self.links[probe].nonce.is_none() => self.give_up(probe, Fault::Failed, "", now),

@@ -6,7 +6,7 @@ use super::Subscriber;
 use super::connect::Fault;
 use super::event::{Event, LinkId};
 use super::link::{Proven, Stream};
-use super::timing::{NEVER, Nanos, RESUME_GRACE, SECOND, nanos};
+use super::timing::{NEVER, Nanos, PATIENCE, RESUME_GRACE, SECOND, nanos};
 use crate::codec::Malformed;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Update, split_frame};
 use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof};
@@ -102,7 +102,7 @@ impl Subscriber {
             Reply::Refused { id, refusal, reason } => self.read_refusal(link, id, refusal, reason, now),
             Reply::Relays(list) => self.relays.offer(&list, self.keyring.feed())?,
             Reply::Stalled => self.links[link].stalled_until = NEVER,
-            Reply::Ticket(ticket) => self.read_ticket(link, ticket, now),
+            Reply::Ticket(ticket) => self.read_ticket(link, ticket),
         }
         Ok(())
     }
@@ -236,7 +236,9 @@ impl Subscriber {
         }
         let subscription =
             self.slots[slot].subscription.as_mut().expect("only started queries are asked for");
+        let arrival = self.clock.arrival(subscription.due(), now);
         let answers = subscription.apply(&proven.head, update)?;
+        self.probing.updated(!answers.is_empty() && arrival.is_some_and(|at| now <= at + PATIENCE), now);
         let was_joining = update.from <= subscription.cursor().first;
 
         if !self.links[link].current {

@@ -59,15 +59,21 @@ pub(super) const NEXT_PROBE: Nanos = 150 * MS;
 pub(super) const PROBE_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 8 * SECOND };
 /// This long without a probe resets that backoff.
 pub(super) const CALM: Nanos = 5 * SECOND;
+/// Between probes, once several have left results late, whether or not they led to a move.
+pub(super) const FUTILE_BACKOFF: Backoff = Backoff { first: 4 * SECOND, longest: 32 * SECOND };
+/// That backoff ends after this long without an update or an answer, since a dead relay must be left.
+pub(super) const SLOW_OR_DEAD: Nanos = 3 * SECOND;
 /// Subscribers leave a draining relay at a random time within this.
 pub(super) const DRAIN_SPREAD: Nanos = 2 * SECOND;
 
 // Reconnecting.
 
-/// A displaced subscriber with time to spare reconnects up to this much later, so that those due go first.
+/// A displaced subscriber waits for half to all of its spare time, up to this, so that those due go first.
 pub(super) const RECONNECT_SPREAD: Nanos = SECOND;
 /// How long before its next result it reconnects at the latest.
 pub(super) const RECONNECT_LEAD: Nanos = 100 * MS;
+/// After a switch, the new nonce and the first knock wait for half to all of this. They cost as much as the resume.
+pub(super) const SETTLE: Nanos = 4 * SECOND;
 /// Between connections, once the first few have failed.
 pub(super) const CONNECT_BACKOFF: Backoff = Backoff { first: 20 * MS, longest: 400 * MS };
 /// Before a relay that failed is tried again.

@@ -68,6 +68,20 @@ fn a_dead_sites_subscribers_land_on_survivors_near_capacity_with_no_cascade() {
 }
 
 #[test]
+fn probes_die_down_while_every_relay_is_late() {
+    let mut network = crowd(0, 4, 100);
+    (0..4).for_each(|relay| network.conduct(relay).latency = ms(750));
+    network.run(30_000);
+    let before = connections(&network);
+    network.run(60_000);
+    let probes = connections(&network) - before;
+    assert!(probes <= 100 * 4, "{probes} probes in a minute");
+    (0..4).for_each(|relay| network.conduct(relay).latency = ms(0));
+    network.run(5000);
+    network.assert_well();
+}
+
+#[test]
 fn half_of_the_relays_freeze_and_all_move_within_a_second() {
     let mut network = crowd(0, 6, 300);
     (0..3).for_each(|relay| network.conduct(relay).frozen = true);
