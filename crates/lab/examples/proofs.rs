@@ -1,6 +1,8 @@
 //! What proofs cost without sockets: indexing, following, proving and verifying a workload.
 //!
-//! `cargo run --release --example proofs -- WORKLOAD SUBSCRIBERS [SECONDS] [EPOCH_MS]`
+//! `cargo run --release --example proofs -- WORKLOAD SUBSCRIBERS [SECONDS] [EPOCH_MS] [BEHIND_S]`
+//!
+//! With `BEHIND_S` everybody starts that far back, so the first update is a catch-up.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -8,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
+use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, split_frame};
 use tickproof_core::{
     Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Signer, Subscription, VerifiedHead,
@@ -15,6 +18,9 @@ use tickproof_core::{
 use tickproof_forest::{Batch, Body, Forest, Prover, Retention, Stream};
 use tickproof_lab::market::{Market, Random};
 use tickproof_lab::workload::{Template, Workload};
+
+/// The first update; those whose window starts before the subscriber joined; and the rest.
+const KINDS: [&str; 3] = ["first", "early", "later"];
 
 /// One kind of update of one group: its count, bytes, and time to prove and to verify.
 #[derive(Clone, Copy, Default)]
@@ -28,7 +34,7 @@ struct Cost {
 
 struct Seat {
     group: usize,
-    /// Whether its last update was its first (0) or a later one (1).
+    /// Which of [`KINDS`] its last update was.
     kind: usize,
     subscription: Subscription,
     stream: Stream,
@@ -82,6 +88,7 @@ fn main() -> Result<()> {
     let delegation = root.delegate(&feed, 1, PublicKey::of(&secret), Epoch(0), Epoch::MAX);
     let signer = Signer::new(&secret, delegation).context("the key is the delegated one")?;
     let (history, per_second) = (workload.history.as_millis() as u64 / epoch_ms, 1000 / epoch_ms);
+    let joined = history.checked_sub(number(4, 0)? * per_second).context("the history is too short")?;
     let tape = Tape { market: Market::new(&workload.market, workload.seed)?, feed, history };
     let dir = tempfile::tempdir()?;
     let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER)?;
@@ -97,7 +104,7 @@ fn main() -> Result<()> {
         rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(move |_| name.into()).build()
     };
     let (exchange, follower, server) = (core("index")?, core("rebuild")?, core("prove")?);
-    let (mut indexing, mut following, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    let (mut indexing, mut following, mut page_ends) = (Duration::ZERO, Duration::ZERO, Vec::new());
 
     let templates: Vec<Template> =
         workload.subscribers.iter().map(|group| Template::new(group, &tape.market)).collect::<Result<_>>()?;
@@ -107,29 +114,33 @@ fn main() -> Result<()> {
             Random::keyed(workload.seed, number),
         );
         let query = templates[group].draw(&tape.market, 0, &mut random).parse()?;
-        let subscription = Subscription::new(&feed, &query, Epoch(history + random.below(per_second)))?;
+        let subscription = Subscription::new(&feed, &query, Epoch(joined + random.below(per_second)))?;
         let stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor())?;
         Ok(Seat { group, kind: 0, subscription, stream, frames: Vec::new() })
     };
     let mut seats: Vec<Seat> = (0..subscribers).map(seat).collect::<Result<_>>()?;
     let (mut prover, mut keyring, mut costs) =
-        (Prover::default(), Keyring::new(feed, 0), vec![[Cost::default(); 2]; templates.len()]);
-    let mut out = Vec::new();
+        (Prover::default(), Keyring::new(feed, 0), vec![[Cost::default(); KINDS.len()]; templates.len()]);
+    let (mut out, mut signatures) = (Vec::new(), Duration::ZERO);
     for epoch in history..history + seconds * per_second {
         let (body, took) = exchange.install(|| tape.body(epoch));
         let started = Instant::now();
         let view = follower.install(|| forest.extend(body, Vec::new(), &signer))?;
         (indexing, following) = (indexing + took, following + started.elapsed());
-        slowest = slowest.max(started.elapsed());
+        page_ends.extend(view.end().0.is_multiple_of(PAGE_EPOCHS).then(|| started.elapsed()));
         let signed = view.latest().context("an epoch was added")?;
         let (head, mut head_frame) = (signed.check(&mut keyring)?, Vec::new());
+        let started = Instant::now();
+        keyring.verify(&signed.head)?;
+        signatures += started.elapsed();
         Reply::Head(signed.head).encode(&mut head_frame);
         let mut due: Vec<&mut Seat> =
             seats.iter_mut().filter(|seat| seat.stream.due() < view.end()).collect();
         due.sort_by_key(|seat| seat.stream.locality());
         let mut prove = |seat: &mut Seat| -> Result<()> {
             let cursor = seat.stream.cursor();
-            seat.kind = usize::from(cursor.known > cursor.first);
+            let early = seat.stream.due().0 <= cursor.first.0 + seat.stream.plan().window;
+            seat.kind = if cursor.known <= cursor.first { 0 } else { 2 - usize::from(early) };
             out.clear();
             let started = Instant::now();
             while prover.advance(&view, &mut seat.stream, 0, &mut out)? {}
@@ -147,29 +158,32 @@ fn main() -> Result<()> {
     }
 
     forest.flush()?;
+    page_ends.sort();
     let (view, micros) = (forest.view(), |time: Duration| time.as_secs_f64() * 1e6);
     let (epochs, trades) =
         ((seconds * per_second) as f64, view.latest().map_or(0, |signed| signed.details.trade_count) as f64);
     let disk = forest.archive().bytes_on_disk() as f64 / trades;
     println!(
-        "an epoch: index {:.0} µs, rebuild {:.0} µs (at most {slowest:.1?}); disk {disk:.2} B a trade",
+        "an epoch: index {:.0} µs, rebuild {:.0} µs (median at a page's end {:.0}); disk {disk:.2} B a trade",
         micros(indexing) / epochs,
-        micros(following) / epochs
+        micros(following) / epochs,
+        page_ends.get(page_ends.len() / 2).copied().map_or(f64::NAN, micros)
     );
+    println!("a head's signature: {:.1} µs to verify", micros(signatures) / epochs);
     println!("group  kind      bytes  most bytes  prove µs  verify µs (without the signature)");
     for (group, kinds) in costs.iter().enumerate() {
-        for (kind, cost) in ["first", "later"].into_iter().zip(kinds).filter(|(_, cost)| cost.count > 0) {
+        for (kind, cost) in KINDS.into_iter().zip(kinds).filter(|(_, cost)| cost.count > 0) {
             let (bytes, most) = (cost.bytes / cost.count as usize, cost.most_bytes);
             let (proving, verifying) =
                 (micros(cost.proving / cost.count), micros(cost.verifying / cost.count));
             println!("{group:5} {kind} {bytes:10} {most:11} {proving:9.2} {verifying:10.1}");
         }
     }
-    let live = |of: fn(&Cost) -> f64| costs.iter().map(|[_, later]| of(later)).sum::<f64>();
+    let live = |of: fn(&Cost) -> f64| costs.iter().flat_map(|kinds| &kinds[1..]).map(of).sum::<f64>();
     let count = live(|cost| cost.count.into());
     let (proving, bytes) =
         (live(|cost| cost.proving.as_secs_f64()) * 1e6 / count, live(|cost| cost.bytes as f64) / count);
-    println!("a later result: {proving:.2} µs to prove, {bytes:.0} B");
+    println!("a result after the first: {proving:.2} µs to prove, {bytes:.0} B");
     Ok(())
 }
 
