@@ -27,6 +27,10 @@ struct Origin {
 }
 
 fn origin() -> Origin {
+    origin_of(|random| random.random::<u8>().leading_zeros())
+}
+
+fn origin_of(symbol: fn(&mut StdRng) -> u32) -> Origin {
     let root = RootKey::new(&[1; 32]);
     let feed = Feed { id: Digest([2; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 100_000_000 };
     let signer =
@@ -38,7 +42,7 @@ fn origin() -> Origin {
     for epoch in (0..EPOCHS).map(Epoch) {
         let mut batch = Batch::new(Seq(seq));
         for offset in 0..random.random_range(0..400) {
-            let symbol = format!("S{}", random.random::<u8>().leading_zeros());
+            let symbol = format!("S{}", symbol(&mut random));
             let (price, qty) =
                 (Price(random.random_range(-3..9)), Qty(random.random_range(0..6) * 1_000_000_000));
             let trade = Submission {
@@ -94,6 +98,24 @@ fn flip(path: &Path, fraction: f64) {
     let at = ((bytes.len() - 1) as f64 * fraction) as usize;
     bytes[at] ^= 4;
     fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn following_a_view_twice_gives_the_signed_head_both_times() {
+    // Enough symbols for several threads to finish a page.
+    let origin = origin_of(|random| random.random_range(0..700));
+    let (dir, signed) = (TempDir::new().unwrap(), origin.forest.view());
+    let mut forest = Forest::create(&dir, origin.feed, Retention::FOR_EVER).unwrap();
+    let keyring = &mut Keyring::new(origin.feed, 0);
+    for epoch in 0..EPOCHS {
+        let next = signed.epoch(Epoch(epoch)).unwrap();
+        if epoch % 5 == 0 {
+            forest.view().follow(next.clone(), keyring).unwrap();
+        }
+        forest.follow(next, keyring).unwrap();
+    }
+    forest.flush().unwrap();
+    assert_eq!(answers(&forest.view()).unwrap(), answers(&signed).unwrap());
 }
 
 #[test]

@@ -10,7 +10,7 @@ mod writer;
 use std::fmt;
 
 pub use archive::{Archive, MAX_OPEN_FILES, Retention};
-pub(crate) use page_file::{PageBuilder, PageFile, PageHeader, PageRecord};
+pub(crate) use page_file::{PageFile, PageHeader, PageRecord, Parts};
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 pub(crate) use trades_file::TradesFile;

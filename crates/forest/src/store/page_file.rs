@@ -33,35 +33,22 @@ pub(crate) struct PageHeader {
     pub finished: Vec<Digest>,
 }
 
-/// Lays out a page's rows and records.
+/// A run of a page's rows or records.
 #[derive(Default)]
-pub(crate) struct PageBuilder {
-    parts: Vec<u8>,
-    ends: Vec<u32>,
+pub(crate) struct Parts {
+    bytes: Vec<u8>,
+    lengths: Vec<u32>,
 }
 
-impl PageBuilder {
-    pub fn new(rows: &[Arc<[u8]>]) -> Self {
-        let mut builder = Self {
-            parts: Vec::with_capacity(8 * rows.iter().map(|row| row.len()).sum::<usize>()),
-            ends: Vec::new(),
-        };
-        for row in rows {
-            builder.parts.extend_from_slice(row);
-            builder.ends.push(builder.parts.len() as u32);
-        }
-        builder
+impl Parts {
+    /// The rows of tables, which come first.
+    pub fn rows(rows: &[Arc<[u8]>]) -> Self {
+        Self { bytes: rows.concat(), lengths: rows.iter().map(|row| row.len() as u32).collect() }
     }
 
-    /// Adds the records of the next lanes.
-    pub fn append(&mut self, records: &Self) {
-        self.ends.extend(records.ends.iter().map(|end| self.parts.len() as u32 + end));
-        self.parts.extend_from_slice(&records.parts);
-    }
-
-    /// Ends the next lane's record, which is empty if it has no trades in the page.
+    /// Adds the empty record of a lane that has no trades in the page.
     pub fn skip_lane(&mut self) {
-        self.ends.push(self.parts.len() as u32);
+        self.lengths.push(0);
     }
 
     /// Adds the next lane's record: see [`Record`].
@@ -73,7 +60,7 @@ impl PageBuilder {
         bars: &[u8],
         places: impl Iterator<Item = Place>,
     ) {
-        let out = &mut self.parts;
+        let (start, out) = (self.bytes.len(), &mut self.bytes);
         out.push(merges.len() as u8);
         for [left, right] in merges {
             out.put_varint((left.bytes.len() + right.bytes.len()) as u64);
@@ -87,22 +74,7 @@ impl PageBuilder {
             out.put_varint(place.offset.into());
             out.put_varint(place.len.into());
         }
-        self.skip_lane();
-    }
-
-    /// The file and its digest.
-    pub fn finish(self, header: PageHeader) -> (PageFile, Digest) {
-        let mut bytes = Vec::with_capacity(self.parts.len() + 3 * self.ends.len() + 4096);
-        bytes.extend([0; 4]);
-        header.encode(&mut bytes);
-        for (start, end) in std::iter::once(&0).chain(&self.ends).zip(&self.ends) {
-            bytes.put_varint((end - start).into());
-        }
-        let base = bytes.len();
-        bytes[..4].copy_from_slice(&(base as u32 - 4).to_le_bytes());
-        bytes.extend_from_slice(&self.parts);
-        let digest = Digest::of(Tag::PageFile, &bytes);
-        (PageFile { header, base, ends: self.ends, contents: Contents::Memory(bytes) }, digest)
+        self.lengths.push((out.len() - start) as u32);
     }
 }
 
@@ -130,6 +102,23 @@ struct Loaded {
 }
 
 impl PageFile {
+    /// The file and its digest.
+    pub fn build(header: PageHeader, parts: &[Parts]) -> (Self, Digest) {
+        let size: usize = parts.iter().map(|part| part.bytes.len() + 3 * part.lengths.len()).sum();
+        let (mut bytes, mut ends) = (Vec::with_capacity(size + 4096), Vec::new());
+        bytes.extend([0; 4]);
+        header.encode(&mut bytes);
+        for &length in parts.iter().flat_map(|part| &part.lengths) {
+            bytes.put_varint(length.into());
+            ends.push(length + ends.last().unwrap_or(&0));
+        }
+        let base = bytes.len();
+        bytes[..4].copy_from_slice(&(base as u32 - 4).to_le_bytes());
+        parts.iter().for_each(|part| bytes.extend_from_slice(&part.bytes));
+        let digest = Digest::of(Tag::PageFile, &bytes);
+        (Self { header, base, ends, contents: Contents::Memory(bytes) }, digest)
+    }
+
     pub(super) fn open(blocks: &Blocks) -> io::Result<Self> {
         let base =
             4 + u32::from_le_bytes(Reader::new(&blocks.read(0..4)?).array().map_err(damaged)?) as usize;

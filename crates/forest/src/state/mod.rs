@@ -2,30 +2,25 @@
 //!
 //! Everything is in flat lists by lane, so that proofs made in the order of lanes read memory in order.
 
-use std::ops::Range;
+mod gathered;
+mod seal;
+
 use std::sync::Arc;
-use std::thread;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::Tree;
 use tickproof_core::proof::bars::put_bar;
 use tickproof_core::proof::node::{LaneLabel, Node, PAGE_EPOCHS, Totals};
-use tickproof_core::proof::stats::Mark;
-use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, MAX_SYMBOLS, Tag};
 
+use self::gathered::{Gathered, Handover};
 use crate::body::{Place, Segment, summarise};
-use crate::links::{EMPTY, Links, Strip, offsets};
+use crate::links::{EMPTY, Links, Strip};
 use crate::names::Names;
-use crate::span::{Peak, add_page, split};
-use crate::store::{PageBuilder, PageFile, PageHeader};
+use crate::span::{Peak, split};
+use crate::store::PageFile;
 use crate::tables::Tables;
 use crate::{Body, ForestError};
-
-/// One epoch in 32 finishes a page, so that work sets the p99 of every wait. It is shared among threads.
-const SEAL_THREADS: usize = 4;
-/// The fewest lanes that are worth starting a thread for.
-const LANES_A_THREAD: usize = 256;
 
 /// The top of one symbol's tree over time, or the market's.
 #[derive(Clone, Copy, Debug)]
@@ -41,14 +36,6 @@ pub(crate) struct Lane {
     pub chain: Digest,
 }
 
-/// What a lane has gathered of the open page.
-#[derive(Clone, Debug)]
-struct Gathered {
-    summary: Summary,
-    /// What its next bar is written against.
-    base: Mark,
-}
-
 /// Immutable once shared.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct State {
@@ -60,7 +47,7 @@ pub(crate) struct State {
     pub totals: Vec<Totals>,
     /// Each lane's, oldest first.
     pub peaks: Arc<Vec<Arc<[Peak]>>>,
-    gathered: Vec<Option<Arc<Gathered>>>,
+    gathered: Handover,
     /// One for each epoch of the open page.
     pub strips: Vec<Arc<Strip>>,
     /// The digests of the open page's bodies.
@@ -89,7 +76,7 @@ impl State {
         for (name, totals, peaks) in lanes {
             let id = state.add_lane(name) as usize;
             state.totals[id] = totals;
-            state.set_peaks(id, peaks);
+            state.set_peaks(id, peaks.into());
         }
         let mut changed = vec![true; state.lanes.len()];
         Arc::make_mut(&mut state.names).relink(&mut changed);
@@ -123,35 +110,46 @@ impl State {
             changed.resize(next.lanes.len(), true);
             Arc::make_mut(&mut next.names).relink(&mut changed);
         }
-        next.append(&by_lane, &mut changed)?;
+        let mut gathered = self.take_gathered();
+        gathered.resize(next.lanes.len(), Gathered::NOTHING);
+        next.append(&by_lane, &mut gathered, &mut changed)?;
         next.bodies.push(body_digest);
         next.tables.append(next.end, &next.names.chain, next.totals[1..].into());
-        let finished = next.end.is_multiple_of(PAGE_EPOCHS).then(|| next.seal(&mut changed));
-        next.rehash(&changed);
+        let finished = if next.end.is_multiple_of(PAGE_EPOCHS) {
+            Some(next.seal(&mut gathered, &mut changed))
+        } else {
+            next.rehash(&changed);
+            None
+        };
+        next.gathered = gathered.into();
         Ok((next, finished))
     }
 
     fn add_lane(&mut self, name: &str) -> u32 {
         self.lanes.push(Lane { label: Place::default(), mask: 0, root: *EMPTY, spine: None, chain: *EMPTY });
         self.totals.push(Totals::ZERO);
-        self.gathered.push(None);
         Arc::make_mut(&mut self.peaks).push(Arc::default());
         Arc::make_mut(&mut self.names).add(name)
     }
 
-    fn set_peaks(&mut self, id: usize, peaks: Vec<Peak>) {
+    fn set_peaks(&mut self, id: usize, peaks: Arc<[Peak]>) {
         self.lanes[id].spine = peaks.last().map(|peak| peak.spine);
-        Arc::make_mut(&mut self.peaks)[id] = peaks.into();
+        Arc::make_mut(&mut self.peaks)[id] = peaks;
     }
 
     /// Adds an epoch's segments to the open page.
-    fn append(&mut self, segments: &[(u32, &Segment<'_>)], changed: &mut [bool]) -> Result<(), Malformed> {
+    fn append(
+        &mut self,
+        segments: &[(u32, &Segment<'_>)],
+        gathered: &mut [Gathered],
+        changed: &mut [bool],
+    ) -> Result<(), Malformed> {
         let offset = (self.end % PAGE_EPOCHS) as u8;
         let positions = vec![0; if segments.is_empty() { 0 } else { self.lanes.len() }];
         let (links, bars) = (Links::with_capacity(segments.len()), Vec::with_capacity(24 * segments.len()));
         let mut strip = Strip { positions, links, bars, bar_edges: vec![0] };
         for (id, segment) in segments {
-            let (id, mut summary) = (*id as usize, summarise(segment.root)?);
+            let (id, summary) = (*id as usize, summarise(segment.root)?);
             let (lane, totals, stats) = (&mut self.lanes[id], &mut self.totals[id], summary.total());
             if lane.mask >> offset & 1 == 1 {
                 return Err(Malformed("a symbol has two segments in one epoch"));
@@ -163,72 +161,14 @@ impl State {
                 strip.links.push(lane.chain, self.end, segment.digest, segment.place, segment.root, &stats);
             lane.mask |= 1 << offset;
 
-            let gathered = self.gathered[id].as_deref();
-            put_bar(
-                offset,
-                summary.scale,
-                &stats,
-                gathered.map_or(Mark::default(), |before| before.base),
-                &mut strip.bars,
-            );
+            put_bar(offset, summary.scale, &stats, gathered[id].base, &mut strip.bars);
             strip.bar_edges.push(strip.bars.len() as u32);
-            gathered.inspect(|before| summary.merge(&before.summary));
-            self.gathered[id] = Some(Arc::new(Gathered { summary, base: stats.base() }));
+            gathered[id].add(&summary, stats.base());
             changed[id] = true;
         }
         self.strips.push(Arc::new(strip));
         self.end += 1;
         Ok(())
-    }
-
-    /// Turns each lane's open page, if it has trades, into a peak.
-    fn seal(&mut self, changed: &mut [bool]) -> Finished {
-        let (page, lanes) = (self.end / PAGE_EPOCHS - 1, self.lanes.len());
-        let share = lanes.div_ceil(SEAL_THREADS).max(LANES_A_THREAD);
-        let seal_from = |first: usize| self.seal_lanes(page, first..lanes.min(first + share));
-        let shares: Vec<_> = thread::scope(|scope| {
-            let others: Vec<_> =
-                (share..lanes).step_by(share).map(|first| scope.spawn(move || seal_from(first))).collect();
-            std::iter::once(seal_from(0))
-                .chain(others.into_iter().map(|other| other.join().expect("sealing does not panic")))
-                .collect()
-        });
-        let (mut builder, strips) = (PageBuilder::new(&self.tables.rows), std::mem::take(&mut self.strips));
-        for (records, sealed) in shares {
-            builder.append(&records);
-            for (id, peaks) in sealed {
-                self.set_peaks(id, peaks);
-                (self.lanes[id].mask, self.lanes[id].chain, self.gathered[id], changed[id]) =
-                    (0, *EMPTY, None, true);
-            }
-        }
-        let (peaks, tables) = (self.tables.peaks.clone(), self.tables.digests.clone());
-        let (bodies, finished) = (std::mem::take(&mut self.bodies), self.tables.seal(page));
-        let (file, digest) =
-            builder.finish(PageHeader { page, previous: self.page, bodies, tables, peaks, finished });
-        self.page = digest;
-        Finished { file: Arc::new(file), strips }
-    }
-
-    /// The records of some lanes, and the new peaks of those that have trades in the page.
-    fn seal_lanes(&self, page: u64, ids: Range<usize>) -> (PageBuilder, Vec<(usize, Vec<Peak>)>) {
-        let (mut records, mut sealed, mut bars) = (PageBuilder::default(), Vec::new(), Vec::new());
-        for id in ids {
-            let Some(gathered) = &self.gathered[id] else {
-                records.skip_lane();
-                continue;
-            };
-            let (Lane { mask, chain, .. }, mut peaks) = (self.lanes[id], self.peaks[id].to_vec());
-            bars.clear();
-            offsets(mask).for_each(|offset| bars.extend_from_slice(self.strips[offset].bar(id as u32)));
-            let bars_digest = Node { tag: Tag::Bars, label: &bars }.digest(&[]);
-            let merges =
-                add_page(&mut peaks, page, gathered.summary, Node::PAGE.digest(&[bars_digest, chain]));
-            let places = offsets(mask).map(|offset| self.strips[offset].link(id as u32).0.place);
-            records.put_lane(&merges, mask, [bars_digest, chain], &bars, places);
-            sealed.push((id, peaks));
-        }
-        (records, sealed)
     }
 
     /// Brings the labels, the roots and the directory up to date.
