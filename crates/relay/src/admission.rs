@@ -123,7 +123,7 @@ impl Admission {
     fn bear(&self, class: Class, load: f64) -> Result<(), Declined> {
         if self.draining.load(Relaxed) {
             Err(Declined::busy("this relay is about to stop"))
-        } else if load > self.limits.load * if class == Class::Join { 1.0 } else { RESUME_HEADROOM } {
+        } else if load >= self.limits.load * if class == Class::Join { 1.0 } else { RESUME_HEADROOM } {
             Err(Declined::busy("this relay is fully loaded"))
         } else {
             Ok(())

@@ -8,6 +8,7 @@ mod admission;
 mod backlog;
 mod budget;
 mod config;
+mod congestion;
 mod connection;
 mod datagram;
 mod disk;

@@ -29,7 +29,7 @@ const COUNTS: [(&str, &str); 8] = [
     ("sent_bytes", "Bytes of frames sent to subscribers"),
     ("pieces", "Pieces of first windows, catch-ups and costly steps"),
     ("delayed", "Times that a query was held back by its byte budget"),
-    ("evicted", "Connections closed for being silent, idle or too slow"),
+    ("evicted", "Connections closed for being silent, idle, too slow or congested"),
 ];
 /// The name of each `Refusal`.
 const REFUSALS: [&str; 5] = ["busy", "over_limit", "history_gone", "invalid", "draining"];

@@ -14,6 +14,12 @@ const USUAL_STRETCH: f64 = 0.25;
 const USUAL_EPOCHS: f64 = 20.0;
 /// How far ahead of the byte limit live updates may run. Other work may not, so it only gets what is left.
 const LIVE_CREDIT: Duration = Duration::from_millis(500);
+/// The bytes a second that a worker's pieces get: on a link that stays full, and on one that has long been clear.
+const PIECE_RATES: (f64, f64) = (250e3, 1e9);
+/// What that rate is multiplied by in a second: while the link is full, and while it is not.
+const PIECE_RATE_CHANGE: (f64, f64) = (1.0 / 16.0, 2.0);
+/// The longest that one huge piece holds up the others.
+const MAX_PIECE_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Pacer {
     /// From one update to the next at the configured pace.
@@ -27,6 +33,10 @@ pub(crate) struct Pacer {
     /// When the bytes sent so far will have left at the permitted rate.
     drained: Instant,
     live_bytes: Load,
+    piece_rate: f64,
+    /// Bytes of pieces since the rate was last adapted.
+    piece_bytes: usize,
+    next_piece: Instant,
 }
 
 impl Pacer {
@@ -42,6 +52,9 @@ impl Pacer {
             seconds_per_byte: config.limits.bytes_per_second.map_or(0.0, share),
             drained: now,
             live_bytes: Load::new(now),
+            piece_rate: PIECE_RATES.1,
+            piece_bytes: 0,
+            next_piece: now,
         }
     }
 
@@ -54,13 +67,23 @@ impl Pacer {
 
     /// How long the next burst of live updates must wait.
     pub fn live_wait(&self, now: Instant) -> Duration {
-        let for_bytes = self.background_wait(now).saturating_sub(LIVE_CREDIT);
+        let for_bytes = self.drained.saturating_duration_since(now).saturating_sub(LIVE_CREDIT);
         self.next_burst.saturating_duration_since(now).max(for_bytes)
     }
 
     /// How long the next piece of a first window or catch-up must wait.
     pub fn background_wait(&self, now: Instant) -> Duration {
-        self.drained.saturating_duration_since(now)
+        self.drained.max(self.next_piece).saturating_duration_since(now)
+    }
+
+    /// Gives pieces less of a link that was `full` for the time `passed`, and more of one that was not.
+    pub fn adapt(&mut self, full: bool, passed: Duration) {
+        let (seconds, bytes) = (passed.as_secs_f64(), std::mem::take(&mut self.piece_bytes));
+        let (from, change) = match full {
+            true => (self.piece_rate.min(bytes as f64 / seconds), PIECE_RATE_CHANGE.0),
+            false => (self.piece_rate, PIECE_RATE_CHANGE.1),
+        };
+        self.piece_rate = (from * change.powf(seconds)).clamp(PIECE_RATES.0, PIECE_RATES.1);
     }
 
     /// Counts a burst of `updates` that began at `start`.
@@ -71,6 +94,13 @@ impl Pacer {
     }
 
     pub fn sent_bytes(&mut self, bytes: usize, live: bool, now: Instant) {
+        if !live {
+            self.piece_bytes += bytes;
+            // What a coarse timer oversleeps is made up for.
+            let start = self.next_piece.max(now - Duration::from_millis(2));
+            self.next_piece =
+                start + Duration::from_secs_f64(bytes as f64 / self.piece_rate).min(MAX_PIECE_WAIT);
+        }
         if self.seconds_per_byte > 0.0 {
             let time = Duration::from_secs_f64(self.seconds_per_byte * bytes as f64);
             self.drained = self.drained.max(now) + time;

@@ -20,6 +20,7 @@ use tickproof_core::wire::{Refusal, Reply};
 
 use crate::admission::Declined;
 use crate::backlog;
+use crate::congestion::Sample;
 use crate::datagram::Route;
 use crate::link::Link;
 use crate::mail::Key;
@@ -75,6 +76,8 @@ struct Cold {
     job: Option<backlog::Ticket>,
     /// What recent jobs cost, halved at each review.
     cost: Duration,
+    /// Its count of packets sent again, when it was last sampled.
+    retransmitted: u32,
     /// When it opened, or was last seen with a query.
     active: Instant,
     seat: Option<Claim>,
@@ -92,7 +95,7 @@ enum Stage {
 pub(crate) enum End {
     Closed(io::Error),
     Declined(Declined),
-    /// The relay needs its file or its memory back.
+    /// The relay needs its file, memory or bandwidth back.
     Evicted(&'static str),
     /// It is a downstream relay's, and the feed takes it.
     Feed,
@@ -128,6 +131,7 @@ impl Connection {
             relays: None,
             job: None,
             cost: Duration::ZERO,
+            retransmitted: 0,
             active: now,
             seat: None,
             _socket: claim,
@@ -221,6 +225,20 @@ impl Connection {
         } else {
             Ok(())
         }
+    }
+
+    /// Tells the worker's gauge how this connection's packets fare if it is `sampled`, and ends it if it
+    /// is picked to relieve a full link. One whose packets get through is never ended.
+    pub fn watch_link(&mut self, sampled: bool, cx: &mut Context) -> Result<(), End> {
+        let picked = cx.link.picks_to_shed();
+        let wanted = (sampled || picked) && self.is_seated();
+        let Some(sample) = wanted.then(|| Sample::of(&self.link.socket)).flatten() else { return Ok(()) };
+        let troubled =
+            sample.is_troubled(std::mem::replace(&mut self.cold.retransmitted, sample.retransmitted));
+        if sampled {
+            cx.link.add(troubled, cx.now);
+        }
+        if picked && troubled { Err(End::Evicted("its network is congested")) } else { Ok(()) }
     }
 
     pub fn close(mut self, end: End, registry: &Registry, cx: &mut Context) {

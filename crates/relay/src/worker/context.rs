@@ -11,6 +11,7 @@ use tickproof_forest::{Prover, View};
 
 use super::wheel::Wheel;
 use crate::admission::Load;
+use crate::congestion::Gauge;
 use crate::datagram::Batch;
 use crate::mail::Key;
 use crate::metrics::{Count, Tally};
@@ -41,6 +42,7 @@ pub(crate) struct Context<'a> {
     pub scratch: Box<[u8; READ_BYTES]>,
     pub datagrams: Batch,
     pub pacer: Pacer,
+    pub link: Gauge,
     /// Time spent on live updates.
     pub busy: Load,
     /// The backlog's load, as of the last tick.
@@ -76,6 +78,7 @@ impl<'a> Context<'a> {
             scratch: Box::new([0; READ_BYTES]),
             datagrams: Batch::default(),
             pacer: Pacer::new(&shared.config, now),
+            link: Gauge::default(),
             busy: Load::new(now),
             backlog_load: 0.0,
             tally: Tally::default(),
@@ -105,9 +108,10 @@ impl<'a> Context<'a> {
         self.newest.as_ref().is_some_and(|newest| newest.delegation == *delegation)
     }
 
-    /// The share that live updates take of whatever is scarcest.
+    /// The share that live updates take of whatever is scarcest. A full link counts as the most that is allowed.
     pub fn load(&self) -> f64 {
-        self.busy.share(self.now).max(self.pacer.load(self.now)).max(self.backlog_load)
+        let link = self.link.pressure() * self.shared.config.limits.load.min(1.0);
+        self.busy.share(self.now).max(self.pacer.load(self.now)).max(self.backlog_load).max(link)
     }
 
     pub fn send_datagrams(&mut self) {

@@ -18,6 +18,7 @@ use tickproof_feed::Follower;
 
 pub(crate) use context::Context;
 
+use crate::admission::Class;
 use crate::backlog::Piece;
 use crate::connection::{Connection, End};
 use crate::mail::{Key, MAIL, Mail};
@@ -46,7 +47,8 @@ pub(crate) struct Worker<'a> {
     arrivals: VecDeque<(TcpStream, Claim)>,
     /// Connections with something to read or room to write, each once.
     ready: VecDeque<u32>,
-    pieces: VecDeque<Box<Piece>>,
+    /// By [`Class`].
+    pieces: [VecDeque<Box<Piece>>; 3],
     times: VecDeque<time::Answers>,
     /// Connections that may have news to hear, each once.
     uninformed: Vec<u32>,
@@ -65,7 +67,7 @@ impl<'a> Worker<'a> {
             generation: 0,
             arrivals: VecDeque::new(),
             ready: VecDeque::new(),
-            pieces: VecDeque::new(),
+            pieces: Default::default(),
             times: VecDeque::new(),
             uninformed: Vec::new(),
             retries: Vec::new(),
@@ -106,7 +108,7 @@ impl<'a> Worker<'a> {
             match mail {
                 Mail::View(view) => self.cx.advance(view),
                 Mail::Socket(socket, claim) => self.arrivals.push_back((socket, claim)),
-                Mail::Piece(piece) => self.pieces.push_back(piece),
+                Mail::Piece(piece) => self.pieces[piece.job.class as usize].push_back(piece),
                 Mail::Time(askers, proofs) => self.times.push_back(time::Answers::new(askers, proofs)),
                 Mail::Knock(ticket, from) => self.knock(&ticket, from),
                 Mail::Stalled(stalled) => {
@@ -173,7 +175,7 @@ impl<'a> Worker<'a> {
     fn pause(&self) -> Duration {
         let (now, pacer) = (Instant::now(), &self.cx.pacer);
         let live = (!self.cx.due.is_empty()).then(|| pacer.live_wait(now));
-        let pieces = (!self.pieces.is_empty()).then(|| pacer.background_wait(now));
+        let pieces = self.next_piece(now).map(|(_, wait)| wait);
         live.into_iter().chain(pieces).fold(self.upkeep.wait(now), Duration::min)
     }
 
@@ -197,9 +199,18 @@ impl<'a> Worker<'a> {
         }
     }
 
+    /// The most urgent class that has a piece, and how long that must wait.
+    fn next_piece(&self, now: Instant) -> Option<(usize, Duration)> {
+        let (class, pacer) = (self.pieces.iter().position(|pieces| !pieces.is_empty())?, &self.cx.pacer);
+        Some((
+            class,
+            if class == Class::Live as usize { pacer.live_wait(now) } else { pacer.background_wait(now) },
+        ))
+    }
+
     fn send_piece(&mut self) -> bool {
-        let allowed = self.cx.pacer.background_wait(self.cx.now).is_zero();
-        let Some(piece) = self.pieces.pop_front_if(|_| allowed) else { return false };
+        let allowed = self.next_piece(self.cx.now).filter(|(_, wait)| wait.is_zero());
+        let Some(piece) = allowed.and_then(|(class, _)| self.pieces[class].pop_front()) else { return false };
         self.visit_key(piece.job.key, |connection, cx| connection.deliver(*piece, cx));
         true
     }

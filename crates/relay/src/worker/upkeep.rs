@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use tickproof_core::wire::{self, Ticket};
 
 use super::Worker;
-use crate::connection::Connection;
 use crate::datagram::addressee;
 use crate::mail::Mail;
 
@@ -16,6 +15,9 @@ const TICK: Duration = Duration::from_millis(120);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// Datagrams that one tick reads, so that a flood of them costs live updates a millisecond at most.
 const KNOCKS_PER_TICK: usize = 1000;
+/// The gauge of the link samples this many slots, and one in so many of the others, at a system call each.
+const ALWAYS_SAMPLED: u32 = 128;
+const SAMPLE_ONE_IN: u32 = 16;
 
 pub(super) struct Upkeep {
     last_tick: Instant,
@@ -51,8 +53,15 @@ impl Worker<'_> {
             self.upkeep.unreviewed = (self.slots(), now);
         }
         for _ in 0..share.min(self.upkeep.unreviewed.0.len()) {
-            self.upkeep.unreviewed.0.pop().map(|slot| self.visit(slot, Connection::review));
+            self.upkeep.unreviewed.0.pop().map(|slot| {
+                self.visit(slot, |connection, cx| {
+                    connection.watch_link(slot < ALWAYS_SAMPLED || slot % SAMPLE_ONE_IN == 0, cx)?;
+                    connection.review(cx)
+                })
+            });
         }
+        self.cx.link.read(shared.admission.seats.used(), self.cx.now);
+        self.cx.pacer.adapt(self.cx.link.is_full(), passed);
         self.cx.backlog_load = shared.backlog.load(now);
         shared.metrics.report(self.index.into(), std::mem::take(&mut self.cx.tally), self.cx.load());
     }
