@@ -1,6 +1,6 @@
 # TCP against datagrams
 
-**The problem.** A relay that writes to TCP cannot cost less than a bare loop of TCP writes, and that loop was already 85% of it.
+**The problem.** A relay that writes to TCP cannot cost less than a bare loop of TCP writes, and that loop cost 85% of what the whole relay did.
 
 **What a send costs.** A throwaway C program, 6,000 loopback sockets read only after each round, median of 15 rounds on
 a busy machine. Trust the ratios.
