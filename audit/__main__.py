@@ -11,7 +11,6 @@ from pathlib import Path
 
 from audit.check.history import History
 from audit.check.judge import judge
-from audit.check.tape import generated_csv
 from audit.faults import sandbox
 from audit.faults.cluster import local_cluster
 from audit.faults.schedule import Schedule
@@ -91,7 +90,7 @@ def _record(args: argparse.Namespace, folder: Path) -> None:
 
 
 def _audit(args: argparse.Namespace) -> int:
-    if not args.program.is_file():
+    if args.command != "check" and not args.program.is_file():
         raise AuditError(f"{args.program} is missing: run cargo build --release, or pass --program")
     if args.command == "run" and not args.plain:
         sandbox.enter()
@@ -101,8 +100,7 @@ def _audit(args: argparse.Namespace) -> int:
     if args.command == "record":
         return 0
     gc.disable()  # the tape is millions of tuples with no cycle, and collecting doubles the time
-    history = History(folder)
-    verdict = judge(history, generated_csv(args.program, history.settings))
+    verdict = judge(History(folder))
     print(verdict.report())
     if not verdict.violations and args.dir is None:
         shutil.rmtree(folder)

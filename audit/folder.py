@@ -5,6 +5,7 @@
 | `growth.jsonl` | When each output file was seen to grow, which dates its lines    |
 | `NAME.out`     | What one run of `watch --json` printed; `NAME.err` is its stderr |
 | `NAME.rec`     | Its recording, if it made one                                    |
+| `market.rows`  | The generator's trades that the checker reads                    |
 | `NAME.csv`     | A publisher's trades; `NAME.acks` has their acknowledgements     |
 """
 
@@ -20,6 +21,11 @@ SECOND = 10**9
 MILLISECOND = 10**6
 CENSUS = "census"
 """The subscriber whose query 0 counts each epoch's trades, and query 1 lists the audit's own."""
+
+EXCERPT = "market.rows"
+WHOLE_ROWS = 2_000_000
+"""How many trades of untracked symbols are read, since Python cannot hold all of a fast run."""
+WHOLE_SPAN_S = 0.6
 
 Json = dict[str, Any]
 
@@ -43,6 +49,15 @@ class Settings:
 
     def epoch_at(self, time_ns: int) -> int:
         return (time_ns - self.genesis_ns) // self.epoch_ns
+
+    def whole_spans(self) -> list[range]:
+        """The generator's rows that are read whatever their symbol: all, or spans spread evenly."""
+        total = self.rate * self.seconds
+        if total <= WHOLE_ROWS:
+            return [range(total)]
+        length = int(self.rate * WHOLE_SPAN_S)
+        stride = length * total // WHOLE_ROWS
+        return [range(start, start + length) for start in range(stride // 2, total, stride)]
 
     def save(self, folder: Path) -> None:
         (folder / "run.json").write_text(json.dumps({"version": VERSION} | asdict(self)))

@@ -2,7 +2,6 @@
 
 import multiprocessing
 import os
-from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 
 from audit.check import acknowledged, exact, freshness, heads, order
@@ -16,11 +15,10 @@ MAX_WORKERS = 5
 _inherited: tuple[History, Tape]
 
 
-def judge(history: History, market: Iterable[bytes]) -> Verdict:
-    """`market` is the generator's CSV."""
+def judge(history: History) -> Verdict:
     verdict = Verdict()
     census = history.subscriber(CENSUS)
-    tape = Tape(history, census, market)
+    tape = Tape(history, census)
     acknowledged.check_kept(history, census, tape, verdict)
     acknowledged.check_signed_first(history, verdict)
     heads.check(history, verdict)

@@ -3,6 +3,7 @@
 import itertools
 import random
 import signal
+import sys
 import threading
 import time
 import tomllib
@@ -12,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from audit import processes
-from audit.folder import CENSUS, EventLog, Settings, market_arguments
+from audit.folder import CENSUS, EXCERPT, EventLog, Settings, market_arguments
 from audit.processes import Children
 from audit.query import Query
 from audit.record import awkward, questions
@@ -97,6 +98,8 @@ class Recorder:
         self._start_publishers()
         argv = [str(plan.program), *market_arguments(plan.seed, plan.rate, plan.seconds)]
         market = children.start([*argv, "--to", self._desk.publisher], plan.folder / "market.err")
+        argv = [sys.executable, "-m", "audit.record.excerpt", str(plan.program), str(plan.folder)]
+        excerpt = children.start(argv, plan.folder / "excerpt.err", plan.folder / EXCERPT)
         self.log.add("begin")
         print(f"recording for {plan.seconds} s in {plan.folder}", flush=True)
         lanes = [children.thread(work) for work in (self._visits, self._client_faults, *faults)]
@@ -111,6 +114,10 @@ class Recorder:
         for observer in observers:
             observer.join()
         children.raise_failures()
+        if excerpt.wait():
+            raise processes.AuditError(
+                f"the market was not repeated: see {plan.folder}/excerpt.err"
+            )
         self.log.add("end")
 
     def wait_for(self, done: Callable[[], bool], what: str) -> bool:

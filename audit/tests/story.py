@@ -16,8 +16,9 @@ from pathlib import Path
 from audit.check.history import History
 from audit.check.judge import judge
 from audit.check.verdict import Verdict
-from audit.folder import CENSUS, MILLISECOND, Json, Settings
+from audit.folder import CENSUS, EXCERPT, MILLISECOND, Json, Settings
 from audit.query import Query
+from audit.record.excerpt import excerpt
 
 SETTINGS = Settings(1, 1, 3, 0, 100 * MILLISECOND, ["liar"], ["ours"], ["COPPER"], 0)
 MARKET = b"COPPER,9100,2,buy,\nZINC,3,4,sell,\nCOPPER,9101,1,sell,\n"
@@ -133,4 +134,5 @@ class Story:
             events.append({"kind": "stop", "name": name, "file": name} | stop)
         (folder / "events.jsonl").write_text("\n".join(map(json.dumps, events)))
         (folder / "growth.jsonl").write_text("\n".join(map(json.dumps, growth)))
-        return judge(History(folder), [self.market])
+        (folder / EXCERPT).write_bytes(b"".join(excerpt([self.market], SETTINGS)))
+        return judge(History(folder))

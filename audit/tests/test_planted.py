@@ -6,8 +6,8 @@ from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
-from audit.check import tape
 from audit.check.verdict import Promise, Verdict
+from audit.folder import Settings
 from audit.tests.story import Story, result
 
 Plant = Callable[[Story], object]
@@ -108,9 +108,9 @@ class Planted(unittest.TestCase):
         self.assertFalse(judged(late).violations)
 
     def test_known_symbols_are_checked_where_the_market_is_not_read_whole(self) -> None:
-        with mock.patch.object(tape.Tape, "_choose_whole_epochs", return_value=set()):
+        with mock.patch.object(Settings, "whole_spans", return_value=[]):
             sound = judged(lambda _: None)
             spoiled = judged(lambda s: s.desk[1][1]["rows"][1].update(high="9101"))
         self.assertFalse(sound.violations)
-        self.assertEqual(sound.counts["results checked in part"], 9)
+        self.assertEqual(sound.counts["results checked in part"], 7)
         self.assertIn(Promise.EXACT, spoiled.violations)
