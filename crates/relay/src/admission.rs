@@ -177,7 +177,8 @@ mod tests {
         let admission = Admission::new(Limits::default(), 20_000);
         let take_all = |class| std::iter::from_fn(|| admission.seat(class).ok()).collect::<Vec<_>>();
         let (joined, resumed) = (take_all(Class::Join), take_all(Class::Resume));
-        assert!(joined.len() >= 18_000 && resumed.len() >= 500);
+        // The manual gives these figures.
+        assert_eq!((joined.len(), joined.len() + resumed.len()), (18_460, 19_229));
         assert!(joined.len() + resumed.len() < admission.max_sockets);
         assert!(admission.greet(0.0).is_err());
         drop(resumed);

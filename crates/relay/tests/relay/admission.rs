@@ -1,7 +1,7 @@
 //! Who is refused, and that the refusal says why.
 
 use tickproof_core::wire::{Refusal, Request};
-use tickproof_core::{Cursor, Digest, Epoch};
+use tickproof_core::{Cursor, Digest, Epoch, Price, Qty, Side, Submission};
 
 use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
 use crate::source::{Source, TestRelay, wait_until};
@@ -89,6 +89,33 @@ fn a_query_past_the_byte_budget_is_told_so_and_the_others_stay_held() {
         greedy.expect_refusal(Some(0), Refusal::OverLimit, "byte budget for one is 100000");
     }
     hold(&mut source, &mut held, 5);
+}
+
+#[test]
+fn an_update_too_long_for_a_frame_is_refused_and_the_connection_carries_on() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|_| {});
+    let mut peer = Peer::held(&source, &relay, VWAP);
+    // The query's bound cuts every symbol's leaves, so its first window needs all of two very full epochs.
+    let symbols: Vec<_> = (0..40_000).map(|index| format!("{index:064}")).collect();
+    let reference = "r".repeat(64);
+    for _ in 0..2 {
+        source.step_with((0..12 * symbols.len()).map(|index| Submission {
+            symbol: &symbols[index / 12],
+            price: Price((index % 2) as i64 * 1_000_000_000),
+            qty: Qty(1),
+            side: Side::Buy,
+            reference: &reference,
+        }));
+        peer.follow(&source);
+    }
+    peer.subscribe(
+        "SELECT symbol, count FROM trades WHERE price > 0 GROUP BY symbol WINDOW 200ms",
+        source.newest(),
+    );
+    peer.expect_refusal(Some(1), Refusal::OverLimit, "a frame holds 67108864");
+    peer.queries.pop();
+    hold(&mut source, &mut [peer], 2);
 }
 
 #[test]

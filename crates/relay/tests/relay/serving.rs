@@ -132,14 +132,26 @@ fn a_bad_connection_is_told_why_and_closed() {
 #[test]
 fn expired_history_is_refused_as_gone() {
     let mut source = Source::new(10);
-    let relay = source.relay(|config| config.keep_trades = std::time::Duration::from_secs(5));
+    let short = |config: &mut tickproof_relay::Config| config.keep_trades = std::time::Duration::from_secs(5);
+    let (deleted, keeps) = (source.relay(short), source.relay(|_| {}));
     for _ in 0..10 {
         source.step(32);
-        relay.catch_up(&source);
+        deleted.catch_up(&source);
     }
-    let mut peer = Peer::connect(&source, &relay);
-    peer.subscribe("SELECT * FROM trades WINDOW 1s", Epoch(20));
-    peer.expect_refusal(Some(0), Refusal::HistoryGone, "no longer keeps");
+    // One relay had the trades and let them go. This one starts from a checkpoint and never fetches them.
+    let never_had = source.relay(short);
+    let ask = |relay| {
+        let mut peer = Peer::connect(&source, relay);
+        peer.subscribe("SELECT * FROM trades WINDOW 1s", Epoch(20));
+        peer
+    };
+    for relay in [&deleted, &never_had] {
+        ask(relay).expect_refusal(Some(0), Refusal::HistoryGone, "no longer keeps");
+        Peer::held(&source, relay, "SELECT * FROM trades WINDOW 4s").assert_exact(&source);
+    }
+    let mut served = ask(&keeps);
+    served.follow(&source);
+    served.assert_exact(&source);
 }
 
 #[test]

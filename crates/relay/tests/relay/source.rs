@@ -87,26 +87,34 @@ impl Source {
 
     /// Signs and publishes some epochs.
     pub fn step(&mut self, epochs: u64) {
+        let symbols: [_; 10] = std::array::from_fn(|index| format!("S{index}"));
         for _ in 0..epochs {
-            let (feed, epoch) = (self.file.feed, self.forest.view().end());
-            let mut batch = Batch::new(Seq(self.next_seq));
-            for offset in 0..self.trades_per_epoch {
-                let noise = (self.next_seq + offset).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
-                let trade = Submission {
-                    symbol: &format!("S{}", noise % 10),
+            let first = self.next_seq;
+            self.step_with((0..self.trades_per_epoch).map(|offset| {
+                let noise = (first + offset).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
+                Submission {
+                    symbol: &symbols[noise as usize % 10],
                     price: Price((noise / 10 % 100) as i64 * 1_000_000_000),
                     qty: Qty(noise / 1000 % 1_000_000_000_000),
                     side: Side::ALL[offset as usize % 3],
                     reference: "",
-                };
-                batch.push(feed.start_ns(epoch) + offset, &trade);
-            }
-            self.next_seq += self.trades_per_epoch;
-            let body = batch.index(&feed, epoch);
-            self.oracle.record_trades(&body.trades(&feed, epoch));
-            let nonces = std::mem::take(&mut *self.nonces.lock());
-            self.server.publish(self.forest.extend(body, nonces, &self.signer).unwrap());
+                }
+            }));
         }
+    }
+
+    /// Signs and publishes one epoch of just these trades.
+    pub fn step_with<'a>(&mut self, trades: impl Iterator<Item = Submission<'a>>) {
+        let (feed, epoch) = (self.file.feed, self.forest.view().end());
+        let mut batch = Batch::new(Seq(self.next_seq));
+        for (time_ns, trade) in (feed.start_ns(epoch)..).zip(trades) {
+            batch.push(time_ns, &trade);
+            self.next_seq += 1;
+        }
+        let body = batch.index(&feed, epoch);
+        self.oracle.record_trades(&body.trades(&feed, epoch));
+        let nonces = std::mem::take(&mut *self.nonces.lock());
+        self.server.publish(self.forest.extend(body, nonces, &self.signer).unwrap());
     }
 
     /// Signs the following epochs with a new key.
