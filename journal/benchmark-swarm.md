@@ -35,8 +35,7 @@ The pause was expected to add a little wait, and the medians fell. The floor's w
 at two thirds of a core were not explained. Woken readers taking its processor would fit, but that was not checked.
 
 The tag `baseline` is older than the pause, so about a quarter of any fall in relay CPU since then may be this
-change to the harness. To compare like with like, apply the commit "Pause the swarm's threads briefly after each
-round of reading" to it.
+change to the harness. To compare like with like, apply commit ff48484 to it.
 
 ## What a peer is given
 

@@ -76,6 +76,6 @@ it loses five acknowledged trades.
 - No test cuts the power under the forest's files or the renames of `vote` and `snapshot`. The test host drops
   unsynced bytes of the log alone.
 - History that nobody reads is never checked, so a node can hold a rotten copy and report nothing missing.
-- A configured upstream that has timed out is later tried as a last resort, with no deadline but 1 MB/s.
+- A configured upstream that has timed out is later tried as a last resort, and can then hold a call for 60 s.
 - Nothing limits the rate of a peer's small frames, so a listed liar can keep the feed's thread busy.
 - Changes of membership are tested and not modelled.

@@ -16,7 +16,7 @@ The textbook method proves the whole window at every step (`FRESH`, 600 subscrib
 | All symbols' VWAP | 15,998 B | 33,116 B |
 
 Fresh proofs need no held nodes and no leaving edge, and both wrong results found in the verifier so far were in that code
-([the verifier](verifier.md)). At 15 times the bytes and 47 times the CPU, with windows a fifth of the standard length, they still lose.
+([the verifier](verifier-review.md)). At 15 times the bytes and 47 times the CPU, with windows a fifth of the standard length, they still lose.
 
 ## Covering a step of ten epochs
 

@@ -1,0 +1,38 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what went wrong. Figures are as they
+were measured at the time; [the manual](../docs/performance.md) has the current ones. Start with [the job](the-job.md).
+
+| File | Decision |
+|---|---|
+| **Proofs** | |
+| [forest-layout](forest-layout.md) | The exchange indexes and relays only hash. One recent head proves all history |
+| [attribute-index](attribute-index.md) | A segment has tiers by quantity, each in price order |
+| [steps-and-epochs](steps-and-epochs.md) | Deltas and not fresh proofs, pages of 32 epochs, and epochs of 100 ms |
+| **Exchange** | |
+| [exchange-log](exchange-log.md) | Trades are replicated as they come, and a small seal ends the epoch |
+| [exchange-elections](exchange-elections.md) | Short election timeouts, and a publisher that asks every node |
+| [exchange-recovery](exchange-recovery.md) | A node distrusts its disk at every start |
+| [exchange-time](exchange-time.md) | Exchange time is the latest that a majority of clocks has reached |
+| [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
+| **Feed and relay** | |
+| [feed-distribution](feed-distribution.md) | A self-arranging tree, with heads on every link and pulls when a push is late |
+| [relay-identity](relay-identity.md) | A relay is known by its address on a signed list |
+| [relay-io](relay-io.md) | A few event loops, and not a task for each connection |
+| [datagrams](datagrams.md) | Small updates go by UDP, and the cursor repairs a loss |
+| [spread-and-pacing](spread-and-pacing.md) | A crowd is spread over epochs, and a burst is paced |
+| [overload](overload.md) | Admission by measured load, and shedding when the link is full |
+| **Subscribers** | |
+| [freshness](freshness.md) | A nonce in a signed head bounds exchange time |
+| [failover](failover.md) | Probe another relay, and move only if it delivers first |
+| [python-client](python-client.md) | Python does all the waiting, and Rust never blocks |
+| [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
+| **Checking and measuring** | |
+| [oracle](oracle.md) | Results are checked by code that shares nothing with the product |
+| [lying-relays](lying-relays.md) | Liars run the real prover on a doctored fork |
+| [verifier-review](verifier-review.md) | What attacks on the verifier found, and what is left open |
+| [safety-review](safety-review.md) | Ways to lose a trade or stop a node, and how each was closed |
+| [local-clusters](local-clusters.md) | Nodes end with their launcher, and clusters never share a port |
+| [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |
+| [benchmark-swarm](benchmark-swarm.md) | Real state machines as subscribers, and what the brokers are given |
+| [baseline](baseline.md) | The commit that speed is measured against |
