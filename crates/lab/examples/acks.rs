@@ -77,7 +77,8 @@ fn strike(cluster: &Cluster, fault: Fault, until: Instant) -> Result<Vec<(u64, u
         // The odd part spreads the faults over the phases of an epoch.
         thread::sleep(FAULT_TIME + Duration::from_millis(rand::random_range(0..100)));
         let (leader, struck_ns) = (cluster.leader()?, RealHost.wall_ns());
-        let (harm, heal): (fn(&Cluster, Node) -> _, fn(&Cluster, Node) -> _) = match fault {
+        type Act = fn(&Cluster, Node) -> Result<()>;
+        let (harm, heal): (Act, Act) = match fault {
             Fault::Kill => (Cluster::kill, Cluster::restart),
             Fault::Pause => (Cluster::pause, Cluster::resume),
             Fault::Wipe => (Cluster::wipe, Cluster::restart),

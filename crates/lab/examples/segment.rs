@@ -33,7 +33,7 @@ fn theirs<Db: PreimageDb<NamespacedHash<8>>>(trades: &Trades) -> Result<()> {
     let mut tree = NamespaceMerkleTree::<Db, _, 8>::with_hasher(hasher);
     for (seq, (time_ns, fill)) in sorted {
         let leaf = [seq, *time_ns, fill.qty.0, fill.side as u64].map(u64::to_be_bytes);
-        tree.push_leaf(&leaf.as_flattened()[..], NamespaceId(fill.price.0.to_be_bytes()))
+        tree.push_leaf(leaf.as_flattened(), NamespaceId(fill.price.0.to_be_bytes()))
             .map_err(|error| anyhow!(error))?;
     }
     black_box(tree.root());

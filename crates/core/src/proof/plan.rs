@@ -44,7 +44,7 @@ pub struct Plan {
     pub uses_bars: bool,
     /// Whether running totals are enough: it also selects no single price.
     pub uses_totals: bool,
-    /// The symbols allowed, sorted. `None` allows all.
+    /// The symbols allowed, sorted. `None` allows all. Conditions that contradict each other allow none.
     pub symbols: Option<Arc<[Symbol]>>,
     /// For `ALIGNED`, how far the genesis lies past a multiple of the step.
     alignment: Option<u64>,
@@ -92,7 +92,11 @@ impl Plan {
             grouped: query.grouped,
             uses_bars,
             uses_totals: uses_bars && !query.columns.iter().any(single_price),
-            symbols: query.symbols.as_deref().map(Arc::from),
+            symbols: if query.filter.sides == [false; 3] {
+                Some(Arc::default())
+            } else {
+                query.symbols.as_deref().map(Arc::from)
+            },
             alignment: query.aligned.then_some(feed.genesis_ns / feed.epoch_ns % step),
         })
     }

@@ -4,7 +4,7 @@ use tickproof_core::{Answer, Content, Epoch, Price, Qty, Seq, Side, Trade, Value
 use tickproof_lab::oracle::{Delivery, Seen, Verdict};
 
 use crate::random::{self, EPOCH_NS};
-use crate::world::World;
+use crate::world::{World, update};
 
 const PRICES: &str = "open, high, low, close";
 const SUMS: &str = "count, volume, turnover, vwap";
@@ -237,6 +237,15 @@ fn absent_late_repeated_and_contradictory_conditions() {
         assert!(results(&world, &query("*", ""), 0)[3].ends_with(&format!("={}", counts[3])));
         assert_eq!(results(&world, &query("high", "GROUP BY symbol"), 0)[3].is_empty(), counts[3] == 0);
     }
+}
+
+#[test]
+fn a_contradiction_opens_no_symbol() {
+    let world = World::new(&trades(&["0 A 1 1", "1 B 2 1", "2 C 3 1"]), 4);
+    let client =
+        world.subscribe("SELECT symbol, vwap FROM trades WHERE qty < 0 GROUP BY symbol WINDOW 1s", 3);
+    let frame = client.peek(world.views.last().unwrap()).unwrap();
+    assert_eq!(update(&frame).proof.len(), 33, "a count of no lanes, and the directory's digest");
 }
 
 #[test]
