@@ -74,6 +74,7 @@ fn a_crowd_that_would_use_up_the_processor_is_refused_before_it_has() {
     let mut source = Source::new(10);
     let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 0.002));
     let mut peers = crowd(&source, &relay, 300);
+    // The guesses alone admit about 25. Load is by the clock, so a busy machine may admit fewer.
     assert!((1..150).contains(&peers.len()), "{} were admitted", peers.len());
     hold(&mut source, &mut peers, 10);
 }

@@ -28,18 +28,19 @@ fn a_reader_that_stops_for_30_seconds_costs_no_queue_and_misses_nothing() {
 
 #[test]
 fn stopped_readers_are_closed_when_memory_runs_out_and_resume_exactly() {
-    // One epoch far larger than a socket takes, so that each reader strands most of a megabyte.
+    // One epoch far larger than a socket takes, so that each reader strands over 400 KB.
+    // With no limit they would hold 15 MB.
     let mut source = Source::new(50_000);
     source.trades_per_epoch = 10;
     source.step(20);
     let relay = source.relay(|config| config.limits.buffered_bytes = 3_000_000);
     let mut held = [Peer::held(&source, &relay, VWAP)];
-    let stopped: Vec<_> = (0..12).map(|_| Peer::join(&source, &relay, EVERYTHING)).collect();
+    let stopped: Vec<_> = (0..36).map(|_| Peer::join(&source, &relay, EVERYTHING)).collect();
     wait_until("most were closed", || {
         assert!(relay.metric("buffered_bytes") < 10e6);
         hold(&mut source, &mut held, 1);
         std::thread::sleep(Duration::from_millis(100));
-        relay.metric("evicted_total") >= 6.0
+        relay.metric("evicted_total") > 18.0
     });
     Peer::held(&source, &relay, VWAP);
     let mut peer =
