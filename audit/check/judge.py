@@ -26,6 +26,9 @@ def judge(history: History) -> Verdict:
     for event in history.events["stuck"]:
         epoch = history.settings.epoch_at(event["at"])
         verdict.broken(Promise.PROGRESS, f"in epoch {epoch}: {event['what']}")
+    for fault in history.events["fault"]:
+        if fault["what"] == "terminate" and fault["exit_code"] is None:
+            verdict.broken(Promise.PROGRESS, f"{fault['name']} did not stop on SIGTERM")
     _check_tested(history, verdict)
     return verdict
 

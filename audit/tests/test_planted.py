@@ -74,6 +74,18 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
         Promise.PROGRESS,
         lambda s: s.events.append({"kind": "stuck", "at": 0, "what": "a node"}),
     ),
+    "a node that will not stop": (
+        Promise.PROGRESS,
+        lambda s: s.events.append(
+            {
+                "kind": "fault",
+                "what": "terminate",
+                "exit_code": None,
+                "name": "relay-0",
+                "hit": False,
+            }
+        ),
+    ),
     "no lie": (Promise.TESTED, lambda s: s.desk.pop(6)),
     "no fault": (Promise.TESTED, lambda s: s.events.pop(4)),
     "one witness": (Promise.TESTED, lambda s: s.events.pop(5)),

@@ -1,0 +1,72 @@
+# The audit
+
+The product's tests and its benchmark's oracle were written beside the product. A misreading of a promise could be in
+all three. The [audit](../docs/audit.md) was written from the manual and `--help` alone, in another language, with no
+look at the source.
+
+## Knowing the answer at 400,000 trades/s
+
+A ten-minute run has 248 million trades. Python can neither publish nor hold them, and `generate` writes no acknowledgements.
+
+| Option | Verdict |
+|---|---|
+| Check only the audit's own symbols | Not built. A lost or repeated batch of the load, which is 99.9% of the trades, would pass |
+| Pipe the load through `publish --acks` | Not built. At about 75 bytes a line, the acknowledgements are 18 GB |
+| Repeat the load as CSV, and give its rows the sequence numbers that the audit's own did not take | Chosen |
+
+The last needs each epoch's edge, which comes from a subscriber's `count`. That is the product's word, but it is hemmed in: one
+trade lost or repeated anywhere shifts the number of every later `COPPER` trade, and changes the total.
+
+At first the checker repeated the market after the run, which took 147 s. Now a process does it during the run and keeps
+the rows that are needed, so a record can be judged with no binary.
+
+## Dating a line
+
+A reader on a busy machine stamps lines late, and would call fresh results stale. So subscribers write to files, and
+the recorder notes the last time at which a line was *absent*. The bound is still tight: the oldest result marked
+fresh in any run was at least 1,970 ms old, of 2,000 allowed. No stale mark was seen to be over 4 ms late.
+
+## Hearing heads
+
+The first version gave each member a relay of its own, and read heads from recordings, because the feed's format was not yet
+documented. That cost three more relays, and would miss a head that the relay did not take. Now the recorder listens on each
+member's feed port. It worked at the first try from `docs/feed.md`.
+
+## Does it catch anything?
+
+The tests plant 31 violations in a history of five trades. For a real one, all members were started with a false
+`--vouch`, and then a bare majority committed trades and forgot them. The manual says that this loses trades and signs
+an epoch twice. The audit reported 3,939 violations of "kept", 324 wrong results, 3 epochs with two heads, 50
+rejections of honest relays, and 25 queries that never finished. The same fault without `--vouch` is in every long run, and loses nothing.
+
+## Runs
+
+Every run is listed. On one machine, its 32 cores were shared with builds and benchmarks. Faults are those that hit a
+node; clients were also killed or paused about every 4 s.
+
+| Commit | Seed | Seconds | Trades/s | Faults | Results | Outcome |
+|---|---|---|---|---|---|---|
+| 8dda182 | 1 | 30 | 20,000 | 29 | 18,636 | Passed |
+| 8dda182 | 2 | 90 | 400,000 | 89 | 35,957 | Passed |
+| 38be69c | 3 | 620 | 400,000 | 589 | 386,248 | **Failed**, below |
+| 38be69c | 4 | 100 | 5,000 | 100 | 31,129 | Passed |
+| 38be69c, on 2 cores | 1 | 30 | 5,000 | | 6,326 | Passed |
+| 38be69c, five members, `record` with one relay killed from outside | 284755 | 15 | 2,000 | 1 | | Passed |
+| 38be69c, five members | 8 | 240 | 20,000 | 233 | 59,102 | Passed |
+| 45f9dfc | 9 | 620 | 400,000 | 565 | 278,694 | Passed |
+| 45f9dfc | 10 | 40 | 100,000 | | 12,147 | Passed |
+
+In seed 3, one of 501 subscribers died of SIGHUP 15 s in, and so owed its later results and its stale marks. It was paused at the
+moment when the shell that had started the audit in the background exited. Two `sleep` processes, one of them stopped, showed
+the same thing with no product involved. Nothing else was broken in that run. No check was changed; later runs were started with `setsid`.
+
+## What it found
+
+No promise was broken by the product. Smaller things:
+
+- `SELECT symbol, vwap, volume, turnover FROM trades WHERE price < -4 AND qty < 0 GROUP BY symbol WINDOW 25700ms` can match nothing,
+  and four times was refused as needing 3.7 MB/s (38be69c, 1,000 symbols).
+- The manual said that a link announces every epoch. In seed 9, 410 of 15,003 closely following announcements skipped some,
+  and 179 of 6,330 epochs were heard from no member. A head names the one before, so a fork that lasts is seen all the same.
+- It did not say that sequence numbers start at 1 and have no gaps, or what the nodes in `status --json` hold. It does now.
+- Everything else that the audit needed was in the manual and right: rounding, edges, resuming, recordings and frames.
