@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Subscriber;
 use super::event::{Action, LinkId};
 use super::link::{Link, Proven, Stream};
-use super::timing::{KNOCK_BACKOFF, Nanos, QUEUE_SHOWS, REPAIR_AFTER, TOLERATED_LAG, nanos};
+use super::timing::{KNOCK_BACKOFF, Nanos, REPAIR_AFTER, nanos};
 use crate::Rejection;
 use crate::wire::{
     DatagramTag, KNOCK_EVERY, MAX_DATAGRAM_BYTES, Method, Reply, Request, Ticket, Update, knock, split_frame,
@@ -150,16 +150,12 @@ impl Subscriber {
             return;
         }
         // Asking would only double an update that is arriving, or trouble a relay that has said it has none.
-        let Link { inbox, heard_at, stalled_until, usual_lag, .. } = &self.links[link];
-        // On a congested path a datagram is more likely queued than lost, and asking for it adds to the queue.
-        let queued = (2 * (usual_lag - QUEUE_SHOWS)).clamp(0, TOLERATED_LAG);
+        let Link { inbox, heard_at, stalled_until, .. } = &self.links[link];
         let not_before = if inbox.is_empty() { *stalled_until } else { heard_at + REPAIR_AFTER };
         for stream in 0..self.links[link].streams().len() {
             let stream = self.links[link].streams()[stream];
             let slot = &self.slots[self.slot(stream.query)];
-            if !slot.asked_again
-                && self.is_due((slot.repair_at(&self.clock, now) + queued).max(not_before), now)
-            {
+            if !slot.asked_again && self.is_due(slot.repair_at(&self.clock, now).max(not_before), now) {
                 self.ask_again(link, stream);
             }
         }

@@ -29,8 +29,6 @@ pub(super) struct Link {
     pub stalled_until: Nanos,
     /// How much later than the best its last head came.
     pub lag: Nanos,
-    /// A moving average of that, which one late head does not raise.
-    pub usual_lag: Nanos,
     /// When to look for another relay although this one still serves.
     pub leave_at: Nanos,
     pub datagrams: Option<Box<Datagrams>>,
@@ -69,7 +67,6 @@ impl Link {
             has_served: false,
             stalled_until: 0,
             lag: 0,
-            usual_lag: 0,
             leave_at: NEVER,
             datagrams: None,
             streams: Vec::new(),

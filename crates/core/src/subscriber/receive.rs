@@ -127,7 +127,6 @@ impl Subscriber {
         let soonest = self.clock.saw_head(head.epoch(), now);
         let lag = self.clock.arrival(head.epoch(), now).map_or(0, |arrival| now - arrival);
         let state = &mut self.links[link];
-        state.usual_lag += (lag.min(state.lag) - state.usual_lag) / 4;
         let caught_up = std::mem::replace(&mut state.lag, lag) - lag > self.clock.span(1);
         let stall_ended = state.stalled_until == NEVER;
         if stall_ended {

@@ -89,8 +89,6 @@ pub(super) const GRUDGE: Nanos = 60 * SECOND;
 
 /// How much later than the relay's best a result may be before its datagram counts as lost.
 pub(super) const REPAIR_AFTER: Nanos = 150 * MS;
-/// Heads that usually lag by more than this show a queue, and a datagram gets twice the excess on top.
-pub(super) const QUEUE_SHOWS: Nanos = 50 * MS;
 /// Between knocks that get no answer.
 pub(super) const KNOCK_BACKOFF: Backoff = Backoff { first: 500 * MS, longest: 60 * SECOND };
 
