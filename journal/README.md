@@ -37,3 +37,4 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |
 | [benchmark-swarm](benchmark-swarm.md) | Real state machines as subscribers, and what the brokers are given |
 | [baseline](baseline.md) | The commit that speed is measured against |
+| [scale](scale.md) | On real machines the link is the limit, and recovery can feed an overload |
