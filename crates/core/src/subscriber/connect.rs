@@ -98,7 +98,7 @@ impl Subscriber {
         if let Some(serial) = self.relays.serial() {
             self.send(0, &Request::Relays(serial));
         }
-        self.ask_for_datagrams(0, settled_at);
+        self.plan_datagrams(0, settled_at);
         self.announce_switch(0);
         0
     }

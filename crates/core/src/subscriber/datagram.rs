@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Subscriber;
 use super::event::{Action, LinkId};
 use super::link::{Link, Proven, Stream};
-use super::timing::{KNOCK_BACKOFF, Nanos, REPAIR_AFTER, nanos};
+use super::timing::{KNOCK_BACKOFF, NEVER, Nanos, REPAIR_AFTER, nanos};
 use crate::Rejection;
 use crate::wire::{
     DatagramTag, KNOCK_EVERY, MAX_DATAGRAM_BYTES, Method, Reply, Request, Ticket, Update, knock, split_frame,
@@ -19,6 +19,7 @@ pub(super) struct Datagrams {
     tag: DatagramTag,
     /// What to knock with.
     ticket: Option<Ticket>,
+    /// When to knock, or with no ticket, to ask for one.
     knock_at: Nanos,
     /// Knocks since the last answer.
     knocks: u8,
@@ -115,31 +116,35 @@ impl Subscriber {
         }
     }
 
-    pub(super) fn ask_for_datagrams(&mut self, link: usize, knock_at: Nanos) {
+    pub(super) fn plan_datagrams(&mut self, link: usize, knock_at: Nanos) {
         if self.datagrams {
             let tag = self.random.bytes();
             let state =
                 Datagrams { tag, ticket: None, knock_at, knocks: 0, confirmed: false, rewound: false };
             self.links[link].datagrams = Some(Box::new(state));
-            self.send(link, &Request::Datagrams(tag));
         }
     }
 
     pub(super) fn read_ticket(&mut self, link: usize, ticket: Ticket) {
-        if let Some(datagrams) = &mut self.links[link].datagrams {
-            datagrams.ticket.get_or_insert(ticket);
+        if let Some(datagrams) = self.links[link].datagrams.as_mut().filter(|state| state.knock_at == NEVER) {
+            (datagrams.ticket, datagrams.knock_at) = (Some(ticket), 0);
         }
     }
 
-    /// Knocks when it is time, and asks again for results that are late.
+    /// Asks for a ticket and knocks when it is time, and asks again for results that are late.
     pub(super) fn tend_datagrams(&mut self, link: usize, now: Nanos) {
         let id = self.links[link].id;
-        let Some(Datagrams { ticket: Some(ticket), knock_at: at, knocks, .. }) =
+        let Some(Datagrams { tag, ticket, knock_at: at, knocks, .. }) =
             self.links[link].datagrams.as_deref_mut()
         else {
             return;
         };
         if now >= *at {
+            let Some(ticket) = ticket else {
+                *at = NEVER;
+                let request = Request::Datagrams(*tag);
+                return self.send(link, &request);
+            };
             self.actions.push_back(Action::Knock { link: id, bytes: knock(ticket) });
             *at = now + self.random.wait(KNOCK_BACKOFF, *knocks);
             *knocks = knocks.saturating_add(1);
