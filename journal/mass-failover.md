@@ -1,0 +1,106 @@
+# Forty thousand subscribers failing over at once
+
+**The problem.** [The rules for leaving a relay](failover.md) were chosen in a model and tried with 6,000 displaced at an
+eighth of the feed's rate. The target is 40,000 at the peak of a burst to 1.2 million trades/s, with a longest wait of
+500 ms at p99 after a kill and 1 s after a freeze. This is what the full size showed. Both targets are
+[still missed](../docs/performance.md#under-faults). No failover gave a wrong, skipped or repeated result.
+
+## Every run
+
+All share one 32-core machine with other work. *Idle* is its lowest idle share over 2 s around the fault.
+
+| Fault | Code | Idle | Displaced wait: p50, p99, max | Others' p99 |
+|---|---|---|---|---|
+| 7 of 10 killed, 57,000 in all | Before any change | 8%, and 0% earlier | 691, 1,806, 9,498 ms | 10,170 ms |
+| | A session for each process | 31% | 279, 862, 12,109 | 88 |
+| | Later nonce and knock, later reconnects | 1% | 540, 1,421, 1,814 | 136 |
+| | Later request for datagrams too | 40% | 132, 605, 657 | 63 |
+| 4 of 12 killed, 120,000 in all | Later nonce and knock, later reconnects | 1% | 440, 1,722, 2,678 | 262–320 by class |
+| | Later request for datagrams too | 5% | 376, 1,284, 2,046 | 268 |
+| | The same, with little else running | 9% | 268, 1,035, 1,346 | 154 |
+| 4 of 12 frozen, 120,000 in all | Later nonce and knock, held probes | 0% | 1,787, 4,995, 17,933 | 357 |
+| | Later request for datagrams too | 0% | 714, 3,357, 12,774 | 408 |
+| | The same, with little else running | 3% | 572, 1,328, 3,565 | 195 |
+| 4 of 12 killed, 60,000 in all | The same | 45% | 41, 281, 356 | 55 |
+| 4 of 12 frozen, 60,000 in all | The same | 44% | 470, 819, 1,004 | 55 |
+
+The idle share explains more of the differences than the code does, so these rows prove little about any one change.
+
+- **The first run timed the scheduler.** Linux shares busy cores by session, and ten relays, three exchange nodes and
+  the swarm were one session among several compilers. Each child now has its own.
+- **The 12 s maximum was no failover.** 57,000 on three relays is past the 18,460 seats that each offers to new
+  subscribers. Newcomers who first tried a dead relay counted as displaced, and then waited for a seat. They now count as refused.
+
+## Where the time goes after a kill
+
+A shortened run (one minute of history, the kill after 3 s) recorded each connection and result. For the 8,000 displaced
+who are due every epoch, in ms after the kill:
+
+| | First new connection: min, p50, max | From the last connection to a result: p50, p99 | p99 of the longest wait, all 40,000 |
+|---|---|---|---|
+| Before, under `perf` | 130, 226, 555 | 311, 757 | 1,067 |
+| Later nonce and knock, later reconnects | 92, 205, 429 | 139, 371 | 596 |
+| Later request for datagrams too, on a busier machine | 137, 256, 538 | 168, 305 | 691 |
+
+- **Nobody learns of the death for 90 ms, and the last only after 430 to 550 ms.** A killed process's 5,700 connections
+  close one after another. Meanwhile its port still accepts, so 8,400 subscribers connected to another dying relay and
+  were reset later. This alone uses most of the 500 ms.
+- **A resume was four exchanges, of which one was urgent.** Besides the query, it asked for a datagram ticket, knocked,
+  confirmed, and sent a nonce. In the 1.3 s around the kill the swarm took 17 core-seconds and the relays' live threads 6.
+  System calls were 45% of all samples, and hashing 6%. A subscriber whose bound on the time is tight now does the rest
+  2 to 4 s later. One with a loose bound still sends its nonce at once, so a relay that held a nonce gains nothing.
+- **A uniform wait is not an even load.** Each subscriber waited a random part of its spare time, which is itself uniform,
+  so by calculation two thirds reconnected in the first 300 ms, in the way of those who were due. They now use the later half. In
+  the model this and the later nonce cut the p99 from 220 to 169 ms at 50% load, and from 576 to 425 ms at 75%.
+
+Not built: a second connection when a resume is 150 ms late. It would step round a dying relay's port, and double the
+connections exactly when survivors are slow.
+
+## When every relay is late
+
+On separate machines whose links were full, 100,000 subscribers collapsed and stayed so, with 63,000 of them moving for an
+overdue result. A probe often wins, because a new connection has no queue yet. Each move and each stale mark then
+cancelled the probes' backoff.
+
+A subscriber now counts its probes since a result last came on time, and after a few it waits 4 to 32 s between them. The
+options differ in when that wait applies. In the model, with half of six relays frozen and survivors at 75% load:
+
+| The wait applies | Free probes | Displaced p99 | Connections | Stale, of 8,000 |
+|---|---|---|---|---|
+| Never | | 2,559 ms | 41,508 | 6,400 |
+| For 3 s after any update | 3 | 1,951 | 11,380 | 2,203 |
+| The same | 2 | 3,157, and 2,984 at 50% load | 7,534 | 2,088 |
+| For 3 s after a late update | 3 | 2,550 | 27,466 | 6,400 |
+| The same | 1 | 2,546 | 18,357 | 6,400 |
+| **Chosen: for 3 s after a late update or a probe's answer** | 3 | 2,395 | 26,426 | 6,390 |
+
+The second row looks best and the third shows its flaw: whoever spends the free probes on other frozen relays stays on a dead
+one for 3 s. With only two others frozen, three probes always suffice, which would not hold when a larger share freezes. The
+chosen rule needs evidence that relays are slow and not dead. With every relay 1.5 s late, 100 subscribers make 264 probes a
+minute where they made 930.
+
+It damps the cascade and does not cure it. After 10 s at 130% of capacity and a return to 60%, the model's relays, which
+have one unbounded queue, had not recovered 45 s later under any option tried. Only a relay that sheds load ends that.
+
+## A freeze
+
+In a shortened run, those whose result was due in the first epoch after the freeze waited 557 ms at the median. Those due 600 to
+900 ms after it waited 1.7 s. So detection is quick enough, and the delay is a queue that builds at the survivors. With no
+idle core, they answer probes more than 150 ms late, each subscriber opens another, and the 4,400 files that a survivor has
+spare run out: 10,716 subscribers were refused for that in the second full run, and none in the third. A live thread gives new connections 150 µs
+after each burst of up to 3 ms while updates are due. A larger share is the next thing to try, and has not been.
+
+## Three times a relay's capacity
+
+The first run reported nobody held and 383,593 skipped results. Both were the judge's doing. When the run ended and the admitted left,
+the refused took their seats, began to catch up on a minute of results, and were cut off 15 s later. Their waits
+also went into every class's p99. A subscriber who was refused and never served now leaves at the end, and its time
+outside counts as a refusal and not as a wait. One who is refused after being served is judged as before.
+
+Turning 37,000 away is not free. They came back 510,000 times in about 70 s, and the relay took 1.39 cores, against
+0.63 for 18,000 alone on an idle machine.
+
+## Long windows
+
+Both runs were exact the first time. The one-hour run held only 620 of 1,000, because 380 subscribers with first windows of
+2 MB each had 3.5 s to connect, and were still catching up 7 s into the measurement, on a machine with no idle core.
