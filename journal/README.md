@@ -37,5 +37,5 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [local-clusters](local-clusters.md) | Nodes end with their launcher, and clusters never share a port |
 | [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |
 | [benchmark-swarm](benchmark-swarm.md) | Real state machines as subscribers, and what the brokers are given |
-| [baseline](baseline.md) | The commit that speed is measured against |
+| [baseline](baseline.md) | The commit that speed is measured against, and the runs against it and the brokers |
 | [scale](scale.md) | On real machines the link is the limit, and recovery can feed an overload |
