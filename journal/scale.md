@@ -33,7 +33,7 @@ Neither collapse was run again at its own density after these changes, so they a
 
 ## Why not 2 million
 
-At 7,000 to 9,000 a machine, 2 million subscribers need about 250 relay machines and as many for the swarm. Of 124 machines asked for, 106 could be had. So the
+At 7,000 to 9,000 a machine, 2 million subscribers need about 250 relay machines and as many for the swarm. That many were not available. So the
 whole topology of 60 machines and 120 relays was run with as many subscribers as its links carry.
 
 ## The first run with faults
