@@ -9,6 +9,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [forest-layout](forest-layout.md) | The exchange indexes and relays only hash. One recent head proves all history |
 | [attribute-index](attribute-index.md) | A segment has tiers by quantity, each in price order |
 | [steps-and-epochs](steps-and-epochs.md) | Deltas and not fresh proofs, pages of 32 epochs, and epochs of 100 ms |
+| [query-shapes](query-shapes.md) | What other queries cost, and why a state hands its open page's summaries on |
 | **Exchange** | |
 | [exchange-log](exchange-log.md) | Trades are replicated as they come, and a small seal ends the epoch |
 | [exchange-elections](exchange-elections.md) | Short election timeouts, and a publisher that asks every node |
