@@ -2,13 +2,16 @@
 
 import asyncio
 import os
+import random
 import signal
 import subprocess
 import threading
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from itertools import islice
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 import pytest
@@ -69,19 +72,22 @@ def test_ctrl_c_interrupts_a_wait(network: Network) -> None:
             next(results)
 
 
+# The test needs SIGALRM, which the default method of timing out takes.
+@pytest.mark.timeout(method="thread")
 def test_interrupts_at_any_moment_lose_no_result(network: Network) -> None:
     armed, interrupts = False, 0
 
-    def interrupt(*_: object) -> None:
+    def interrupt(_: int, frame: FrameType | None) -> None:
         nonlocal armed, interrupts
         if armed:
-            armed, interrupts = False, interrupts + 1
+            # Only those count that strike while a result is being verified or built, and not in a wait.
+            working = "_poll" in {caller.f_code.co_name for caller, _line in traceback.walk_stack(frame)}
+            armed, interrupts = False, interrupts + working
             raise KeyboardInterrupt
 
     epochs: list[int] = []
-    # This timer counts CPU time, so it strikes while a result is being verified or built.
-    previous = signal.signal(signal.SIGPROF, interrupt)
-    signal.setitimer(signal.ITIMER_PROF, 1e-4, 1e-4)
+    delays = random.Random(1)
+    previous = signal.signal(signal.SIGALRM, interrupt)
     try:
         while interrupts < 50:
             with ticks(network, start=0) as results:
@@ -89,6 +95,7 @@ def test_interrupts_at_any_moment_lose_no_result(network: Network) -> None:
                 while len(epochs) < 20:
                     try:
                         armed = True
+                        signal.setitimer(signal.ITIMER_REAL, 10 ** delays.uniform(-5, -2.5))
                         result = results.get()
                         armed = False
                         epochs.append(result.epoch)
@@ -96,8 +103,8 @@ def test_interrupts_at_any_moment_lose_no_result(network: Network) -> None:
                         pass
             assert epochs == list(range(20))
     finally:
-        signal.setitimer(signal.ITIMER_PROF, 0)
-        signal.signal(signal.SIGPROF, previous)
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous)
 
 
 def test_closing_from_another_thread_ends_the_loop(network: Network) -> None:
