@@ -89,7 +89,7 @@ def test_interrupts_at_any_moment_lose_no_result(network: Network) -> None:
     delays = random.Random(1)
     previous = signal.signal(signal.SIGALRM, interrupt)
     try:
-        while interrupts < 50:
+        while interrupts < 500:
             with ticks(network, start=0) as results:
                 epochs = []
                 while len(epochs) < 20:
