@@ -46,3 +46,12 @@ falsely fresh, but:
 - Those machines set the tail: displaced subscribers' p99 was 1.14 s after the power loss, against about 0.8 s on a typical machine.
 - The `ALIGNED` class had a p99 of 288 ms, so none of it was held. Its late results grew as the faults crowded the survivors, and the one tunnel that I looked at had
   dropped 15,000 packets. The default pace of 200,000 updates a second is far above what these links take.
+
+## The second run with faults
+
+Three things changed together: the code (`8424243`, with the link gauge and a lighter failover), 400,000 subscribers in place of 450,000, and `--pace 40000`. The
+run passed, and `ALIGNED` fell from 288 to 160 ms. I believe that the pace did most of that, since late results in a quiet second fell from hundreds to about none, but I
+did not separate the three. One run does not show that the runaway on a subscriber machine cannot recur.
+
+Still open: the default pace suits loopback and not these links, and a relay could set it from its own resends. A joiner that draws a silent relay waits over a second
+before it tries another. A few displaced subscribers waited 9 to 10 s, and I did not find why.
