@@ -55,17 +55,31 @@ node; clients were also killed or paused about every 4 s.
 | 38be69c, five members | 8 | 240 | 20,000 | 233 | 59,102 | Passed |
 | 45f9dfc | 9 | 620 | 400,000 | 565 | 278,694 | Passed |
 | 45f9dfc | 10 | 40 | 100,000 | | 12,147 | Passed |
+| f27dcf9, nine machines | 11 | 290 | 400,000 | 42 | 68,963 | Passed |
+| 8424243, on 2 cores | 1 | 30 | 5,000 | 28 | 6,739 | Passed |
+| 8424243 | 12 | 610 | 400,000 | 585 | 296,655 | **Failed**, below |
+| 8424243, nine machines | 13 | 200 | 400,000 | 32 | 51,785 | Passed |
+
+The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
+outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and eight times of all members
+together), partitions one way and both, pauses, and a member's wiped disk.
 
 In seed 3, one of 501 subscribers died of SIGHUP 15 s in, and so owed its later results and its stale marks. It was paused at the
 moment when the shell that had started the audit in the background exited. Two `sleep` processes, one of them stopped, showed
 the same thing with no product involved. Nothing else was broken in that run. No check was changed; later runs were started with `setsid`.
 
+In seed 12, one subscriber rejected an honest relay once: `signing key 1 is retired`. That relay had just restarted from an old
+copy of its disk. `status` showed it at epoch 95 of 1,128, and the key had been rotated at about epoch 358. It showed its old head before it
+had caught up, and the subscriber, which was leaving the liar, carried on through another relay with no gap. The manual allows
+such a rejection and calls it no lie, but it is an honest relay sending what does not verify. The check stays strict, and the run was not
+repeated. **This is open:** a relay could show no head until it has heard from an upstream.
+
 ## What it found
 
-No promise was broken by the product. Smaller things:
+No run lost a trade, signed an epoch twice, or gave a wrong, skipped, repeated or falsely fresh result to a living subscriber. Besides the retired key:
 
 - `SELECT symbol, vwap, volume, turnover FROM trades WHERE price < -4 AND qty < 0 GROUP BY symbol WINDOW 25700ms` can match nothing,
-  and four times was refused as needing 3.7 MB/s (38be69c, 1,000 symbols).
+  and four times was refused as needing 3.7 MB/s (38be69c, 1,000 symbols). Tried again, 38be69c refuses it and 8424243 serves it.
 - The manual said that a link announces every epoch. In seed 9, 410 of 15,003 closely following announcements skipped some,
   and 179 of 6,330 epochs were heard from no member. A head names the one before, so a fork that lasts is seen all the same.
 - It did not say that sequence numbers start at 1 and have no gaps, or what the nodes in `status --json` hold. It does now.
