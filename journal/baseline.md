@@ -57,3 +57,11 @@ Cells give cores, and the wait p99 in milliseconds.
   the relay only from 0.76 to 0.59. Presumably the floor paid more than the relay to wake its readers, which ff48484 took from both.
 - The goal of half Valkey's slope needs 0.34 core for the added 16,000. The kernel's part alone is 0.35, so it takes fewer or cheaper packets.
   [relay-io.md](relay-io.md) has the profile and what was tried.
+
+## The whole workload, at the end
+
+One unshortened run of `8424243` at 18,000 subscribers gave the relay the same 0.58 core, but the floor 0.37 and Valkey 0.62. So the ratios were 1.56 and 0.94, against
+1.23 and 0.78 in the shortened runs. It was another machine, where a write cost 7.4 µs and not 9.3, and the relay had five minutes of history to prove first windows from. I did not
+separate the two. The README quotes this less flattering run.
+
+The baseline's own command, at 5,000 subscribers by TCP, held all at a wait p99 of 26 ms and 0.233 core. That was on an idle machine, so it does not compare with the baseline's first run.
