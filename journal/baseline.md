@@ -61,7 +61,7 @@ Cells give cores, and the wait p99 in milliseconds.
 ## The whole workload, at the end
 
 One unshortened run of `8424243` at 18,000 subscribers gave the relay the same 0.58 core, but the floor 0.37 and Valkey 0.62. So the ratios were 1.56 and 0.94, against
-1.23 and 0.78 in the shortened runs. It was another machine, where a write cost 7.4 µs and not 9.3, and the relay had five minutes of history to prove first windows from. I did not
-separate the two. The README quotes this less flattering run.
+1.23 and 0.78 in the shortened runs. It was another machine, where a write cost 7.4 µs and not 9.3, and the relay had five minutes of history to prove first windows from. With a run at 2,000, the slope was 1.43 times the floor's, which misses 1.2. I did not
+separate the two causes. The README quotes this less flattering run.
 
 The baseline's own command, at 5,000 subscribers by TCP, held all at a wait p99 of 26 ms and 0.233 core. That was on an idle machine, so it does not compare with the baseline's first run.
