@@ -72,7 +72,12 @@ In seed 12, one subscriber rejected an honest relay once: `signing key 1 is reti
 copy of its disk. `status` showed it at epoch 95 of 1,128, and the key had been rotated at about epoch 358. It showed its old head before it
 had caught up, and the subscriber, which was leaving the liar, carried on through another relay with no gap. The manual allows
 such a rejection and calls it no lie, but it is an honest relay sending what does not verify. The check stays strict, and the run was not
-repeated. **This is open:** a relay could show no head until it has heard from an upstream.
+repeated until there was a fix.
+
+The first idea was that a relay shows no head until it has heard from an upstream. That mends the restart alone: a relay that is cut off,
+or just one epoch late, when the key changes would do the same. Only the subscriber knows which keys it has retired, so its hello now says, and a
+relay that has not got there refuses. A key that is retired after the hello is nobody's fault. What is left, a head below the hello's serial, is now
+a lie like any other, and the simulation's judge has lost its exception for it.
 
 ## What it found
 

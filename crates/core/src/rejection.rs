@@ -14,7 +14,7 @@ pub enum Rejection {
     /// A head came without its delegation.
     #[error("no delegation was shown for signing key {0}")]
     UnknownKey(u32),
-    /// A later key has been seen. An honest relay that is a little behind can cause this.
+    /// A later key has been seen.
     #[error("signing key {0} is retired")]
     RetiredKey(u32),
     /// A head's epoch is outside its key's delegation.

@@ -65,8 +65,13 @@ pub fn put_frame(out: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) {
 /// From a subscriber to a relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request<'a> {
-    /// The first frame: which feed the subscriber expects.
-    Hello(Digest),
+    /// The first frame.
+    Hello {
+        /// The id of the feed that the subscriber expects.
+        feed: Digest,
+        /// The oldest signing key that it accepts. A relay that has not reached that key must refuse.
+        lowest_serial: u32,
+    },
     /// Starts or resumes a query. An id is never used twice on a connection.
     Subscribe {
         /// Names the query in replies.
@@ -175,7 +180,10 @@ impl<'a> Request<'a> {
     /// Appends this as a frame.
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Hello(feed) => put_frame(out, 0, |out| feed.encode(out)),
+            Self::Hello { feed, lowest_serial } => put_frame(out, 0, |out| {
+                feed.encode(out);
+                out.put_varint((*lowest_serial).into());
+            }),
             Self::Subscribe { id, cursor, query } => put_frame(out, 1, |out| {
                 out.put_varint((*id).into());
                 cursor.encode(out);
@@ -198,7 +206,7 @@ impl<'a> Request<'a> {
     pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
         let reader = &mut Reader::new(frame);
         let request = match reader.byte()? {
-            0 => Self::Hello(Digest::decode(reader)?),
+            0 => Self::Hello { feed: Digest::decode(reader)?, lowest_serial: reader.varint32()? },
             1 => Self::Subscribe {
                 id: reader.varint32()?,
                 cursor: Cursor::decode(reader)?,

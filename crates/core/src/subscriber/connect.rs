@@ -64,10 +64,11 @@ impl Subscriber {
         let link = LinkId(self.next_link);
         self.next_link = self.next_link.wrapping_add(1);
         self.links.reserve_exact(1);
-        self.links.push(Link::new(link, relay.clone(), now));
+        let (feed, lowest_serial) = (self.keyring.feed().id, self.keyring.lowest_serial());
+        self.links.push(Link::new(link, relay.clone(), lowest_serial, now));
         self.actions
             .extend([Action::Connect { link, relay }, Action::Send { link, bytes: PREAMBLE.to_vec() }]);
-        self.send(self.links.len() - 1, &Request::Hello(self.keyring.feed().id));
+        self.send(self.links.len() - 1, &Request::Hello { feed, lowest_serial });
         self.links.len() - 1
     }
 

@@ -13,6 +13,8 @@ pub(super) struct Link {
     pub relay: Arc<str>,
     /// Whether it carries the queries. Otherwise it is a probe, which carries at most one, on trial.
     pub current: bool,
+    /// The oldest signing key that its relay was told would do.
+    pub lowest_serial: u32,
     /// Bytes that are not yet a whole frame, or that wait for room among the events.
     pub inbox: Vec<u8>,
     /// When bytes last came, or it was opened.
@@ -54,11 +56,12 @@ pub(super) struct Stream {
 }
 
 impl Link {
-    pub fn new(id: LinkId, relay: Arc<str>, now: Nanos) -> Self {
+    pub fn new(id: LinkId, relay: Arc<str>, lowest_serial: u32, now: Nanos) -> Self {
         Self {
             id,
             relay,
             current: false,
+            lowest_serial,
             inbox: Vec::new(),
             heard_at: now,
             head: None,

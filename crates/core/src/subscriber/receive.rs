@@ -70,14 +70,18 @@ impl Subscriber {
                 }
                 Err(malformed) => Err(malformed.into()),
             };
-            if let Err(rejection) = outcome {
-                // An honest relay can still be on the old key just after another has shown the new one.
-                let fault =
-                    if matches!(rejection, Rejection::RetiredKey(_)) { Fault::Failed } else { Fault::Lied };
-                self.events.push(Event::Rejected { relay: self.links[link].relay.clone(), rejection });
-                self.give_up(link, fault, &rejection.to_string(), now);
-                self.tick_soon();
+            match outcome {
+                Ok(()) => continue,
+                // Another relay has shown a new key since this one was greeted, which it cannot know.
+                Err(Rejection::RetiredKey(serial)) if serial >= self.links[link].lowest_serial => {
+                    self.give_up(link, Fault::Failed, "it is behind a change of key", now);
+                }
+                Err(rejection) => {
+                    self.events.push(Event::Rejected { relay: self.links[link].relay.clone(), rejection });
+                    self.give_up(link, Fault::Lied, &rejection.to_string(), now);
+                }
             }
+            self.tick_soon();
         }
         used
     }
@@ -146,7 +150,9 @@ impl Subscriber {
         let (nonce, made) = self.links[link].nonce.take().ok_or(Rejection::WrongNonce)?;
         let epoch = match proof.verify(&mut self.keyring, nonce) {
             // The key changed while the answer was on its way.
-            Err(Rejection::RetiredKey(_)) if self.links[link].current => {
+            Err(Rejection::RetiredKey(serial))
+                if self.links[link].current && serial >= self.links[link].lowest_serial =>
+            {
                 self.clock.renew_at = now + self.clock.prompt();
                 return Ok(());
             }

@@ -18,7 +18,7 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
     let mut socket = TcpStream::connect(address)?;
     socket.set_read_timeout(Some(ANSWER_TIMEOUT + Duration::from_nanos(feed.epoch_ns) * 2))?;
     let mut request = PREAMBLE.to_vec();
-    Request::Hello(feed.id).encode(&mut request);
+    Request::Hello { feed: feed.id, lowest_serial: 0 }.encode(&mut request);
     Request::Nonce(Digest(rand::random())).encode(&mut request);
     socket.write_all(&request)?;
     let (mut received, mut chunk) = (Vec::new(), [0; 4096]);

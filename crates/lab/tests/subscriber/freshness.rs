@@ -324,10 +324,12 @@ fn a_key_rotation_misses_nothing() {
 fn a_retired_key_is_refused_but_a_relay_that_is_merely_late_is_not_shunned() {
     let mut network = Network::new(1);
     network.options.keyring = Keyring::new(network.exchange.feed, 2);
+    network.conduct(0).uses_retired_keys = true;
     network.join(&[]);
     network.subscribe(0, VWAP, Start::At(Epoch(40)));
     network.run(3000);
-    assert!(network.users[0].results(0).is_empty() && !network.users[0].rejections().is_empty());
+    assert!(network.users[0].results(0).is_empty());
+    assert_eq!(network.users[0].rejections()[0], (0, Rejection::RetiredKey(1)));
 
     let mut network = served(2, &[VWAP]);
     network.conduct(1).lag = ms(700);
@@ -339,7 +341,7 @@ fn a_retired_key_is_refused_but_a_relay_that_is_merely_late_is_not_shunned() {
     network.subscribe(0, VWAP, Start::At(Epoch(due.0 - 20)));
     network.run(3000);
     network.assert_safe();
-    assert_eq!(network.users[0].rejections()[0], (1, Rejection::RetiredKey(1)));
+    assert_eq!((network.users[0].rejections(), network.users[0].refusals()[0]), (vec![], 1));
     let results = network.users[0].results(0);
     assert!(results.iter().all(|taken| taken.fresh) && results.last().unwrap().relay == 1);
 }

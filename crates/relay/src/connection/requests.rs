@@ -59,13 +59,16 @@ impl Connection {
     }
 
     fn handle(&mut self, request: Request<'_>, cx: &mut Context) -> Result<(), End> {
-        if matches!(request, Request::Hello(_)) != (self.cold.stage == Stage::Hello) {
+        if matches!(request, Request::Hello { .. }) != (self.cold.stage == Stage::Hello) {
             return Err(Declined::invalid("a connection starts with one hello").into());
         }
         match request {
-            Request::Hello(feed) => {
+            Request::Hello { feed, lowest_serial } => {
                 if feed != cx.shared.config.feed.feed.id {
                     return Err(Declined::invalid("this relay serves another feed").into());
+                }
+                if cx.serial() < lowest_serial {
+                    return Err(Declined::busy("this relay has not caught up with a change of key").into());
                 }
                 cx.shared.admission.greet(cx.load())?;
                 self.cold.stage = Stage::Greeted;

@@ -87,7 +87,10 @@ impl<'a> Context<'a> {
 
     /// Moves on to `view`. A worker that is behind skips views, and one update then brings several results.
     pub fn advance(&mut self, view: Arc<View>) {
-        let Some(latest) = view.latest() else { return };
+        // A disk can be older than the feed's file.
+        let Some(latest) = view.latest().filter(|latest| latest.delegation.serial >= self.serial()) else {
+            return;
+        };
         let (delegation, mut head) = (latest.delegation, Vec::new());
         Reply::Head(latest.head).encode(&mut head);
         let number = |old: &Newest| old.delegation_number + u32::from(old.delegation != delegation);
@@ -101,6 +104,11 @@ impl<'a> Context<'a> {
     #[inline]
     pub fn end(&self) -> Epoch {
         self.newest.as_ref().map_or(Epoch(0), |newest| newest.view.end())
+    }
+
+    /// The serial of the oldest key whose heads this worker may still show.
+    pub fn serial(&self) -> u32 {
+        self.newest.as_ref().map_or(self.shared.config.feed.lowest_serial, |newest| newest.delegation.serial)
     }
 
     /// Whether `delegation` is the one in use. A subscriber that has seen it rejects any before.

@@ -50,10 +50,15 @@ impl Peer {
     }
 
     pub fn over(source: &Source, pipe: impl Pipe + 'static) -> Self {
-        let mut peer = Self::silent(source, pipe);
-        peer.write(&wire::PREAMBLE);
-        peer.send(&Request::Hello(source.file.feed.id));
-        peer
+        Self::silent(source, pipe).greet(0)
+    }
+
+    /// Says hello, and from then on accepts no key below `lowest_serial`.
+    pub fn greet(mut self, lowest_serial: u32) -> Self {
+        self.keyring = Keyring::new(*self.keyring.feed(), lowest_serial);
+        self.write(&wire::PREAMBLE);
+        self.send(&Request::Hello { feed: self.keyring.feed().id, lowest_serial });
+        self
     }
 
     pub fn connect(source: &Source, relay: &TestRelay) -> Self {

@@ -1,5 +1,7 @@
 //! A relay with room to spare.
 
+use std::net::TcpListener;
+
 use tickproof_core::wire::{Refusal, Request};
 use tickproof_core::{Cursor, Digest, Epoch};
 
@@ -64,6 +66,26 @@ fn nothing_of_a_retired_key_follows_the_new_one() {
 }
 
 #[test]
+fn a_relay_whose_disk_predates_a_key_refuses_those_who_have_seen_it() {
+    let mut source = Source::new(10);
+    source.step(70);
+    let dir = source.relay(|_| {}).stop();
+    source.rotate_key();
+    source.step(1);
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let cut_off =
+        source.start_relay(dir, |config| config.upstreams = vec![silent.local_addr().unwrap().to_string()]);
+    wait_until("the disk was read", || cut_off.view().is_some());
+    let mut peer = Peer::silent(&source, dial(&cut_off)).greet(11);
+    peer.send(&Request::Probe);
+    peer.expect_refusal(None, Refusal::Busy, "change of key");
+    assert!(Peer::silent(&source, dial(&cut_off)).greet(10).probe() < source.newest());
+
+    let relay = source.relay_in(cut_off.stop(), |_| {});
+    assert_eq!(Peer::silent(&source, dial(&relay)).greet(11).probe(), source.newest());
+}
+
+#[test]
 fn a_lone_joiner_starts_at_once_and_a_crowd_is_spread() {
     let mut source = Source::new(10);
     let relay = source.relay(|_| {});
@@ -114,7 +136,7 @@ fn a_bad_query_is_refused_and_the_connection_carries_on() {
 fn a_bad_connection_is_told_why_and_closed() {
     let source = Source::new(10);
     let relay = source.relay(|_| {});
-    let other_feed = [&b"TPS1\x21\0"[..], &[9; 32]].concat();
+    let other_feed = [&b"TPS1\x22\0"[..], &[9; 32], &[0]].concat();
     for (bytes, words) in [
         (&b"TPS9"[..], "another protocol or version"),
         (&other_feed, "another feed"),

@@ -133,15 +133,19 @@ impl Source {
     }
 
     pub fn relay_in(&self, dir: TempDir, configure: impl FnOnce(&mut Config)) -> TestRelay {
+        let relay = self.start_relay(dir, configure);
+        relay.catch_up(self);
+        relay
+    }
+
+    pub fn start_relay(&self, dir: TempDir, configure: impl FnOnce(&mut Config)) -> TestRelay {
         let mut config = Config::new(self.file.clone(), dir.path().into());
         config.threads = 2;
         // A busy test machine must not look like load. Tests of that limit set their own.
         config.limits.load = f64::INFINITY;
         configure(&mut config);
         let relay = Relay::start(config, TcpListener::bind("127.0.0.1:0").unwrap()).unwrap();
-        let relay = TestRelay { relay, dir };
-        relay.catch_up(self);
-        relay
+        TestRelay { relay, dir }
     }
 }
 

@@ -31,10 +31,7 @@ impl Network {
             }
             for (relay, rejection) in user.rejections() {
                 let lied = self.relays[relay].counts.lies > 0 || self.relays[relay].conduct.swaps_nonces;
-                assert!(
-                    lied || matches!(rejection, Rejection::RetiredKey(_)),
-                    "honest relay {relay}: {rejection}"
-                );
+                assert!(lied, "honest relay {relay}: {rejection}");
             }
         }
     }

@@ -194,7 +194,16 @@ impl Relay {
             rest = &rest[length..];
             connection.liar.handle_request(frame, now);
             match Request::decode(frame).unwrap() {
-                Request::Hello(feed) => assert_eq!(feed, view.feed().id),
+                Request::Hello { feed, lowest_serial } => {
+                    assert_eq!(feed, view.feed().id);
+                    if view.latest().unwrap().delegation.serial < lowest_serial {
+                        if !self.conduct.uses_retired_keys {
+                            let reason = "it is behind a key";
+                            return Reply::Refused { id: None, refusal: Refusal::Busy, reason }.encode(out);
+                        }
+                        self.counts.lies += 1;
+                    }
+                }
                 Request::Subscribe { id, cursor, query } => {
                     self.counts.subscribes += 1;
                     if let Some((_, refusal)) = self.conduct.refuses.filter(|(part, _)| query.contains(part))
