@@ -7,6 +7,9 @@ use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, Socket, Type};
 
+/// The bit that marks a datagram socket's events, in its connection's token.
+pub const DATAGRAM: usize = 1 << (usize::BITS - 2);
+
 /// A connection and what is waiting to be sent on it.
 pub struct Link {
     stream: TcpStream,
@@ -31,11 +34,11 @@ impl Link {
         }
     }
 
-    /// Has `registry` report this link under `token`.
+    /// Has `registry` report this link under `token`, and its datagrams with [`DATAGRAM`] added.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        self.datagrams
-            .iter_mut()
-            .try_for_each(|socket| registry.register(socket, token, Interest::READABLE))?;
+        self.datagrams.iter_mut().try_for_each(|socket| {
+            registry.register(socket, Token(token.0 | DATAGRAM), Interest::READABLE)
+        })?;
         registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
     }
 
@@ -72,7 +75,7 @@ impl Link {
         if self.datagrams.is_none() {
             let mut socket = UdpSocket::bind(SocketAddr::new(self.stream.local_addr()?.ip(), 0))?;
             socket.connect(self.stream.peer_addr()?)?;
-            registry.register(&mut socket, token, Interest::READABLE)?;
+            registry.register(&mut socket, Token(token.0 | DATAGRAM), Interest::READABLE)?;
             self.datagrams = Some(socket);
         }
         // A knock that fails is one that was lost, and is repeated.

@@ -1,6 +1,6 @@
 //! Many simulated subscribers, each the real state machine on its own connection.
 //!
-//! Within a process they share only the check of byte-identical signatures.
+//! Those of one pair of threads share only the check of byte-identical signatures.
 
 mod link;
 mod processes;
@@ -69,7 +69,6 @@ struct Scene {
     clock: Clock,
     market: Market,
     templates: Vec<Template>,
-    options: Options,
     /// Each relay's place in the feed file, and its address.
     relays: HashMap<Arc<str>, (usize, SocketAddr)>,
 }
@@ -82,16 +81,9 @@ fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
         let address = relay.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
         Ok((relay.as_str().into(), (place, address.with_context(|| format!("cannot resolve {relay}"))?)))
     };
-    let options = Options::new(&run.feed);
     let scene = Arc::new(Scene {
         templates: templates.collect::<Result<_>>()?,
         relays: run.feed.relays.iter().enumerate().map(resolve).collect::<Result<_>>()?,
-        options: Options {
-            keyring: options.keyring.sharing(Arc::default()),
-            follow_list: false,
-            datagrams: crowd.datagrams,
-            ..options
-        },
         clock: Clock::start(),
         market,
         run,
@@ -99,7 +91,13 @@ fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
     });
     let (outcomes_in, outcomes) = mpsc::channel();
     for share in scene.crowd.split(scene.crowd.threads) {
-        for worker in Worker::pair(share.seats().map(|number| Seat::new(&scene, number)).collect())? {
+        // Each pair has its own cache and list of relays, since every result locks the one and counts a reference in the other.
+        let options = Options::new(&scene.run.feed);
+        let keyring = options.keyring.sharing(Arc::default());
+        let options =
+            Arc::new(Options { keyring, follow_list: false, datagrams: share.datagrams, ..options });
+        let seats = share.seats().map(|number| Seat::new(&scene, options.clone(), number));
+        for worker in Worker::pair(seats.collect())? {
             let (scene, outcomes) = (scene.clone(), outcomes_in.clone());
             thread::Builder::new().name("swarm".into()).spawn(move || outcomes.send(worker.run(&scene)))?;
         }

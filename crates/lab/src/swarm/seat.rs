@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use mio::{Registry, Token};
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::subscriber::{Action, Event, LinkId, Start, Subscriber};
+use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
 use tickproof_core::{Epoch, Query};
 
 use super::Scene;
@@ -32,9 +32,21 @@ pub struct Turn<'a> {
     pub buffer: &'a mut [u8],
 }
 
+/// Which of a seat's sockets may have something to read.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Ready {
+    pub streams: bool,
+    pub datagrams: bool,
+}
+
+impl Ready {
+    pub const ALL: Self = Self { streams: true, datagrams: true };
+}
+
 pub struct Seat {
     number: u64,
     group: usize,
+    options: Arc<Options>,
     random: Random,
     /// When the next subscriber joins.
     join_ns: u64,
@@ -56,7 +68,7 @@ struct Guest {
 }
 
 impl Seat {
-    pub fn new(scene: &Scene, number: u64) -> Self {
+    pub fn new(scene: &Scene, options: Arc<Options>, number: u64) -> Self {
         let (run, crowd) = (&scene.run, &scene.crowd);
         let group = run.workload.group_of(number, crowd.subscribers);
         let mut random = Random::keyed(run.workload.seed.rotate_left(32) ^ 0x5ea7, number);
@@ -64,7 +76,7 @@ impl Seat {
             Some(span) => run.start_ns + span.draw_ns(&mut random),
             None => random.between(crowd.ramp_ns.start, crowd.ramp_ns.end),
         };
-        Self { number, group, random, join_ns, guest: None }
+        Self { number, group, options, random, join_ns, guest: None }
     }
 
     /// Whether every query has had its first result, so that only small updates are to come.
@@ -88,13 +100,8 @@ impl Seat {
         self.guest.iter_mut().flat_map(|guest| &mut guest.links).map(|(_, link)| link)
     }
 
-    /// Joins, reads a buffer from each link if `readable`, and leaves, as each is due. Says whether more may be waiting.
-    pub fn take_turn(
-        &mut self,
-        turn: &mut Turn<'_>,
-        readable: bool,
-        visits: &mut Vec<Visit>,
-    ) -> Result<bool> {
+    /// Joins, reads a buffer from each socket that is `ready`, and leaves, as each is due. Says whether more may be waiting.
+    pub fn take_turn(&mut self, turn: &mut Turn<'_>, ready: Ready, visits: &mut Vec<Visit>) -> Result<bool> {
         let (scene, now_ns) = (turn.scene, turn.scene.clock.now_ns());
         if self.guest.is_none() && now_ns >= self.join_ns {
             self.guest = Some(Box::new(self.admit(scene, now_ns)?));
@@ -108,7 +115,7 @@ impl Seat {
         }
         let timed_out = guest.subscriber.poll_timeout().is_some_and(|at| at.as_nanos() as u64 <= now_ns);
         // What has arrived is read before a timeout can blame the relay for the swarm's own delay.
-        let more = (readable || woke || timed_out) && guest.read(turn)?;
+        let more = guest.read(turn, if woke || timed_out { Ready::ALL } else { ready })?;
         if timed_out {
             guest.subscriber.handle_timeout(Duration::from_nanos(scene.clock.now_ns()));
         }
@@ -123,7 +130,7 @@ impl Seat {
     fn admit(&mut self, scene: &Scene, now_ns: u64) -> Result<Guest> {
         let (run, random) = (&scene.run, &mut self.random);
         let group = &run.workload.subscribers[self.group];
-        let mut subscriber = Subscriber::new(scene.options.clone(), rand::random());
+        let mut subscriber = Subscriber::new(Options::clone(&self.options), rand::random());
         let mut tracks = Vec::new();
         for _ in 0..group.per_connection {
             let text = scene.templates[self.group].draw(&scene.market, run.market_ms(now_ns), random);
@@ -159,7 +166,7 @@ fn next_nap(random: &mut Random, now_ns: u64, until_ns: u64) -> std::ops::Range<
 }
 
 impl Guest {
-    fn read(&mut self, turn: &mut Turn<'_>) -> Result<bool> {
+    fn read(&mut self, turn: &mut Turn<'_>, ready: Ready) -> Result<bool> {
         let (clock, mut more) = (turn.scene.clock, false);
         for place in (0..self.links.len()).rev() {
             let (id, link) = &mut self.links[place];
@@ -170,13 +177,16 @@ impl Guest {
                 self.verify_ns += clock.now_ns() - before_ns;
                 self.bytes += bytes.len() as u64;
             };
-            match link.send(&[]).and_then(|()| link.receive(turn.buffer)) {
+            match if ready.streams { link.send(&[]).and_then(|()| link.receive(turn.buffer)) } else { Ok(0) }
+            {
                 Ok(count) => {
                     if count > 0 {
                         hand_over(Subscriber::handle_bytes, &turn.buffer[..count]);
                     }
                     more |= count == turn.buffer.len();
-                    while let Some(count) = link.receive_datagram(turn.buffer) {
+                    while ready.datagrams
+                        && let Some(count) = link.receive_datagram(turn.buffer)
+                    {
                         hand_over(Subscriber::handle_datagram, &turn.buffer[..count]);
                     }
                 }

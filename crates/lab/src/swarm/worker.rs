@@ -14,8 +14,9 @@ use mio::{Events, Poll, Token, Waker};
 use slab::Slab;
 
 use super::Scene;
+use super::link::DATAGRAM;
 use super::record::Visit;
-use super::seat::{Seat, Turn};
+use super::seat::{Ready, Seat, Turn};
 
 /// The most that one subscriber reads before the others get a turn.
 const TURN_BYTES: usize = 32 << 10;
@@ -32,8 +33,8 @@ pub struct Worker {
     poll: Poll,
     places: Slab<Place>,
     timers: BinaryHeap<Reverse<(u64, usize)>>,
-    /// Seats that may have bytes to read, with whether a relay has hung up on them.
-    readable: VecDeque<(usize, bool)>,
+    /// Seats that may have something to read, each once.
+    readable: VecDeque<usize>,
     inbox: mpsc::Receiver<Seat>,
     partner: (mpsc::Sender<Seat>, Waker),
     /// Seats of the pair that are not finished.
@@ -45,6 +46,11 @@ struct Place {
     seat: Seat,
     /// The earliest of its entries in `timers`. The others are void.
     armed_ns: u64,
+    /// When it needs a turn. Results put that off, and its entry follows without a look at the seat.
+    deadline_ns: u64,
+    ready: Ready,
+    /// Whether a relay has hung up. That shows only to a read after its last bytes, and is announced once.
+    hung_up: bool,
 }
 
 impl Worker {
@@ -78,8 +84,14 @@ impl Worker {
                 let entry = self.places.vacant_entry();
                 let key = entry.key();
                 seat.links().try_for_each(|link| link.register(self.poll.registry(), Token(key)))?;
-                entry.insert(Place { seat, armed_ns: u64::MAX });
-                self.readable.push_back((key, false));
+                entry.insert(Place {
+                    seat,
+                    armed_ns: u64::MAX,
+                    deadline_ns: 0,
+                    ready: Ready::default(),
+                    hung_up: false,
+                });
+                self.mark(key, Ready::ALL, false);
             }
             let next_timer = self.timers.peek().map_or(IDLE, |Reverse((at_ns, _))| scene.clock.until(*at_ns));
             let timeout = if self.readable.is_empty() { next_timer.min(IDLE) } else { Duration::ZERO };
@@ -87,14 +99,14 @@ impl Worker {
                 Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
                 outcome => outcome?,
             }
-            self.readable.extend(events.iter().map(|event| (event.token().0, event.is_read_closed())));
+            for event in &events {
+                let datagrams = event.token().0 & DATAGRAM != 0;
+                let ready = Ready { streams: !datagrams, datagrams };
+                self.mark(event.token().0 & !DATAGRAM, ready, event.is_read_closed());
+            }
             for _ in 0..self.readable.len() {
-                let Some((key, hung_up)) = self.readable.pop_front() else { break };
-                let more = self.turn(scene, key, true, &mut buffer)?;
-                // The end of a stream shows only to a read after its last bytes, and is announced once.
-                if more || hung_up {
-                    self.readable.push_back((key, more && hung_up));
-                }
+                let Some(key) = self.readable.pop_front() else { break };
+                self.turn(scene, key, &mut buffer)?;
             }
             self.fire_timers(scene, &mut buffer)?;
             if self.readable.is_empty() && (1..events.capacity()).contains(&events.iter().count()) {
@@ -104,6 +116,16 @@ impl Worker {
         Ok(self.visits)
     }
 
+    fn mark(&mut self, key: usize, ready: Ready, hung_up: bool) {
+        let Some(place) = self.places.get_mut(key) else { return };
+        if place.ready == Ready::default() {
+            self.readable.push_back(key);
+        }
+        place.ready.streams |= ready.streams;
+        place.ready.datagrams |= ready.datagrams;
+        place.hung_up |= hung_up;
+    }
+
     fn fire_timers(&mut self, scene: &Scene, buffer: &mut [u8]) -> Result<()> {
         let now_ns = scene.clock.now_ns();
         while let Some(Reverse((at_ns, key))) =
@@ -111,9 +133,12 @@ impl Worker {
         {
             self.timers.pop();
             if let Some(place) = self.places.get_mut(key).filter(|place| place.armed_ns == at_ns) {
-                place.armed_ns = u64::MAX;
-                if self.turn(scene, key, false, buffer)? {
-                    self.readable.push_back((key, true));
+                if place.deadline_ns > now_ns {
+                    place.armed_ns = place.deadline_ns;
+                    self.timers.push(Reverse((place.deadline_ns, key)));
+                } else {
+                    place.armed_ns = u64::MAX;
+                    self.turn(scene, key, buffer)?;
                 }
             }
         }
@@ -121,12 +146,13 @@ impl Worker {
     }
 
     /// Gives a seat its turn, then retires it, hands it over or sets its timer.
-    fn turn(&mut self, scene: &Scene, key: usize, readable: bool, buffer: &mut [u8]) -> Result<bool> {
-        let Some(place) = self.places.get_mut(key) else { return Ok(false) };
+    fn turn(&mut self, scene: &Scene, key: usize, buffer: &mut [u8]) -> Result<()> {
+        let Some(place) = self.places.get_mut(key) else { return Ok(()) };
         let registry = self.poll.registry();
         let turn = &mut Turn { scene, registry, token: Token(key), buffer };
         let started_ns = scene.clock.now_ns();
-        let more = place.seat.take_turn(turn, readable, &mut self.visits)?;
+        let (ready, hung_up) = (std::mem::take(&mut place.ready), std::mem::take(&mut place.hung_up));
+        let more = place.seat.take_turn(turn, ready, &mut self.visits)?;
         match place.seat.deadline_ns(scene, started_ns) {
             None => {
                 self.places.remove(key);
@@ -140,12 +166,17 @@ impl Worker {
                     .map_err(|_| anyhow::anyhow!("a worker died"))?;
                 self.partner.1.wake()?;
             }
-            Some(deadline_ns) if deadline_ns < place.armed_ns => {
-                place.armed_ns = deadline_ns;
-                self.timers.push(Reverse((deadline_ns, key)));
+            Some(deadline_ns) => {
+                place.deadline_ns = deadline_ns;
+                if deadline_ns < place.armed_ns {
+                    place.armed_ns = deadline_ns;
+                    self.timers.push(Reverse((deadline_ns, key)));
+                }
+                if more || hung_up {
+                    self.mark(key, Ready::ALL, more && hung_up);
+                }
             }
-            Some(_) => {}
         }
-        Ok(more)
+        Ok(())
     }
 }
