@@ -96,6 +96,7 @@ impl Subscriber {
         let settled_at = now + self.clock.present(now).map_or(0, |_| self.random.about(SETTLE));
         self.clock.renew_at = self.clock.renew_at.min(settled_at);
         self.probing.start_over(now);
+        self.leave_if_unlisted(0, now);
         if let Some(serial) = self.relays.serial() {
             self.send(0, &Request::Relays(serial));
         }

@@ -23,6 +23,8 @@ pub(super) struct Link {
     pub head: Option<Proven>,
     /// The nonce that it has yet to answer, and when that was made.
     pub nonce: Option<(Nonce, Nanos)>,
+    /// Whether any byte has come.
+    pub has_spoken: bool,
     /// Whether it has brought a verified head or time.
     pub has_answered: bool,
     /// Whether it has brought a verified update.
@@ -66,6 +68,7 @@ impl Link {
             heard_at: now,
             head: None,
             nonce: None,
+            has_spoken: false,
             has_answered: false,
             has_served: false,
             stalled_until: 0,

@@ -104,7 +104,7 @@ pub struct Subscriber {
     connect_at: Nanos,
     /// Links opened since one last brought an update.
     attempts: u8,
-    /// No timer is due before this. Results only move timers later, so they leave it alone.
+    /// When the next timer is due. Each result puts it off, so that a healthy subscriber never wakes for one.
     wake_at: Nanos,
     events: Events,
     actions: VecDeque<Action>,

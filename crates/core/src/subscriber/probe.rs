@@ -10,7 +10,7 @@ use super::link::Link;
 use super::random::Random;
 use super::slot::{Slot, Standing};
 use super::timing::{
-    CALM, DRAIN_SPREAD, FUTILE_BACKOFF, JITTER, LAST_CHANCE, NEVER, NEXT_PROBE, Nanos, PATIENCE,
+    CALM, DRAIN_SPREAD, FIRST_WORD, FUTILE_BACKOFF, JITTER, LAST_CHANCE, NEVER, NEXT_PROBE, Nanos, PATIENCE,
     PROBE_BACKOFF, SLOW_OR_DEAD, STALLED_PATIENCE, TOLERATED_LAG,
 };
 use crate::Epoch;
@@ -25,11 +25,13 @@ const FREE_PROBES: u8 = 3;
 pub(super) struct Probing {
     /// No probe starts before this.
     next_at: Nanos,
-    /// Probes since the last calm spell.
+    /// Probes that were answered since the last calm spell.
     round: u8,
+    /// Probes since the last that was answered. Silence shows only that one more relay is dead.
+    unanswered: u8,
     /// Drawn once. A new draw could make a result that was overdue no longer so.
     jitter: Nanos,
-    /// Probes since a result last came on time, less those that showed the exchange to be late.
+    /// Since a result last came on time, the probes that found a live relay or were overtaken by the current one.
     futile: u8,
     /// Until then, no probe starts while relays are slow. Neither a move nor turning stale shortens it.
     held_until: Nanos,
@@ -39,7 +41,15 @@ pub(super) struct Probing {
 
 impl Probing {
     pub fn new(random: &mut Random) -> Self {
-        Self { next_at: 0, round: 0, jitter: random.below(JITTER), futile: 0, held_until: 0, slow_at: -NEVER }
+        Self {
+            next_at: 0,
+            round: 0,
+            unanswered: 0,
+            jitter: random.below(JITTER),
+            futile: 0,
+            held_until: 0,
+            slow_at: -NEVER,
+        }
     }
 
     /// For a new current link, which may need leaving at once.
@@ -66,6 +76,38 @@ impl Probing {
         self.next_at.max(self.held_until.min(self.slow_at + SLOW_OR_DEAD))
     }
 
+    /// For a probe that has just started, from a relay whose last head came `lag` late.
+    fn started(&mut self, lag: Nanos, now: Nanos, random: &mut Random) {
+        if now > self.next_at + CALM {
+            (self.round, self.unanswered) = (0, 0);
+        }
+        // Past the first few the gaps grow by a third, since it may be the subscriber's own network that is silent.
+        let grow = |gap: Nanos, _| (gap + gap / 3).min(PROBE_BACKOFF.longest);
+        let gap = (MAX_PROBES..=self.unanswered.into()).fold(NEXT_PROBE, grow);
+        // Where one relay is slow the others may be too, and a slow answer is not silence.
+        self.next_at = now + gap + lag.min(TOLERATED_LAG);
+        self.unanswered = self.unanswered.saturating_add(1);
+        self.hold(now, random);
+    }
+
+    /// For a probe's first head, or its refusal.
+    pub fn answered(&mut self, now: Nanos, random: &mut Random) {
+        (self.round, self.unanswered) = (self.round.saturating_add(1), 0);
+        self.back_off(now, random);
+    }
+
+    /// For a probe that has shown relays to be slow, and not dead.
+    fn found_slow(&mut self, now: Nanos, random: &mut Random) {
+        self.futile = self.futile.saturating_add(1);
+        self.hold(now, random);
+    }
+
+    fn hold(&mut self, now: Nanos, random: &mut Random) {
+        if let Some(tries) = self.futile.checked_sub(FREE_PROBES) {
+            self.held_until = now + random.wait(FUTILE_BACKOFF, tries);
+        }
+    }
+
     fn back_off(&mut self, now: Nanos, random: &mut Random) {
         self.next_at = now + random.wait(PROBE_BACKOFF, self.round);
     }
@@ -74,21 +116,19 @@ impl Probing {
 impl Subscriber {
     /// Probes while the `current` link is in trouble, and stops when it is not.
     pub(super) fn probe(&mut self, current: usize, now: Nanos) {
-        if !self.relays.list().contains(&self.links[current].relay) {
-            self.plan_to_leave(current, now);
-        }
         let link = &self.links[current];
         let overdue_at =
             self.slots.iter().map(|slot| self.overdue_at(slot, link, now)).min().unwrap_or(NEVER);
         let nonce_overdue_at = self.nonce_overdue_at(link);
         if !self.is_due(overdue_at.min(nonce_overdue_at).min(link.leave_at), now) {
-            return self.close_links(|link| !link.current);
+            return self.call_off_probes(now);
         }
         if !self.is_due(self.probing.allowed_at(), now) {
             return;
         }
         // As a last resort, it may be the connection that is dead and not the relay.
         let may_redial = now >= nonce_overdue_at || self.slots.iter().any(|slot| slot.stale);
+        let lag = self.links[current].lag;
         if self.links.len() > MAX_PROBES {
             let probes = (0..self.links.len()).filter(|link| *link != current);
             let quietest = probes.min_by_key(|link| self.links[*link].heard_at).expect("there are probes");
@@ -107,7 +147,7 @@ impl Subscriber {
                 if waits_for_time || now >= nonce_overdue_at || self.clock.present(now).is_none() {
                     self.send_nonce(probe, now);
                 }
-                self.count_probe(now);
+                self.probing.started(lag, now, &mut self.random);
             }
             // Every other relay rests or has a silent probe, which gets another chance on a new connection.
             Err(rested_at) => {
@@ -120,20 +160,13 @@ impl Subscriber {
         self.is_due(self.probing.allowed_at(), now);
     }
 
-    fn count_probe(&mut self, now: Nanos) {
-        let probing = &mut self.probing;
-        if now > probing.next_at + CALM {
-            probing.round = 0;
-        }
-        if usize::from(probing.round) < MAX_PROBES {
-            probing.next_at = now + NEXT_PROBE;
-        } else {
-            probing.back_off(now, &mut self.random);
-        }
-        probing.round = probing.round.saturating_add(1);
-        probing.futile = probing.futile.saturating_add(1);
-        if let Some(tries) = probing.futile.checked_sub(FREE_PROBES) {
-            probing.held_until = now + self.random.wait(FUTILE_BACKOFF, tries);
+    /// The current link has delivered after all.
+    fn call_off_probes(&mut self, now: Nanos) {
+        if self.links.len() > 1 {
+            if self.links.iter().any(|link| !link.current && !link.has_answered) {
+                self.probing.found_slow(now, &mut self.random);
+            }
+            self.close_links(|link| !link.current);
         }
     }
 
@@ -152,8 +185,18 @@ impl Subscriber {
     }
 
     fn nonce_overdue_at(&self, current: &Link) -> Nanos {
-        let patience = self.clock.prompt() + STALLED_PATIENCE + self.probing.jitter;
+        // A relay whose upstream has stalled says so at once, so one that says nothing gets no time for an election.
+        let patience = match current.has_spoken {
+            true => self.clock.prompt() + STALLED_PATIENCE + self.probing.jitter,
+            false => self.clock.span(1) + FIRST_WORD + self.probing.jitter / 2,
+        };
         current.nonce.map_or(NEVER, |(_, made)| made + patience)
+    }
+
+    pub(super) fn leave_if_unlisted(&mut self, link: usize, now: Nanos) {
+        if !self.relays.list().contains(&self.links[link].relay) {
+            self.plan_to_leave(link, now);
+        }
     }
 
     /// For a relay that is draining or no longer listed.
@@ -176,11 +219,12 @@ impl Subscriber {
         let trial = (0..self.slots.len())
             .filter(|slot| could_answer(&self.slots[*slot]))
             .min_by_key(|slot| self.overdue_at(&self.slots[*slot], current, now));
-        self.probing.back_off(now, &mut self.random);
+        self.probing.answered(now, &mut self.random);
         if self.slots.iter().all(|slot| slot.due() > Some(newest)) {
-            (self.probing.futile, self.probing.held_until) = (self.probing.futile.saturating_sub(1), 0);
+            self.probing.held_until = 0;
         } else {
             self.probing.slow_at = now;
+            self.probing.found_slow(now, &mut self.random);
         }
         match trial {
             Some(slot) => self.ask(probe, slot),

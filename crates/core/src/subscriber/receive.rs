@@ -16,7 +16,7 @@ impl Subscriber {
     pub fn handle_bytes(&mut self, link: LinkId, bytes: &[u8], now: Duration) {
         let now = nanos(now);
         if let Some(index) = self.find(link) {
-            self.links[index].heard_at = now;
+            (self.links[index].heard_at, self.links[index].has_spoken) = (now, true);
             self.read(link, bytes, now);
         }
         if now >= self.wake_at {
@@ -104,7 +104,12 @@ impl Subscriber {
             Reply::Update(update) => self.read_update(link, &update, length, now)?,
             Reply::Time { spread, proof } => self.read_time(link, spread, &proof, now)?,
             Reply::Refused { id, refusal, reason } => self.read_refusal(link, id, refusal, reason, now),
-            Reply::Relays(list) => self.relays.offer(&list, self.keyring.feed())?,
+            Reply::Relays(list) => {
+                self.relays.offer(&list, self.keyring.feed())?;
+                if let Some(current) = self.current() {
+                    self.leave_if_unlisted(current, now);
+                }
+            }
             Reply::Stalled => self.links[link].stalled_until = NEVER,
             Reply::Ticket(ticket) => self.read_ticket(link, ticket),
         }
@@ -245,7 +250,7 @@ impl Subscriber {
         let arrival = self.clock.arrival(subscription.due(), now);
         let answers = subscription.apply(&proven.head, update)?;
         self.probing.updated(!answers.is_empty() && arrival.is_some_and(|at| now <= at + PATIENCE), now);
-        let was_joining = update.from <= subscription.cursor().first;
+        self.tick_soon();
 
         if !self.links[link].current {
             self.links[link].trial_reached(update.to);
@@ -258,10 +263,6 @@ impl Subscriber {
         }
         let slot = &mut self.slots[slot];
         slot.bytes = slot.bytes.saturating_add(length as u32);
-        // A query that was stale, joining or under repair may now have an earlier timer.
-        if slot.stale || slot.asked_again || was_joining {
-            self.wake_at = 0;
-        }
         slot.advanced(self.clock.span(update.to.0 - update.from.0), now);
         if let Some(recorder) = &mut self.recorder {
             recorder.update(

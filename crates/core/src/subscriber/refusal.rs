@@ -30,6 +30,9 @@ impl Subscriber {
         let (relay, reason) = (state.relay.clone(), &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)]);
         self.events.push(Event::Refused { relay, query, refusal, reason: reason.to_owned() });
 
+        if !self.links[link].current && !self.links[link].has_answered {
+            self.probing.answered(now, &mut self.random);
+        }
         let refused: Vec<QueryId> = self
             .slots
             .iter()

@@ -53,7 +53,9 @@ pub(super) const JOIN_GRACE: Nanos = SECOND;
 pub(super) const CATCH_UP_PACE: Nanos = 4;
 /// The same for a first window: five minutes of it in three seconds.
 pub(super) const FIRST_WINDOW_PACE: Nanos = 100;
-/// How long a silent probe holds up the next. Relays often fail a site at a time.
+/// Beyond an epoch, how long a new connection may leave its nonce unanswered if it says nothing else either.
+pub(super) const FIRST_WORD: Nanos = 200 * MS;
+/// How long each of the first silent probes holds up the next. Relays often fail a site at a time.
 pub(super) const NEXT_PROBE: Nanos = 150 * MS;
 /// Between probes that find nothing better.
 pub(super) const PROBE_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 8 * SECOND };

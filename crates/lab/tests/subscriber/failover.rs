@@ -5,7 +5,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use tickproof_core::subscriber::Choice;
 
-use crate::network::{Network, TABLE, User, VWAP, end_of, ms};
+use crate::network::{Conduct, Network, TABLE, User, VWAP, end_of, ms};
 
 const EVERY_SECOND: &str = "SELECT vwap FROM trades WHERE symbol = 'GOLD' WINDOW 2s EVERY 1s";
 
@@ -88,6 +88,43 @@ fn half_of_the_relays_freeze_and_all_move_within_a_second() {
     network.run(2500);
     network.assert_well();
     assert!(waits(&network, true).pop().unwrap() < ms(1000));
+}
+
+/// Eight bad relays in a row are the luck of a few subscribers among millions, when one relay in five is bad.
+#[test]
+fn a_run_of_silent_relays_is_passed_without_long_pauses() {
+    let troubles: [fn(&mut Conduct); 2] = [|conduct| conduct.frozen = true, |conduct| conduct.lag = ms(2500)];
+    for (trouble, longest) in troubles.into_iter().zip([2500, 3000]) {
+        let mut network = Network::new(9);
+        (0..20).for_each(|user| _ = network.join(&[if user % 2 == 0 { VWAP } else { EVERY_SECOND }]));
+        network.run(1500);
+        trouble(network.conduct(0));
+        (1..8).for_each(|relay| network.conduct(relay).frozen = true);
+        network.run(40_000);
+        network.assert_well();
+        let wait = waits(&network, true).pop().unwrap();
+        assert!(wait < ms(longest), "{wait:?}");
+    }
+}
+
+#[test]
+fn a_joiner_leaves_a_silent_relay_quickly_but_waits_out_an_election() {
+    let mut network = Network::new(2);
+    network.conduct(0).frozen = true;
+    let joined_at = network.now();
+    (0..20).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(2000);
+    let first = network.users.iter().map(|user| user.results(0)[0].at - joined_at).max().unwrap();
+    assert!(first < ms(600), "{first:?}");
+
+    let mut network = Network::new(2);
+    network.exchange.down = true;
+    (0..20).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(700);
+    network.exchange.down = false;
+    network.run(1000);
+    network.assert_well();
+    assert_eq!(connections(&network), 20);
 }
 
 #[test]
