@@ -4,9 +4,6 @@ from audit.check.history import History, Subscriber
 from audit.check.verdict import Promise, Verdict
 from audit.query import Query
 
-REPEATS_AFTER_KILL = 64
-"""docs/clients.md: a `watch --cursor` that is killed may print its last batch again."""
-
 
 def check_order(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
     for number, query in enumerate(subscriber.queries):
@@ -18,7 +15,6 @@ def _disorder(subscriber: Subscriber, number: int, query: Query, history: Histor
     settings, step, first = history.settings, query.step, subscriber.first_epoch
     problems = []
     due: int | None = None
-    may_repeat = 0
     for run in subscriber.runs:
         for event, _, _ in run.lines:
             if event["event"] != "result" or event["query"] != number:
@@ -27,13 +23,11 @@ def _disorder(subscriber: Subscriber, number: int, query: Query, history: Histor
             if query.aligned and settings.end_ns(epoch) % (step * settings.epoch_ns):
                 problems.append(f"epoch {epoch} is not aligned")
             if due is not None:
-                if epoch not in range(due - may_repeat * step, due + 1, step):
+                if epoch != due:
                     problems.append(f"epoch {epoch} came when {due} was due")
             elif first is not None and not 0 <= epoch - first < (step if query.aligned else 1):
                 problems.append(f"epoch {epoch} came first, with --from {first}")
-            due, may_repeat = epoch + step, 0
-        if run.stop["killed"]:
-            may_repeat = REPEATS_AFTER_KILL
+            due = epoch + step
     if subscriber.runs[-1].stop["final"] and (due is None or due <= history.last_epoch):
         problems.append(f"epoch {due} never came, and the run went to {history.last_epoch}")
     return problems

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use pyo3::exceptions::PyValueError;
@@ -13,8 +12,8 @@ use pyo3::sync::MutexExt;
 use pyo3::types::PyTuple;
 use rustc_hash::FxHashMap;
 use tickproof_client::{
-    Choice, Client, Content, CursorError, CursorFile, Epoch, Event, FeedFile, First, LoadError, Options,
-    QueryId, Start, load_feed,
+    Choice, Client, Content, Cursor, CursorError, CursorFile, Epoch, Event, FeedFile, First, LoadError,
+    Options, QueryId, Start, load_feed,
 };
 use tokio::runtime::{Builder, Runtime};
 
@@ -22,9 +21,6 @@ use crate::QueryError;
 use crate::bell::Bell;
 use crate::content::{Table, Tape};
 use crate::window::Window;
-
-/// While results come back to back, the place is saved this often. Each save waits for the disk.
-const SAVE_EVERY: Duration = Duration::from_millis(100);
 
 #[pyclass(frozen, module = "tickproof._native")]
 pub struct Session {
@@ -36,8 +32,11 @@ pub struct Session {
 struct State {
     client: Client,
     file: FeedFile,
+    /// The place after the events that Python has dealt with.
+    place: Cursor,
     cursor: Option<CursorFile>,
-    saved_at: Instant,
+    /// Whether any result has been dealt with.
+    moved: bool,
     windows: FxHashMap<QueryId, Window>,
     /// How many events Python has dealt with.
     taken: u64,
@@ -64,7 +63,7 @@ impl Session {
         queries: Vec<String>,
         relays: Option<Vec<String>>,
         start: Option<&str>,
-        cursor: Option<PathBuf>,
+        resume: (Option<PathBuf>, Option<String>),
         tls_ca: Option<&[u8]>,
         datagrams: bool,
     ) -> PyResult<Self> {
@@ -72,8 +71,8 @@ impl Session {
             LoadError::Read(_, cause) => std::io::Error::new(cause.kind(), error.to_string()).into(),
             LoadError::Parse(..) => value_error(error),
         })?;
-        let cursor = cursor.map(|path| open_cursor(path, &file, &queries)).transpose()?;
-        file.lowest_serial = file.lowest_serial.max(cursor.as_ref().map_or(0, CursorFile::lowest_serial));
+        let (cursor, place) = find_place(resume, &file, &queries)?;
+        file.lowest_serial = file.lowest_serial.max(place.lowest_serial());
         let mut options = Options { datagrams, ..Options::new(&file) };
         if let Some(relays) = relays {
             options.relays = relays.into_iter().map(Arc::from).collect();
@@ -85,15 +84,15 @@ impl Session {
         let mut client = Client::with(options);
         tls_ca.map(|pem| client.trust(pem)).transpose().map_err(value_error)?;
         let start = parse_start(start, &file)?;
-        for (number, query) in queries.iter().enumerate() {
-            let resumed = cursor.as_ref().and_then(|cursor| cursor.next_epoch(number));
+        for (query, resumed) in queries.iter().zip(place.next_epochs()) {
             client.subscribe_from(query, resumed.map_or(start, Start::At)).map_err(query_error)?;
         }
         let state = State {
             client,
             file,
+            place,
             cursor,
-            saved_at: Instant::now(),
+            moved: false,
             windows: FxHashMap::default(),
             taken: 0,
             offered: None,
@@ -120,6 +119,7 @@ impl Session {
             ));
         }
         let id = state.client.subscribe_from(query, parse_start(start, &state.file)?).map_err(query_error)?;
+        state.place.add(&state.file.feed, query).map_err(query_error)?;
         self.waker().wake();
         Ok(id.0)
     }
@@ -137,10 +137,10 @@ impl Session {
     fn poll(&self, py: Python<'_>, taken: u64) -> PyResult<(&'static str, Py<PyTuple>, bool)> {
         let none = |class| Ok((class, PyTuple::empty(py).unbind(), false));
         let Some(state) = &mut *self.lock(py) else { return none("end") };
-        state.count(taken);
+        state.count(py, taken)?;
         if state.offered.is_none() {
             self.bell.silence();
-            match py.detach(|| state.poll(&self.waker()))? {
+            match py.detach(|| state.poll(&self.waker())) {
                 Poll::Pending => return none("wait"),
                 Poll::Ready(None) => return none("end"),
                 Poll::Ready(Some(event)) => state.offered = Some(state.offer(py, event)?),
@@ -151,12 +151,25 @@ impl Session {
         Ok((offer.class, offer.fields.clone_ref(py), std::mem::take(&mut offer.fresh)))
     }
 
+    /// The place after the first `taken` events, as JSON.
+    fn place(&self, py: Python<'_>, taken: u64) -> PyResult<String> {
+        let state = self.lock(py);
+        let state = state.as_ref().ok_or_else(|| value_error("the client is closed"))?;
+        let mut place = state.place.clone();
+        place.retire_keys(state.client.lowest_serial());
+        if let Some((query, epoch)) = state.result_within(taken) {
+            place.advance(query, epoch);
+        }
+        Ok(place.to_string())
+    }
+
     /// Saves the place after the first `taken` events, or as it was at the last poll, and disconnects.
     fn close(&self, py: Python<'_>, taken: Option<u64>) -> PyResult<()> {
         let Some(mut state) = self.lock(py).take() else { return Ok(()) };
         self.waker().wake();
-        taken.into_iter().for_each(|taken| state.count(taken));
-        let saved = py.detach(|| state.save());
+        let counted = taken.map_or(Ok(()), |taken| state.count(py, taken));
+        let moved = state.cursor.as_mut().filter(|_| state.moved);
+        let saved = counted.and_then(|()| Ok(py.detach(|| moved.map_or(Ok(()), |file| file.save(None)))?));
         // A name lookup may be under way, and need not be waited for.
         state.runtime.shutdown_background();
         saved
@@ -174,37 +187,31 @@ impl Session {
 }
 
 impl State {
+    /// The offered result, if it is among the first `taken` events.
+    fn result_within(&self, taken: u64) -> Option<(usize, Epoch)> {
+        let (query, epoch) = self.offered.as_ref().filter(|_| self.taken < taken)?.result?;
+        Some((query.0 as usize, epoch))
+    }
+
     /// Once the application has had the offered event and comes back, the place moves past it.
-    fn count(&mut self, taken: u64) {
-        if std::mem::replace(&mut self.taken, taken) < taken
-            && let Some((query, epoch)) = self.offered.take().and_then(|offer| offer.result)
-            && let Some(cursor) = &mut self.cursor
-        {
-            cursor.advance(query.0 as usize, epoch);
+    fn count(&mut self, py: Python<'_>, taken: u64) -> PyResult<()> {
+        if let Some((query, epoch)) = self.result_within(taken) {
+            self.place.advance(query, epoch);
+            self.moved = true;
+            if let Some(cursor) = &mut self.cursor {
+                let lowest_serial = self.client.lowest_serial();
+                py.detach(|| cursor.advance(query, epoch, lowest_serial))?;
+            }
         }
-    }
-
-    /// Saving comes first or last, and never between judging a result's freshness and returning it.
-    fn poll(&mut self, waker: &Waker) -> PyResult<Poll<Option<Event>>> {
-        if self.cursor.is_some() && self.saved_at.elapsed() >= SAVE_EVERY {
-            self.save()?;
-        }
-        let outcome = {
-            let _runtime = self.runtime.enter();
-            pin!(self.client.next()).poll(&mut Context::from_waker(waker))
-        };
-        if !matches!(outcome, Poll::Ready(Some(_))) {
-            self.save()?;
-        }
-        Ok(outcome)
-    }
-
-    fn save(&mut self) -> PyResult<()> {
-        if let Some(cursor) = &mut self.cursor {
-            cursor.prepare(self.client.lowest_serial()).and_then(|()| cursor.commit())?;
-            self.saved_at = Instant::now();
+        if std::mem::replace(&mut self.taken, taken) < taken {
+            self.offered = None;
         }
         Ok(())
+    }
+
+    fn poll(&mut self, waker: &Waker) -> Poll<Option<Event>> {
+        let _runtime = self.runtime.enter();
+        pin!(self.client.next()).poll(&mut Context::from_waker(waker))
     }
 
     fn offer(&mut self, py: Python<'_>, event: Event) -> PyResult<Offer> {
@@ -248,12 +255,28 @@ impl State {
     }
 }
 
-fn open_cursor(path: PathBuf, file: &FeedFile, queries: &[String]) -> PyResult<CursorFile> {
-    let problem = |error: &dyn ToString| format!("cursor {}: {}", path.display(), error.to_string());
-    CursorFile::open(&path, &file.feed, queries).map_err(|error| match error {
+/// Where to resume, from a cursor's file or a stored place.
+fn find_place(
+    (path, stored): (Option<PathBuf>, Option<String>),
+    file: &FeedFile,
+    queries: &[String],
+) -> PyResult<(Option<CursorFile>, Cursor)> {
+    let name = path.as_ref().map_or("place".into(), |path| format!("cursor {}", path.display()));
+    let found = match (path, stored) {
+        (Some(_), Some(_)) => return Err(value_error("give `cursor` or `place`, not both")),
+        (Some(path), None) => CursorFile::open(path, &file.feed, queries).map(|file| {
+            let place = file.cursor().clone();
+            (Some(file), place)
+        }),
+        (None, Some(stored)) => {
+            Cursor::resume(stored.as_bytes(), &file.feed, queries).map(|place| (None, place))
+        }
+        (None, None) => Ok((None, Cursor::new(&file.feed, queries).map_err(query_error)?)),
+    };
+    found.map_err(|error| match error {
         CursorError::Query(error) => query_error(error),
-        CursorError::Io(error) => std::io::Error::new(error.kind(), problem(&error)).into(),
-        error => value_error(problem(&error)),
+        CursorError::Io(error) => std::io::Error::new(error.kind(), format!("{name}: {error}")).into(),
+        error => value_error(format!("{name}: {error}")),
     })
 }
 

@@ -4,8 +4,11 @@ import asyncio
 import os
 import random
 import signal
+import sqlite3
 import subprocess
+import sys
 import threading
+import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -138,6 +141,55 @@ def test_a_cursor_keeps_a_first_result_that_was_never_dealt_with(network: Networ
     first = next(ticks(network, cursor=tmp_path / "place"))
     with ticks(network, cursor=tmp_path / "place") as results:
         assert next(results).epoch == first.epoch
+
+
+def test_a_kill_repeats_only_the_result_in_hand(network: Network, tmp_path: Path) -> None:
+    with ticks(network, start=20) as results:
+        next(results)
+    program = f"""
+import os, sys, tickproof
+for result in tickproof.subscribe(sys.argv[1], {TICK!r}, relays=sys.argv[2], start=0, cursor="place"):
+    if result.epoch == 15:
+        os.kill(os.getpid(), 9)
+"""
+    command = [sys.executable, "-c", program, str(network.feed), network.relays[0]]
+    assert subprocess.run(command, cwd=tmp_path, check=False).returncode == -signal.SIGKILL
+    with ticks(network, cursor=tmp_path / "place") as results:
+        assert next(results).epoch == 15
+
+
+def test_a_place_stored_with_the_results_makes_them_exactly_once(network: Network, tmp_path: Path) -> None:
+    queries = [TICK, TICK + " EVERY 300ms"]
+    program = f"""
+import sqlite3, sys, tickproof
+db = sqlite3.connect("kept")
+(place,) = db.execute("SELECT text FROM place").fetchone()
+with tickproof.Client(sys.argv[1], *{queries!r}, relays=sys.argv[2], start=0, place=place) as client:
+    for event in client:
+        if isinstance(event, tickproof.Aggregate):
+            with db:
+                db.execute("INSERT INTO results VALUES (?, ?)", (event.query, event.epoch))
+                db.execute("UPDATE place SET text = ?", (client.place(),))
+            print(flush=True)
+"""
+    db, delays = sqlite3.connect(tmp_path / "kept"), random.Random(1)
+    db.executescript(
+        "CREATE TABLE results (query, epoch); CREATE TABLE place (text); INSERT INTO place VALUES (NULL)"
+    )
+    command = [sys.executable, "-c", program, str(network.feed), network.relays[0]]
+    for _ in range(20):
+        with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
+            assert process.stdout is not None
+            assert all(process.stdout.readline() for _ in range(3))
+            time.sleep(delays.uniform(0, 0.005))
+            process.kill()
+    for query, step in enumerate([1, 3]):
+        epochs = [epoch for (epoch,) in db.execute("SELECT epoch FROM results WHERE query = ?", (query,))]
+        assert epochs == list(range(0, step * max(len(epochs), 2), step))
+    (place,) = db.execute("SELECT text FROM place").fetchone()
+    db.close()
+    with pytest.raises(ValueError, match="other queries"):
+        ticks(network, place=place)
 
 
 def test_a_lie_is_caught_and_changes_no_result(network: Network) -> None:

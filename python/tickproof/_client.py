@@ -36,6 +36,7 @@ class _Stream(Generic[_Item]):
         relays: Sequence[str] | None = None,
         start: Start = None,
         cursor: StrPath | None = None,
+        place: str | None = None,
         tls_ca: StrPath | None = None,
         datagrams: bool = True,
     ) -> None:
@@ -46,6 +47,7 @@ class _Stream(Generic[_Item]):
             relays: Addresses to try in order, in place of the feed's: `host:port` or `tls://host:port`.
             start: The first result: an epoch, or the time at which its window ends. By default, now.
             cursor: A file that keeps the place. If it exists, results resume there and `start` is ignored.
+            place: What `place()` gave an earlier client, to resume there in the same way.
             tls_ca: PEM certificates to trust for `tls://` relays, in place of the system's.
             datagrams: Whether small updates may come by UDP.
 
@@ -59,7 +61,7 @@ class _Stream(Generic[_Item]):
             list(queries),
             None if relays is None else list(relays),
             _start_text(start),
-            cursor,
+            (cursor, place),
             None if tls_ca is None else Path(tls_ca).read_bytes(),
             datagrams,
         )
@@ -105,6 +107,13 @@ class _Stream(Generic[_Item]):
             return item
         finally:
             self._awaited = False
+
+    def place(self) -> str:
+        """The place after the last result taken, as text for a later client's `place`.
+
+        Store it in the same transaction as the result's effect, and no crash can skip or repeat that effect.
+        """
+        return self._session.place(self._taken)
 
     def close(self) -> None:
         """Saves the place after the last result taken, and disconnects. Any thread may call it."""
@@ -182,12 +191,20 @@ def subscribe(
     relays: Sequence[str] | None = None,
     start: Start = None,
     cursor: StrPath | None = None,
+    place: str | None = None,
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
 ) -> Subscription:
     """One query's verified results, to iterate plainly or with `async for`. The arguments are `Client`'s."""
     return Subscription(
-        feed, query, relays=relays, start=start, cursor=cursor, tls_ca=tls_ca, datagrams=datagrams
+        feed,
+        query,
+        relays=relays,
+        start=start,
+        cursor=cursor,
+        place=place,
+        tls_ca=tls_ca,
+        datagrams=datagrams,
     )
 
 

@@ -20,6 +20,7 @@
 mod clock;
 mod connection;
 mod cursor;
+mod cursor_file;
 mod dial;
 mod feed_file;
 mod first;
@@ -30,7 +31,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-pub use cursor::{CursorError, CursorFile};
+pub use cursor::{Cursor, CursorError};
+pub use cursor_file::CursorFile;
 pub use dial::TrustError;
 pub use feed_file::{LoadError, load_feed};
 pub use first::First;
@@ -38,7 +40,7 @@ use tickproof_core::subscriber::{Action, Subscriber};
 pub use tickproof_core::subscriber::{Choice, Event, Options, QueryId, Start};
 pub use tickproof_core::wire::Refusal;
 pub use tickproof_core::{
-    Answer, Change, Column, Content, Decimal, Epoch, FeedFile, Query, QueryError, Rejection, Row, Rows,
+    Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, Query, QueryError, Rejection, Row, Rows,
     Trade, Value,
 };
 use tokio::time::{Instant, Sleep};
@@ -90,8 +92,8 @@ impl Client {
         self.subscribe_from(query, Start::Now)
     }
 
-    /// Adds a query whose results begin at `start`. To resume after a restart, start at the epoch of the last
-    /// result plus the query's step.
+    /// Adds a query whose results begin at `start`. To resume after a restart, start at its
+    /// [`Cursor::next_epoch`].
     pub fn subscribe_from(&mut self, query: &str, start: Start) -> Result<QueryId, QueryError> {
         self.subscriber.subscribe(Arc::new(query.parse()?), start, clock::now())
     }
@@ -105,11 +107,6 @@ impl Client {
     #[allow(clippy::should_implement_trait, reason = "it is what `StreamExt::next` would be")]
     pub async fn next(&mut self) -> Option<Event> {
         poll_fn(|context| self.poll_event(context)).await
-    }
-
-    /// An event that has already been verified, with no waiting and no reading.
-    pub fn try_next(&mut self) -> Option<Event> {
-        self.subscriber.poll_event(clock::now())
     }
 
     /// Whether a result that was taken earlier is still fresh.
@@ -130,7 +127,7 @@ impl Client {
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Option<Event>> {
         loop {
             self.act(context);
-            if let Some(event) = self.try_next() {
+            if let Some(event) = self.subscriber.poll_event(clock::now()) {
                 return Poll::Ready(Some(event));
             }
             if self.subscriber.is_idle() {

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use tickproof_client::{Answer, Content, Event, Trade};
+use tickproof_client::{Answer, Content, Epoch, Event, Trade};
 use tickproof_json::write_decimal;
 
 use super::{cell, harmless, notice, timestamp};
@@ -19,12 +19,15 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
     }
 }
 
-/// Appends a line for each row, or for a window of trades one for its size and one for each that entered.
+/// Appends a line for each row, or for each trade that entered. A line that counts them comes first, unless the
+/// result is one row.
 pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) {
     let prefix = format!("{:.3} {mark} query={query} epoch={}", timestamp(answer.end_ns()), answer.epoch());
     match answer.content() {
-        Content::Rows(rows) if rows.iter().len() == 0 => writeln!(out, "{prefix} rows=0").expect(IN_MEMORY),
         Content::Rows(rows) => {
+            if rows.iter().len() != 1 {
+                writeln!(out, "{prefix} rows={}", rows.iter().len()).expect(IN_MEMORY);
+            }
             for row in rows.iter() {
                 out.extend_from_slice(prefix.as_bytes());
                 row.values().for_each(|(column, value)| write_field(out, column.name(), &cell(value)));
@@ -40,6 +43,20 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) 
             }
         }
     }
+}
+
+/// For a line of a result: its query, its epoch, and how many further lines it announces.
+pub fn read_line(line: &str) -> Option<(usize, Epoch, u64)> {
+    let mut fields = line.trim_end().split(' ').skip(2).map(|field| field.split_once('='));
+    let (Some(("query", query)), Some(("epoch", epoch))) = (fields.next()?, fields.next()?) else {
+        return None;
+    };
+    let announced = match fields.next()?? {
+        ("rows", count) => count,
+        ("size", _) => fields.nth(1)??.1,
+        _ => "0",
+    };
+    Some((query.parse().ok()?, Epoch(epoch.parse().ok()?), announced.parse().ok()?))
 }
 
 fn write_trade(out: &mut Vec<u8>, trade: &Trade) {

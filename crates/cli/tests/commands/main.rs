@@ -10,6 +10,7 @@ mod generate;
 mod lies;
 mod operator;
 mod publish;
+mod resume;
 mod status;
 mod up;
 mod usage;

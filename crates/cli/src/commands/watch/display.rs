@@ -51,7 +51,7 @@ impl Display {
                 out
             }
         };
-        Stdout.write_all(out).inspect(|()| out.clear())
+        Stdout.write_all(out).and_then(|()| Stdout.flush()).inspect(|()| out.clear())
     }
 
     /// Completes when the screen should be drawn again.

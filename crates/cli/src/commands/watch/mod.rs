@@ -1,6 +1,8 @@
 //! `tickproof watch`: subscribes, and prints verified results.
 
 mod display;
+mod place;
+mod printed;
 mod record;
 
 use std::fs;
@@ -9,19 +11,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tickproof_client::{
-    Choice, Client, CursorFile, Event, FeedFile, First, Options, Query, Start, load_feed,
-};
-use tickproof_core::proof::plan::Plan;
+use tickproof_client::{Choice, Client, Cursor, Epoch, Event, FeedFile, First, Options, Start, load_feed};
 use tokio::sync::oneshot;
 
 use self::display::Display;
+use self::place::Place;
 use self::record::RecordFile;
 use crate::exit::{BadInput, Interrupted};
 use crate::signals;
 
-/// Events that share one saving of the cursor, and so the most that a kill can make a resume repeat.
-const MAX_BATCH: usize = 64;
 /// How long after a signal a write to a full pipe may still hold up the exit.
 const LAST_WRITE: Duration = Duration::from_secs(2);
 
@@ -46,6 +44,9 @@ pub struct Args {
     /// Save the place in this file, and resume from it if it exists
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
+    /// The last result that the reader kept of a query, as 0=41. Resumes after it, whatever --cursor or --from says
+    #[arg(long, value_name = "QUERY=EPOCH", value_parser = kept_result)]
+    after: Vec<(usize, Epoch)>,
     /// End after this many results of each query
     #[arg(long, value_name = "N")]
     count: Option<NonZeroU64>,
@@ -72,6 +73,14 @@ fn relay_address(text: &str) -> Result<String, &'static str> {
     }
 }
 
+fn kept_result(text: &str) -> Result<(usize, Epoch), &'static str> {
+    let numbers = || {
+        let (query, epoch) = text.split_once('=')?;
+        Some((query.parse().ok()?, Epoch(epoch.parse().ok()?)))
+    };
+    numbers().ok_or("expected a query's number, counted from 0, and an epoch, as 0=41")
+}
+
 fn bad_input(error: impl ToString) -> BadInput {
     BadInput(error.to_string())
 }
@@ -79,7 +88,7 @@ fn bad_input(error: impl ToString) -> BadInput {
 struct Watch {
     client: Client,
     display: Display,
-    cursor: Option<CursorFile>,
+    place: Option<Place>,
     record: Option<RecordFile>,
     /// How many results each query still owes.
     owed: Vec<u64>,
@@ -110,6 +119,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     watch.display.refresh()?;
     watch.record.as_ref().map(RecordFile::sync).transpose()?;
+    watch.place.map(Place::close).transpose()?;
     if watch.ended > 0 {
         bail!("no relay would serve {} of the {} queries", watch.ended, args.queries.len());
     }
@@ -120,63 +130,49 @@ impl Watch {
     /// Checks all input before it touches a file.
     fn new(args: &Args) -> Result<Self> {
         let mut file = load_feed(&args.feed).map_err(bad_input)?;
-        for query in &args.queries {
-            query.parse().and_then(|query: Query| Plan::new(&file.feed, &query)).map_err(bad_input)?;
+        let mut cursor = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
+        if let Some((query, _)) = args.after.iter().find(|(query, _)| *query >= args.queries.len()) {
+            bail!(BadInput(format!("--after: there is no query {query}; queries count from 0")));
         }
-        let open = |path: &PathBuf| {
-            CursorFile::open(path, &file.feed, &args.queries)
-                .map_err(|error| BadInput(format!("--cursor {}: {error}", path.display())))
-        };
-        let cursor = args.cursor.as_ref().map(open).transpose()?;
-        file.lowest_serial = file.lowest_serial.max(cursor.as_ref().map_or(0, CursorFile::lowest_serial));
-
+        let open = |path| Place::open(path, &file.feed, &args.queries);
+        let mut place = args.cursor.as_deref().map(open).transpose()?;
+        file.lowest_serial =
+            file.lowest_serial.max(place.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
         let mut client = client(args, &file)?;
-        let from = args.from.map(|from| from.epoch(&file.feed));
-        for (number, query) in args.queries.iter().enumerate() {
-            let first = cursor.as_ref().and_then(|cursor| cursor.next_epoch(number)).or(from);
-            client.subscribe_from(query, first.map_or(Start::Now, Start::At))?;
-        }
-        let resumes = cursor
-            .as_ref()
-            .is_some_and(|cursor| (0..args.queries.len()).any(|query| cursor.next_epoch(query).is_some()));
+        let resumes = place.as_ref().is_some_and(Place::resumes) || !args.after.is_empty();
         let record =
             args.record.as_deref().map(|path| RecordFile::open(path, &file.feed, resumes)).transpose()?;
+
+        let overrule = |cursor: &mut Cursor| {
+            args.after.iter().for_each(|(query, epoch)| cursor.advance(*query, *epoch));
+        };
+        match &mut place {
+            Some(place) => cursor = place.recover(overrule).map(|()| place.cursor().clone())?,
+            None => overrule(&mut cursor),
+        }
+        let from = args.from.map(|from| from.epoch(&file.feed));
+        for (query, next) in args.queries.iter().zip(cursor.next_epochs()) {
+            client.subscribe_from(query, next.or(from).map_or(Start::Now, Start::At))?;
+        }
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
-        Ok(Self { client, display: Display::new(args.json, &args.queries), cursor, record, owed, ended: 0 })
+        Ok(Self { client, display: Display::new(args.json, &args.queries), place, record, owed, ended: 0 })
     }
 
-    /// Puts out `first` and the events that are ready behind it.
-    ///
-    /// The proofs are written before their results, and the cursor takes effect after them. So a kill at any
-    /// line can repeat this batch on a resume, and can skip nothing.
-    fn deliver(&mut self, first: Event) -> Result<()> {
-        let (mut batch, mut next) = (Vec::new(), Some(first));
-        while let Some(event) = next {
-            self.account(&event);
-            batch.push(event);
-            next = if batch.len() < MAX_BATCH { self.client.try_next() } else { None };
-        }
+    /// A result's proof is written before it, and the cursor moves after it. So a kill at any line skips nothing.
+    fn deliver(&mut self, mut event: Event) -> Result<()> {
+        self.account(&event);
         if let Some(record) = &mut self.record {
             record.append(&self.client.take_recording())?;
         }
-        if let Some(cursor) = &mut self.cursor {
-            let results = batch.iter().filter_map(|event| match event {
-                Event::Result { query, answer, .. } => Some((query.0 as usize, answer.epoch())),
-                _ => None,
-            });
-            let anchored = results.clone().try_for_each(|(query, epoch)| cursor.anchor(query, epoch));
-            anchored.context("cannot save the cursor")?;
-            results.for_each(|(query, epoch)| cursor.advance(query, epoch));
-            cursor.prepare(self.client.lowest_serial()).context("cannot save the cursor")?;
-        }
-        for mut event in batch {
-            // The disk or the reader may have kept it waiting.
-            if let Event::Result { answer, fresh, .. } = &mut event {
-                *fresh &= self.client.is_fresh(answer);
-            }
-            self.display.show(event)?;
-        }
-        self.cursor.as_mut().map_or(Ok(()), CursorFile::commit).context("cannot save the cursor")
+        let Event::Result { query, answer, fresh, .. } = &mut event else {
+            return Ok(self.display.show(event)?);
+        };
+        let (query, epoch, lowest_serial) = (query.0 as usize, answer.epoch(), self.client.lowest_serial());
+        self.place.iter_mut().try_for_each(|place| place.anchor(query, epoch))?;
+        // The disk may have kept it waiting.
+        *fresh &= self.client.is_fresh(answer);
+        self.display.show(event)?;
+        self.place.iter_mut().try_for_each(|place| place.advance(query, epoch, lowest_serial))
     }
 
     fn account(&mut self, event: &Event) {

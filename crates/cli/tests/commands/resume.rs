@@ -1,0 +1,173 @@
+//! `watch` killed and started again.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::Value;
+use tickproof_lab::market::Random;
+
+use crate::support::{Ledger, Network, PROGRAM, QUERIES, Scene, results};
+
+/// Each query's epochs between results.
+const STEPS: [u64; 4] = [1, 1, 5, 2];
+const KILLS: usize = 30;
+
+fn watch(network: &Network, flags: &[&str]) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(network.dir()).args(["watch", "--feed", "feed.toml", "--from", "0"]);
+    command.args(flags).args(QUERIES);
+    command
+}
+
+/// A feed with trades, and a backlog of results.
+fn traded() -> Network {
+    let network = Network::start(1);
+    Ledger::new(network.dir(), 3000).publish(&["--rate", "3000", "trades.csv"]).succeeds();
+    network
+}
+
+/// Kills the command at a random moment just after it has printed to `output`.
+fn kill_while_printing(mut command: Command, output: &File, random: &mut Random) {
+    let length = || output.metadata().unwrap().len();
+    let (before, mut child) = (length(), command.stdout(output.try_clone().unwrap()).spawn().unwrap());
+    while length() <= before {
+        assert!(child.try_wait().unwrap().is_none());
+        thread::sleep(Duration::from_micros(20));
+    }
+    thread::sleep(Duration::from_micros(random.below(2) * random.below(500)));
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+#[track_caller]
+fn assert_each_once(json: &str) {
+    let events: Vec<Value> = json.lines().map(|line| serde_json::from_str(line).expect(line)).collect();
+    for (query, step) in STEPS.into_iter().enumerate() {
+        let epochs = Vec::from_iter(results(&events, query).iter().map(|it| it["epoch"].as_u64().unwrap()));
+        assert_eq!(epochs, Vec::from_iter((0..epochs.len().max(2) as u64).map(|index| index * step)));
+    }
+}
+
+#[test]
+fn files_hold_each_result_once_through_kills_at_random_moments() {
+    let (network, mut random) = (traded(), Random::keyed(1, 0));
+    let (flags, mut paths) = (["--json", "--cursor", "place"], Vec::new());
+    let mut next_file = || {
+        paths.push(network.dir().join(format!("out{}", paths.len())));
+        File::options().create(true).append(true).open(paths.last().unwrap()).unwrap()
+    };
+    let mut output = next_file();
+    for _ in 0..KILLS {
+        kill_while_printing(watch(&network, &flags), &output, &mut random);
+        if random.below(3) == 0 {
+            output = next_file();
+        }
+    }
+    assert!(watch(&network, &flags).args(["--count", "2"]).stdout(output).status().unwrap().success());
+    assert_each_once(&String::from_iter(paths.iter().map(|path| fs::read_to_string(path).unwrap())));
+}
+
+/// All runs share one descriptor, as in a shell's loop. After each kill, any part of what was not synced is lost.
+#[test]
+fn plain_lines_come_out_whole_and_once_through_power_cuts() {
+    let (network, mut random) = (traded(), Random::keyed(2, 0));
+    let (flags, path) = (["--cursor", "place"], network.dir().join("out"));
+    let (output, mut lost) = (File::create(&path).unwrap(), 0);
+    for _ in 0..KILLS {
+        kill_while_printing(watch(&network, &flags), &output, &mut random);
+        let place: Value = serde_json::from_slice(&fs::read(network.dir().join("place")).unwrap()).unwrap();
+        let (synced, length) =
+            (place["output"]["length"].as_u64().unwrap(), output.metadata().unwrap().len());
+        let kept = synced + random.below(length - synced + 1);
+        output.set_len(kept).unwrap();
+        lost += length - kept;
+    }
+    assert!(watch(&network, &flags).args(["--count", "2"]).stdout(output).status().unwrap().success());
+    assert!(lost > 0);
+
+    // A resumed `SELECT *` gives its whole window, so only its count of lines can be compared.
+    let text = fs::read_to_string(&path).unwrap();
+    let lines_of = |text: &str, query: usize| -> Vec<String> {
+        let places = text.lines().filter_map(|line| line.split_once(&format!(" query={query} ")));
+        places.map(|(_, rest)| rest.into()).collect()
+    };
+    let trades = lines_of(&text, 1);
+    let windows = Vec::from_iter(trades.chunk_by(|_, next| !next.contains(" size=")));
+    for (epoch, lines) in windows.iter().enumerate() {
+        assert!(lines.iter().all(|line| line.starts_with(&format!("epoch={epoch} "))), "{lines:?}");
+        assert!(lines[0].ends_with(&format!(" added={}", lines.len() - 1)), "{lines:?}");
+    }
+    for query in [0, 2, 3] {
+        let printed = lines_of(&text, query);
+        let count = printed.chunk_by(|a, b| a.split(' ').next() == b.split(' ').next()).count().to_string();
+        let args = ["watch", "--feed", "feed.toml", "--from", "0", "--count", &count, QUERIES[query]];
+        assert_eq!(printed, lines_of(&network.run(&args).succeeds().stdout(), 0));
+    }
+}
+
+/// The reader dies too, with results unread in the pipe, so the cursor is ahead of it.
+#[test]
+fn a_reader_that_names_what_it_kept_gets_each_result_once() {
+    let (network, mut random) = (traded(), Random::keyed(3, 0));
+    let first = network.watch(&[0], &["--from", "0", "--count", "2"]).succeeds();
+    let (mut kept, mut events) = (first.stdout(), first.events());
+    for kill in 0..KILLS {
+        let mut command = watch(&network, &["--json", "--cursor", "place"][..1 + kill % 2 * 2]);
+        for query in 0..QUERIES.len() {
+            command
+                .args(["--after", &format!("{query}={}", results(&events, query).last().unwrap()["epoch"])]);
+        }
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
+        for line in lines.take(1 + random.below(4) as usize).map(Result::unwrap) {
+            events.push(serde_json::from_str(&line).unwrap());
+            kept += &(line + "\n");
+        }
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+    assert_each_once(&kept);
+    network.watch(&[0], &["--after", "4=7"]).refuses("no query 4");
+}
+
+#[test]
+fn a_cursor_carries_on_into_a_pipe_with_none_skipped_and_at_most_one_repeated() {
+    let network = Network::start(2);
+    let mut scene = Scene::start(network.dir(), || network.watch(&[0], &["--cursor", "place"]));
+    let mut runs = Vec::new();
+    for relay in [1, 0] {
+        scene.wait_until_live();
+        scene.wait_until_live();
+        runs.push(scene.watch.killed().events());
+        scene.ledger.wait_for_more();
+        scene.watch = network.watch(&[relay], &["--cursor", "place"]);
+    }
+    let (ledger, last) = scene.finish_unchecked();
+    runs.push(last);
+    runs.iter().for_each(|events| ledger.check(events));
+    for pair in runs.windows(2) {
+        for (query, step) in STEPS.into_iter().enumerate() {
+            let (last, next) = (*results(&pair[0], query).last().unwrap(), results(&pair[1], query)[0]);
+            let repeats = Some(last) == pair[0].last() && next["epoch"] == last["epoch"];
+            assert!(
+                repeats || next["epoch"] == last["epoch"].as_u64().unwrap() + step,
+                "{last}, then {next}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_cursor_holds_the_place_of_a_first_result_that_could_not_be_printed() {
+    let network = Network::start(1);
+    let args = ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--count", "1", QUERIES[0]];
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    Command::new(PROGRAM).current_dir(network.dir()).args(args).stdout(writer).status().unwrap();
+    let epoch = |args: &[&str]| results(&network.run(args).succeeds().events(), 0)[0]["epoch"].as_u64();
+    let later = epoch(&[&args[..4], &args[6..]].concat());
+    assert!(epoch(&args) < later);
+}
