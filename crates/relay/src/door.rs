@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use mio::net::TcpListener;
+use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use socket2::{SockRef, TcpKeepalive};
 use tickproof_core::wire::{Refusal, Reply};
@@ -30,6 +30,11 @@ pub(crate) struct Door {
     poll: Poll,
 }
 
+/// Has a socket deliver what was written to it before it closes. Otherwise it is reset.
+pub(crate) fn close_in_order(socket: &TcpStream) {
+    let _ = SockRef::from(socket).set_linger(None);
+}
+
 impl Door {
     /// Prepares for up to `sockets` connections. The waker makes [`Door::run`] return.
     pub fn new(listener: std::net::TcpListener, sockets: usize) -> io::Result<(Self, Waker)> {
@@ -37,6 +42,8 @@ impl Door {
         let options = SockRef::from(&listener);
         options.set_tcp_nodelay(true)?;
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(DEAD_AFTER / 2))?;
+        // If the process dies, each subscriber hears of it by one packet, where an orderly close takes four.
+        options.set_linger(Some(Duration::ZERO))?;
         #[cfg(target_os = "linux")]
         {
             options.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
@@ -44,8 +51,10 @@ impl Door {
         }
         options.set_nonblocking(true)?;
         options.listen(BACKLOG)?;
-        // The kernel pauses `accept` each time it doubles the table of files. Grow it before any crowd comes.
-        drop(rustix::io::fcntl_dupfd_cloexec(listener.as_fd(), sockets.min(1 << 17) as i32));
+        // Linux closes a dead process's files from the highest number down, so from up there the port stops
+        // accepting before any subscriber hears. It also grows the table of files, which would pause `accept` later.
+        let highest = rustix::io::fcntl_dupfd_cloexec(listener.as_fd(), sockets.min(1 << 17) as i32);
+        let listener = highest.map_or(listener, Into::into);
         let (mut listener, poll) = (TcpListener::from_std(listener), Poll::new()?);
         poll.registry().register(&mut listener, Token(0), Interest::READABLE)?;
         let waker = Waker::new(poll.registry(), MAIL)?;
@@ -65,6 +74,7 @@ impl Door {
                         shared.mailboxes[turn].post(Mail::Socket(socket, claim));
                     } else {
                         shared.metrics.refused[Refusal::Busy as usize].fetch_add(1, Relaxed);
+                        close_in_order(&socket);
                         let _ = socket.write(&full);
                     }
                     continue;

@@ -22,6 +22,7 @@ use crate::admission::Declined;
 use crate::backlog;
 use crate::congestion::Sample;
 use crate::datagram::Route;
+use crate::door::close_in_order;
 use crate::link::Link;
 use crate::mail::Key;
 use crate::metrics::Count;
@@ -244,6 +245,9 @@ impl Connection {
     pub fn close(mut self, end: End, registry: &Registry, cx: &mut Context) {
         self.queries.iter().for_each(|query| cx.busy.retract(query.guess, cx.now));
         self.cold.job.inspect(|job| cx.shared.backlog.cancel(*job));
+        if !matches!(end, End::Closed(_)) {
+            close_in_order(&self.link.socket);
+        }
         match end {
             End::Closed(error) => {
                 tracing::trace!(%error, "a connection ended");
