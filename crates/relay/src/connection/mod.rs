@@ -245,7 +245,7 @@ impl Connection {
     pub fn close(mut self, end: End, registry: &Registry, cx: &mut Context) {
         self.queries.iter().for_each(|query| cx.busy.retract(query.guess, cx.now));
         self.cold.job.inspect(|job| cx.shared.backlog.cancel(*job));
-        if !matches!(end, End::Closed(_)) {
+        if self.queries.is_empty() || !matches!(end, End::Closed(_)) {
             close_in_order(&self.link.socket);
         }
         match end {
