@@ -17,8 +17,8 @@ pub const MAX_REPLY_BYTES: usize = 64 << 20;
 /// The longest frame from a subscriber: the longest query and its cursor.
 pub const MAX_REQUEST_BYTES: usize = crate::query::MAX_QUERY_BYTES + 64;
 
-/// The longest datagram, which fits an MTU of 1,500 with IPv6 and a tunnel's headers.
-pub const MAX_DATAGRAM_BYTES: usize = 1400;
+/// The longest datagram, which fits a jumbo frame. A relay sends none longer than its path takes in one packet.
+pub const MAX_DATAGRAM_BYTES: usize = 8900;
 /// How often a subscriber repeats its [`knock`]: within the 30 s that NATs commonly remember a port.
 pub const KNOCK_EVERY: Duration = Duration::from_secs(20);
 const KNOCK_PREAMBLE: [u8; 4] = *b"TPU1";

@@ -8,6 +8,9 @@ use tickproof_forest::Retention;
 
 use crate::TlsIdentity;
 
+/// Subscribers take a result that is much later than this for lost, and ask for it again.
+pub const MAX_LINGER: Duration = Duration::from_millis(100);
+
 /// All that a relay needs, none of it a secret of the exchange's.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -29,6 +32,8 @@ pub struct Config {
     pub datagrams: bool,
     /// Live updates a second within an epoch's burst, since networks drop bursts. 0 sends them all at once.
     pub pace: u64,
+    /// How long a result may wait to share a packet with the next of its query. At most [`MAX_LINGER`].
+    pub linger: Duration,
     /// Lets subscribers use TLS on the listener's port.
     pub tls: Option<TlsIdentity>,
     /// What subscribers may use.
@@ -88,6 +93,7 @@ impl Config {
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(4),
             datagrams: true,
             pace: 200_000,
+            linger: Duration::ZERO,
             tls: None,
             limits: Limits::default(),
         }

@@ -22,6 +22,6 @@ mod relay;
 pub mod websocket;
 mod worker;
 
-pub use config::{Config, Limits};
+pub use config::{Config, Limits, MAX_LINGER};
 pub use link::TlsIdentity;
 pub use relay::Relay;

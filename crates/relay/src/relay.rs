@@ -16,6 +16,7 @@ use tickproof_ops::Registry;
 use crate::admission::Admission;
 use crate::backlog::{self, Backlog};
 use crate::budget::Budget;
+use crate::config::MAX_LINGER;
 use crate::disk::DiskLimit;
 use crate::door::Door;
 use crate::mail::{Mail, Mailbox};
@@ -39,7 +40,8 @@ pub(crate) struct Shared {
     pub budget: Budget,
     pub backlog: Backlog,
     pub mailboxes: Vec<Arc<Mailbox>>,
-    pub udp: Option<UdpSocket>,
+    /// One for each worker, or none.
+    pub udp: Vec<UdpSocket>,
     pub metrics: Metrics,
 }
 
@@ -47,6 +49,7 @@ impl Relay {
     /// Follows the feed, and serves subscribers and downstream relays on `listener`.
     pub fn start(config: Config, listener: TcpListener) -> Result<Self> {
         ensure!((1..=255).contains(&config.threads), "a relay takes 1 to 255 threads");
+        ensure!(config.linger <= MAX_LINGER, "a relay lingers for at most {MAX_LINGER:?}");
         let address = listener.local_addr()?;
         let polls = (0..config.threads).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
         let shared = Arc::new(Shared::new(config, address, &polls)?);
@@ -126,7 +129,7 @@ impl Shared {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let bind = || {
             let warn = |error: &_| tracing::warn!(%address, %error, "no UDP port, so all updates go by TCP");
-            datagram::bind(address).inspect_err(warn).ok()
+            polls.iter().map(|_| datagram::bind(address)).collect::<Result<_, _>>().inspect_err(warn).ok()
         };
         Ok(Self {
             admission: Admission::new(config.limits, files),
@@ -136,7 +139,7 @@ impl Shared {
                 .iter()
                 .map(|poll| Mailbox::new(poll.registry()).map(Arc::new))
                 .collect::<Result<_, _>>()?,
-            udp: config.datagrams.then(bind).flatten(),
+            udp: config.datagrams.then(bind).flatten().unwrap_or_default(),
             metrics: Metrics::new(config.threads),
             config,
         })

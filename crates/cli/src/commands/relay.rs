@@ -60,6 +60,9 @@ pub struct Args {
     /// Live updates a second within an epoch's burst; 0 sends them all at once [default: 200000]
     #[arg(long, value_name = "N")]
     pace: Option<u64>,
+    /// Let a result wait this long to share a packet with the next, which saves CPU and packets. At most 100ms
+    #[arg(long, value_name = "TIME", default_value = "0ms", value_parser = humantime::parse_duration)]
+    linger: Duration,
     /// Send every update by TCP, and leave the UDP port closed
     #[arg(long)]
     no_datagrams: bool,
@@ -84,6 +87,7 @@ impl Args {
         config.keep_summaries = self.keep_summaries.unwrap_or(config.keep_summaries);
         config.threads = self.threads.map_or(config.threads, usize::from);
         config.pace = self.pace.unwrap_or(config.pace);
+        config.linger = self.linger;
         config.datagrams = !self.no_datagrams;
         if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
             config.tls = Some(TlsIdentity::load(chain, key)?);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use socket2::SockRef;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::wire::{self, MAX_REQUEST_BYTES, Refusal, Reply, Request};
 use tickproof_core::{Cursor, Query};
@@ -93,8 +94,10 @@ impl Connection {
                 self.put_relays(cx);
             }
             // Whoever uses TLS wants no update in the clear.
-            Request::Datagrams(tag) if cx.shared.udp.is_some() && self.link.is_bare() => {
-                let (route, ticket) = Route::new(tag, self.key, self.link.socket.peer_addr()?.ip(), cx.now);
+            Request::Datagrams(tag) if cx.udp.is_some() && self.link.is_bare() => {
+                let socket = &self.link.socket;
+                let (peer, segment_bytes) = (socket.peer_addr()?.ip(), SockRef::from(socket).tcp_mss()?);
+                let (route, ticket) = Route::new(tag, self.key, peer, segment_bytes as usize, cx.now);
                 self.route = Some(route);
                 Reply::Ticket(ticket).encode(&mut cx.out);
             }

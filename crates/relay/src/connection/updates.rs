@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tickproof_core::Epoch;
-use tickproof_core::wire::{DatagramTag, MAX_DATAGRAM_BYTES, Refusal, Reply};
+use tickproof_core::wire::{DatagramTag, Refusal, Reply};
 use tickproof_forest::Unavailable;
 
 use super::query::Served;
@@ -45,9 +45,9 @@ impl Connection {
         }
         let end = cx.end();
         let unfinished = self.send_quick(end, cx);
-        let mut next = Epoch::MAX;
+        let (mut next, mut step) = (Epoch::MAX, u64::MAX);
         for query in &self.queries {
-            next = next.min(query.due());
+            (next, step) = (next.min(query.due()), step.min(query.stream.plan().step));
         }
         if unfinished {
             self.continues = true;
@@ -59,6 +59,11 @@ impl Connection {
             next = self.queries.iter().map(Served::due).filter(|due| *due >= end).min().unwrap_or(Epoch::MAX);
         }
         if next < Epoch::MAX {
+            if step <= cx.linger_epochs {
+                // Connections take turns by slot, so that each epoch has an equal share of the packets.
+                let period = cx.linger_epochs + 1;
+                next.0 += period - 1 - (next.0 + u64::from(self.key.slot)) % period;
+            }
             cx.wheel.enter(self.key.slot, self.queries[0].stream.locality(), next, &mut self.entered);
         }
         Ok(())
@@ -121,7 +126,7 @@ impl Connection {
         if bytes >= LARGE_BYTES {
             route.follow_large_update();
         } else if !reliable
-            && bytes <= MAX_DATAGRAM_BYTES
+            && bytes <= route.max_bytes
             && let Some(address) = route.take()
         {
             cx.datagrams.push(address, &route.tag, &cx.out);

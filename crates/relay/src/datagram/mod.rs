@@ -8,7 +8,7 @@ use std::net::{SocketAddr, UdpSocket};
 use rustix::net::addr::SocketAddrArg;
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny};
-use socket2::SockRef;
+use socket2::{Domain, Socket, Type};
 use tickproof_core::wire::DatagramTag;
 
 pub(crate) use route::{Route, addressee};
@@ -16,18 +16,19 @@ pub(crate) use route::{Route, addressee};
 /// Asked of the kernel for each direction: an epoch's datagrams, or the knocks of a mass join.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
-/// The socket that all workers share, on the listener's address.
+/// One worker's socket on the listener's address. Workers that shared one would contend for it.
 pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address)?;
-    socket.set_nonblocking(true)?;
-    SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    socket.set_reuse_port(true)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.bind(&address.into())?;
     // Never fragment: on a narrower path the datagram is lost, and its subscriber falls back to TCP.
     if address.is_ipv6() {
         sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?;
     }
     sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
-    Ok(socket)
+    Ok(socket.into())
 }
 
 /// Datagrams that leave in one system call.

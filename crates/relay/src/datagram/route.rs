@@ -7,7 +7,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use tickproof_core::wire::{DatagramTag, KNOCK_EVERY, Ticket};
+use tickproof_core::wire::{DatagramTag, KNOCK_EVERY, MAX_DATAGRAM_BYTES, Ticket};
 
 use crate::mail::Key;
 
@@ -24,6 +24,8 @@ const LARGE_DETOUR: u32 = 2;
 
 pub(crate) struct Route {
     pub tag: DatagramTag,
+    /// The longest datagram that its path takes whole.
+    pub max_bytes: usize,
     confirmed: Option<SocketAddr>,
     /// Updates left to send by TCP.
     detour: u32,
@@ -46,13 +48,24 @@ pub(crate) fn addressee(ticket: &Ticket) -> (usize, u32) {
 }
 
 impl Route {
-    /// A route that is closed until the peer has knocked with the ticket.
-    pub fn new(tag: DatagramTag, key: Key, peer: IpAddr, now: Instant) -> (Self, Ticket) {
+    /// A route that is closed until the peer has knocked with the ticket. `segment_bytes` is what the
+    /// connection puts in one packet.
+    pub fn new(
+        tag: DatagramTag,
+        key: Key,
+        peer: IpAddr,
+        segment_bytes: usize,
+        now: Instant,
+    ) -> (Self, Ticket) {
         let mut ticket: Ticket = rand::random();
         ticket[..4].copy_from_slice(&key.slot.to_le_bytes());
         ticket[3] = key.worker;
         let proof = Box::new(Proof { peer, ticket, challenge: None, knocked: now });
-        (Self { tag, confirmed: None, detour: 0, run: 0, next_detour: FIRST_DETOUR, proof }, ticket)
+        let max_bytes = segment_bytes.min(MAX_DATAGRAM_BYTES);
+        (
+            Self { tag, max_bytes, confirmed: None, detour: 0, run: 0, next_detour: FIRST_DETOUR, proof },
+            ticket,
+        )
     }
 
     /// The ticket to answer a knock with, if it is genuine and from a new address.
@@ -111,7 +124,7 @@ mod tests {
     use super::*;
 
     fn route(peer: SocketAddr, now: Instant) -> (Route, Ticket) {
-        Route::new([1; 8], Key { worker: 3, slot: 70_000, generation: 0 }, peer.ip(), now)
+        Route::new([1; 8], Key { worker: 3, slot: 70_000, generation: 0 }, peer.ip(), 1448, now)
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! What a worker's connections share.
 
 use std::collections::{HashSet, VecDeque};
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -40,7 +41,10 @@ pub(crate) struct Context<'a> {
     /// The frames for the connection in hand.
     pub out: Vec<u8>,
     pub scratch: Box<[u8; READ_BYTES]>,
+    pub udp: Option<&'a UdpSocket>,
     pub datagrams: Batch,
+    /// Epochs that a result may wait for the next.
+    pub linger_epochs: u64,
     pub pacer: Pacer,
     pub link: Gauge,
     /// Time spent on live updates.
@@ -60,7 +64,7 @@ pub(crate) struct Newest {
 }
 
 impl<'a> Context<'a> {
-    pub fn new(shared: &'a Shared, follower: &'a Follower) -> Self {
+    pub fn new(index: u8, shared: &'a Shared, follower: &'a Follower) -> Self {
         let now = Instant::now();
         Self {
             shared,
@@ -76,7 +80,9 @@ impl<'a> Context<'a> {
             nonces: Vec::new(),
             out: Vec::new(),
             scratch: Box::new([0; READ_BYTES]),
+            udp: shared.udp.get(usize::from(index)),
             datagrams: Batch::default(),
+            linger_epochs: shared.config.linger.as_nanos() as u64 / shared.config.feed.feed.epoch_ns,
             pacer: Pacer::new(&shared.config, now),
             link: Gauge::default(),
             busy: Load::new(now),
@@ -123,7 +129,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn send_datagrams(&mut self) {
-        if let Some(socket) = &self.shared.udp {
+        if let Some(socket) = self.udp {
             let refused = self.datagrams.send(socket);
             self.tally.add(Count::DatagramsRefused, refused);
         }

@@ -59,7 +59,7 @@ pub(crate) struct Worker<'a> {
 
 impl<'a> Worker<'a> {
     pub fn new(index: u8, poll: Poll, shared: &'a Shared, follower: &'a Follower) -> Self {
-        let cx = Context::new(shared, follower);
+        let cx = Context::new(index, shared, follower);
         Self {
             index,
             poll,

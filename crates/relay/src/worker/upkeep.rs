@@ -69,7 +69,7 @@ impl Worker<'_> {
     /// Whichever worker reads a knock leaves it for the one whose connection it names.
     fn read_knocks(&mut self) {
         let shared = self.cx.shared;
-        let Some(socket) = &shared.udp else { return };
+        let Some(socket) = self.cx.udp else { return };
         for _ in 0..KNOCKS_PER_TICK {
             let Ok((length, from)) = socket.recv_from(&mut self.cx.scratch[..]) else { return };
             if let Some(ticket) = wire::read_knock(&self.cx.scratch[..length])

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use socket2::{Domain, Socket, Type};
 use tickproof_core::Answer;
 use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
 use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Request};
@@ -29,7 +30,7 @@ fn socket(ip: &str, relay: &TestRelay) -> UdpSocket {
 }
 
 fn receive(socket: &UdpSocket) -> Option<Vec<u8>> {
-    let mut buffer = [0; 2048];
+    let mut buffer = [0; 65536];
     let length = socket.recv(&mut buffer).ok()?;
     assert!(length <= MAX_DATAGRAM_BYTES);
     Some(buffer[..length].to_vec())
@@ -81,6 +82,37 @@ fn updates_go_only_to_an_address_that_proved_that_it_asked() {
     peer.follow(&source);
     hold(&mut source, &mut [peer], 5);
     assert_eq!([stranger, guesser, own].each_ref().map(receive), [None, None, None]);
+}
+
+#[test]
+fn a_datagram_is_never_longer_than_a_packet_of_its_connection() {
+    let mut source = Source::new(200);
+    let relay = source.relay(|_| {});
+    let mut peers = [1200, 8000].map(|segment_bytes| {
+        let tcp = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        tcp.set_tcp_mss(segment_bytes).unwrap();
+        tcp.set_read_timeout(Some(PATIENCE)).unwrap();
+        tcp.connect(&relay.address().into()).unwrap();
+        let (mut peer, udp) = (Peer::over(&source, tcp), socket("127.0.0.1", &relay));
+        peer.subscribe("SELECT * FROM trades WINDOW 100ms", source.newest());
+        peer.follow(&source);
+        peer.send(&Request::Datagrams(TAG));
+        let Note::Ticket(ticket) = peer.note() else { panic!("no ticket") };
+        udp.send(&wire::knock(&ticket)).unwrap();
+        take_datagram(&mut peer, &udp);
+        let Note::Ticket(challenge) = peer.note() else { panic!("no challenge") };
+        peer.send(&Request::Confirm(challenge));
+        peer.probe();
+        (peer, udp)
+    });
+    let [(narrow, narrow_udp), (wide, wide_udp)] = &mut peers;
+    for _ in 0..5 {
+        source.step(1);
+        narrow.follow(&source);
+        assert!((1200..8000).contains(&take_datagram(wide, wide_udp)));
+    }
+    assert_eq!(receive(narrow_udp), None);
+    [narrow, wide].iter().for_each(|peer| peer.assert_exact(&source));
 }
 
 /// The real subscriber, behind a network that mistreats its datagrams.

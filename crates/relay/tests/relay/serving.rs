@@ -4,6 +4,7 @@ use std::net::TcpListener;
 
 use tickproof_core::wire::{Refusal, Request};
 use tickproof_core::{Cursor, Digest, Epoch};
+use tickproof_relay::MAX_LINGER;
 
 use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
 use crate::source::{Source, wait_until};
@@ -83,6 +84,27 @@ fn a_relay_whose_disk_predates_a_key_refuses_those_who_have_seen_it() {
 
     let relay = source.relay_in(cut_off.stop(), |_| {});
     assert_eq!(Peer::silent(&source, dial(&relay)).greet(11).probe(), source.newest());
+}
+
+#[test]
+fn lingering_halves_the_packets_of_quick_queries_and_delays_no_other() {
+    let mut source = Source::new(100);
+    let relay = source.relay(|config| config.linger = MAX_LINGER);
+    let mut quick = Peer::held(&source, &relay, VWAP);
+    let mut slow = Peer::held(&source, &relay, &format!("{VWAP} EVERY 300ms"));
+    let mut packets = 0;
+    for _ in 0..40 {
+        source.step(1);
+        slow.follow(&source);
+        while quick.queries[0].1.due() < source.newest() {
+            quick.read_frame();
+            quick.read_frame();
+            packets += 1;
+        }
+    }
+    assert!(packets <= 21, "{packets} packets");
+    slow.assert_exact(&source);
+    source.oracle.assert_exact(VWAP, &quick.queries[0].2);
 }
 
 #[test]

@@ -88,9 +88,9 @@ struct AudienceArgs {
     /// Threads that verify live updates [default: one for each 1,000 subscribers, up to the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroU64>,
-    /// Have them ask for small updates by datagram
+    /// Have them take every update over TCP, as browsers do
     #[arg(long)]
-    datagrams: bool,
+    no_datagrams: bool,
 }
 
 impl WorkloadArgs {
@@ -107,12 +107,12 @@ impl WorkloadArgs {
 impl AudienceArgs {
     /// For a machine that plays one of `parts`.
     fn audience(&self, parts: u64) -> Audience {
-        let Self { subscribers, datagrams, .. } = *self;
+        let Self { subscribers, no_datagrams, .. } = *self;
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
         let threads =
             self.threads.map_or((subscribers / parts).div_ceil(1000).clamp(1, cores), NonZeroU64::get);
         let ramp = self.ramp.unwrap_or(Duration::from_millis((3000 + subscribers / 2).min(60_000)));
-        Audience { subscribers, ramp, threads, datagrams }
+        Audience { subscribers, ramp, threads, datagrams: !no_datagrams }
     }
 }
 
