@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, split_frame};
+use tickproof_core::wire::{DatagramTag, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, Reply, split_frame};
 use tickproof_core::{
     Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Signer, Subscription, VerifiedHead,
 };
@@ -28,6 +28,8 @@ struct Cost {
     count: u32,
     bytes: usize,
     most_bytes: usize,
+    /// How many were too long for one datagram.
+    long: u32,
     proving: Duration,
     verifying: Duration,
 }
@@ -148,6 +150,7 @@ fn main() -> Result<()> {
             cost.proving += started.elapsed();
             (cost.count, cost.bytes, cost.most_bytes) =
                 (cost.count + 1, cost.bytes + bytes, cost.most_bytes.max(bytes));
+            cost.long += u32::from(size_of::<DatagramTag>() + bytes > MAX_DATAGRAM_BYTES);
             seat.frames.clone_from(&out);
             Ok(())
         };
@@ -170,20 +173,24 @@ fn main() -> Result<()> {
         page_ends.get(page_ends.len() / 2).copied().map_or(f64::NAN, micros)
     );
     println!("a head's signature: {:.1} µs to verify", micros(signatures) / epochs);
-    println!("group  kind      bytes  most bytes  prove µs  verify µs (without the signature)");
+    println!("group  kind      bytes  most bytes  long %  prove µs  verify µs (without the signature)");
     for (group, kinds) in costs.iter().enumerate() {
         for (kind, cost) in KINDS.into_iter().zip(kinds).filter(|(_, cost)| cost.count > 0) {
             let (bytes, most) = (cost.bytes / cost.count as usize, cost.most_bytes);
             let (proving, verifying) =
                 (micros(cost.proving / cost.count), micros(cost.verifying / cost.count));
-            println!("{group:5} {kind} {bytes:10} {most:11} {proving:9.2} {verifying:10.1}");
+            let long = 100 * cost.long / cost.count;
+            println!("{group:5} {kind} {bytes:10} {most:11} {long:7} {proving:9.2} {verifying:10.1}");
         }
     }
     let live = |of: fn(&Cost) -> f64| costs.iter().flat_map(|kinds| &kinds[1..]).map(of).sum::<f64>();
     let count = live(|cost| cost.count.into());
     let (proving, bytes) =
         (live(|cost| cost.proving.as_secs_f64()) * 1e6 / count, live(|cost| cost.bytes as f64) / count);
-    println!("a result after the first: {proving:.2} µs to prove, {bytes:.0} B");
+    let long = 100.0 * live(|cost| cost.long.into()) / count;
+    println!(
+        "a result after the first: {proving:.2} µs to prove, {bytes:.0} B, {long:.1}% too long for a datagram"
+    );
     Ok(())
 }
 
