@@ -26,9 +26,9 @@ pub enum Tag {
     Symbol = 4,
     /// Tree node: the earlier segments of a page, and one epoch's segment.
     Link = 5,
-    /// Tree node: one summary for each epoch of a page.
+    /// Tree node: the stats, or only the sums, of each epoch of a page.
     Bars = 6,
-    /// Tree node: a page's bars and its segments.
+    /// Tree node: a page's tallies, bars and segments.
     Page = 7,
     /// Tree node: whole pages and the summary of its one child.
     Span = 8,

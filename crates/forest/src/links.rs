@@ -70,26 +70,18 @@ impl Links {
     }
 }
 
-/// One epoch's links and bars.
+/// One epoch's links.
 #[derive(Debug, Default)]
 pub(crate) struct Strip {
-    /// For each lane with a segment, which link and bar are its own.
+    /// For each lane with a segment, which link is its own.
     pub positions: Vec<u32>,
     pub links: Links,
-    pub bars: Vec<u8>,
-    /// Where each bar starts, and then where the last one ends.
-    pub bar_edges: Vec<u32>,
 }
 
 impl Strip {
     #[inline]
     pub fn link(&self, id: u32) -> (&Link, &[u8]) {
         self.links.get(self.positions[id as usize] as usize)
-    }
-
-    pub fn bar(&self, id: u32) -> &[u8] {
-        let position = self.positions[id as usize] as usize;
-        &self.bars[self.bar_edges[position] as usize..self.bar_edges[position + 1] as usize]
     }
 }
 

@@ -36,11 +36,11 @@ impl<'a> Span<'a> {
             digest: Digest::decode(reader)?,
         })
     }
+}
 
-    /// The page whose file holds this node's children.
-    pub fn page(&self) -> u64 {
-        self.epochs.end / PAGE_EPOCHS - 1
-    }
+/// The page whose file holds the children of the span over `epochs`.
+pub(crate) fn last_page(epochs: &Range<u64>) -> u64 {
+    epochs.end / PAGE_EPOCHS - 1
 }
 
 /// A span with no parent yet.

@@ -29,7 +29,7 @@ pub struct Node<'a> {
 impl<'a> Node<'a> {
     /// The node of a lane with no trades, and the start of each page's chain.
     pub const EMPTY: Self = Self { tag: Tag::Empty, label: &[] };
-    /// A page, whose children are its bars and its chain of segments.
+    /// A page, whose children are its tallies, its bars and its chain of segments.
     pub const PAGE: Self = Self { tag: Tag::Page, label: &[] };
 
     /// Reads a tag and a label.

@@ -16,7 +16,7 @@ pub enum Use {
     Skip,
     /// It lies between two edges, so it can stand for its trades.
     Take,
-    /// It can stand for its trades until the start of the window moves into it.
+    /// It can stand for its trades until the start of the window comes near.
     Hold,
     /// An earlier update met it as [`Self::Hold`]. That took it whole, unless the filter cuts it.
     Begun,
@@ -52,7 +52,7 @@ pub struct Pass<'a> {
     schedule: Schedule,
     from: u64,
     to: u64,
-    /// Window starts up to here cut the first window's nodes.
+    /// Where the subscriber's window starts, which decides how far the first window's nodes are cut.
     horizon: u64,
 }
 
@@ -102,11 +102,27 @@ impl<'a> Pass<'a> {
         start < end && (gapless || self.schedule.start_of(self.schedule.next_end(start)) < end)
     }
 
-    /// Whether a window has started inside `epochs`, up to this walk's horizon.
+    /// How many epochs before a window starts in it a held node of `length` epochs is opened.
+    ///
+    /// With none, every level above a page would open in the update that reaches it. With half the length, the
+    /// levels take turns. A filter opens a page's segments, beside which that gain would be small.
+    #[inline]
+    pub fn lead(&self, length: u64) -> u64 {
+        if self.plan.uses_bars { length / 2 } else { 0 }
+    }
+
+    /// The horizon from which a node over `epochs` is not held, if any window starts strictly inside it.
+    /// That of a node's parent is never later.
+    #[inline]
+    pub fn cut_at(&self, epochs: &Range<u64>) -> Option<u64> {
+        let start = self.schedule.next_start(epochs.start);
+        (start < epochs.end).then(|| start.saturating_sub(self.lead(epochs.end - epochs.start)))
+    }
+
+    /// Whether this walk's horizon has come to [`Self::cut_at`].
     #[inline]
     pub fn has_cut(&self, epochs: &Range<u64>) -> bool {
-        let start = self.schedule.next_start(epochs.start);
-        start < epochs.end && start <= self.horizon
+        self.cut_at(epochs).is_some_and(|horizon| horizon <= self.horizon)
     }
 
     /// Judges a node of the trees over time by its place.

@@ -124,6 +124,11 @@ impl Plan {
         self.uses_totals && self.grouped && self.symbols.is_none()
     }
 
+    /// The one child of a page that a proof opens: its tallies, its bars or its chain of segments.
+    pub fn page_child(&self) -> usize {
+        usize::from(!self.uses_totals) + usize::from(!self.uses_bars)
+    }
+
     /// The lanes for epochs in the first window, or for later ones.
     ///
     /// A row for each symbol takes each symbol's lane once, which is logarithmic in the window. After that,

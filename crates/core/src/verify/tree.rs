@@ -103,13 +103,11 @@ impl<'a, 'r> Walk<'a, 'r> {
                 child(self.subtree(symbol, epochs.start..at, depth)?);
                 child(self.subtree(symbol, at..end, depth)?);
             }
-            Tag::Page if self.pass.plan.uses_bars => {
-                child(self.subtree(symbol, epochs, depth)?);
-                child(self.closed()?);
-            }
             Tag::Page => {
-                child(self.closed()?);
-                child(self.subtree(symbol, epochs, depth)?);
+                for index in 0..3 {
+                    let opens = index == self.pass.plan.page_child();
+                    child(if opens { self.subtree(symbol, epochs.clone(), depth)? } else { self.closed()? });
+                }
             }
             _ => return Err(Rejection::Shape("a node is out of place")),
         }

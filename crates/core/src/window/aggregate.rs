@@ -7,7 +7,7 @@ use super::Advance;
 use super::answer::Group;
 use super::pieces::{Piece, Pieces, append};
 use crate::codec::Reader;
-use crate::proof::bars::read_bars;
+use crate::proof::bars::{read_bars, read_tallies};
 use crate::proof::leaf::read_leaf;
 use crate::proof::pass::{Pass, Use};
 use crate::proof::plan::Scope;
@@ -70,7 +70,7 @@ impl AggregateWindow {
         Ok(self.slide(advance, entered))
     }
 
-    /// Checks the openings of the held nodes that this update's windows start in, by symbol and then by time.
+    /// Checks the openings of the held nodes that this update cuts, by symbol and then by time.
     fn verified_splits<'a>(
         &self,
         advance: &Advance<'a>,
@@ -79,9 +79,10 @@ impl AggregateWindow {
         let Advance { plan, schedule, from, to, .. } = *advance;
         let mut splits = Vec::new();
         let Some(pass) = Pass::leaving(plan, schedule, from, to) else { return Ok(splits) };
+        // No held node is longer than a window.
+        let reach = schedule.horizon(to) + pass.lead(schedule.window);
         for (name, lane) in &self.lanes {
-            for (epochs, digest) in
-                lane.pieces.held_before(schedule.horizon(to)).filter(|(epochs, _)| pass.has_cut(epochs))
+            for (epochs, digest) in lane.pieces.held_before(reach).filter(|(epochs, _)| pass.has_cut(epochs))
             {
                 let mut rest = reader.clone();
                 let ((), findings) = Walk::proven(pass, &mut rest, |walk| {
@@ -158,12 +159,15 @@ fn read_pieces<'a>(
         let name = if pooled { "" } else { symbol };
         match found {
             Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),
-            Found::Bars(label) => read_bars(label, |offset, stats| {
-                let epoch = epochs.start + u64::from(offset);
-                if pass.wants(&(epoch..epoch + 1)) {
-                    each(name, Piece { epochs: epoch..epoch + 1, stats: *stats, held: None });
-                }
-            })?,
+            Found::Bars(label) => {
+                let read = if pass.plan.uses_totals { read_tallies } else { read_bars };
+                read(label, |offset, stats: &Stats| {
+                    let epoch = epochs.start + u64::from(offset);
+                    if pass.wants(&(epoch..epoch + 1)) {
+                        each(name, Piece { epochs: epoch..epoch + 1, stats: *stats, held: None });
+                    }
+                })?
+            }
             Found::Leaf(label) => {
                 let mut stats = Stats::EMPTY;
                 read_leaf(label, |entry| {

@@ -1,15 +1,11 @@
 //! Finds a query's lanes, and proves them under the directory.
 
-use std::ops::Range;
-
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::merkle;
-use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::plan::{Plan, Scope};
-use tickproof_core::proof::schedule::Schedule;
 
-use super::tree::Walk;
+use super::tree::{Walk, Walked};
 use crate::Unavailable;
 use crate::state::State;
 
@@ -79,26 +75,12 @@ impl Lanes {
         }
     }
 
-    /// Opens the held nodes that the windows of an update over `epochs` start in, in the order of names.
-    pub fn split_held(
-        &self,
-        walk: &mut Walk<'_>,
-        schedule: &Schedule,
-        epochs: Range<u64>,
-    ) -> Result<(), Unavailable> {
-        let (before, after) = (schedule.horizon(epochs.start), schedule.horizon(epochs.end));
-        if !before.is_multiple_of(PAGE_EPOCHS) && before / PAGE_EPOCHS == after / PAGE_EPOCHS {
-            // The window already started inside this page, so the subscriber has it epoch by epoch.
-            return Ok(());
-        }
-        let was_cut =
-            |epochs: &Range<u64>| epochs.end > schedule.first || schedule.next_start(epochs.start) <= before;
-        let (view, scope) = (walk.view, walk.pass.scope);
-        let mut split = |id: u32| walk.split_held(id, &was_cut);
+    /// Passes `each` the lanes whose trades the query wants, in the order of names.
+    pub fn by_name(&self, state: &State, scope: Scope<'_>, mut each: impl FnMut(u32) -> Walked) -> Walked {
         match scope {
-            Scope::Named(_) => self.present.iter().copied().try_for_each(split),
-            Scope::Market => split(0),
-            Scope::Every => view.state.names.sorted[1..].iter().map(|(_, id)| *id).try_for_each(split),
+            Scope::Named(_) => self.present.iter().copied().try_for_each(each),
+            Scope::Market => each(0),
+            Scope::Every => state.names.sorted[1..].iter().map(|(_, id)| *id).try_for_each(each),
         }
     }
 }

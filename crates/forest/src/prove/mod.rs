@@ -1,6 +1,7 @@
 //! Makes the updates that `tickproof_core::Subscription` checks.
 
 mod directory;
+mod held;
 mod segment;
 mod stream;
 mod table;
@@ -80,7 +81,7 @@ impl Prover {
         stream: &mut Stream,
         limit: u64,
     ) -> Result<(Method, u64), Unavailable> {
-        let Stream { plan, schedule, known: from, has_totals, lanes } = stream;
+        let Stream { plan, schedule, known: from, has_totals, lanes, held } = stream;
         let (schedule, from, end) = (*schedule, *from, view.state.end);
         lanes.resolve(&view.state, plan);
         let count = lanes.count(&view.state, plan.scope(from < schedule.first)).max(1);
@@ -103,7 +104,7 @@ impl Prover {
         let to = walk.pass.to();
         if let Some(pass) = Pass::leaving(plan, schedule, from, to) {
             let mut walk = Walk::new(view, pass, &mut self.proof, &mut self.buffer);
-            lanes.split_held(&mut walk, &schedule, from..to)?;
+            held.split(&mut walk, lanes, schedule.first, schedule.horizon(from)..schedule.horizon(to))?;
         }
         Ok((if by_totals { Method::Totals } else { Method::Trees }, to))
     }

@@ -8,8 +8,11 @@ use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::{Cursor, Epoch};
 
 use super::directory::Lanes;
+use super::held::Held;
 
 /// A cursor, and what a relay has worked out from it. Any relay can make it again from the cursor.
+///
+/// All the views that it is advanced by must be of one history.
 #[derive(Clone, Debug)]
 pub struct Stream {
     /// A copy, so that a live step reads one run of memory.
@@ -19,6 +22,7 @@ pub struct Stream {
     /// Whether the subscriber is sure to hold its lanes' running totals at `known`.
     pub(super) has_totals: bool,
     pub(super) lanes: Lanes,
+    pub(super) held: Held,
 }
 
 impl Stream {
@@ -31,7 +35,7 @@ impl Stream {
         {
             return Err(Malformed("the cursor does not fit the query"));
         }
-        Ok(Self { plan, schedule, known, has_totals: false, lanes: Lanes::default() })
+        Ok(Self { plan, schedule, known, has_totals: false, lanes: Lanes::default(), held: Held::default() })
     }
 
     /// The query.

@@ -11,11 +11,11 @@ use tickproof_core::{Digest, Tag};
 
 use super::segment::{Source, read_links};
 use crate::links::{Link, Links, Strip};
-use crate::span::{Peak, Span};
+use crate::span::{Peak, Span, last_page};
 use crate::store::PageFile;
 use crate::{GENUINE, Unavailable, View};
 
-type Walked = Result<(), Unavailable>;
+pub(super) type Walked = Result<(), Unavailable>;
 
 pub(super) struct Walk<'a> {
     pub view: &'a View,
@@ -25,7 +25,8 @@ pub(super) struct Walk<'a> {
     /// Once a lane has written this much, the walk ends with the epoch that it is at.
     pub lane_bytes: usize,
     lane_start: usize,
-    id: u32,
+    /// The lane that it is in.
+    pub id: u32,
 }
 
 /// Where the links of a page's chain are.
@@ -104,38 +105,42 @@ impl<'a> Walk<'a> {
         }
         Node { tag: Tag::Span, label: span.label }.put(self.out);
         if self.pass.opens(self.pass.span_use(&span.epochs), span.summary).expect(GENUINE) {
-            return self.under_span(span, file);
+            return self.under_span(span.height, &span.epochs, file);
         }
         span.child.encode(self.out);
         Ok(())
     }
 
-    fn under_span(&mut self, span: &Span<'_>, file: Option<&PageFile>) -> Walked {
-        let Some(file) = file else { return self.under_span(span, Some(&*self.view.page(span.page())?)) };
-        let Some(height) = span.height.checked_sub(1) else { return self.page(file, &span.epochs) };
+    /// Proves the child of the span of `height` over `epochs`.
+    pub fn under_span(&mut self, height: u8, epochs: &Range<u64>, file: Option<&PageFile>) -> Walked {
+        let Some(file) = file else {
+            return self.under_span(height, epochs, Some(&*self.view.page(last_page(epochs))?));
+        };
+        let Some(height) = height.checked_sub(1) else { return self.page(file, epochs) };
         let [left, right] = file.record(&self.view.archive, self.id)?.children(height);
         self.put_epoch(Tag::Split, right.epochs.start);
-        self.span(&left, span.epochs.start..right.epochs.start, None)?;
-        self.span(&right, right.epochs.start..span.epochs.end, Some(file))
+        self.span(&left, epochs.start..right.epochs.start, None)?;
+        self.span(&right, right.epochs.start..epochs.end, Some(file))
     }
 
     fn page(&mut self, file: &PageFile, epochs: &Range<u64>) -> Walked {
         let (view, record) = (self.view, file.record(&self.view.archive, self.id)?.page());
+        let opened = self.pass.plan.page_child();
         Node::PAGE.put(self.out);
-        if self.pass.plan.uses_bars {
-            Node { tag: Tag::Bars, label: record.bars }.put(self.out);
-            record.chain.encode(self.out);
+        record.children[..opened].iter().for_each(|digest| digest.encode(self.out));
+        if let Some(label) = record.bars.get(opened) {
+            Node { tag: Tag::Bars, label }.put(self.out);
+            record.children[opened + 1..].iter().for_each(|digest| digest.encode(self.out));
             self.check_room(epochs.end);
             return Ok(());
         }
-        record.bars_digest.encode(self.out);
         let chain = match view.recent_page(file.header.page) {
             Some(recent) => Chain::Strips(&recent.finished.strips),
             None => Chain::Links(
                 file.links(&view.archive, self.id, || read_links(view, epochs.start, &record, self.buffer))?,
             ),
         };
-        self.chain(chain, epochs.start, record.mask, epochs.clone(), &record.chain)
+        self.chain(chain, epochs.start, record.mask, epochs.clone(), &record.children[opened])
     }
 
     /// Proves the chain, with the digest `digest`, of the segments in `mask` of the page from `page_start` on.
@@ -188,45 +193,5 @@ impl<'a> Walk<'a> {
                 .and_then(|sum| self.pass.opens(usable, sum.label))
                 .expect(GENUINE),
         }
-    }
-
-    /// Opens each node of lane `id` that the subscriber holds and a window now starts in. `was_cut` tells
-    /// the nodes that an edge had already opened.
-    pub fn split_held(&mut self, id: u32, was_cut: &impl Fn(&Range<u64>) -> bool) -> Walked {
-        self.id = id;
-        for peak in self.view.state.peaks[id as usize].iter() {
-            if self.is_cut(&peak.epochs) {
-                self.find_held(&peak.span(), None, was_cut)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn is_cut(&self, epochs: &Range<u64>) -> bool {
-        self.pass.wants(epochs) && self.pass.has_cut(epochs)
-    }
-
-    fn find_held(
-        &mut self,
-        span: &Span<'_>,
-        file: Option<&PageFile>,
-        was_cut: &impl Fn(&Range<u64>) -> bool,
-    ) -> Walked {
-        if !self.is_cut(&span.epochs) {
-            return Ok(());
-        }
-        if !was_cut(&span.epochs) {
-            match self.pass.overlap(span.summary).expect(GENUINE) {
-                Overlap::Outside => return Ok(()),
-                Overlap::Inside => return self.under_span(span, file),
-                Overlap::Cut => {}
-            }
-        }
-        let Some(height) = span.height.checked_sub(1) else { return Ok(()) };
-        let fetched = file.is_none().then(|| self.view.page(span.page())).transpose()?;
-        let file = file.or(fetched.as_deref()).expect("the file was given or fetched");
-        let [left, right] = file.record(&self.view.archive, self.id)?.children(height);
-        self.find_held(&left, None, was_cut)?;
-        self.find_held(&right, Some(file), was_cut)
     }
 }

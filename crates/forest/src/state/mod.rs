@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::Tree;
-use tickproof_core::proof::bars::put_bar;
 use tickproof_core::proof::node::{LaneLabel, Node, PAGE_EPOCHS, Totals};
 use tickproof_core::{Digest, MAX_SYMBOLS, Tag};
 
@@ -98,9 +97,19 @@ impl State {
     /// The state after one more epoch, and the page that this finishes, if any.
     pub fn next(&self, body: &Body, body_digest: Digest) -> Result<(Self, Option<Finished>), ForestError> {
         let (mut next, segments) = (self.clone(), body.rebuild()?);
-        let mut id_of = |name: &str| next.names.ids.get(name).copied().unwrap_or_else(|| next.add_lane(name));
-        let mut by_lane: Vec<(u32, &Segment<'_>)> =
-            segments.iter().map(|segment| (id_of(segment.name), segment)).collect();
+        let (mut by_lane, mut new) = (Vec::with_capacity(segments.len()), Vec::new());
+        for segment in &segments {
+            match next.names.ids.get(segment.name) {
+                Some(id) => by_lane.push((*id, segment)),
+                None => new.push(segment),
+            }
+        }
+        // Busy symbols are asked for together, and neighbours share their paths through the directory.
+        new.sort_by_key(|segment| std::cmp::Reverse(segment.place.len));
+        for segment in new {
+            let known = next.names.ids.get(segment.name).copied();
+            by_lane.push((known.unwrap_or_else(|| next.add_lane(segment.name)), segment));
+        }
         by_lane.sort_unstable_by_key(|(id, _)| *id);
         if next.lanes.len() > MAX_SYMBOLS + 1 {
             return Err(ForestError::OverLimit("too many symbols"));
@@ -111,7 +120,7 @@ impl State {
             Arc::make_mut(&mut next.names).relink(&mut changed);
         }
         let mut gathered = self.take_gathered();
-        gathered.resize(next.lanes.len(), Gathered::NOTHING);
+        gathered.resize_with(next.lanes.len(), Gathered::default);
         next.append(&by_lane, &mut gathered, &mut changed)?;
         next.bodies.push(body_digest);
         next.tables.append(next.end, &next.names.chain, next.totals[1..].into());
@@ -146,8 +155,7 @@ impl State {
     ) -> Result<(), Malformed> {
         let offset = (self.end % PAGE_EPOCHS) as u8;
         let positions = vec![0; if segments.is_empty() { 0 } else { self.lanes.len() }];
-        let (links, bars) = (Links::with_capacity(segments.len()), Vec::with_capacity(24 * segments.len()));
-        let mut strip = Strip { positions, links, bars, bar_edges: vec![0] };
+        let mut strip = Strip { positions, links: Links::with_capacity(segments.len()) };
         for (id, segment) in segments {
             let (id, summary) = (*id as usize, summarise(segment.root)?);
             let (lane, totals, stats) = (&mut self.lanes[id], &mut self.totals[id], summary.total());
@@ -160,10 +168,7 @@ impl State {
             lane.chain =
                 strip.links.push(lane.chain, self.end, segment.digest, segment.place, segment.root, &stats);
             lane.mask |= 1 << offset;
-
-            put_bar(offset, summary.scale, &stats, gathered[id].base, &mut strip.bars);
-            strip.bar_edges.push(strip.bars.len() as u32);
-            gathered[id].add(&summary, stats.base());
+            gathered[id].add(offset, &summary, &stats, segment.place);
             changed[id] = true;
         }
         self.strips.push(Arc::new(strip));

@@ -9,7 +9,7 @@ use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
 
 use super::gathered::Gathered;
 use super::{Finished, Lane, State};
-use crate::links::{EMPTY, offsets};
+use crate::links::EMPTY;
 use crate::span::{Peak, add_page};
 use crate::store::{PageFile, PageHeader, Parts};
 
@@ -67,21 +67,20 @@ impl State {
     }
 
     fn seal_lanes(&self, page: u64, first: usize, gathered: &mut [Gathered]) -> Block {
-        let (mut block, mut bars, mut peaks) = (Block::default(), Vec::new(), Vec::new());
+        let (mut block, mut peaks) = (Block::default(), Vec::new());
         for (id, gathered) in (first..).zip(gathered) {
             let Lane { mask, chain, .. } = self.lanes[id];
             if mask == 0 {
                 block.records.skip_lane();
                 continue;
             }
-            let summary = std::mem::replace(gathered, Gathered::NOTHING).summary;
-            bars.clear();
-            offsets(mask).for_each(|offset| bars.extend_from_slice(self.strips[offset].bar(id as u32)));
-            let bars_digest = Node { tag: Tag::Bars, label: &bars }.digest(&[]);
+            let [tallies, bars, _] = &gathered.columns;
+            let digest = |label| Node { tag: Tag::Bars, label }.digest(&[]);
+            let children = [digest(tallies), digest(bars), chain];
             peaks.extend_from_slice(&self.peaks[id]);
-            let merges = add_page(&mut peaks, page, summary, Node::PAGE.digest(&[bars_digest, chain]));
-            let places = offsets(mask).map(|offset| self.strips[offset].link(id as u32).0.place);
-            block.records.put_lane(&merges, mask, [bars_digest, chain], &bars, places);
+            let merges = add_page(&mut peaks, page, gathered.summary, Node::PAGE.digest(&children));
+            block.records.put_lane(&merges, mask, children, &gathered.columns);
+            gathered.clear();
             block.peaks.push((id, peaks.drain(..).collect()));
         }
         block

@@ -56,9 +56,8 @@ impl Parts {
         &mut self,
         merges: &[[Peak; 2]],
         mask: u32,
-        digests: [Digest; 2],
-        bars: &[u8],
-        places: impl Iterator<Item = Place>,
+        children: [Digest; 3],
+        [tallies, bars, places]: &[Vec<u8>; 3],
     ) {
         let (start, out) = (self.bytes.len(), &mut self.bytes);
         out.push(merges.len() as u8);
@@ -68,12 +67,10 @@ impl Parts {
             out.extend_from_slice(&right.bytes);
         }
         out.extend_from_slice(&mask.to_le_bytes());
-        digests.iter().for_each(|digest| digest.encode(out));
+        children.iter().for_each(|digest| digest.encode(out));
+        out.put_blob(tallies);
         out.put_blob(bars);
-        for place in places {
-            out.put_varint(place.offset.into());
-            out.put_varint(place.len.into());
-        }
+        out.extend_from_slice(places);
         self.lengths.push((out.len() - start) as u32);
     }
 }
@@ -195,9 +192,10 @@ pub(crate) struct Record<'a>(&'a [u8]);
 pub(crate) struct PageRecord<'a> {
     /// A bit for each epoch with a segment.
     pub mask: u32,
-    pub bars_digest: Digest,
-    pub chain: Digest,
-    pub bars: &'a [u8],
+    /// The digests of its tallies, its bars and its chain.
+    pub children: [Digest; 3],
+    /// The labels of the first two.
+    pub bars: [&'a [u8]; 2],
     places: Reader<'a>,
 }
 
@@ -213,9 +211,9 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn page(self) -> PageRecord<'a> {
         let read = |reader: &mut Reader<'a>| -> Result<_, Malformed> {
-            let (mask, bars_digest, chain) =
-                (u32::from_le_bytes(reader.array()?), Digest::decode(reader)?, Digest::decode(reader)?);
-            Ok(PageRecord { mask, bars_digest, chain, bars: reader.blob()?, places: reader.clone() })
+            let mask = u32::from_le_bytes(reader.array()?);
+            let children = [Digest::decode(reader)?, Digest::decode(reader)?, Digest::decode(reader)?];
+            Ok(PageRecord { mask, children, bars: [reader.blob()?, reader.blob()?], places: reader.clone() })
         };
         read(&mut self.after(self.0[0])).expect(GENUINE)
     }

@@ -173,8 +173,9 @@ fn no_doctored_history_verifies_whole_or_spliced_into_the_genuine_proof() {
             (1..).zip(&mut doctored).for_each(|(seq, trade)| trade.seq = Seq(seq));
             let fork = World::new(&doctored, moment.head + 1);
             for trial in &mut trials {
-                let [genuine, lie] = [&world, &fork]
-                    .map(|world| trial.client.peek(&world.views[moment.head as usize]).unwrap());
+                // A stream remembers spans of its own history, so the liar's has followed the fork.
+                let [genuine, lie] = [&trial.client, &moment.subscriber(&fork, trial.client.query)]
+                    .map(|client| client.peek(&client.world.views[moment.head as usize]).unwrap());
                 let (genuine, lie) = (update(&genuine), update(&lie));
                 // The table of totals says nothing of some changes, so it can be true of both histories.
                 let rejected = trial.offer(&lie).is_err();

@@ -1,0 +1,107 @@
+//! The leaving edge: opens the spans that a subscriber holds as its window's start comes to them.
+
+use std::ops::Range;
+
+use tickproof_core::query::Overlap;
+
+use super::directory::Lanes;
+use super::tree::{Walk, Walked};
+use crate::GENUINE;
+use crate::span::{Span, last_page};
+
+/// The most spans that a stream remembers: 32 KB, or about a hundred lanes. Longer lists are found anew.
+const MAX_REMEMBERED: usize = 1024;
+
+/// A span with matching trades.
+#[derive(Clone, Debug)]
+struct Pending {
+    lane: u32,
+    height: u8,
+    /// If not, the filter cuts it, and the subscriber holds only spans beneath it.
+    settled: bool,
+    epochs: Range<u64>,
+    /// The horizon that cuts it.
+    cut_at: u64,
+}
+
+/// What is left of a first window. The default knows nothing, and starts from the lanes' peaks.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Held {
+    /// No earlier horizon cuts anything.
+    next_cut: u64,
+    /// The highest spans that are still to be cut, by name and then by time.
+    spans: Option<Vec<Pending>>,
+}
+
+impl Held {
+    /// Opens the held spans that a move of the horizon across `horizons` cuts. `first` ends the first window.
+    pub fn split(&mut self, walk: &mut Walk<'_>, lanes: &Lanes, first: u64, horizons: Range<u64>) -> Walked {
+        if horizons.end < self.next_cut {
+            return Ok(());
+        }
+        let (view, scope, known) = (walk.view, walk.pass.scope, self.spans.take());
+        let left = Vec::with_capacity(known.as_ref().map_or(0, |spans| spans.len() + 2));
+        let mut search = Search { walk, first, horizons, left };
+        match known {
+            Some(spans) => spans.into_iter().try_for_each(|span| search.visit(span, false))?,
+            None => lanes.by_name(&view.state, scope, |lane| {
+                view.state.peaks[lane as usize]
+                    .iter()
+                    .try_for_each(|peak| search.judge(lane, &peak.span(), false))
+            })?,
+        }
+        self.next_cut = search.left.iter().map(|span| span.cut_at).min().unwrap_or(u64::MAX);
+        self.spans = Some(search.left).filter(|spans| spans.len() <= MAX_REMEMBERED);
+        Ok(())
+    }
+}
+
+struct Search<'w, 'a> {
+    walk: &'w mut Walk<'a>,
+    first: u64,
+    horizons: Range<u64>,
+    left: Vec<Pending>,
+}
+
+impl Search<'_, '_> {
+    /// Visits a span, unless nothing in it can be held and cut. `proven` says that this update has shown it.
+    fn judge(&mut self, lane: u32, span: &Span<'_>, proven: bool) -> Walked {
+        let pass = &self.walk.pass;
+        let Some(cut_at) = pass.cut_at(&span.epochs).filter(|_| pass.wants(&span.epochs)) else {
+            return Ok(());
+        };
+        let settled = match pass.overlap(span.summary).expect(GENUINE) {
+            Overlap::Outside => return Ok(()),
+            overlap => overlap == Overlap::Inside,
+        };
+        self.visit(
+            Pending { lane, height: span.height, settled, epochs: span.epochs.clone(), cut_at },
+            proven,
+        )
+    }
+
+    #[inline]
+    fn visit(&mut self, span: Pending, proven: bool) -> Walked {
+        if span.cut_at > self.horizons.end && span.epochs.end <= self.first {
+            self.left.push(span);
+            return Ok(());
+        }
+        self.open(&span, proven)
+    }
+
+    fn open(&mut self, span: &Pending, proven: bool) -> Walked {
+        let held = span.settled && span.epochs.end <= self.first && span.cut_at > self.horizons.start;
+        let (view, proves) = (self.walk.view, held && !proven);
+        if span.height == 0 && !proves {
+            return Ok(());
+        }
+        let file = view.page(last_page(&span.epochs))?;
+        if proves {
+            self.walk.id = span.lane;
+            self.walk.under_span(span.height, &span.epochs, Some(&file))?;
+        }
+        let Some(height) = span.height.checked_sub(1) else { return Ok(()) };
+        let children = file.record(&view.archive, span.lane)?.children(height);
+        children.iter().try_for_each(|child| self.judge(span.lane, child, proven || held))
+    }
+}
