@@ -26,34 +26,36 @@ pub enum Tag {
     Symbol = 4,
     /// Tree node: the earlier segments of a page, and one epoch's segment.
     Link = 5,
-    /// Tree node: the stats, or only the sums, of each epoch of a page.
-    Bars = 6,
-    /// Tree node: a page's tallies, bars and segments.
-    Page = 7,
+    /// Tree node: one epoch's stats, above the earlier bars of the open page.
+    Bar = 6,
+    /// Tree node: some of the stats of each epoch of a finished page, above the next column.
+    Column = 7,
+    /// Tree node: a page's bars or columns, and its segments.
+    Page = 8,
     /// Tree node: whole pages and the summary of its one child.
-    Span = 8,
+    Span = 9,
     /// Tree node: what lies before an epoch, and what from it on.
-    Split = 9,
+    Split = 10,
     /// A leaf of the directory.
-    Lane = 10,
+    Lane = 11,
     /// An inner node of a plain Merkle tree.
-    Pair = 11,
+    Pair = 12,
     /// Every symbol's running totals.
-    Table = 12,
+    Table = 13,
     /// A link in the chain of symbol names.
-    Name = 13,
+    Name = 14,
     /// The rarely needed part of a head.
-    Details = 14,
+    Details = 15,
     /// A head.
-    Head = 15,
+    Head = 16,
     /// A root key's grant to a signing key.
-    Delegation = 16,
+    Delegation = 17,
     /// An epoch's indexed trades, as stored and sent.
-    Body = 17,
+    Body = 18,
     /// A page's file.
-    PageFile = 18,
+    PageFile = 19,
     /// An operator's list of relays.
-    RelayList = 19,
+    RelayList = 20,
 }
 
 /// A hash in progress.

@@ -1,13 +1,15 @@
-//! The links of a page's chain, laid out so that most proofs touch little memory and no body.
+//! The links and bars of a page's chains, laid out so that most proofs touch little memory and no body.
 
 use std::sync::LazyLock;
 
+use tickproof_core::proof::bars::put_bar;
 use tickproof_core::proof::node::{EpochLabel, Node};
-use tickproof_core::proof::stats::Stats;
+use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::query::Bounds;
 use tickproof_core::{Digest, Tag};
 
 use crate::body::Place;
+use crate::span::split;
 
 /// The digest of no trades.
 pub(crate) static EMPTY: LazyLock<Digest> = LazyLock::new(|| Node::EMPTY.digest(&[]));
@@ -54,10 +56,6 @@ impl Links {
         EpochLabel::new(epoch).node(Tag::Link).digest(&[older, segment])
     }
 
-    pub fn len(&self) -> usize {
-        self.links.len()
-    }
-
     /// A link and its closed root.
     #[inline]
     pub fn get(&self, index: usize) -> (&Link, &[u8]) {
@@ -70,19 +68,57 @@ impl Links {
     }
 }
 
-/// One epoch's links.
+/// One epoch's links and bars.
 #[derive(Debug, Default)]
 pub(crate) struct Strip {
-    /// For each lane with a segment, which link is its own.
-    pub positions: Vec<u32>,
+    /// For each lane with a segment, which link and bar are its own.
+    positions: Vec<u32>,
     pub links: Links,
+    /// Each as the digest of the chain before it, and then its label.
+    bars: Vec<u8>,
+    /// Where each bar starts, and then where the last one ends.
+    bar_edges: Vec<u32>,
 }
 
 impl Strip {
+    /// With room for `segments` of `lanes` lanes.
+    pub fn new(lanes: usize, segments: usize) -> Self {
+        Self {
+            positions: vec![0; if segments == 0 { 0 } else { lanes }],
+            links: Links::with_capacity(segments),
+            bars: Vec::with_capacity(60 * segments),
+            bar_edges: vec![0],
+        }
+    }
+
+    /// Adds lane `id`'s bar to the chain whose digest is `older`, and returns the chain's new digest. The
+    /// caller adds the lane's link too.
+    pub fn push_bar(&mut self, id: u32, older: Digest, epoch: u64, scale: Scale, stats: &Stats) -> Digest {
+        self.positions[id as usize] = self.bar_edges.len() as u32 - 1;
+        self.bars.extend_from_slice(&older.0);
+        let start = self.bars.len();
+        put_bar(epoch, scale, stats, &mut self.bars);
+        self.bar_edges.push(self.bars.len() as u32);
+        Node { tag: Tag::Bar, label: &self.bars[start..] }.digest(&[older])
+    }
+
     #[inline]
     pub fn link(&self, id: u32) -> (&Link, &[u8]) {
         self.links.get(self.positions[id as usize] as usize)
     }
+
+    /// The digest of the chain before lane `id`'s bar, and that bar's label.
+    #[inline]
+    pub fn bar(&self, id: u32) -> (&[u8], &[u8]) {
+        let position = self.positions[id as usize] as usize;
+        self.bars[self.bar_edges[position] as usize..self.bar_edges[position + 1] as usize]
+            .split_at(size_of::<Digest>())
+    }
+}
+
+/// The digest that both chains of the page from `page_start` on begin with. It leads to the pages before.
+pub(crate) fn chain_base(page_start: u64, spine: Digest) -> Digest {
+    split(page_start, spine, *EMPTY)
 }
 
 /// The positions of the bits that are set, lowest first.

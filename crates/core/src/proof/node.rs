@@ -12,9 +12,9 @@ use crate::{Digest, Epoch, Hasher, Price, Tag};
 pub const PAGE_EPOCHS: u64 = 32;
 
 /// Every tag that a node can have, indexed by its code.
-const NODE_TAGS: [Tag; 11] = {
-    use Tag::{Bars, Empty, Lane, Link, List, Page, Span, Split, Sum, Symbol, Trades};
-    [Empty, Trades, Sum, List, Symbol, Link, Bars, Page, Span, Split, Lane]
+const NODE_TAGS: [Tag; 12] = {
+    use Tag::{Bar, Column, Empty, Lane, Link, List, Page, Span, Split, Sum, Symbol, Trades};
+    [Empty, Trades, Sum, List, Symbol, Link, Bar, Column, Page, Span, Split, Lane]
 };
 
 /// A node without its children.
@@ -27,9 +27,9 @@ pub struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    /// The node of a lane with no trades, and the start of each page's chain.
+    /// The node of a lane with no trades.
     pub const EMPTY: Self = Self { tag: Tag::Empty, label: &[] };
-    /// A page, whose children are its tallies, its bars and its chain of segments.
+    /// A page, whose children are its bars or columns, and its chain of segments.
     pub const PAGE: Self = Self { tag: Tag::Page, label: &[] };
 
     /// Reads a tag and a label.

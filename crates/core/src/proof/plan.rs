@@ -44,6 +44,8 @@ pub struct Plan {
     pub uses_bars: bool,
     /// Whether running totals are enough: it also selects no single price.
     pub uses_totals: bool,
+    /// How many of a finished page's columns it reads, if bars are enough.
+    pub columns: usize,
     /// The symbols allowed, sorted. `None` allows all. Conditions that contradict each other allow none.
     pub symbols: Option<Arc<[Symbol]>>,
     /// For `ALIGNED`, how far the genesis lies past a multiple of the step.
@@ -55,8 +57,12 @@ impl Plan {
     pub fn new(feed: &Feed, query: &Query) -> Result<Self, QueryError> {
         let lists_trades = query.columns.is_empty();
         let uses_bars = !lists_trades && query.filter == Filter::ALL;
-        let single_price =
-            |column: &Column| matches!(column, Column::Open | Column::High | Column::Low | Column::Close);
+        let selects = |wanted: [Column; 2]| query.columns.iter().any(|column| wanted.contains(column));
+        let reads_ends = selects([Column::Open, Column::Close]);
+        let reads_prices = reads_ends || selects([Column::High, Column::Low]);
+        // Epochs put one lane's trades in order, but not those of several lanes in one row.
+        let reads_seqs =
+            reads_ends && !query.grouped && query.symbols.as_ref().is_some_and(|all| all.len() > 1);
         let epochs = |length: &Length, longest: Duration, too_long: &str| {
             let fail = |message: String| QueryError {
                 message,
@@ -91,7 +97,8 @@ impl Plan {
             lists_trades,
             grouped: query.grouped,
             uses_bars,
-            uses_totals: uses_bars && !query.columns.iter().any(single_price),
+            uses_totals: uses_bars && !reads_prices,
+            columns: if reads_seqs { 3 } else { 1 + usize::from(reads_prices) },
             symbols: if query.filter.sides == [false; 3] {
                 Some(Arc::default())
             } else {
@@ -122,11 +129,6 @@ impl Plan {
     /// Whether every update is a table of all symbols' totals.
     pub fn uses_table(&self) -> bool {
         self.uses_totals && self.grouped && self.symbols.is_none()
-    }
-
-    /// The one child of a page that a proof opens: its tallies, its bars or its chain of segments.
-    pub fn page_child(&self) -> usize {
-        usize::from(!self.uses_totals) + usize::from(!self.uses_bars)
     }
 
     /// The lanes for epochs in the first window, or for later ones.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::codec::{Encoded, Reader, utf8};
+use crate::proof::bars::{COLUMNS, read_bar};
 use crate::proof::node::{EpochLabel, Node, SpanLabel};
 use crate::proof::pass::{Pass, Use, Verdict};
 use crate::proof::stats::Stats;
@@ -25,10 +26,11 @@ pub(crate) struct Finding<'a> {
 /// Labels stay undecoded, so that a false one costs no memory.
 #[derive(Debug)]
 pub(crate) enum Found<'a> {
-    /// The matching trades beneath a closed node, and the digest of its child if the node is to be held.
+    /// The matching trades of a bar or beneath a closed node, and the digest of its child if the node is to be held.
     Stats(Stats, Option<Digest>),
     Leaf(&'a [u8]),
-    Bars(&'a [u8]),
+    /// Those that the query does not read are empty.
+    Columns([&'a [u8]; COLUMNS]),
 }
 
 /// A walk in progress.
@@ -81,7 +83,6 @@ impl<'a, 'r> Walk<'a, 'r> {
         match node.tag {
             Tag::Empty => {}
             Tag::Trades => self.note(Finding { symbol, epochs, found: Found::Leaf(node.label) }),
-            Tag::Bars => self.note(Finding { symbol, epochs, found: Found::Bars(node.label) }),
             Tag::Symbol => child(self.subtree(utf8(node.label)?, epochs, depth)?),
             Tag::List => {
                 for _ in 0..Reader::new(node.label).byte()? {
@@ -103,11 +104,30 @@ impl<'a, 'r> Walk<'a, 'r> {
                 child(self.subtree(symbol, epochs.start..at, depth)?);
                 child(self.subtree(symbol, at..end, depth)?);
             }
+            Tag::Page if self.pass.plan.uses_bars => {
+                child(self.subtree(symbol, epochs, depth)?);
+                child(self.closed()?);
+            }
             Tag::Page => {
-                for index in 0..3 {
-                    let opens = index == self.pass.plan.page_child();
-                    child(if opens { self.subtree(symbol, epochs.clone(), depth)? } else { self.closed()? });
+                child(self.closed()?);
+                child(self.subtree(symbol, epochs, depth)?);
+            }
+            Tag::Bar => {
+                let (at, stats) = read_bar(node.label)?;
+                child(self.subtree(symbol, epochs.start..at, depth)?);
+                if self.pass.wants(&(at..at + 1)) {
+                    self.note(Finding { symbol, epochs: at..at + 1, found: Found::Stats(stats, None) });
                 }
+            }
+            Tag::Column => {
+                let mut labels = [node.label, &[], &[]];
+                let further = &mut labels[1..self.pass.plan.columns];
+                for label in &mut *further {
+                    *label = self.reader.blob()?;
+                }
+                let above = |rest, label: &&[u8]| Node { tag: Tag::Column, label }.digest(&[rest]);
+                child(further.iter().rfold(self.closed()?, above));
+                self.note(Finding { symbol, epochs, found: Found::Columns(labels) });
             }
             _ => return Err(Rejection::Shape("a node is out of place")),
         }

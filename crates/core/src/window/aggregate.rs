@@ -7,14 +7,14 @@ use super::Advance;
 use super::answer::Group;
 use super::pieces::{Piece, Pieces, append};
 use crate::codec::Reader;
-use crate::proof::bars::{read_bars, read_tallies};
+use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;
 use crate::proof::pass::{Pass, Use};
 use crate::proof::plan::Scope;
 use crate::proof::stats::{Stats, Sums};
 use crate::verify::{Finding, Found, Walk, open_lanes};
 use crate::wire::Method;
-use crate::{Rejection, Symbol};
+use crate::{Rejection, Seq, Symbol};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AggregateWindow {
@@ -155,19 +155,23 @@ fn read_pieces<'a>(
     mut each: impl FnMut(&'a str, Piece),
 ) -> Result<(), Rejection> {
     let pooled = pass.scope == Scope::Market && !pass.plan.grouped;
+    let mut each = |name, mut piece: Piece| {
+        if pass.plan.uses_bars && pass.plan.columns < COLUMNS {
+            // Columns came without sequence numbers. No two pieces of a lane share an epoch, so epochs will do.
+            (piece.stats.open.seq, piece.stats.close.seq) = (Seq(piece.epochs.start), Seq(piece.epochs.end));
+        }
+        each(name, piece);
+    };
     for Finding { symbol, epochs, found } in findings {
         let name = if pooled { "" } else { symbol };
         match found {
             Found::Stats(stats, held) => each(name, Piece { epochs, stats, held: held.map(Box::new) }),
-            Found::Bars(label) => {
-                let read = if pass.plan.uses_totals { read_tallies } else { read_bars };
-                read(label, |offset, stats: &Stats| {
-                    let epoch = epochs.start + u64::from(offset);
-                    if pass.wants(&(epoch..epoch + 1)) {
-                        each(name, Piece { epochs: epoch..epoch + 1, stats: *stats, held: None });
-                    }
-                })?
-            }
+            Found::Columns(labels) => read_columns(labels, |offset, stats| {
+                let epoch = epochs.start + offset;
+                if pass.wants(&(epoch..epoch + 1)) {
+                    each(name, Piece { epochs: epoch..epoch + 1, stats: *stats, held: None });
+                }
+            })?,
             Found::Leaf(label) => {
                 let mut stats = Stats::EMPTY;
                 read_leaf(label, |entry| {

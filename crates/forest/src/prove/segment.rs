@@ -8,7 +8,7 @@ use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
 use crate::body::{Place, closed_root, summarise};
-use crate::links::{EMPTY, Links, offsets};
+use crate::links::{Links, chain_base, offsets};
 use crate::store::{PageRecord, TradesFile};
 use crate::{GENUINE, Unavailable, View};
 
@@ -27,7 +27,8 @@ pub(super) fn read_links(
     record: &PageRecord<'_>,
     buffer: &mut Vec<u8>,
 ) -> Result<Links, Unavailable> {
-    let (mut links, mut chain) = (Links::with_capacity(record.mask.count_ones() as usize), *EMPTY);
+    let (mut links, mut chain) =
+        (Links::with_capacity(record.mask.count_ones() as usize), chain_base(page_start, record.spine));
     for (offset, place) in offsets(record.mask).zip(record.places()) {
         let epoch = page_start + offset as u64;
         let mut source = Source::new(view, epoch, place, buffer)?;

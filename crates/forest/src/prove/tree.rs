@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Reader};
+use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::proof::node::{EpochLabel, Node};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::query::Overlap;
 use tickproof_core::{Digest, Tag};
 
 use super::segment::{Source, read_links};
-use crate::links::{Link, Links, Strip};
+use crate::links::{EMPTY, Link, Links, Strip};
 use crate::span::{Peak, Span, last_page};
 use crate::store::PageFile;
 use crate::{GENUINE, Unavailable, View};
@@ -31,11 +31,19 @@ pub(super) struct Walk<'a> {
 
 /// Where the links of a page's chain are.
 #[derive(Clone, Copy)]
-enum Chain<'a> {
+enum Stored<'a> {
     /// By epoch, for the newest pages.
     Strips(&'a [Arc<Strip>]),
     /// The lane's own, in order.
     Links(&'a Links),
+}
+
+/// One lane's chain of links through a page.
+struct Chain<'a> {
+    stored: Stored<'a>,
+    page_start: u64,
+    /// The digest over the pages before.
+    spine: &'a Digest,
 }
 
 impl<'a> Walk<'a> {
@@ -46,21 +54,66 @@ impl<'a> Walk<'a> {
     /// Proves the tree of lane `id`.
     pub fn lane(&mut self, id: u32) -> Walked {
         let state = &*self.view.state;
-        let (lane, page_start, chain) =
-            (&state.lanes[id as usize], state.page_start(), Chain::Strips(&state.strips));
+        let (lane, epochs) = (&state.lanes[id as usize], 0..state.end);
         (self.id, self.lane_start) = (id, self.out.len());
-        match (&lane.spine, lane.mask) {
-            _ if self.closes(&(0..state.end), &lane.root) => Ok(()),
-            (None, mask) => self.chain(chain, page_start, mask, 0..state.end, &lane.chain),
-            (Some(_), 0) => self.spine(&state.peaks[id as usize], 0..state.end),
-            (Some(spine), mask) => {
-                self.put_epoch(Tag::Split, page_start);
-                if !self.closes(&(0..page_start), spine) {
-                    self.spine(&state.peaks[id as usize], 0..page_start)?;
-                }
-                self.chain(chain, page_start, mask, page_start..state.end, &lane.chain)
+        if lane.mask == 0 {
+            return self.finished_pages(&lane.spine, epochs);
+        } else if self.closes(&epochs, &lane.root) {
+            return Ok(());
+        }
+        let ([bars, links], page_start) = (&lane.chains, state.page_start());
+        Node::PAGE.put(self.out);
+        if self.pass.plan.uses_bars {
+            self.bars(lane.mask, &lane.spine)?;
+            links.encode(self.out);
+            return Ok(());
+        }
+        bars.encode(self.out);
+        let chain = Chain { stored: Stored::Strips(&state.strips), page_start, spine: &lane.spine };
+        self.chain(&chain, lane.mask, epochs, links)
+    }
+
+    /// Proves the open page's chain of bars, of which there is at least one in `mask`.
+    fn bars(&mut self, mut mask: u32, spine: &Digest) -> Walked {
+        let state = &*self.view.state;
+        loop {
+            let offset = mask.ilog2();
+            let (older, label) = state.strips[offset as usize].bar(self.id);
+            let epochs = 0..state.page_start() + u64::from(offset);
+            Node { tag: Tag::Bar, label }.put(self.out);
+            mask ^= 1 << offset;
+            if !self.pass.wants(&epochs) {
+                self.out.extend_from_slice(older);
+                return Ok(());
+            } else if mask == 0 {
+                return self.chain_base(state.page_start(), spine, epochs);
             }
         }
+    }
+
+    /// Proves what a chain begins with. Under a finished page, `epochs` leaves out the pages before.
+    fn chain_base(&mut self, page_start: u64, spine: &Digest, epochs: Range<u64>) -> Walked {
+        self.put_epoch(Tag::Split, page_start);
+        self.finished_pages(spine, epochs.start..page_start)?;
+        self.empty(&(page_start..epochs.end));
+        Ok(())
+    }
+
+    fn empty(&mut self, epochs: &Range<u64>) {
+        if !self.closes(epochs, &EMPTY) {
+            Node::EMPTY.put(self.out);
+        }
+    }
+
+    /// Proves all the lane's finished pages, whose digest is `spine`.
+    fn finished_pages(&mut self, spine: &Digest, epochs: Range<u64>) -> Walked {
+        if !self.closes(&epochs, spine) {
+            match &*self.view.state.peaks[self.id as usize] {
+                [] => Node::EMPTY.put(self.out),
+                peaks => self.spine(peaks, epochs)?,
+            }
+        }
+        Ok(())
     }
 
     /// Writes just `digest` if none of `epochs` is wanted, and says whether it did.
@@ -125,47 +178,41 @@ impl<'a> Walk<'a> {
 
     fn page(&mut self, file: &PageFile, epochs: &Range<u64>) -> Walked {
         let (view, record) = (self.view, file.record(&self.view.archive, self.id)?.page());
-        let opened = self.pass.plan.page_child();
         Node::PAGE.put(self.out);
-        record.children[..opened].iter().for_each(|digest| digest.encode(self.out));
-        if let Some(label) = record.bars.get(opened) {
-            Node { tag: Tag::Bars, label }.put(self.out);
-            record.children[opened + 1..].iter().for_each(|digest| digest.encode(self.out));
+        if self.pass.plan.uses_bars {
+            let opened = self.pass.plan.columns;
+            self.out.push(Tag::Column as u8);
+            record.columns[..opened].iter().for_each(|label| self.out.put_blob(label));
+            record.digests.get(opened).unwrap_or(&EMPTY).encode(self.out);
+            record.chain.encode(self.out);
             self.check_room(epochs.end);
             return Ok(());
         }
-        let chain = match view.recent_page(file.header.page) {
-            Some(recent) => Chain::Strips(&recent.finished.strips),
-            None => Chain::Links(
+        record.digests[0].encode(self.out);
+        let stored = match view.recent_page(file.header.page) {
+            Some(recent) => Stored::Strips(&recent.finished.strips),
+            None => Stored::Links(
                 file.links(&view.archive, self.id, || read_links(view, epochs.start, &record, self.buffer))?,
             ),
         };
-        self.chain(chain, epochs.start, record.mask, epochs.clone(), &record.children[opened])
+        let chain = Chain { stored, page_start: epochs.start, spine: &record.spine };
+        self.chain(&chain, record.mask, epochs.clone(), &record.chain)
     }
 
-    /// Proves the chain, with the digest `digest`, of the segments in `mask` of the page from `page_start` on.
-    fn chain(
-        &mut self,
-        chain: Chain<'_>,
-        page_start: u64,
-        mask: u32,
-        epochs: Range<u64>,
-        digest: &Digest,
-    ) -> Walked {
+    /// Proves the part of a chain that has the segments in `mask` and the digest `digest`.
+    fn chain(&mut self, chain: &Chain<'_>, mask: u32, epochs: Range<u64>, digest: &Digest) -> Walked {
+        let Chain { stored, page_start, spine } = *chain;
         if self.closes(&epochs, digest) {
             return Ok(());
         }
-        let Some(offset) = mask.checked_ilog2() else {
-            Node::EMPTY.put(self.out);
-            return Ok(());
-        };
+        let Some(offset) = mask.checked_ilog2() else { return self.chain_base(page_start, spine, epochs) };
         let (epoch, older) = (page_start + u64::from(offset), mask ^ (1 << offset));
-        let (link, root) = match chain {
-            Chain::Strips(strips) => strips[offset as usize].link(self.id),
-            Chain::Links(links) => links.get(older.count_ones() as usize),
+        let (link, root) = match stored {
+            Stored::Strips(strips) => strips[offset as usize].link(self.id),
+            Stored::Links(links) => links.get(older.count_ones() as usize),
         };
         self.put_epoch(Tag::Link, epoch);
-        self.chain(chain, page_start, older, epochs.start..epoch, &link.older)?;
+        self.chain(chain, older, epochs.start..epoch, &link.older)?;
         if !self.closes(&(epoch..epoch + 1), &link.segment) {
             if self.opens(link, root) {
                 Source::new(self.view, epoch, link.place, self.buffer)?.prove(

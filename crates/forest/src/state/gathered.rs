@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tickproof_core::Price;
 use tickproof_core::codec::Put;
-use tickproof_core::proof::bars::{put_bar, put_tally};
-use tickproof_core::proof::stats::{Mark, Scale, Stats};
+use tickproof_core::proof::bars::Columns;
+use tickproof_core::proof::stats::Stats;
 use tickproof_core::proof::summary::Summary;
 
 use super::State;
@@ -18,33 +17,31 @@ use crate::links::offsets;
 #[derive(Clone, Debug)]
 pub(super) struct Gathered {
     pub summary: Summary,
-    /// Its tallies, its bars, and where its segments are, as a page's record holds them.
-    pub columns: [Vec<u8>; 3],
-    /// What its next tally and bar are written against.
-    bases: (Option<(Scale, Price)>, Mark),
+    pub columns: Columns,
+    /// Where its segments are, as a page's record holds that.
+    pub places: Vec<u8>,
 }
 
 impl Default for Gathered {
     fn default() -> Self {
-        Self { summary: Summary::EMPTY, columns: Default::default(), bases: Default::default() }
+        Self { summary: Summary::EMPTY, columns: Columns::default(), places: Vec::new() }
     }
 }
 
 impl Gathered {
     /// Adds the lane's segment of the epoch at `offset` in the page. `stats` are the summary's total.
     pub fn add(&mut self, offset: u8, summary: &Summary, stats: &Stats, place: Place) {
-        let [tallies, bars, places] = &mut self.columns;
-        put_tally(offset, summary.scale, stats, &mut self.bases.0, tallies);
-        put_bar(offset, summary.scale, stats, std::mem::replace(&mut self.bases.1, stats.base()), bars);
-        places.put_varint(place.offset.into());
-        places.put_varint(place.len.into());
         self.summary.merge(summary);
+        self.columns.push(offset, summary.scale, stats);
+        self.places.put_varint(place.offset.into());
+        self.places.put_varint(place.len.into());
     }
 
     /// Starts the next page in the same memory.
     pub fn clear(&mut self) {
-        self.columns.iter_mut().for_each(Vec::clear);
-        (self.summary, self.bases) = (Summary::EMPTY, Default::default());
+        self.summary = Summary::EMPTY;
+        self.columns.clear();
+        self.places.clear();
     }
 }
 

@@ -14,9 +14,9 @@ use tickproof_core::{Digest, MAX_SYMBOLS, Tag};
 
 use self::gathered::{Gathered, Handover};
 use crate::body::{Place, Segment, summarise};
-use crate::links::{EMPTY, Links, Strip};
+use crate::links::{EMPTY, Strip, chain_base};
 use crate::names::Names;
-use crate::span::{Peak, split};
+use crate::span::Peak;
 use crate::store::PageFile;
 use crate::tables::Tables;
 use crate::{Body, ForestError};
@@ -29,10 +29,10 @@ pub(crate) struct Lane {
     /// A bit for each epoch of the open page in which it has a segment.
     pub mask: u32,
     pub root: Digest,
-    /// The digest over its finished pages, if it has any.
-    pub spine: Option<Digest>,
-    /// The digest of the open page's chain.
-    pub chain: Digest,
+    /// The digest over its finished pages.
+    pub spine: Digest,
+    /// The digests of the open page's chains of bars and of links, if it has a segment there.
+    pub chains: [Digest; 2],
 }
 
 /// Immutable once shared.
@@ -135,14 +135,20 @@ impl State {
     }
 
     fn add_lane(&mut self, name: &str) -> u32 {
-        self.lanes.push(Lane { label: Place::default(), mask: 0, root: *EMPTY, spine: None, chain: *EMPTY });
+        self.lanes.push(Lane {
+            label: Place::default(),
+            mask: 0,
+            root: *EMPTY,
+            spine: *EMPTY,
+            chains: Default::default(),
+        });
         self.totals.push(Totals::ZERO);
         Arc::make_mut(&mut self.peaks).push(Arc::default());
         Arc::make_mut(&mut self.names).add(name)
     }
 
     fn set_peaks(&mut self, id: usize, peaks: Arc<[Peak]>) {
-        self.lanes[id].spine = peaks.last().map(|peak| peak.spine);
+        self.lanes[id].spine = peaks.last().map_or(*EMPTY, |peak| peak.spine);
         Arc::make_mut(&mut self.peaks)[id] = peaks;
     }
 
@@ -154,8 +160,7 @@ impl State {
         changed: &mut [bool],
     ) -> Result<(), Malformed> {
         let offset = (self.end % PAGE_EPOCHS) as u8;
-        let positions = vec![0; if segments.is_empty() { 0 } else { self.lanes.len() }];
-        let mut strip = Strip { positions, links: Links::with_capacity(segments.len()) };
+        let (page_start, mut strip) = (self.page_start(), Strip::new(self.lanes.len(), segments.len()));
         for (id, segment) in segments {
             let (id, summary) = (*id as usize, summarise(segment.root)?);
             let (lane, totals, stats) = (&mut self.lanes[id], &mut self.totals[id], summary.total());
@@ -164,9 +169,12 @@ impl State {
             }
             *totals =
                 Totals { sums: totals.sums.plus(&stats.sums), scale: totals.scale.common(summary.scale) };
-            strip.positions[id] = strip.links.len() as u32;
-            lane.chain =
-                strip.links.push(lane.chain, self.end, segment.digest, segment.place, segment.root, &stats);
+            let [bars, links] =
+                if lane.mask == 0 { [chain_base(page_start, lane.spine); 2] } else { lane.chains };
+            lane.chains = [
+                strip.push_bar(id as u32, bars, self.end, summary.scale, &stats),
+                strip.links.push(links, self.end, segment.digest, segment.place, segment.root, &stats),
+            ];
             lane.mask |= 1 << offset;
             gathered[id].add(offset, &summary, &stats, segment.place);
             changed[id] = true;
@@ -178,16 +186,11 @@ impl State {
 
     /// Brings the labels, the roots and the directory up to date.
     fn rehash(&mut self, changed: &[bool]) {
-        let (page_start, mut labels, mut leaves) =
-            (self.page_start(), Vec::with_capacity(self.labels.len() + 256), Vec::new());
+        let (mut labels, mut leaves) = (Vec::with_capacity(self.labels.len() + 256), Vec::new());
         for (id, lane) in self.lanes.iter_mut().enumerate() {
             let start = labels.len();
             if changed[id] {
-                lane.root = match (lane.spine, lane.mask) {
-                    (None, _) => lane.chain,
-                    (Some(spine), 0) => spine,
-                    (Some(spine), _) => split(page_start, spine, lane.chain),
-                };
+                lane.root = if lane.mask == 0 { lane.spine } else { Node::PAGE.digest(&lane.chains) };
                 let (name, next) = &self.names.lanes[id];
                 LaneLabel { name, next, totals: self.totals[id] }.put(&mut labels);
                 leaves.push((id, Node { tag: Tag::Lane, label: &labels[start..] }.digest(&[lane.root])));

@@ -5,6 +5,7 @@ use std::thread;
 
 use parking_lot::Mutex;
 use tickproof_core::Tag;
+use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
 
 use super::gathered::Gathered;
@@ -57,7 +58,7 @@ impl State {
             let file = scope.spawn(|| PageFile::build(header, &parts));
             for (id, peaks) in sealed {
                 self.set_peaks(id, peaks);
-                (self.lanes[id].mask, self.lanes[id].chain, changed[id]) = (0, *EMPTY, true);
+                (self.lanes[id].mask, changed[id]) = (0, true);
             }
             self.rehash(changed);
             file.join().expect("building a file does not panic")
@@ -69,17 +70,20 @@ impl State {
     fn seal_lanes(&self, page: u64, first: usize, gathered: &mut [Gathered]) -> Block {
         let (mut block, mut peaks) = (Block::default(), Vec::new());
         for (id, gathered) in (first..).zip(gathered) {
-            let Lane { mask, chain, .. } = self.lanes[id];
+            let Lane { mask, spine, chains: [_, links], .. } = self.lanes[id];
             if mask == 0 {
                 block.records.skip_lane();
                 continue;
             }
-            let [tallies, bars, _] = &gathered.columns;
-            let digest = |label| Node { tag: Tag::Bars, label }.digest(&[]);
-            let children = [digest(tallies), digest(bars), chain];
+            let (labels, mut digests) = (gathered.columns.labels(), [*EMPTY; COLUMNS + 1]);
+            for (index, label) in labels.iter().enumerate().rev() {
+                digests[index] = Node { tag: Tag::Column, label }.digest(&[digests[index + 1]]);
+            }
             peaks.extend_from_slice(&self.peaks[id]);
-            let merges = add_page(&mut peaks, page, gathered.summary, Node::PAGE.digest(&children));
-            block.records.put_lane(&merges, mask, children, &gathered.columns);
+            let merges =
+                add_page(&mut peaks, page, gathered.summary, Node::PAGE.digest(&[digests[0], links]));
+            let digests = [digests[0], digests[1], digests[2], links, spine];
+            block.records.put_lane(&merges, mask, digests, labels, &gathered.places);
             gathered.clear();
             block.peaks.push((id, peaks.drain(..).collect()));
         }

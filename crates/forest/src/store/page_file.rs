@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::{Digest, Tag};
 
@@ -56,8 +57,9 @@ impl Parts {
         &mut self,
         merges: &[[Peak; 2]],
         mask: u32,
-        children: [Digest; 3],
-        [tallies, bars, places]: &[Vec<u8>; 3],
+        digests: [Digest; COLUMNS + 2],
+        columns: &[Vec<u8>; COLUMNS],
+        places: &[u8],
     ) {
         let (start, out) = (self.bytes.len(), &mut self.bytes);
         out.push(merges.len() as u8);
@@ -67,9 +69,8 @@ impl Parts {
             out.extend_from_slice(&right.bytes);
         }
         out.extend_from_slice(&mask.to_le_bytes());
-        children.iter().for_each(|digest| digest.encode(out));
-        out.put_blob(tallies);
-        out.put_blob(bars);
+        digests.iter().for_each(|digest| digest.encode(out));
+        columns.iter().for_each(|label| out.put_blob(label));
         out.extend_from_slice(places);
         self.lengths.push((out.len() - start) as u32);
     }
@@ -192,10 +193,13 @@ pub(crate) struct Record<'a>(&'a [u8]);
 pub(crate) struct PageRecord<'a> {
     /// A bit for each epoch with a segment.
     pub mask: u32,
-    /// The digests of its tallies, its bars and its chain.
-    pub children: [Digest; 3],
-    /// The labels of the first two.
-    pub bars: [&'a [u8]; 2],
+    /// The digest of each column, which covers the columns after it.
+    pub digests: [Digest; COLUMNS],
+    /// The digest of its chain of links.
+    pub chain: Digest,
+    /// The digest over the lane's earlier pages, which that chain begins with.
+    pub spine: Digest,
+    pub columns: [&'a [u8]; COLUMNS],
     places: Reader<'a>,
 }
 
@@ -212,8 +216,10 @@ impl<'a> Record<'a> {
     pub fn page(self) -> PageRecord<'a> {
         let read = |reader: &mut Reader<'a>| -> Result<_, Malformed> {
             let mask = u32::from_le_bytes(reader.array()?);
-            let children = [Digest::decode(reader)?, Digest::decode(reader)?, Digest::decode(reader)?];
-            Ok(PageRecord { mask, children, bars: [reader.blob()?, reader.blob()?], places: reader.clone() })
+            let mut digest = || Digest::decode(reader);
+            let (digests, chain, spine) = ([digest()?, digest()?, digest()?], digest()?, digest()?);
+            let columns = [reader.blob()?, reader.blob()?, reader.blob()?];
+            Ok(PageRecord { mask, digests, chain, spine, columns, places: reader.clone() })
         };
         read(&mut self.after(self.0[0])).expect(GENUINE)
     }

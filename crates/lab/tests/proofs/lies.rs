@@ -14,14 +14,15 @@ pub const EPOCHS: u64 = 200;
 /// The first result. Its window starts inside the second page, and holds the third and fourth whole.
 pub const FIRST: u64 = 149;
 
-/// One of each kind of window, method and scope. Each wants [`TARGET`]'s trades.
-pub const QUERIES: [&str; 9] = [
+/// One of each kind of window, method, scope and set of columns. Each wants [`TARGET`]'s trades.
+pub const QUERIES: [&str; 10] = [
     "SELECT * FROM trades WHERE symbol = 'B' AND price > 101 WINDOW 10s",
     "SELECT * FROM trades WHERE qty >= 7 WINDOW 10s EVERY 300ms",
     "SELECT count, vwap FROM trades WHERE symbol IN ('AA', 'B') WINDOW 10s",
     "SELECT count, turnover FROM trades WINDOW 10s EVERY 500ms",
     "SELECT open, high, low, close, volume FROM trades WHERE symbol = 'B' WINDOW 10s",
     "SELECT count, vwap FROM trades WHERE symbol = 'B' AND side = 'buy' AND price > 101 WINDOW 10s",
+    "SELECT open, close FROM trades WHERE symbol IN ('A', 'B') WINDOW 10s EVERY 300ms",
     "SELECT symbol, count, vwap FROM trades GROUP BY symbol WINDOW 10s EVERY 500ms",
     "SELECT symbol, high, volume FROM trades GROUP BY symbol WINDOW 10s EVERY 300ms",
     "SELECT symbol, count, vwap FROM trades WHERE qty >= 7 GROUP BY symbol WINDOW 10s",
@@ -36,11 +37,12 @@ pub struct Moment {
     pub head: u64,
 }
 
-/// In the first window, in a live step, at a leaving edge, and in the middle of a catch-up.
-pub const MOMENTS: [Moment; 4] = [
+/// In the first window, in a live step, at a leaving edge with a filter and without, and in the middle of a catch-up.
+pub const MOMENTS: [Moment; 5] = [
     Moment { epoch: 100, caught_up_to: None, head: FIRST },
     Moment { epoch: 164, caught_up_to: Some(163), head: 164 },
     Moment { epoch: 64, caught_up_to: Some(163), head: 168 },
+    Moment { epoch: 100, caught_up_to: Some(177), head: 186 },
     Moment { epoch: 170, caught_up_to: Some(155), head: 190 },
 ];
 

@@ -8,6 +8,7 @@ mod lies;
 mod oracle;
 mod properties;
 mod random;
+mod sizes;
 mod stored;
 mod vectors;
 mod world;

@@ -48,11 +48,11 @@ fn json(answers: &[Answer]) -> Vec<Value> {
     answers.iter().map(value).collect()
 }
 
-/// A first window, two live steps, a lie, and a catch-up whose window starts in a held node.
+/// A first window, two live steps, a lie, and two catch-ups, one of which opens a held node.
 fn case(world: &World, query: &str) -> Case {
     let (mut client, mut steps) = (world.subscribe(query, FIRST), Vec::new());
     let step = world.oracle.step(query).unwrap();
-    for head in [FIRST, FIRST + step, FIRST + 2 * step, FIRST + 16] {
+    for head in [FIRST, FIRST + step, FIRST + 2 * step, FIRST + 16, FIRST + 36] {
         let view = &world.views[head as usize];
         while let Some(frame) = client.peek(view) {
             let frames = |update| {
@@ -114,7 +114,7 @@ fn stored_updates_verify_to_the_stored_results() {
         .unwrap();
     });
     let text = fs::read_to_string(path).unwrap();
-    assert!(text.lines().count() >= 9);
+    assert!(text.lines().count() >= 10);
     for Case { feed, query, first, steps } in text.lines().map(|line| serde_json::from_str(line).unwrap()) {
         let mut subscription = Subscription::new(&feed, &query.parse().unwrap(), first).unwrap();
         let keyring = &mut Keyring::new(feed, 0);
