@@ -6,11 +6,12 @@ use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures_util::future::BoxFuture;
+use tickproof_forest::Disk;
 use tickproof_publisher::link::{Socket, connect_tcp};
 
 /// Everything that a node's safety depends on passes through here, so a test can make it fail.
 /// The provided methods are the real thing.
-pub trait Host: Send + Sync + 'static {
+pub trait Host: Disk {
     /// The wall clock, in nanoseconds since 1970.
     fn wall_ns(&self) -> u64 {
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as u64)
@@ -25,14 +26,11 @@ pub trait Host: Send + Sync + 'static {
     fn write(&self, _path: &Path, mut file: &File, bytes: &[u8]) -> io::Result<()> {
         file.write_all(bytes)
     }
-
-    /// Makes what was written to such a file survive a loss of power.
-    fn sync(&self, _path: &Path, file: &File) -> io::Result<()> {
-        file.sync_data()
-    }
 }
 
 /// The machine as it is.
 pub struct RealHost;
+
+impl Disk for RealHost {}
 
 impl Host for RealHost {}

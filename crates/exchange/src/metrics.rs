@@ -20,6 +20,9 @@ pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
     count("exchange_trades", "Trades committed since the genesis", |status| status.trades);
     count("exchange_epochs", "Epochs signed since the genesis", |status| status.next_epoch);
     count("exchange_elections", "Raft's term", |status| status.term);
+    let node = shared.clone();
+    let help = "Writes to the replicated log that took 100 ms or more";
+    counter(&mut registry, "exchange_slow_writes", help, move || node.consensus.slow_writes());
 
     let mut show = |name, help, read: fn(&Shared, &NodeStatus) -> f64| {
         let shared = shared.clone();

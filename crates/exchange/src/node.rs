@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tickproof_core::{Epoch, Feed, FeedFile};
-use tickproof_forest::View;
+use tickproof_forest::{Location, View};
 use tickproof_ops::Endpoint;
 use tickproof_publisher::tls::{Answerer, Caller, Identity};
 use tokio::net::TcpListener;
@@ -88,7 +88,7 @@ impl Node {
         let listen = addresses.listen.as_ref().unwrap_or(&addresses.address);
         let listener =
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
-        let folder = Folder::open(data_dir, &feed.id.0, options.host)?;
+        let folder = Folder::open(data_dir, &feed.id.0, options.host.clone())?;
         let data_lock = File::open(data_dir)?;
         data_lock
             .try_lock()
@@ -121,7 +121,8 @@ impl Node {
             // Acknowledgements follow from this, so it comes last.
             node.signed.send_replace(end);
         });
-        let grove = Grove { feed, dir: data_dir.join(FOREST_DIR), retention: file.retention(), offer };
+        let location = Location { dir: data_dir.join(FOREST_DIR), disk: options.host };
+        let grove = Grove { feed, location, retention: file.retention(), offer };
         let (sealer, sealer_thread) = Sealer::start(grove, halt.clone())?;
         let replica = Replica::new(feed, file.vault_key.clone(), shared.ledger.clone(), sealer);
 

@@ -1,7 +1,6 @@
 //! The signing thread: indexes each closed epoch, extends the forest, signs the head and offers it.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
@@ -10,7 +9,7 @@ use bytes::Bytes;
 use rayon::ThreadPoolBuilder;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Feed, Keyring, Nonce, Signer};
-use tickproof_forest::{Batch, Checkpoint, Forest, Retention, View};
+use tickproof_forest::{Batch, Checkpoint, Forest, Location, Retention, View};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::halt::Halt;
@@ -54,7 +53,7 @@ impl PendingCheckpoint {
 /// Where the forest is kept, and who is told of each new view.
 pub(crate) struct Grove {
     pub(crate) feed: Feed,
-    pub(crate) dir: PathBuf,
+    pub(crate) location: Location,
     pub(crate) retention: Retention,
     pub(crate) offer: Box<dyn Fn(Arc<View>) + Send>,
 }
@@ -114,7 +113,7 @@ impl Grove {
                     self.sign(forest, closed)?;
                     let durable = forest
                         .durable()
-                        .with_context(|| format!("cannot write in {}", self.dir.display()))?;
+                        .with_context(|| format!("cannot write in {}", self.location.dir.display()))?;
                     while let Some((_, checkpoint, waiting)) =
                         held_back.pop_front_if(|(end, ..)| *end <= durable)
                     {
@@ -167,9 +166,11 @@ impl Grove {
         let keyring = &mut Keyring::new(self.feed, 0);
         Ok(match (forest, checkpoint) {
             (Some(mut forest), Some(checkpoint)) => forest.jump(checkpoint, keyring).map(|_| forest)?,
-            (None, Some(checkpoint)) => Forest::restore(&self.dir, self.retention, checkpoint, keyring)?,
+            (None, Some(checkpoint)) => {
+                Forest::restore(self.location.clone(), self.retention, checkpoint, keyring)?
+            }
             // Only the first snapshot has no checkpoint.
-            (_, None) => Forest::create(&self.dir, self.feed, self.retention)?,
+            (_, None) => Forest::create(self.location.clone(), self.feed, self.retention)?,
         })
     }
 }

@@ -1,7 +1,6 @@
 //! A node's growing forest: the newest view, and the archive that its pages go to.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use tickproof_core::proof::node::PAGE_EPOCHS;
@@ -9,7 +8,7 @@ use tickproof_core::{Epoch, Feed, Keyring, Nonce, Signer};
 
 use crate::state::State;
 use crate::store::Writer;
-use crate::{Archive, Body, Checkpoint, ForestError, Retention, SignedEpoch, View};
+use crate::{Archive, Body, Checkpoint, ForestError, Location, Retention, SignedEpoch, View};
 
 /// Grows by one epoch at a time. A restart resumes at the end of the last page that reached the disk.
 ///
@@ -21,17 +20,17 @@ pub struct Forest {
 
 impl Forest {
     /// Starts at the feed's genesis.
-    pub fn create(dir: impl AsRef<Path>, feed: Feed, retention: Retention) -> Result<Self, ForestError> {
-        Self::start(View::start(Archive::open(dir.as_ref(), feed, retention)?, State::genesis(), None))
+    pub fn create(dir: impl Into<Location>, feed: Feed, retention: Retention) -> Result<Self, ForestError> {
+        Self::start(View::start(Archive::open(dir.into(), feed, retention)?, State::genesis(), None))
     }
 
     /// Resumes from the folder's checkpoint. `None` means that it has none, or a damaged one.
     pub fn open(
-        dir: impl AsRef<Path>,
+        dir: impl Into<Location>,
         feed: Feed,
         retention: Retention,
     ) -> Result<Option<Self>, ForestError> {
-        let archive = Archive::open(dir.as_ref(), feed, retention)?;
+        let archive = Archive::open(dir.into(), feed, retention)?;
         let opened = archive
             .read_checkpoint()?
             .and_then(|checkpoint| checkpoint.open(&mut Keyring::new(feed, 0)).ok());
@@ -40,17 +39,13 @@ impl Forest {
 
     /// Starts from another node's checkpoint. The folder's history files, older or newer, stay in use.
     pub fn restore(
-        dir: impl AsRef<Path>,
+        dir: impl Into<Location>,
         retention: Retention,
         checkpoint: &Checkpoint,
         keyring: &mut Keyring,
     ) -> Result<Self, ForestError> {
         let (state, latest) = checkpoint.open(keyring)?;
-        Self::start(View::start(
-            Archive::open(dir.as_ref(), *keyring.feed(), retention)?,
-            state,
-            Some(latest),
-        ))
+        Self::start(View::start(Archive::open(dir.into(), *keyring.feed(), retention)?, state, Some(latest)))
     }
 
     /// Moves to another node's checkpoint, keeping the archive. Nothing changes if it does not verify.

@@ -28,7 +28,7 @@ impl Folder {
     pub(crate) fn open(data_dir: &Path, feed_id: &[u8], host: Arc<dyn Host>) -> Result<Self> {
         let path = data_dir.join("raft");
         fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
-        File::open(data_dir)?.sync_all()?;
+        host.sync_folder(data_dir)?;
         Ok(Self { path, host, feed_id: feed_id.to_vec() })
     }
 
@@ -77,6 +77,6 @@ impl Folder {
 
     /// Makes the creation, renaming and removal of files durable.
     pub(super) fn sync(&self) -> io::Result<()> {
-        File::open(&self.path)?.sync_all()
+        self.host.sync_folder(&self.path)
     }
 }

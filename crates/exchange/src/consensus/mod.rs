@@ -248,7 +248,7 @@ impl Consensus {
     pub(crate) fn waiting(&self) -> Option<String> {
         let in_touch = |raft: &Raft| raft.is_leader() || self.hears_leader(raft);
         let alone = || (!self.raft.get().is_some_and(in_touch)).then(|| "no leader is in touch".into());
-        self.waiting.lock().clone().or_else(alone)
+        self.log.stopwatch.complaint().or_else(|| self.waiting.lock().clone()).or_else(alone)
     }
 
     pub(crate) fn members(&self) -> watch::Receiver<Members> {
@@ -267,6 +267,11 @@ impl Consensus {
 
     pub(crate) fn log_bytes(&self) -> usize {
         self.log.bytes()
+    }
+
+    /// Writes to the log that were slow enough to make results late.
+    pub(crate) fn slow_writes(&self) -> u64 {
+        self.log.stopwatch.slow_writes()
     }
 
     /// Waits until everything that was committed before this node started is applied.

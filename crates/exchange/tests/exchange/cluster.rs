@@ -1,6 +1,6 @@
 //! An exchange in this process. Each node has one thread for its tasks, so that it can be paused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
 use crate::machine::{Disk, Machine, Network};
+use crate::platter::Names;
 use crate::witness::{Witness, batch};
 
 /// How long anything that must happen may take, on however slow a machine.
@@ -112,21 +113,25 @@ impl Cluster {
     }
 
     pub fn launch(&mut self, id: NodeId, vouch: bool) {
+        self.try_launch(id, vouch).unwrap();
+    }
+
+    pub fn try_launch(&mut self, id: NodeId, vouch: bool) -> anyhow::Result<()> {
         let file = self.node_file(id);
         let host = self
             .machines
             .entry(id)
             .or_insert_with(|| Machine::new(&file.addresses.address, self.network.clone()));
-        *host.disk.lock() = Disk::Working;
+        host.switch_on(&["raft", "forest"].map(|name| file.data_dir.join(name)));
         let (witness, signing) = (self.witness.clone(), self.signing.entry(id).or_default().clone());
         let on_view = Box::new(move |view: &_| {
             drop(signing.read());
             witness.lock().signed(view);
         });
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let node =
-            runtime.block_on(Node::start(file, Options { vouch, host: host.clone(), on_view })).unwrap();
+        let node = runtime.block_on(Node::start(file, Options { vouch, host: host.clone(), on_view }))?;
         assert!(self.running.insert(id, Running { node, runtime }).is_none());
+        Ok(())
     }
 
     /// Stops nodes at one moment, as a loss of power does.
@@ -137,6 +142,15 @@ impl Cluster {
             runtime.block_on(node.abort());
             self.machines[id].lose_unsynced_writes();
         }
+    }
+
+    /// Like [`Self::kill`], but for every file and name that was not synced. Returns those that it changed.
+    pub fn cut_power(&mut self, id: NodeId, names: Names) -> BTreeSet<PathBuf> {
+        *self.machines[&id].disk.lock() = Disk::SyncFails;
+        if let Some(Running { node, runtime }) = self.running.remove(&id) {
+            runtime.block_on(node.abort());
+        }
+        self.machines[&id].cut_power(names)
     }
 
     pub fn stop(&mut self, id: NodeId) {
@@ -258,6 +272,7 @@ impl Drop for Cluster {
             if thread::panicking() {
                 eprintln!("exchange-{id}: {:?}", node.status());
             }
+            *self.machines[&id].disk.lock() = Disk::Working;
             runtime.block_on(node.abort());
         }
     }

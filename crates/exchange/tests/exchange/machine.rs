@@ -8,12 +8,15 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tickproof_exchange::{Host, RealHost};
 use tickproof_publisher::link::{Socket, connect_tcp};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::platter::{Names, Platter};
 
 /// The links between members, which are named by their addresses.
 #[derive(Default)]
@@ -49,12 +52,19 @@ pub enum Disk {
     /// A write stores half of its bytes and fails.
     Full,
     SyncFails,
+    /// Every sync waits until this changes.
+    Hangs,
+    /// Only those of the forest's files do.
+    HistoryHangs,
 }
 
 pub struct Machine {
     pub address: String,
     pub clock_offset_ns: AtomicI64,
     pub disk: Mutex<Disk>,
+    /// After this many more syncs, not counting the log's, they all fail.
+    pub fuse: Mutex<Option<usize>>,
+    platter: Mutex<Platter>,
     network: Arc<Mutex<Network>>,
     /// The durable length of each file of the log.
     synced: Mutex<BTreeMap<PathBuf, u64>>,
@@ -62,8 +72,40 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(address: &str, network: Arc<Mutex<Network>>) -> Arc<Self> {
-        let (clock_offset_ns, disk, synced) = Default::default();
-        Arc::new(Self { address: address.into(), clock_offset_ns, disk, network, synced })
+        let (clock_offset_ns, disk, fuse, platter, synced) = Default::default();
+        Arc::new(Self { address: address.into(), clock_offset_ns, disk, fuse, platter, network, synced })
+    }
+
+    /// Mends the disk, and takes what these folders hold to be durable.
+    pub fn switch_on(&self, folders: &[PathBuf]) {
+        (*self.platter.lock(), *self.disk.lock()) = (Platter::of(folders), Disk::Working);
+    }
+
+    /// Undoes any of what a stopped node did not sync, and returns the files that this changed.
+    pub fn cut_power(&self, names: Names) -> BTreeSet<PathBuf> {
+        self.synced.lock().clear();
+        std::mem::take(&mut *self.platter.lock()).cut_power(names)
+    }
+
+    /// Lets the sync of `path` happen as the disk's state allows, and has `note` remember it.
+    fn attempt(&self, path: &Path, note: impl FnOnce(&mut Platter)) -> io::Result<()> {
+        let is_history = !path.iter().any(|part| part == "raft");
+        while [Some(Disk::Hangs), is_history.then_some(Disk::HistoryHangs)].contains(&Some(*self.disk.lock()))
+        {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let (mut disk, mut fuse) = (self.disk.lock(), self.fuse.lock());
+        if !path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"log-")) {
+            if *fuse == Some(0) {
+                *disk = Disk::SyncFails;
+            }
+            *fuse = fuse.and_then(|left| left.checked_sub(1));
+        }
+        if *disk == Disk::SyncFails {
+            return Err(io::Error::other("input/output error"));
+        }
+        note(&mut self.platter.lock());
+        Ok(())
     }
 
     /// Drops what a stopped node wrote to its log and did not sync, but for a torn piece of it.
@@ -95,13 +137,18 @@ impl Host for Machine {
         }
         RealHost.write(path, file, bytes)
     }
+}
 
+impl tickproof_forest::Disk for Machine {
     fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
-        if *self.disk.lock() == Disk::SyncFails {
-            return Err(io::Error::other("input/output error"));
-        }
+        self.attempt(path, |platter| platter.synced(file))?;
         self.synced.lock().insert(path.into(), file.metadata()?.len());
         RealHost.sync(path, file)
+    }
+
+    fn sync_folder(&self, path: &Path) -> io::Result<()> {
+        self.attempt(path, |platter| platter.synced_folder(path))?;
+        RealHost.sync_folder(path)
     }
 }
 

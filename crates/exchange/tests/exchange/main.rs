@@ -7,5 +7,8 @@ mod failover;
 mod machine;
 mod model;
 mod operations;
+mod platter;
+mod power;
 mod publishing;
+mod slow_disks;
 mod witness;

@@ -1,7 +1,6 @@
 //! Which history files a node has, and reading them through caches.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
@@ -15,7 +14,7 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 
 use super::blocks::{self, Blocks};
 use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
-use super::{FileId, Kind, PageFile, TradesFile, damaged};
+use super::{FileId, Kind, Location, PageFile, TradesFile, damaged};
 use crate::{Checkpoint, Unavailable, View};
 
 /// The history files that an archive keeps open: both files of about seven minutes of pages.
@@ -41,7 +40,7 @@ impl Retention {
 
 /// A folder of history files.
 pub struct Archive {
-    dir: PathBuf,
+    pub(super) location: Location,
     feed: Feed,
     shelf: Mutex<Shelf>,
     open_pages: Cache<u64, Arc<Blocks>>,
@@ -80,8 +79,12 @@ impl Shelf {
 }
 
 impl Archive {
-    pub(crate) fn open(dir: &Path, feed: Feed, retention: Retention) -> io::Result<Arc<Self>> {
-        fs::create_dir_all(dir)?;
+    pub(crate) fn open(location: Location, feed: Feed, retention: Retention) -> io::Result<Arc<Self>> {
+        let Location { dir, disk } = &location;
+        if !dir.is_dir() {
+            fs::create_dir_all(dir)?;
+            disk.sync_folder(&dir.join(".."))?;
+        }
         let mut files = BTreeMap::new();
         for entry in fs::read_dir(dir)? {
             let entry = entry?;
@@ -93,7 +96,7 @@ impl Archive {
             }
         }
         Ok(Arc::new(Self {
-            dir: dir.to_owned(),
+            location,
             feed,
             shelf: Mutex::new(Shelf { files, retention, pages: 0 }),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),
@@ -201,7 +204,10 @@ impl Archive {
 
     fn blocks(&self, id: FileId) -> Result<Blocks, Unavailable> {
         let absence = Some(self.shelf.lock()).filter(|shelf| !shelf.has(id)).map(|shelf| shelf.absence(id));
-        absence.map_or_else(|| self.checked(id, Blocks::open(&self.dir, &id.to_string(), &self.feed)), Err)
+        absence.map_or_else(
+            || self.checked(id, Blocks::open(&self.location.dir, &id.to_string(), &self.feed)),
+            Err,
+        )
     }
 
     /// Passes on what was read from a file, or notes that the file needs replacing.
@@ -218,7 +224,7 @@ impl Archive {
     }
 
     pub(super) fn write(&self, id: FileId, contents: &[u8], synced: bool) -> io::Result<()> {
-        let bytes = blocks::write(&self.dir, &id.to_string(), &self.feed, contents, synced)?;
+        let bytes = blocks::write(&self.location, &id.to_string(), &self.feed, contents, synced)?;
         self.shelf.lock().files.insert(id, Stored { bytes, sound: true });
         self.close(id);
         Ok(())
@@ -226,21 +232,26 @@ impl Archive {
 
     /// Syncs files that were written unsynced and have not expired since, and then the folder.
     pub(super) fn sync(&self, ids: &[FileId]) -> io::Result<()> {
-        for id in ids.iter().filter(|id| self.shelf.lock().files.contains_key(id)) {
-            fs::File::open(self.dir.join(id.to_string()))?.sync_data()?;
+        let Location { dir, disk } = &self.location;
+        for id in ids {
+            let path = dir.join(id.to_string());
+            match fs::File::open(&path) {
+                Err(_) if !self.shelf.lock().files.contains_key(id) => {}
+                file => disk.sync(&path, &file?)?,
+            }
         }
-        fs::File::open(&self.dir)?.sync_all()
+        disk.sync_folder(dir)
     }
 
     pub(super) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        blocks::write(&self.dir, CHECKPOINT, &self.feed, &checkpoint.to_bytes(), true)?;
+        blocks::write(&self.location, CHECKPOINT, &self.feed, &checkpoint.to_bytes(), true)?;
         self.sync(&[])
     }
 
     /// The stored checkpoint, unless it is absent or damaged.
     pub(crate) fn read_checkpoint(&self) -> io::Result<Option<Checkpoint>> {
-        let bytes =
-            Blocks::open(&self.dir, CHECKPOINT, &self.feed).and_then(|blocks| blocks.read(0..blocks.len()));
+        let bytes = Blocks::open(&self.location.dir, CHECKPOINT, &self.feed)
+            .and_then(|blocks| blocks.read(0..blocks.len()));
         match bytes.and_then(|bytes| Checkpoint::from_bytes(&bytes).map_err(damaged)) {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
                 Ok(None)
@@ -261,7 +272,7 @@ impl Archive {
         drop(shelf);
         for id in expired {
             self.close(id);
-            if let Err(error) = fs::remove_file(self.dir.join(id.to_string())) {
+            if let Err(error) = fs::remove_file(self.location.dir.join(id.to_string())) {
                 tracing::warn!(file = %id, %error, "cannot delete an expired history file");
             }
         }

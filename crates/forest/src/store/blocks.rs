@@ -12,7 +12,7 @@ use std::path::Path;
 use tickproof_core::Feed;
 use tickproof_core::codec::Malformed;
 
-use super::damaged;
+use super::{Location, damaged};
 
 const BLOCK_BYTES: usize = 1024;
 const DATA_BYTES: usize = BLOCK_BYTES - 4;
@@ -34,7 +34,13 @@ fn checksum(seed: u32, block: usize, data: &[u8]) -> [u8; 4] {
 
 /// Writes `contents` as the file `name`, which appears whole or not at all. With `synced`, a power
 /// cut cannot leave it damaged either. Returns its size on disk.
-pub(super) fn write(dir: &Path, name: &str, feed: &Feed, contents: &[u8], synced: bool) -> io::Result<u64> {
+pub(super) fn write(
+    Location { dir, disk }: &Location,
+    name: &str,
+    feed: &Feed,
+    contents: &[u8],
+    synced: bool,
+) -> io::Result<u64> {
     let len = contents.len();
     let prefix = [&MAGIC[..], &(len as u64).to_le_bytes()].concat();
     let mut file = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
@@ -64,7 +70,7 @@ pub(super) fn write(dir: &Path, name: &str, feed: &Feed, contents: &[u8], synced
     }
     file.write_all(&buffer)?;
     if synced {
-        file.as_file().sync_data()?;
+        disk.sync(file.path(), file.as_file())?;
     }
     file.persist(dir.join(name))?;
     Ok((PREFIX_BYTES + len + 4 * blocks) as u64)

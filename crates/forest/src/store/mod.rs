@@ -2,6 +2,7 @@
 
 mod archive;
 mod blocks;
+mod disk;
 mod page_file;
 mod trades_file;
 mod transfer;
@@ -10,6 +11,7 @@ mod writer;
 use std::fmt;
 
 pub use archive::{Archive, MAX_OPEN_FILES, Retention};
+pub use disk::{Disk, Location};
 pub(crate) use page_file::{PageFile, PageHeader, PageRecord, Parts};
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Malformed, Reader};

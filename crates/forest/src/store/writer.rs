@@ -1,12 +1,15 @@
-//! Writes finished pages on a thread of its own, so that the disk delays no epoch.
+//! Stores finished pages so that the disk delays no epoch: one thread writes them, and another syncs them.
+//!
+//! A page must be readable from its files before it leaves memory, which takes only the page cache. So a slow
+//! sync holds nothing up until much waits for it.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tickproof_core::Epoch;
 
 use super::{FileId, Kind, TradesFile};
@@ -14,9 +17,11 @@ use crate::View;
 
 /// Files are synced once no page has followed for this long, so that a catch-up is not synced page by page.
 const QUIET: Duration = Duration::from_millis(20);
-/// The most files, and about the most bytes, that wait for a sync.
+/// The most files, and about the most bytes, that are not yet synced: half a minute of the busiest feed.
 pub(super) const MAX_UNSYNCED_FILES: usize = 2048;
 pub(super) const MAX_UNSYNCED_BYTES: usize = 256 << 20;
+/// A sync that takes this long is worth a warning.
+const SLOW: Duration = Duration::from_secs(3);
 
 enum Job {
     Write(Arc<View>),
@@ -24,22 +29,49 @@ enum Job {
     Flush(SyncSender<()>),
 }
 
-type Progress = Arc<Mutex<io::Result<Epoch>>>;
-
 pub(crate) struct Writer {
     /// Has no buffer: handing over a page waits for the one before, which views still hold in memory.
     jobs: Option<SyncSender<Job>>,
-    thread: Option<JoinHandle<()>>,
-    progress: Progress,
+    threads: Vec<JoinHandle<()>>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    backlog: Mutex<Backlog>,
+    changed: Condvar,
+    progress: Mutex<io::Result<Epoch>>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    /// The files that are written and not yet synced, with their sizes, oldest first.
+    files: Vec<(FileId, usize)>,
+    /// The view of the newest of them, unless its sync has begun.
+    newest: Option<Arc<View>>,
+    closed: bool,
+}
+
+impl Backlog {
+    /// Whether it has reached this part of a limit.
+    fn fills(&self, part: usize) -> bool {
+        let bytes: usize = self.files.iter().map(|(_, bytes)| bytes).sum();
+        self.files.len() * part >= MAX_UNSYNCED_FILES || bytes * part >= MAX_UNSYNCED_BYTES
+    }
 }
 
 impl Writer {
     pub fn spawn(durable: Epoch) -> io::Result<Self> {
-        let ((jobs, queue), progress) = (mpsc::sync_channel(0), Arc::new(Mutex::new(Ok(durable))));
-        let worker =
-            Worker { progress: progress.clone(), newest: None, unsynced: Vec::new(), unsynced_bytes: 0 };
-        let thread = thread::Builder::new().name("archive".into()).spawn(move || worker.run(&queue))?;
-        Ok(Self { jobs: Some(jobs), thread: Some(thread), progress })
+        let ((jobs, queue), (backlog, changed)) = (mpsc::sync_channel(0), Default::default());
+        let shared = Arc::new(Shared { backlog, changed, progress: Mutex::new(Ok(durable)) });
+        let mut writer = Self { jobs: Some(jobs), threads: Vec::new(), shared: shared.clone() };
+        let syncing = shared.clone();
+        writer
+            .threads
+            .push(thread::Builder::new().name("archive".into()).spawn(move || shared.write_all(&queue))?);
+        writer
+            .threads
+            .push(thread::Builder::new().name("archive-sync".into()).spawn(move || syncing.sync_all())?);
+        Ok(writer)
     }
 
     /// Stores the page that `view` has just finished.
@@ -54,11 +86,8 @@ impl Writer {
     }
 
     pub fn durable(&self) -> io::Result<Epoch> {
-        self.progress
-            .lock()
-            .as_ref()
-            .copied()
-            .map_err(|error| io::Error::new(error.kind(), error.to_string()))
+        let progress = self.shared.progress.lock();
+        progress.as_ref().copied().map_err(|error| io::Error::new(error.kind(), error.to_string()))
     }
 
     fn send(&self, job: Job) {
@@ -72,64 +101,70 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.jobs = None;
-        self.thread.take().map(JoinHandle::join);
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
-struct Worker {
-    progress: Progress,
-    /// The newest view whose page is written and not synced.
-    newest: Option<Arc<View>>,
-    unsynced: Vec<FileId>,
-    unsynced_bytes: usize,
-}
-
-impl Worker {
-    fn run(mut self, queue: &Receiver<Job>) {
-        loop {
-            let patience = if self.newest.is_some() { QUIET } else { Duration::MAX };
-            match queue.recv_timeout(patience) {
-                Ok(Job::Write(view)) => {
-                    let written = self.write(view);
-                    self.note(written);
-                    if self.unsynced.len() >= MAX_UNSYNCED_FILES || self.unsynced_bytes >= MAX_UNSYNCED_BYTES
-                    {
-                        self.sync();
-                    }
+impl Shared {
+    fn write_all(&self, queue: &Receiver<Job>) {
+        for job in queue {
+            match job {
+                Job::Write(view) => {
+                    self.changed.wait_while(&mut self.backlog.lock(), |backlog| backlog.fills(1));
+                    self.note(self.write(view));
                 }
-                Ok(Job::Flush(_done)) => self.sync(),
-                Err(RecvTimeoutError::Timeout) => self.sync(),
-                Err(RecvTimeoutError::Disconnected) => return self.sync(),
+                Job::Flush(_done) => {
+                    self.changed.wait_while(&mut self.backlog.lock(), |backlog| !backlog.files.is_empty());
+                }
             }
         }
+        self.backlog.lock().closed = true;
+        self.changed.notify_all();
     }
 
-    fn write(&mut self, view: Arc<View>) -> io::Result<()> {
+    fn write(&self, view: Arc<View>) -> io::Result<()> {
         let page = view.pages() - 1;
         let recent = view.recent_page(page).expect("the view has just finished a page");
         view.archive.expire(view.pages());
         let (nodes, trades) =
             (recent.finished.file.bytes().expect("it is in memory"), TradesFile::build(&recent.epochs));
-        for (kind, contents) in [(Kind::Page, nodes), (Kind::Trades, &trades)] {
-            view.archive.write(FileId { kind, page }, contents, false)?;
-            self.unsynced.push(FileId { kind, page });
-            self.unsynced_bytes += contents.len();
-        }
-        self.newest = Some(view);
+        let files =
+            [(FileId { kind: Kind::Page, page }, nodes), (FileId { kind: Kind::Trades, page }, &trades)];
+        files.iter().try_for_each(|(id, contents)| view.archive.write(*id, contents, false))?;
+        let files = files.map(|(id, contents)| (id, contents.len()));
+        let mut backlog = self.backlog.lock();
+        backlog.files.extend(files);
+        backlog.newest = Some(view);
+        self.changed.notify_all();
         Ok(())
     }
 
-    /// The checkpoint goes last. A crash before it leaves the one before, and these pages are made again.
-    fn sync(&mut self) {
-        let Some(view) = self.newest.take() else { return };
-        let checkpoint = view.checkpoint().expect("the view has finished a page");
-        let synced =
-            view.archive.sync(&self.unsynced).and_then(|()| view.archive.write_checkpoint(&checkpoint));
-        (self.unsynced, self.unsynced_bytes) = (Vec::new(), 0);
-        self.note(synced);
-        if let Ok(durable) = &mut *self.progress.lock() {
-            *durable = view.end();
+    fn sync_all(&self) {
+        while let Some((view, ids)) = self.next_sync() {
+            let began = Instant::now();
+            // The checkpoint goes last. A crash before it leaves the one before, and these pages are made again.
+            let checkpoint = view.checkpoint().expect("the view has finished a page");
+            self.note(view.archive.sync(&ids).and_then(|()| view.archive.write_checkpoint(&checkpoint)));
+            if let Ok(durable) = &mut *self.progress.lock() {
+                *durable = view.end();
+            }
+            self.backlog.lock().files.drain(..ids.len());
+            self.changed.notify_all();
+            let took = began.elapsed();
+            if took >= SLOW {
+                let (folder, took_ms) = (view.archive.location.dir.display(), took.as_millis() as u64);
+                tracing::warn!(%folder, took_ms, "the disk is slow, and history waits for it");
+            }
         }
+    }
+
+    /// Waits for files to sync. `None` once there will be no more.
+    fn next_sync(&self) -> Option<(Arc<View>, Vec<FileId>)> {
+        let backlog = &mut self.backlog.lock();
+        self.changed.wait_while(backlog, |backlog| backlog.newest.is_none() && !backlog.closed);
+        // Half, so that writing can go on meanwhile.
+        while !backlog.closed && !backlog.fills(2) && !self.changed.wait_for(backlog, QUIET).timed_out() {}
+        Some((backlog.newest.take()?, backlog.files.iter().map(|(id, _)| *id).collect()))
     }
 
     fn note(&self, result: io::Result<()>) {

@@ -1,6 +1,7 @@
 //! The replicated log and the vote: held in memory, and written behind by one thread in order.
 
 mod segments;
+mod stopwatch;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use self::segments::{Record, Scan, Segments};
+use self::stopwatch::Stopwatch;
 use super::folder::Folder;
 use super::types::{Entry, LogId, Membership, Types, Vote, entry_bytes};
 use crate::halt::Halt;
@@ -110,6 +112,7 @@ pub(super) struct Log {
     /// Bounded by the log's own size, which [`Log::bytes`] lets callers limit.
     work: mpsc::Sender<Work>,
     writer: Arc<Mutex<Option<thread::JoinHandle<()>>>>,
+    pub(super) stopwatch: Arc<Stopwatch>,
 }
 
 impl Log {
@@ -140,10 +143,17 @@ impl Log {
         segments.push(&Record::Truncate(memory.last().next_index()));
 
         let (work, queue) = mpsc::channel();
+        let stopwatch = Arc::new(Stopwatch::new(folder.path.clone()));
+        let timing = stopwatch.clone();
         let writer = thread::Builder::new().name("raft-log".into()).spawn(move || {
-            write_behind(&queue, segments, &folder, &halt);
+            write_behind(&queue, segments, &folder, &timing, &halt);
         })?;
-        Ok(Self { memory: Arc::new(Mutex::new(memory)), work, writer: Arc::new(Mutex::new(Some(writer))) })
+        Ok(Self {
+            memory: Arc::new(Mutex::new(memory)),
+            work,
+            writer: Arc::new(Mutex::new(Some(writer))),
+            stopwatch,
+        })
     }
 
     pub(super) fn vote(&self) -> Option<Vote> {
@@ -207,7 +217,13 @@ fn stopped() -> io::Error {
 
 /// Does the queued work in order, with one fsync for all the entries that are waiting. On an error
 /// nothing more is reported durable: after a failed fsync, the kernel may have dropped any of it.
-fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &Folder, halt: &Halt) {
+fn write_behind(
+    queue: &mpsc::Receiver<Work>,
+    mut segments: Segments,
+    folder: &Folder,
+    stopwatch: &Stopwatch,
+    halt: &Halt,
+) {
     let fail = |error: anyhow::Error| {
         halt.because(&error.context("the disk failed, so this node acknowledges nothing more"))
     };
@@ -223,13 +239,13 @@ fn write_behind(queue: &mpsc::Receiver<Work>, mut segments: Segments, folder: &F
             records.iter().for_each(|record| segments.push(record));
             flushed.push(callback);
         }
-        if let Err(error) = segments.sync() {
+        if let Err(error) = stopwatch.time(|| segments.sync()) {
             return fail(error);
         }
         flushed.into_iter().for_each(|callback| callback.io_completed(Ok(())));
         match other {
             Some(Work::SaveVote(file, done)) => {
-                if let Err(error) = folder.replace(VOTE_FILE, &file) {
+                if let Err(error) = stopwatch.time(|| folder.replace(VOTE_FILE, &file)) {
                     return fail(error);
                 }
                 done.send(()).ok();

@@ -1,0 +1,64 @@
+//! Times the log's writes, since every commit waits for them and nothing else would name a slow disk.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// A commit waits for up to two writes, so this is where results start to be late.
+const SLOW: Duration = Duration::from_millis(100);
+/// A node whose write takes this long counts as not working.
+const STUCK: Duration = Duration::from_secs(1);
+/// How often a slow disk is logged, unless it gets twice as slow.
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+pub(crate) struct Stopwatch {
+    folder: PathBuf,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// When the write under way began.
+    began: Option<Instant>,
+    slow_writes: u64,
+    /// When the last warning was, and of how long a write.
+    warned: Option<(Instant, Duration)>,
+}
+
+impl Stopwatch {
+    pub(super) fn new(folder: PathBuf) -> Self {
+        Self { folder, state: Mutex::default() }
+    }
+
+    pub(super) fn time<T>(&self, write: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        self.state.lock().began = Some(began);
+        let (outcome, took) = (write(), began.elapsed());
+        let mut state = self.state.lock();
+        state.began = None;
+        if took >= SLOW {
+            state.slow_writes += 1;
+            if state.warned.is_none_or(|(at, before)| at.elapsed() >= WARN_EVERY || took >= 2 * before) {
+                state.warned = Some((Instant::now(), took));
+                drop(state);
+                let (folder, took_ms) = (self.folder.display(), took.as_millis() as u64);
+                tracing::warn!(%folder, took_ms, "the disk is slow, and commits wait for it");
+            }
+        }
+        outcome
+    }
+
+    /// Writes that took [`SLOW`] or longer.
+    pub(crate) fn slow_writes(&self) -> u64 {
+        self.state.lock().slow_writes
+    }
+
+    /// Says so if a write is stuck.
+    pub(crate) fn complaint(&self) -> Option<String> {
+        let waited = self.state.lock().began?.elapsed();
+        (waited >= STUCK).then(|| {
+            format!("the disk under {} has spent {} s on one write", self.folder.display(), waited.as_secs())
+        })
+    }
+}

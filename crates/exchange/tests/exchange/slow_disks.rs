@@ -1,0 +1,72 @@
+//! Disks that stop for a while, as behind another program's writes.
+
+use std::thread;
+
+use tickproof_forest::PAGE_EPOCHS;
+
+use crate::cluster::{Cluster, QUIET, eventually};
+use crate::machine::Disk;
+use crate::power::Grower;
+
+#[test]
+fn a_forest_grows_while_its_syncs_hang() {
+    let grower = Grower::new();
+    let (mut forest, machine) = (grower.open().unwrap(), grower.machine.clone());
+    *machine.disk.lock() = Disk::HistoryHangs;
+    let growing = thread::spawn(move || {
+        for _ in 0..6 {
+            grower.add_page(&mut forest);
+            // Long enough for a sync to begin.
+            thread::sleep(QUIET / 20);
+        }
+        (forest, grower)
+    });
+    eventually("six pages are added", || growing.is_finished().then_some(()));
+    let (forest, _grower) = growing.join().unwrap();
+    let while_hung = forest.durable().unwrap().0;
+    *machine.disk.lock() = Disk::Working;
+    assert_eq!((while_hung, forest.flush().unwrap().0), (0, 6 * PAGE_EPOCHS));
+}
+
+#[test]
+fn trades_are_acknowledged_while_history_waits_for_every_disk() {
+    let mut cluster = Cluster::start(3);
+    let (mut stream, term) = (cluster.stream("a"), cluster.status(cluster.roles::<3>()[0]).term);
+    cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::HistoryHangs);
+    let rows = stream.during(|| (0..2).for_each(|_| cluster.wait_for_compaction()));
+    assert_eq!(cluster.status(0).term, term);
+    cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::Working);
+    cluster.stop(0);
+    cluster.finish(rows);
+}
+
+#[test]
+fn one_hung_disk_stops_nothing_and_is_named() {
+    for role in 0..2 {
+        let cluster = Cluster::start(3);
+        let (mut stream, slow) = (cluster.stream("a"), cluster.roles::<3>()[role]);
+        *cluster.machines[&slow].disk.lock() = Disk::Hangs;
+        let rows = stream.during(|| {
+            cluster.wait_for_reason(slow, "the disk under");
+            cluster.wait_for_compaction();
+        });
+        *cluster.machines[&slow].disk.lock() = Disk::Working;
+        cluster.finish(rows);
+    }
+}
+
+#[test]
+fn a_pause_of_every_disk_causes_no_election() {
+    let cluster = Cluster::start(3);
+    let (mut stream, term) = (cluster.stream("a"), cluster.status(cluster.roles::<3>()[0]).term);
+    let rows = stream.during(|| {
+        for pause in [QUIET / 3, QUIET, 2 * QUIET] {
+            cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::Hangs);
+            thread::sleep(pause);
+            cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::Working);
+            cluster.wait_until_all_serve();
+        }
+    });
+    assert_eq!(cluster.status(0).term, term);
+    cluster.finish(rows);
+}
