@@ -90,8 +90,24 @@ impl<'a> Reader<'a> {
     }
 
     /// An unsigned LEB128 integer in its shortest form.
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
+        // Lengths are as good as random, so a word is decoded whole where a loop would mispredict.
+        let Some(word) = self.rest.first_chunk().map(|bytes| u64::from_le_bytes(*bytes)) else {
+            return self.varint_by_bytes();
+        };
+        let ends = !word & 0x8080_8080_8080_8080;
+        let (length, mut value) = (ends.trailing_zeros() / 8 + 1, word & (ends ^ ends.wrapping_sub(1)));
+        if ends == 0 || (length > 1) & (value >> (8 * (length - 1)) == 0) {
+            return self.varint_by_bytes();
+        }
+        value = (value & 0x007f_007f_007f_007f) | (value & 0x7f00_7f00_7f00_7f00) >> 1;
+        value = (value & 0x0000_3fff_0000_3fff) | (value & 0x3fff_0000_3fff_0000) >> 2;
+        self.rest = &self.rest[length as usize..];
+        Ok((value & 0x0fff_ffff) | (value & 0x0fff_ffff_0000_0000) >> 4)
+    }
+
+    fn varint_by_bytes(&mut self) -> Result<u64, Malformed> {
         let first = self.byte()?;
         let mut value = u64::from(first & 0x7f);
         if first < 0x80 {
@@ -246,6 +262,17 @@ mod tests {
                 assert_eq!(Reader::new(&out).wide_signed(), Ok(value));
                 assert_eq!(Reader::new(&out).signed().ok(), i64::try_from(value).ok());
             }
+        }
+    }
+
+    #[test]
+    fn a_word_is_read_as_its_bytes_are() {
+        for pattern in 0..5usize.pow(9) {
+            let bytes = std::array::from_fn::<_, 9, _>(|place| {
+                [0, 0x55, 0x7f, 0x80, 0xaa][pattern / 5usize.pow(place as u32) % 5]
+            });
+            let (mut whole, mut single) = (Reader::new(&bytes), Reader::new(&bytes));
+            assert_eq!((whole.varint(), whole.rest()), (single.varint_by_bytes(), single.rest()));
         }
     }
 
