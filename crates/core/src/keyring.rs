@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
+use crate::signature::Checker;
 use crate::{Delegation, Epoch, Feed, Head, PublicKey, Rejection, SignedHead};
 
 /// Delegations kept: the one in use and a few announced ahead of their first epoch.
@@ -36,16 +37,16 @@ impl VerifiedHead {
 
 /// Lets the subscribers of one process check a byte-identical key, message and signature once.
 #[derive(Debug, Default)]
-pub struct SignatureCache(Mutex<VecDeque<Checked>>);
+pub struct SignatureCache(Mutex<(VecDeque<Checked>, Checker)>);
 
 type Checked = ([u8; 64], PublicKey, Vec<u8>);
 
 impl SignatureCache {
     fn verify(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
-        let mut valid = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let (valid, checker) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let entry = (signature, key, message);
         if !valid.contains(&entry) {
-            key.verify(&entry.2, &signature)?;
+            checker.verify(key, &entry.2, &signature)?;
             valid.truncate(CACHED_SIGNATURES - 1);
             valid.push_front(entry);
         }
@@ -60,12 +61,14 @@ pub struct Keyring {
     lowest_serial: u32,
     delegations: Vec<Delegation>,
     cache: Option<Arc<SignatureCache>>,
+    /// For when there is no cache.
+    checker: Checker,
 }
 
 impl Keyring {
     /// Trusts the feed's root key, and its signing keys from `lowest_serial` on.
     pub fn new(feed: Feed, lowest_serial: u32) -> Self {
-        Self { feed, lowest_serial, delegations: Vec::new(), cache: None }
+        Self { feed, lowest_serial, delegations: Vec::new(), cache: None, checker: Checker::default() }
     }
 
     /// Shares signature checks with the other users of `cache`.
@@ -113,10 +116,10 @@ impl Keyring {
         Ok(VerifiedHead { feed: self.feed, head: signed.head })
     }
 
-    fn check(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
+    fn check(&mut self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
         match &self.cache {
             Some(cache) => cache.verify(key, message, signature),
-            None => key.verify(&message, &signature),
+            None => self.checker.verify(key, &message, &signature),
         }
     }
 }

@@ -17,6 +17,7 @@ pub mod query;
 pub mod recording;
 mod rejection;
 mod relay_list;
+mod signature;
 pub mod subscriber;
 mod time_proof;
 mod trade;

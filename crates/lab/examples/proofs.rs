@@ -123,7 +123,7 @@ fn main() -> Result<()> {
     let mut seats: Vec<Seat> = (0..subscribers).map(seat).collect::<Result<_>>()?;
     let (mut prover, mut keyring, mut costs) =
         (Prover::default(), Keyring::new(feed, 0), vec![[Cost::default(); KINDS.len()]; templates.len()]);
-    let (mut out, mut signatures) = (Vec::new(), Duration::ZERO);
+    let (mut out, mut signatures) = (Vec::new(), Vec::new());
     for epoch in history..history + seconds * per_second {
         let (body, took) = exchange.install(|| tape.body(epoch));
         let started = Instant::now();
@@ -131,10 +131,10 @@ fn main() -> Result<()> {
         (indexing, following) = (indexing + took, following + started.elapsed());
         page_ends.extend(view.end().0.is_multiple_of(PAGE_EPOCHS).then(|| started.elapsed()));
         let signed = view.latest().context("an epoch was added")?;
-        let (head, mut head_frame) = (signed.check(&mut keyring)?, Vec::new());
+        keyring.admit(&signed.delegation)?;
         let started = Instant::now();
-        keyring.verify(&signed.head)?;
-        signatures += started.elapsed();
+        let (head, mut head_frame) = (keyring.verify(&signed.head)?, Vec::new());
+        signatures.push(started.elapsed());
         Reply::Head(signed.head).encode(&mut head_frame);
         let mut due: Vec<&mut Seat> =
             seats.iter_mut().filter(|seat| seat.stream.due() < view.end()).collect();
@@ -162,6 +162,7 @@ fn main() -> Result<()> {
 
     forest.flush()?;
     page_ends.sort();
+    signatures.sort();
     let (view, micros) = (forest.view(), |time: Duration| time.as_secs_f64() * 1e6);
     let (epochs, trades) =
         ((seconds * per_second) as f64, view.latest().map_or(0, |signed| signed.details.trade_count) as f64);
@@ -172,7 +173,8 @@ fn main() -> Result<()> {
         micros(following) / epochs,
         page_ends.get(page_ends.len() / 2).copied().map_or(f64::NAN, micros)
     );
-    println!("a head's signature: {:.1} µs to verify", micros(signatures) / epochs);
+    let [median, p90] = [50, 90].map(|percent| micros(signatures[signatures.len() * percent / 100]));
+    println!("a head's signature, with cold caches: {median:.1} µs to verify (p90 {p90:.1})");
     println!("group  kind      bytes  most bytes  long %  prove µs  verify µs (without the signature)");
     for (group, kinds) in costs.iter().enumerate() {
         for (kind, cost) in KINDS.into_iter().zip(kinds).filter(|(_, cost)| cost.count > 0) {
