@@ -40,6 +40,13 @@ windows pay.
 A keyring kept the eight delegations seen last. On a feed with more keys than that, a relay could push the current one out with genuine
 old ones before any head had retired them, and an honest relay's head would then be rejected. Now the lowest serial makes room.
 
+## Wasting a subscriber's time
+
+A relay that served on time could also send genuine heads without end, and was left only once checking them made a result late.
+Skipping a head that equals the last would stop only that one form, as a relay has every old head, and other harmless frames too.
+So each frame and signature is charged to its link, and an update that verifies pays for itself and its head. A link that is 8 s in debt
+is left, with no `rejected`, since nothing false was sent. In the simulation 100 spare heads a second are tolerated, and 2,000 are not.
+
 ## Found nothing
 
 - Nineteen ways of doctoring a history, at four moments and for nine queries, whole and spliced into the genuine proof.
@@ -55,7 +62,5 @@ The fuzzers found nothing in the product, and one bug in the oracle. They ran on
 
 ## Left open
 
-- A relay can spend a subscriber's CPU in proportion to the bytes that it sends, as with genuine heads repeated without end. The subscriber
-  leaves only once that makes a result late.
 - A first window with a high, low, open or close for every symbol is one frame: 9.0 MB for 10,000 symbols and 46 MB for 50,000, over 100 s. It grows
   with the logarithm of the window, and no frame may pass 64 MiB.

@@ -43,7 +43,10 @@ impl Subscriber {
             && let Some(datagrams) = &self.links[link].datagrams
             && let Some(frames) = datagram.strip_prefix(&datagrams.tag)
         {
+            let id = self.links[link].id;
+            self.links[link].waste.frame(datagram.len(), now);
             self.read_datagram(link, frames, now);
+            self.leave_if_wasteful(id, now);
         }
         if now >= self.wake_at || self.links.len() > 1 {
             self.tick(now);

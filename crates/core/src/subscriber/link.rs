@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::datagram::Datagrams;
 use super::event::{LinkId, QueryId};
 use super::timing::{NEVER, Nanos};
+use super::waste::Waste;
 use crate::{Epoch, Nonce, VerifiedHead};
 
 #[derive(Debug)]
@@ -35,6 +36,7 @@ pub(super) struct Link {
     pub lag: Nanos,
     /// When to look for another relay although this one still serves.
     pub leave_at: Nanos,
+    pub waste: Waste,
     pub datagrams: Option<Box<Datagrams>>,
     /// In the order of their ids.
     streams: Vec<Stream>,
@@ -74,6 +76,7 @@ impl Link {
             stalled_until: 0,
             lag: 0,
             leave_at: NEVER,
+            waste: Waste::default(),
             datagrams: None,
             streams: Vec::new(),
             next_stream: 0,

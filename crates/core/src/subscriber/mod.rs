@@ -26,6 +26,7 @@ mod refusal;
 mod relays;
 mod slot;
 mod timing;
+mod waste;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

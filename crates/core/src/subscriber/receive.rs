@@ -71,7 +71,10 @@ impl Subscriber {
                 Err(malformed) => Err(malformed.into()),
             };
             match outcome {
-                Ok(()) => continue,
+                Ok(()) => {
+                    self.leave_if_wasteful(id, now);
+                    continue;
+                }
                 // Another relay has shown a new key since this one was greeted, which it cannot know.
                 Err(Rejection::RetiredKey(serial)) if serial >= self.links[link].lowest_serial => {
                     self.give_up(link, Fault::Failed, "it is behind a change of key", now);
@@ -89,6 +92,10 @@ impl Subscriber {
     /// An error leaves the links as they were.
     fn read_frame(&mut self, link: usize, frame: &[u8], length: usize, now: Nanos) -> Result<(), Rejection> {
         let reply = Reply::decode(frame)?;
+        self.links[link].waste.frame(length, now);
+        if matches!(reply, Reply::Delegation(_) | Reply::Relays(_)) {
+            self.links[link].waste.signature();
+        }
         if !matches!(reply, Reply::Head(_) | Reply::Update(_)) || self.links.len() > 1 {
             self.tick_soon();
         }
@@ -132,6 +139,7 @@ impl Subscriber {
         signed: &SignedHead,
         now: Nanos,
     ) -> Result<Proven, Rejection> {
+        self.links[link].waste.signature();
         let head = self.keyring.verify(signed)?;
         let soonest = self.clock.saw_head(head.epoch(), now);
         let lag = self.clock.arrival(head.epoch(), now).map_or(0, |arrival| now - arrival);
@@ -249,6 +257,7 @@ impl Subscriber {
             self.slots[slot].subscription.as_mut().expect("only started queries are asked for");
         let arrival = self.clock.arrival(subscription.due(), now);
         let answers = subscription.apply(&proven.head, update)?;
+        self.links[link].waste.progress(length);
         self.probing.updated(!answers.is_empty() && arrival.is_some_and(|at| now <= at + PATIENCE), now);
         self.tick_soon();
 

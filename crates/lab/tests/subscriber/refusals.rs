@@ -118,3 +118,17 @@ fn subscribers_follow_the_operators_list_and_nobody_elses() {
     assert_eq!(network.users[0].rejections()[0], (1, Rejection::BadSignature));
     assert_eq!(network.relays[2].counts.connections, 0);
 }
+
+#[test]
+fn a_relay_that_serves_on_time_but_repeats_genuine_heads_without_end_is_left() {
+    let mut network = Network::new(2);
+    network.run(3000);
+    let user = network.join(&[VWAP]);
+    network.conduct(0).spare_heads = 10;
+    network.run(20_000);
+    assert_eq!(network.users[user].switches(), []);
+    network.conduct(0).spare_heads = 200;
+    network.run(3000);
+    network.assert_well();
+    assert_eq!((network.users[user].switches(), network.users[user].rejections()), (vec![(0, 1)], vec![]));
+}

@@ -27,6 +27,8 @@ pub struct Conduct {
     pub withholds: Option<&'static str>,
     /// It refuses the queries that contain this.
     pub refuses: Option<(&'static str, Refusal)>,
+    /// It adds this many copies of its newest head to whatever it sends.
+    pub spare_heads: usize,
     pub draining: bool,
     pub lie: Option<Mode>,
     pub spread: u8,

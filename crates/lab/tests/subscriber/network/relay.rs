@@ -167,6 +167,10 @@ impl Relay {
             _ => out.extend(&updates),
         }
         connection.reliable = false;
+        if !connection.delegations.is_empty() {
+            (0..self.conduct.spare_heads)
+                .for_each(|_| Reply::Head(view.latest().unwrap().head).encode(&mut out));
+        }
         if notify {
             Reply::Stalled.encode(&mut out);
         }
