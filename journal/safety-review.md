@@ -71,11 +71,33 @@ leader campaigns at its start even with elections switched off, which would pass
 `enable_leader_restore: false` is all that prevents it. A test now returns a leader with an older disk of its own term: with the setting on,
 it loses five acknowledged trades.
 
+## What the review left open, and what became of it
+
+**Power cuts beyond the log.** The test host dropped unsynced bytes of the log alone. Now every sync passes through one trait. The
+test's disk keeps each folder's listing as of its last sync, holds those files open, and at a cut gives each name its old file or
+its new one, torn after its synced length. A lone node, which nobody can repair, loses power before each of 16 syncs in turn, three times
+over. It lost nothing. To show that the tests can fail, four steps were spoilt one at a time, and each was caught:
+
+| Spoilt | Seen as |
+|---|---|
+| No sync before `vote` and `snapshot` are renamed | The node never works again |
+| No sync of their folder | The vote is older than the log |
+| No sync of history files | Page 0 is unreadable |
+| The forest's checkpoint before its files | The same, in the forest's own test |
+
+Reading for that trait found one real gap: a new `forest` folder's own name was never synced.
+
+**History that nobody reads** is now read back at 4 MiB/s. Finding damage already marked a file as missing, and the filler already
+fetched those, so the scan only reads. It goes through the page cache, so it does not see rot under a file that is cached.
+
+**A timed-out upstream held a call for 60 s.** The time itself is right, as a slow line needs it. The fault was that nobody else was asked
+meanwhile: a new relay stayed without a checkpoint for the test's 30 s after another upstream had come back. That call now runs beside
+the others. Only calls race, and never the use of an answer, because a jump that was cancelled halfway would leave the forest ahead of its driver.
+
+**Small frames.** The review said that nothing limited their rate. That was wrong: 4,000 a second had been the limit all along, with no test. But each could cost a
+signature, by announcing old heads in order, or the decoding of a whole relay list, and opening a link cost its caller nothing. Heads of epochs known to
+exist are no longer checked, other frames count by the kilobyte, and a link counts as 16 requests.
+
 ## Left open
 
-- No test cuts the power under the forest's files or the renames of `vote` and `snapshot`. The test host drops
-  unsynced bytes of the log alone.
-- History that nobody reads is never checked, so a node can hold a rotten copy and report nothing missing.
-- A configured upstream that has timed out is later tried as a last resort, and can then hold a call for 60 s.
-- Nothing limits the rate of a peer's small frames, so a listed liar can keep the feed's thread busy.
 - Changes of membership are tested and not modelled.

@@ -55,6 +55,11 @@ impl Caller {
         Self { hello: Hello { link: false, ..hello }, open: None }
     }
 
+    /// One with no connection yet.
+    pub fn another(&self) -> Self {
+        Self::new(self.hello)
+    }
+
     pub async fn call(&mut self, callee: &Callee, request: &Request) -> Result<Reply, CallError> {
         let limit = if callee.anchor { MAX_ANCHOR_BYTES } else { MAX_PEER_BYTES };
         let mut socket = match self.open.take() {

@@ -12,6 +12,7 @@ use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use crate::caller::{Callee, Caller};
+use crate::search::Search;
 use crate::server::Shared;
 use crate::wire::{Hello, Lack, Reply, Request};
 
@@ -214,10 +215,9 @@ async fn run(shared: Arc<Shared>, work: Arc<Work>, hello: Hello, on_filled: impl
 }
 
 async fn fetch(shared: &Shared, work: &Work, caller: &mut Caller, view: &Arc<View>, id: FileId) -> Outcome {
-    let sources = work.sources();
-    let mut expired = sources.iter().any(|source| source.anchor);
-    for source in &sources {
-        let reply = caller.call(source, &Request::File(id)).await;
+    let mut expired = work.sources().iter().any(|source| source.anchor);
+    let mut search = Search::new(work, Request::File(id));
+    while let Some((source, reply)) = search.next(caller).await {
         expired &= !source.anchor || matches!(reply, Ok(Reply::Lacking(Lack::Expired)));
         let fault = match reply {
             Ok(Reply::Lacking(_)) => continue,
@@ -241,7 +241,7 @@ async fn fetch(shared: &Shared, work: &Work, caller: &mut Caller, view: &Arc<Vie
             Err(error) => error.to_string(),
         };
         tracing::debug!(source = &*source.address, %id, fault, "a fetch failed");
-        work.shun(source);
+        work.shun(&source);
     }
     if expired { Outcome::Expired } else { Outcome::Later }
 }

@@ -13,6 +13,8 @@ mod nonces;
 mod pace;
 mod report;
 mod roster;
+mod scrub;
+mod search;
 mod server;
 pub mod wire;
 

@@ -1,5 +1,7 @@
 //! What a node gives to those that follow it.
 
+use std::time::Duration;
+
 /// A feed server's limits. A *listed* caller is an exchange node or a relay on the operator's list, and
 /// all others are *strangers*, who share one allowance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +16,10 @@ pub struct Limits {
     pub pull_bytes_per_s: u64,
     /// History files for all listed callers together. Strangers get a quarter as much again.
     pub history_bytes_per_s: u64,
+    /// How fast stored history is read back in search of damage.
+    pub scrub_bytes_per_s: u64,
+    /// The least time from the start of one such reading to the next.
+    pub scrub_every: Duration,
 }
 
 impl Limits {
@@ -24,6 +30,8 @@ impl Limits {
         strangers: 128,
         pull_bytes_per_s: 64 << 20,
         history_bytes_per_s: 256 << 20,
+        scrub_bytes_per_s: 4 << 20,
+        scrub_every: Duration::from_secs(3600),
     };
 
     /// For a relay, whose descriptors are mostly for subscribers.

@@ -29,6 +29,8 @@ pub(crate) struct Meters {
     pub nonce_roots_offered: Count,
     pub nonce_roots_reoffered: Count,
     pub files_filled: Count,
+    pub scrubbed_bytes: Count,
+    pub scrubs: Count,
     pub lies: Count,
     pub pulls: Count,
     pub parent_changes: Count,
@@ -48,6 +50,8 @@ pub(crate) const SERVING: &[Row] = &[
     ("nonce_roots_offered", "Nonce batches offered", |m| &m.nonce_roots_offered),
     ("nonce_roots_reoffered", "Nonce batches offered again", |m| &m.nonce_roots_reoffered),
     ("files_filled", "History files fetched and checked", |m| &m.files_filled),
+    ("scrubbed_bytes", "Stored history read back in search of damage", |m| &m.scrubbed_bytes),
+    ("scrubs", "Times that all stored history has been read back", |m| &m.scrubs),
     ("lies", "Messages from upstream that failed their check", |m| &m.lies),
 ];
 

@@ -268,6 +268,9 @@ impl Driver {
     }
 
     fn read(&mut self, link: LinkId, frame: Bytes, now: Instant) -> Result<(), Rejection> {
+        // That the epochs before this exist needs no second proof, so repeating heads costs no signature checks.
+        let signed = self.sources.end().max(self.intake.next());
+        let rebuilt = self.context.progress.rebuilt();
         let Some(source) = self.sources.links.get_mut(&link) else { return Ok(()) };
         source.heard(now);
         match Reply::decode(&frame)? {
@@ -289,9 +292,15 @@ impl Driver {
             }
             Reply::Have(have) if have.head.head.epoch < source.end() => {}
             Reply::Have(have) => {
-                self.keyring.admit(&have.delegation)?;
-                let end = self.keyring.verify(&have.head)?.epoch().next();
+                let end = have.head.head.epoch.next();
+                if end > signed {
+                    self.keyring.admit(&have.delegation)?;
+                    self.keyring.verify(&have.head)?;
+                }
                 source.announce(Announcement { end, at: now, bytes: have.bytes });
+            }
+            Reply::Epoch(epoch, bytes) if epoch < signed && !Intake::has_room(epoch, rebuilt) => {
+                source.announce(Announcement { end: epoch.next(), at: now, bytes: bytes.len() as u64 });
             }
             Reply::Epoch(epoch, bytes) => self.take_epoch(link, epoch, &bytes, frame, now)?,
             Reply::Time(time) => self.take_time(*time)?,

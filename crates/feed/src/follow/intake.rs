@@ -45,6 +45,10 @@ impl Intake {
         Gap { from: self.next, to: self.early.keys().next().map_or(room, |held| room.min(*held)) }
     }
 
+    pub fn has_room(epoch: Epoch, rebuilt: Epoch) -> bool {
+        epoch.0 < rebuilt.0 + WINDOW_EPOCHS
+    }
+
     /// Checks and holds an epoch. False means that it is not needed, or that there is no room for it yet.
     /// Unless this fails, the exchange has signed an epoch with that number.
     pub fn offer(
@@ -62,7 +66,7 @@ impl Intake {
         if got != epoch {
             return Err(Rejection::OutOfPlace { expected: epoch, got });
         }
-        if epoch.0 >= rebuilt.0 + WINDOW_EPOCHS {
+        if !Self::has_room(epoch, rebuilt) {
             return Ok(false);
         }
         if epoch == self.next {

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use super::driver::Input;
 use super::{Context, Event};
 use crate::caller::Caller;
+use crate::search::Search;
 use crate::wire::{Reply, Request};
 
 /// Work for the thread. The intake's window bounds how much can wait.
@@ -108,8 +109,9 @@ impl Worker {
 /// Moves the forest to the first checkpoint, of `oldest` or later, that a source gives and that verifies.
 pub(super) async fn jump(context: Context, jobs: mpsc::Sender<Job>, oldest: Epoch) {
     let (mut caller, mut jumped) = (Caller::new(context.hello), None);
-    for source in context.work.sources() {
-        let checkpoint = match caller.call(&source, &Request::Checkpoint).await {
+    let mut search = Search::new(&context.work, Request::Checkpoint);
+    while let Some((source, reply)) = search.next(&mut caller).await {
+        let checkpoint = match reply {
             Ok(Reply::Data(bytes)) => Checkpoint::from_bytes(&bytes).map_err(ForestError::from),
             Ok(Reply::Lacking(_)) => continue,
             _ => {

@@ -42,7 +42,7 @@ pub(super) struct Source {
     announcements: VecDeque<Announcement>,
 }
 
-/// A source's word that it holds the epochs before `end`. The head has been checked.
+/// A source's word that it holds the epochs before `end`. Those epochs are known to be signed.
 #[derive(Clone, Copy)]
 pub(super) struct Announcement {
     pub end: Epoch,

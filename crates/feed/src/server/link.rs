@@ -21,6 +21,8 @@ use crate::wire::{self, Lack, Reply, Request, Standing, Time, invalid};
 const MAX_QUEUED_REQUESTS: usize = 16;
 /// Unanswered nonce roots of one link, which also bounds its queue of answers. More are dropped.
 const MAX_LINK_ROOTS: usize = 2 * wire::MAX_ROOTS;
+/// What opening a link counts as, in bytes of requests, since each is sent the relay list.
+const OPENING_BYTES: usize = 15 << 10;
 /// A link with nothing else to carry carries a ping this long after an epoch was due.
 const PING_AFTER: Duration = Duration::from_millis(50);
 
@@ -30,6 +32,7 @@ pub(super) async fn serve(
     mut reader: impl AsyncRead + Unpin,
     socket: OwnedWriteHalf,
 ) -> io::Result<()> {
+    pass.allowance.request(OPENING_BYTES).await;
     let listed = pass.allowance.name.is_some();
     if listed {
         pass.allowance.relinked.notify_waiters();

@@ -114,6 +114,7 @@ impl Server {
         });
         let maintained = shared.clone();
         history.handle().spawn(async move { maintained.roster.maintain().await });
+        history.handle().spawn(crate::scrub::run(shared.clone(), limits));
         Ok(Self { shared, live, history })
     }
 

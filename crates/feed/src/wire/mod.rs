@@ -251,6 +251,11 @@ impl Reply {
         })
     }
 
+    /// Whether a frame from [`read_frame`] is of that kind.
+    pub fn is_epoch(frame: &[u8]) -> bool {
+        frame.get(4) == Some(&EPOCH)
+    }
+
     /// Reads a frame from [`read_frame`], without copying its bulk.
     pub fn decode(frame: &Bytes) -> Result<Self, Malformed> {
         let reader = &mut Reader::new(frame);

@@ -1,12 +1,14 @@
 //! Checkpoints, filling in behind, and bad disks.
 
 use std::fs;
+use std::time::Duration;
 
+use tempfile::TempDir;
 use tickproof_core::Epoch;
 use tickproof_feed::Limits;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, Unavailable};
 
-use crate::rig::{Exchange, Fault, Market, Network, Proxy, Relay, eventually};
+use crate::rig::{Exchange, Fault, Market, Network, Proxy, Relay, eventually, listener};
 
 fn old_exchange(market: Market) -> Exchange {
     let exchange = Exchange::new(1, Limits::EXCHANGE, market, Vec::new());
@@ -110,6 +112,40 @@ fn a_peer_that_trickles_checkpoints_and_files_is_given_up() {
     eventually("it has asked the peer", || network.proxy(0).spoiled() > 0);
     front.set(Fault::None);
     comes_to_hold_everything(network.relay(1), &network.exchange);
+}
+
+#[test]
+fn an_upstream_that_trickles_as_a_last_resort_does_not_keep_a_relay_from_one_that_recovers() {
+    // The first epochs have expired, so only a checkpoint will do.
+    let retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, ..Retention::FOR_EVER };
+    let exchange = old_exchange(Market { retention, ..Market::SMALL });
+    let [slow, mended] =
+        [Fault::Trickle, Fault::Freeze].map(|fault| Proxy::new(&exchange.file.upstreams[0], fault));
+    let relay = Relay::of(&exchange, &[&slow.address, &mended.address]);
+    eventually("it has timed out, and is asked again", || slow.spoiled() > 1);
+    mended.set(Fault::None);
+    // That call may last a minute, which is longer than this waits.
+    relay.passes(&exchange, 1);
+}
+
+#[test]
+fn files_that_rot_unread_are_found_and_replaced() {
+    let exchange = old_exchange(Market::SMALL);
+    let relay = Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |config| {
+        config.limits.scrub_every = Duration::from_millis(100);
+    });
+    comes_to_hold_everything(&relay, &exchange);
+    let file = |kind, page| relay.dir().join(FileId { kind, page }.to_string());
+    let paths = [file(Kind::Page, 0), file(Kind::Trades, 3), file(Kind::Page, 5), file(Kind::Trades, 6)];
+    let good = paths.each_ref().map(|path| fs::read(path).unwrap());
+    let flipped = |bytes: &[u8], at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
+    fs::write(&paths[0], flipped(&good[0], 0)).unwrap();
+    fs::write(&paths[1], flipped(&good[1], good[1].len() - 1)).unwrap();
+    fs::write(&paths[2], &good[2][..good[2].len() / 2]).unwrap();
+    fs::remove_file(&paths[3]).unwrap();
+    for (path, good) in paths.iter().zip(good) {
+        eventually("the file is as it was", || fs::read(path).is_ok_and(|bytes| bytes == good));
+    }
 }
 
 #[test]

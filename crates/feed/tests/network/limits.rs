@@ -70,6 +70,16 @@ async fn strangers_that_take_all_they_can_leave_a_listed_relay_its_feed_and_its_
 }
 
 #[tokio::test]
+async fn opening_links_without_end_is_held_to_a_rate() {
+    let (exchange, started) = (Exchange::small(1), std::time::Instant::now());
+    for _ in 0..600 {
+        assert!(reply(&mut stranger(&exchange, true).await, Some).await.is_some());
+    }
+    // Strangers may open 250 a second, and a quarter of a second's at once.
+    assert!(started.elapsed() > Duration::from_secs(2));
+}
+
+#[tokio::test]
 async fn bad_requests_end_their_connection_and_nothing_else() {
     let exchange = Exchange::small(1);
     let (feed, node) = (exchange.file.feed, &exchange.file.upstreams[0]);

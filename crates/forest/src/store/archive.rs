@@ -22,6 +22,8 @@ pub const MAX_OPEN_FILES: usize = 256;
 /// Memory for what proofs have read of pages: over five minutes of a thousand symbols. Past it, all is
 /// forgotten, which costs a read for each node that is still in use.
 const MAX_LOADED_BYTES: usize = 384 << 20;
+/// How much of a file one [`Archive::scrub`] reads.
+pub const SCRUB_BYTES: usize = 256 << 10;
 const CHECKPOINT: &str = "checkpoint";
 
 /// How much history a node keeps.
@@ -134,6 +136,21 @@ impl Archive {
     pub fn export(&self, id: FileId) -> Result<Vec<u8>, Unavailable> {
         let blocks = self.blocks(id)?;
         self.checked(id, blocks.read(0..blocks.len()))
+    }
+
+    /// The files that it holds.
+    pub fn files(&self) -> Vec<FileId> {
+        self.shelf.lock().files.keys().copied().collect()
+    }
+
+    /// Reads the `piece`th [`SCRUB_BYTES`] of a file, and returns how many there were. After any damage that is 0,
+    /// and the file is [missing](Self::missing).
+    pub fn scrub(&self, id: FileId, piece: usize) -> usize {
+        let read = self.blocks(id).and_then(|blocks| {
+            let [start, end] = [piece, piece + 1].map(|piece| blocks.len().min(piece * SCRUB_BYTES));
+            self.checked(id, blocks.read_around(start..end, &mut Vec::new()).map(|_| end - start))
+        });
+        read.unwrap_or(0)
     }
 
     /// Reads and syncs the newest files from `page` on, which a crash may have left torn or unsynced. A node

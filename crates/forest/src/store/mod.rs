@@ -10,7 +10,7 @@ mod writer;
 
 use std::fmt;
 
-pub use archive::{Archive, MAX_OPEN_FILES, Retention};
+pub use archive::{Archive, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
 pub use disk::{Disk, Location};
 pub(crate) use page_file::{PageFile, PageHeader, PageRecord, Parts};
 use tickproof_core::Epoch;

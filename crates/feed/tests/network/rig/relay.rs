@@ -63,6 +63,10 @@ impl Relay {
         self.dir
     }
 
+    pub fn dir(&self) -> &std::path::Path {
+        self.dir.path()
+    }
+
     pub fn metric(&self, name: &str) -> f64 {
         super::metric(&self.registry, name)
     }
