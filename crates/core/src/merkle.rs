@@ -74,6 +74,11 @@ pub struct Tree {
 }
 
 impl Tree {
+    /// The leaves first, the root last.
+    pub fn levels(&self) -> &[Vec<Digest>] {
+        &self.levels
+    }
+
     /// Builds the tree over `leaves`.
     pub fn new(leaves: impl IntoIterator<Item = Digest>) -> Self {
         let mut tree = Self::default();
