@@ -74,11 +74,6 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// The leaves first, the root last.
-    pub fn levels(&self) -> &[Vec<Digest>] {
-        &self.levels
-    }
-
     /// Builds the tree over `leaves`.
     pub fn new(leaves: impl IntoIterator<Item = Digest>) -> Self {
         let mut tree = Self::default();

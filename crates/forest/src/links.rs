@@ -81,13 +81,6 @@ pub(crate) struct Strip {
 }
 
 impl Strip {
-    pub fn prefetch(&self) {
-        use crate::prefetch;
-        prefetch(&self.positions[..]);
-        prefetch(&self.links.links[..]);
-        prefetch(&self.links.roots[..]);
-    }
-
     /// With room for `segments` of `lanes` lanes.
     pub fn new(lanes: usize, segments: usize) -> Self {
         Self {

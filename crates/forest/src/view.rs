@@ -33,11 +33,6 @@ pub struct View {
 }
 
 impl View {
-    /// Starts to fetch what most live updates read.
-    pub fn prefetch(&self) {
-        self.state.prefetch();
-    }
-
     /// A view at the genesis, or at the page's end that `latest` signs.
     pub(crate) fn start(archive: Arc<Archive>, state: State, latest: Option<Arc<SignedEpoch>>) -> Self {
         let state = Arc::new(state);

@@ -83,14 +83,6 @@ impl State {
         state
     }
 
-    pub fn prefetch(&self) {
-        use crate::prefetch;
-        self.directory.levels().iter().for_each(|level| prefetch(&level[..]));
-        prefetch(&self.lanes[..]);
-        prefetch(&self.labels[..]);
-        self.strips.last().inspect(|strip| strip.prefetch());
-    }
-
     /// A lane's encoded label.
     #[inline]
     pub fn label(&self, lane: &Lane) -> &[u8] {

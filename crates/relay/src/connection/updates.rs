@@ -29,7 +29,9 @@ impl Connection {
     /// Reads what a turn will read. Done for many in a row, the cache misses overlap.
     #[inline]
     pub fn warm(&self) {
-        self.queries.first().inspect(|query| tickproof_forest::prefetch(*query));
+        if let Some(query) = self.queries.first() {
+            std::hint::black_box((query.warm(), self.route.is_some(), self.link.is_blocked(), self.entered));
+        }
     }
 
     /// Sends what is due, and arranges the next visit.

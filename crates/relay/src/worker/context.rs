@@ -102,7 +102,6 @@ impl<'a> Context<'a> {
         let number = |old: &Newest| old.delegation_number + u32::from(old.delegation != delegation);
         let delegation_number = self.newest.as_ref().map_or(1, number);
         self.wheel.turn(view.end(), &mut self.due);
-        view.prefetch();
         self.pacer.begin_epoch(self.due.len());
         self.newest = Some(Newest { view, head, delegation, delegation_number });
     }

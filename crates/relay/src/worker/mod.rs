@@ -138,9 +138,10 @@ impl<'a> Worker<'a> {
             && self.cx.now - start < MAX_BURST_TIME
             && let Some((slot, continuing)) = self.cx.due.pop_front()
         {
-            let ahead = |places: usize| self.connections.get(self.cx.due.get(places)?.0 as usize);
-            ahead(3).map(tickproof_forest::prefetch);
-            ahead(1).map(Connection::warm);
+            if sent % WARM_AHEAD == 0 {
+                let next = self.cx.due.iter().take(WARM_AHEAD);
+                next.filter_map(|(slot, _)| self.connections.get(*slot as usize)).for_each(Connection::warm);
+            }
             self.visit(slot, |connection, cx| connection.take_turn(continuing, cx));
             sent += 1;
             if sent % DATAGRAM_BATCH == 0 {
