@@ -20,8 +20,9 @@ pub struct Checkpoint {
 impl Checkpoint {
     pub(crate) fn new(state: &State, latest: Arc<SignedEpoch>) -> Self {
         let mut trees = state.tables.peaks.to_bytes();
-        for (lane, peaks) in state.lanes.iter().zip(state.peaks.iter()) {
-            trees.put_blob(state.label(lane));
+        for id in 0..state.lanes() as u32 {
+            let peaks = state.peaks(id);
+            trees.put_blob(state.lane(id).1);
             trees.put_varint(peaks.len() as u64);
             for span in peaks.iter().map(Peak::span) {
                 trees.put_blob(span.label);
@@ -47,7 +48,7 @@ impl Checkpoint {
         let mut state = State::with_lanes(lanes);
         (state.end, state.page) = (end, self.latest.details.page);
         state.tables.peaks = table_peaks;
-        state.tables.newest = state.totals[1..].into();
+        state.tables.newest = state.table();
         // Encoding the state again rules out other bytes that happen to lead to the same roots.
         let genuine = end.is_multiple_of(PAGE_EPOCHS)
             && state.directory.root() == head.directory

@@ -1,6 +1,6 @@
 //! The links and bars of a page's chains, laid out so that most proofs touch little memory and no body.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use tickproof_core::proof::bars::put_bar;
 use tickproof_core::proof::node::{EpochLabel, Node};
@@ -10,6 +10,7 @@ use tickproof_core::{Digest, Tag};
 
 use crate::body::Place;
 use crate::span::split;
+use crate::state::BLOCK_LANES;
 
 /// The digest of no trades.
 pub(crate) static EMPTY: LazyLock<Digest> = LazyLock::new(|| Node::EMPTY.digest(&[]));
@@ -68,51 +69,70 @@ impl Links {
     }
 }
 
-/// One epoch's links and bars.
-#[derive(Debug, Default)]
+/// One epoch's links and bars in one block of lanes.
+#[derive(Debug)]
 pub(crate) struct Strip {
     /// For each lane with a segment, which link and bar are its own.
-    positions: Vec<u32>,
+    positions: [u8; BLOCK_LANES],
     pub links: Links,
     /// Each as the digest of the chain before it, and then its label.
     bars: Vec<u8>,
-    /// Where each bar starts, and then where the last one ends.
-    bar_edges: Vec<u32>,
+    /// Where each bar is.
+    bar_places: Vec<Place>,
 }
 
 impl Strip {
-    /// With room for `segments` of `lanes` lanes.
-    pub fn new(lanes: usize, segments: usize) -> Self {
+    /// With room for `segments`.
+    pub fn new(segments: usize) -> Self {
         Self {
-            positions: vec![0; if segments == 0 { 0 } else { lanes }],
+            positions: [0; BLOCK_LANES],
             links: Links::with_capacity(segments),
-            bars: Vec::with_capacity(60 * segments),
-            bar_edges: vec![0],
+            bars: Vec::with_capacity(64 * segments),
+            bar_places: Vec::with_capacity(segments),
         }
     }
 
     /// Adds lane `id`'s bar to the chain whose digest is `older`, and returns the chain's new digest. The
     /// caller adds the lane's link too.
     pub fn push_bar(&mut self, id: u32, older: Digest, epoch: u64, scale: Scale, stats: &Stats) -> Digest {
-        self.positions[id as usize] = self.bar_edges.len() as u32 - 1;
-        self.bars.extend_from_slice(&older.0);
+        self.positions[id as usize % BLOCK_LANES] = self.bar_places.len() as u8;
         let start = self.bars.len();
+        self.bars.extend_from_slice(&older.0);
         put_bar(epoch, scale, stats, &mut self.bars);
-        self.bar_edges.push(self.bars.len() as u32);
-        Node { tag: Tag::Bar, label: &self.bars[start..] }.digest(&[older])
+        self.bar_places.push(Place { offset: start as u32, len: (self.bars.len() - start) as u32 });
+        Node { tag: Tag::Bar, label: &self.bars[start + size_of::<Digest>()..] }.digest(&[older])
+    }
+}
+
+/// One epoch's strip of each block. Ask only for lanes that have a segment in it.
+#[derive(Clone, Debug)]
+pub(crate) struct Strips(Arc<[Strip]>);
+
+impl From<Vec<Strip>> for Strips {
+    fn from(strips: Vec<Strip>) -> Self {
+        Self(strips.into())
+    }
+}
+
+impl Strips {
+    #[inline]
+    fn find(&self, id: u32) -> (&Strip, usize) {
+        let strip = &self.0[id as usize / BLOCK_LANES];
+        (strip, strip.positions[id as usize % BLOCK_LANES].into())
     }
 
+    /// Lane `id`'s link and its closed root.
     #[inline]
     pub fn link(&self, id: u32) -> (&Link, &[u8]) {
-        self.links.get(self.positions[id as usize] as usize)
+        let (strip, position) = self.find(id);
+        strip.links.get(position)
     }
 
     /// The digest of the chain before lane `id`'s bar, and that bar's label.
     #[inline]
     pub fn bar(&self, id: u32) -> (&[u8], &[u8]) {
-        let position = self.positions[id as usize] as usize;
-        self.bars[self.bar_edges[position] as usize..self.bar_edges[position + 1] as usize]
-            .split_at(size_of::<Digest>())
+        let (strip, position) = self.find(id);
+        strip.bars[strip.bar_places[position].range()].split_at(size_of::<Digest>())
     }
 }
 

@@ -116,7 +116,7 @@ impl View {
         let body_digest = body.digest();
         let (state, finished) = self.state.next(body, body_digest)?;
         let details = Details {
-            trade_count: state.totals[0].sums.count,
+            trade_count: state.trade_count(),
             previous: self
                 .latest
                 .as_ref()
@@ -126,7 +126,7 @@ impl View {
             tables: state.tables.root(),
             nonces: Tree::new(nonces.iter().copied()).root(),
         };
-        let (lanes, directory) = (state.lanes.len() as u32, state.directory.root());
+        let (lanes, directory) = (state.lanes() as u32, state.directory.root());
         Ok((
             state,
             finished,

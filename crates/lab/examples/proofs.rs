@@ -19,6 +19,10 @@ use tickproof_forest::{Batch, Body, Forest, Prover, Retention, Stream};
 use tickproof_lab::market::{Market, Random};
 use tickproof_lab::workload::{Template, Workload};
 
+/// The program's own, since a page's end is much allocation.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The first update; those whose window starts before the subscriber joined; and the rest.
 const KINDS: [&str; 3] = ["first", "early", "later"];
 

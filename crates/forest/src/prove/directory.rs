@@ -25,7 +25,7 @@ pub(super) struct Lanes {
 
 impl Lanes {
     pub fn resolve(&mut self, state: &State, plan: &Plan) {
-        let Some(symbols) = plan.symbols.as_ref().filter(|_| self.resolved_at != state.lanes.len()) else {
+        let Some(symbols) = plan.symbols.as_ref().filter(|_| self.resolved_at != state.lanes()) else {
             return;
         };
         let sorted = &state.names.sorted;
@@ -38,7 +38,7 @@ impl Lanes {
         // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
         opened.dedup_by_key(|(id, _)| *id);
         opened.sort_unstable();
-        *self = Self { resolved_at: state.lanes.len(), opened: opened.into(), present };
+        *self = Self { resolved_at: state.lanes(), opened: opened.into(), present };
     }
 
     /// The first lane that the query names, as far as that is known.
@@ -50,13 +50,13 @@ impl Lanes {
         match scope {
             Scope::Named(_) => self.opened.len(),
             Scope::Market => 1,
-            Scope::Every => state.lanes.len() - 1,
+            Scope::Every => state.lanes() - 1,
         }
     }
 
     /// Proves the walk's lanes under the directory, with their trees if `trees` says so.
     pub fn open(&self, walk: &mut Walk<'_>, trees: bool) -> Result<(), Unavailable> {
-        let lanes = walk.view.state.lanes.len() as u32;
+        let lanes = walk.view.state.lanes() as u32;
         let height = merkle::height(lanes);
         match walk.pass.scope {
             Scope::Market => subtree(walk, height, 0, &[(0, true)], trees),
@@ -96,15 +96,15 @@ fn subtree(
     match (opened, height.checked_sub(1)) {
         ([], _) => state.directory.node(height, (start >> height) as usize).encode(walk.out),
         ([(id, wanted), ..], None) => {
-            let lane = &state.lanes[*id as usize];
-            walk.out.put_blob(state.label(lane));
+            let (lane, label) = state.lane(*id);
+            walk.out.put_blob(label);
             if *wanted && trees { walk.lane(*id)? } else { lane.root.encode(walk.out) }
         }
         (_, Some(height)) => {
             let middle = start + (1 << height);
             let (left, right) = opened.split_at(opened.partition_point(|(id, _)| *id < middle));
             subtree(walk, height, start, left, trees)?;
-            if (middle as usize) < state.lanes.len() {
+            if (middle as usize) < state.lanes() {
                 subtree(walk, height, middle, right, trees)?;
             }
         }

@@ -85,8 +85,7 @@ impl Prover {
         let (schedule, from, end) = (*schedule, *from, view.state.end);
         lanes.resolve(&view.state, plan);
         let count = lanes.count(&view.state, plan.scope(from < schedule.first)).max(1);
-        let results =
-            (MAX_LANE_RESULTS / count as u64).clamp(1, plan.max_results(view.state.lanes.len() as u32));
+        let results = (MAX_LANE_RESULTS / count as u64).clamp(1, plan.max_results(view.state.lanes() as u32));
         let to =
             limit.min(schedule.last_end(from).map_or(schedule.first, |last| last + results * schedule.step));
 

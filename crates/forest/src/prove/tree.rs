@@ -1,7 +1,6 @@
 //! Walks a lane's tree over time. Each function writes what the verifier's walk reads at the same node.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::proof::node::{EpochLabel, Node};
@@ -10,7 +9,7 @@ use tickproof_core::query::Overlap;
 use tickproof_core::{Digest, Tag};
 
 use super::segment::{Source, read_links};
-use crate::links::{EMPTY, Link, Links, Strip};
+use crate::links::{EMPTY, Link, Links, Strips};
 use crate::span::{Peak, Span, last_page};
 use crate::store::PageFile;
 use crate::{GENUINE, Unavailable, View};
@@ -33,7 +32,7 @@ pub(super) struct Walk<'a> {
 #[derive(Clone, Copy)]
 enum Stored<'a> {
     /// By epoch, for the newest pages.
-    Strips(&'a [Arc<Strip>]),
+    Strips(&'a [Strips]),
     /// The lane's own, in order.
     Links(&'a Links),
 }
@@ -54,7 +53,7 @@ impl<'a> Walk<'a> {
     /// Proves the tree of lane `id`.
     pub fn lane(&mut self, id: u32) -> Walked {
         let state = &*self.view.state;
-        let (lane, epochs) = (&state.lanes[id as usize], 0..state.end);
+        let (lane, epochs) = (state.lane(id).0, 0..state.end);
         (self.id, self.lane_start) = (id, self.out.len());
         if lane.mask == 0 {
             return self.finished_pages(&lane.spine, epochs);
@@ -108,7 +107,7 @@ impl<'a> Walk<'a> {
     /// Proves all the lane's finished pages, whose digest is `spine`.
     fn finished_pages(&mut self, spine: &Digest, epochs: Range<u64>) -> Walked {
         if !self.closes(&epochs, spine) {
-            match &*self.view.state.peaks[self.id as usize] {
+            match self.view.state.peaks(self.id) {
                 [] => Node::EMPTY.put(self.out),
                 peaks => self.spine(peaks, epochs)?,
             }

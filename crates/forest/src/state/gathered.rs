@@ -58,16 +58,16 @@ impl From<Vec<Gathered>> for Handover {
 impl State {
     /// By lane. It is worked out again if an earlier successor, even a failed one, has taken it.
     pub(super) fn take_gathered(&self) -> Vec<Gathered> {
-        let gather = |id: usize| {
+        let gather = |id: u32| {
             let mut gathered = Gathered::default();
-            for offset in offsets(self.lanes[id].mask) {
-                let (link, root) = self.strips[offset].link(id as u32);
+            for offset in offsets(self.lane(id).0.mask) {
+                let (link, root) = self.strips[offset].link(id);
                 let summary = summarise(root).expect(GENUINE);
                 gathered.add(offset as u8, &summary, &summary.total(), link.place);
             }
             gathered
         };
         let handed = self.gathered.0.lock().take();
-        handed.unwrap_or_else(|| (0..self.lanes.len()).map(gather).collect())
+        handed.unwrap_or_else(|| (0..self.lanes() as u32).map(gather).collect())
     }
 }

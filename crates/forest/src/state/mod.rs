@@ -1,39 +1,29 @@
 //! The trees as of one epoch, and the step from one epoch to the next.
-//!
-//! Everything is in flat lists by lane, so that proofs made in the order of lanes read memory in order.
 
+mod block;
+mod crew;
 mod gathered;
-mod seal;
 
 use std::sync::Arc;
 
-use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::Tree;
-use tickproof_core::proof::node::{LaneLabel, Node, PAGE_EPOCHS, Totals};
-use tickproof_core::{Digest, MAX_SYMBOLS, Tag};
+use tickproof_core::proof::node::{PAGE_EPOCHS, Totals};
+use tickproof_core::{Digest, MAX_SYMBOLS};
 
+pub(crate) use self::block::BLOCK_LANES;
+use self::block::{Block, Lane, Made, Step};
+use self::crew::Crew;
 use self::gathered::{Gathered, Handover};
-use crate::body::{Place, Segment, summarise};
-use crate::links::{EMPTY, Strip, chain_base};
+use crate::body::Segment;
+use crate::links::Strips;
 use crate::names::Names;
 use crate::span::Peak;
-use crate::store::PageFile;
+use crate::store::{PageFile, PageHeader, Part};
 use crate::tables::Tables;
 use crate::{Body, ForestError};
 
-/// The top of one symbol's tree over time, or the market's.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Lane {
-    /// Where its encoded [`LaneLabel`] is in the state's labels.
-    label: Place,
-    /// A bit for each epoch of the open page in which it has a segment.
-    pub mask: u32,
-    pub root: Digest,
-    /// The digest over its finished pages.
-    pub spine: Digest,
-    /// The digests of the open page's chains of bars and of links, if it has a segment there.
-    pub chains: [Digest; 2],
-}
+/// The segments in an epoch that are worth sharing among threads: about 3 ms of work.
+const MANY_SEGMENTS: usize = 1500;
 
 /// Immutable once shared.
 #[derive(Clone, Debug, Default)]
@@ -41,14 +31,10 @@ pub(crate) struct State {
     /// The next epoch.
     pub end: u64,
     pub names: Arc<Names>,
-    pub lanes: Vec<Lane>,
-    labels: Arc<Vec<u8>>,
-    pub totals: Vec<Totals>,
-    /// Each lane's, oldest first.
-    pub peaks: Arc<Vec<Arc<[Peak]>>>,
+    blocks: Vec<Arc<Block>>,
     gathered: Handover,
     /// One for each epoch of the open page.
-    pub strips: Vec<Arc<Strip>>,
+    pub strips: Vec<Strips>,
     /// The digests of the open page's bodies.
     bodies: Vec<Digest>,
     pub directory: Tree,
@@ -60,7 +46,7 @@ pub(crate) struct State {
 /// What finishing a page makes.
 pub(crate) struct Finished {
     pub file: Arc<PageFile>,
-    pub strips: Vec<Arc<Strip>>,
+    pub strips: Vec<Strips>,
 }
 
 impl State {
@@ -71,22 +57,48 @@ impl State {
 
     /// A state at a page's end with these lanes. The caller sets its end, its page and its tables.
     pub fn with_lanes<'a>(lanes: impl IntoIterator<Item = (&'a str, Totals, Vec<Peak>)>) -> Self {
-        let mut state = Self::default();
+        let (mut state, mut leaves) = (Self::default(), Vec::new());
         for (name, totals, peaks) in lanes {
-            let id = state.add_lane(name) as usize;
-            state.totals[id] = totals;
-            state.set_peaks(id, peaks.into());
+            state.add_lane(name, totals, peaks.into());
         }
-        let mut changed = vec![true; state.lanes.len()];
+        let mut changed = vec![true; state.lanes()];
         Arc::make_mut(&mut state.names).relink(&mut changed);
-        state.rehash(&changed);
+        for (first, block) in (0..).step_by(BLOCK_LANES).zip(&mut state.blocks) {
+            Arc::make_mut(block).relabel(&state.names, first, &changed[first..], &mut leaves);
+        }
+        state.directory.update(leaves);
         state
     }
 
-    /// A lane's encoded label.
+    /// How many lanes there are.
     #[inline]
-    pub fn label(&self, lane: &Lane) -> &[u8] {
-        &self.labels[lane.label.range()]
+    pub fn lanes(&self) -> usize {
+        self.names.lanes.len()
+    }
+
+    /// A lane and its encoded label.
+    #[inline]
+    pub fn lane(&self, id: u32) -> (&Lane, &[u8]) {
+        let block = &self.blocks[id as usize / BLOCK_LANES];
+        let lane = &block.lanes[id as usize % BLOCK_LANES];
+        (lane, block.label(lane))
+    }
+
+    /// A lane's peaks, oldest first.
+    #[inline]
+    pub fn peaks(&self, id: u32) -> &[Peak] {
+        &self.blocks[id as usize / BLOCK_LANES].peaks[id as usize % BLOCK_LANES]
+    }
+
+    /// Trades since the genesis.
+    pub fn trade_count(&self) -> u64 {
+        self.blocks[0].totals[0].sums.count
+    }
+
+    /// Every symbol's running totals.
+    pub fn table(&self) -> Arc<[Totals]> {
+        let totals = |id: usize| self.blocks[id / BLOCK_LANES].totals[id % BLOCK_LANES];
+        (1..self.lanes()).map(totals).collect()
     }
 
     /// The first epoch of the open page.
@@ -96,10 +108,63 @@ impl State {
 
     /// The state after one more epoch, and the page that this finishes, if any.
     pub fn next(&self, body: &Body, body_digest: Digest) -> Result<(Self, Option<Finished>), ForestError> {
-        let (mut next, segments) = (self.clone(), body.rebuild()?);
+        let (mut next, segments) = (Self { end: self.end + 1, ..self.clone() }, body.rebuild()?);
+        let segments = next.by_lane(&segments)?;
+        let mut changed = vec![false; self.lanes()];
+        if next.lanes() > self.lanes() {
+            changed.resize(next.lanes(), true);
+            Arc::make_mut(&mut next.names).relink(&mut changed);
+        }
+        let mut gathered = self.take_gathered();
+        gathered.resize_with(next.lanes(), Gathered::default);
+
+        let ends_page = next.end.is_multiple_of(PAGE_EPOCHS);
+        let crew = Crew::new(segments.len() >= MANY_SEGMENTS || (ends_page && next.blocks.len() > 1));
+        let (mut steps, mut rest) = (Vec::new(), segments.as_slice());
+        let lists =
+            next.blocks.iter_mut().zip(gathered.chunks_mut(BLOCK_LANES)).zip(changed.chunks_mut(BLOCK_LANES));
+        for (first, ((block, gathered), changed)) in (0..).step_by(BLOCK_LANES).zip(lists) {
+            let segments;
+            (segments, rest) =
+                rest.split_at(rest.partition_point(|(id, _)| (*id as usize) < first + BLOCK_LANES));
+            steps.push(Step {
+                epoch: self.end,
+                names: &next.names,
+                first,
+                block,
+                gathered,
+                changed,
+                segments,
+            });
+        }
+        let (mut strips, mut leaves, mut parts) = (Vec::new(), Vec::new(), Vec::new());
+        for made in crew.map(steps, Step::run) {
+            let Made { strip, leaves: changed, records } = made?;
+            strips.push(strip);
+            leaves.extend(changed);
+            parts.extend(records);
+        }
+        next.gathered = gathered.into();
+        next.strips.push(strips.into());
+        next.bodies.push(body_digest);
+
+        let mut directory = std::mem::take(&mut next.directory);
+        let finish = || {
+            next.tables.append(next.end, &next.names.chain, next.table());
+            ends_page.then(|| next.finish_page(parts))
+        };
+        let (finished, ()) = crew.join(finish, || directory.update(leaves));
+        Ok((Self { directory, ..next }, finished))
+    }
+
+    /// Puts the segments in the order of their lanes, which it adds for new symbols.
+    fn by_lane<'a>(
+        &mut self,
+        segments: &'a [Segment<'a>],
+    ) -> Result<Vec<(u32, &'a Segment<'a>)>, ForestError> {
         let (mut by_lane, mut new) = (Vec::with_capacity(segments.len()), Vec::new());
-        for segment in &segments {
-            match next.names.ids.get(segment.name) {
+        for segment in segments {
+            match self.names.ids.get(segment.name) {
                 Some(id) => by_lane.push((*id, segment)),
                 None => new.push(segment),
             }
@@ -107,99 +172,36 @@ impl State {
         // Busy symbols are asked for together, and neighbours share their paths through the directory.
         new.sort_by_key(|segment| std::cmp::Reverse(segment.place.len));
         for segment in new {
-            let known = next.names.ids.get(segment.name).copied();
-            by_lane.push((known.unwrap_or_else(|| next.add_lane(segment.name)), segment));
+            let known = self.names.ids.get(segment.name).copied();
+            by_lane.push((
+                known.unwrap_or_else(|| self.add_lane(segment.name, Totals::ZERO, Arc::default())),
+                segment,
+            ));
         }
         by_lane.sort_unstable_by_key(|(id, _)| *id);
-        if next.lanes.len() > MAX_SYMBOLS + 1 {
-            return Err(ForestError::OverLimit("too many symbols"));
-        }
-        let mut changed = vec![false; self.lanes.len()];
-        if next.lanes.len() > self.lanes.len() {
-            changed.resize(next.lanes.len(), true);
-            Arc::make_mut(&mut next.names).relink(&mut changed);
-        }
-        let mut gathered = self.take_gathered();
-        gathered.resize_with(next.lanes.len(), Gathered::default);
-        next.append(&by_lane, &mut gathered, &mut changed)?;
-        next.bodies.push(body_digest);
-        next.tables.append(next.end, &next.names.chain, next.totals[1..].into());
-        let finished = if next.end.is_multiple_of(PAGE_EPOCHS) {
-            Some(next.seal(&mut gathered, &mut changed))
+        if self.lanes() > MAX_SYMBOLS + 1 {
+            Err(ForestError::OverLimit("too many symbols"))
         } else {
-            next.rehash(&changed);
-            None
-        };
-        next.gathered = gathered.into();
-        Ok((next, finished))
-    }
-
-    fn add_lane(&mut self, name: &str) -> u32 {
-        self.lanes.push(Lane {
-            label: Place::default(),
-            mask: 0,
-            root: *EMPTY,
-            spine: *EMPTY,
-            chains: Default::default(),
-        });
-        self.totals.push(Totals::ZERO);
-        Arc::make_mut(&mut self.peaks).push(Arc::default());
-        Arc::make_mut(&mut self.names).add(name)
-    }
-
-    fn set_peaks(&mut self, id: usize, peaks: Arc<[Peak]>) {
-        self.lanes[id].spine = peaks.last().map_or(*EMPTY, |peak| peak.spine);
-        Arc::make_mut(&mut self.peaks)[id] = peaks;
-    }
-
-    /// Adds an epoch's segments to the open page.
-    fn append(
-        &mut self,
-        segments: &[(u32, &Segment<'_>)],
-        gathered: &mut [Gathered],
-        changed: &mut [bool],
-    ) -> Result<(), Malformed> {
-        let offset = (self.end % PAGE_EPOCHS) as u8;
-        let (page_start, mut strip) = (self.page_start(), Strip::new(self.lanes.len(), segments.len()));
-        for (id, segment) in segments {
-            let (id, summary) = (*id as usize, summarise(segment.root)?);
-            let (lane, totals, stats) = (&mut self.lanes[id], &mut self.totals[id], summary.total());
-            if lane.mask >> offset & 1 == 1 {
-                return Err(Malformed("a symbol has two segments in one epoch"));
-            }
-            *totals =
-                Totals { sums: totals.sums.plus(&stats.sums), scale: totals.scale.common(summary.scale) };
-            let [bars, links] =
-                if lane.mask == 0 { [chain_base(page_start, lane.spine); 2] } else { lane.chains };
-            lane.chains = [
-                strip.push_bar(id as u32, bars, self.end, summary.scale, &stats),
-                strip.links.push(links, self.end, segment.digest, segment.place, segment.root, &stats),
-            ];
-            lane.mask |= 1 << offset;
-            gathered[id].add(offset, &summary, &stats, segment.place);
-            changed[id] = true;
+            Ok(by_lane)
         }
-        self.strips.push(Arc::new(strip));
-        self.end += 1;
-        Ok(())
     }
 
-    /// Brings the labels, the roots and the directory up to date.
-    fn rehash(&mut self, changed: &[bool]) {
-        let (mut labels, mut leaves) = (Vec::with_capacity(self.labels.len() + 256), Vec::new());
-        for (id, lane) in self.lanes.iter_mut().enumerate() {
-            let start = labels.len();
-            if changed[id] {
-                lane.root = if lane.mask == 0 { lane.spine } else { Node::PAGE.digest(&lane.chains) };
-                let (name, next) = &self.names.lanes[id];
-                LaneLabel { name, next, totals: self.totals[id] }.put(&mut labels);
-                leaves.push((id, Node { tag: Tag::Lane, label: &labels[start..] }.digest(&[lane.root])));
-            } else {
-                labels.extend_from_slice(&self.labels[lane.label.range()]);
-            }
-            lane.label = Place { offset: start as u32, len: (labels.len() - start) as u32 };
-        }
-        self.labels = Arc::new(labels);
-        self.directory.update(leaves);
+    fn add_lane(&mut self, name: &str, totals: Totals, peaks: Arc<[Peak]>) -> u32 {
+        let id = Arc::make_mut(&mut self.names).add(name);
+        self.blocks.resize_with(self.lanes().div_ceil(BLOCK_LANES), Arc::default);
+        Arc::make_mut(&mut self.blocks[id as usize / BLOCK_LANES]).add_lane(totals, peaks);
+        id
+    }
+
+    /// Makes the file of the page that has just ended, from each block's records.
+    fn finish_page(&mut self, mut parts: Vec<Part>) -> Finished {
+        let page = self.end / PAGE_EPOCHS - 1;
+        parts.insert(0, Part::rows(&self.tables.rows));
+        let (peaks, tables) = (self.tables.peaks.clone(), self.tables.digests.clone());
+        let (bodies, finished) = (std::mem::take(&mut self.bodies), self.tables.seal(page));
+        let file;
+        (file, self.page) =
+            PageFile::build(PageHeader { page, previous: self.page, bodies, tables, peaks, finished }, parts);
+        Finished { file: Arc::new(file), strips: std::mem::take(&mut self.strips) }
     }
 }

@@ -12,7 +12,7 @@ use std::fmt;
 
 pub use archive::{Archive, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
 pub use disk::{Disk, Location};
-pub(crate) use page_file::{PageFile, PageHeader, PageRecord, Parts};
+pub(crate) use page_file::{PageFile, PageHeader, PageRecord, Part};
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 pub(crate) use trades_file::TradesFile;

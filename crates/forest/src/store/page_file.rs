@@ -5,15 +5,17 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::merkle::Tree;
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Digest, Tag};
+use tickproof_core::{Digest, MAX_SYMBOLS, Tag};
 
 use super::blocks::Blocks;
 use super::{Archive, FileId, Kind, damaged};
 use crate::body::Place;
 use crate::links::Links;
 use crate::span::{Peak, Span};
+use crate::state::BLOCK_LANES;
 use crate::{GENUINE, Unavailable};
 
 /// One row for the table at the page's start, and one for each epoch.
@@ -34,17 +36,24 @@ pub(crate) struct PageHeader {
     pub finished: Vec<Digest>,
 }
 
-/// A run of a page's rows or records.
-#[derive(Default)]
-pub(crate) struct Parts {
+/// A page's rows, or the records of one block of lanes. Each is hashed by the thread that made it.
+#[derive(Debug, Default)]
+pub(crate) struct Part {
     bytes: Vec<u8>,
     lengths: Vec<u32>,
+    digest: Digest,
 }
 
-impl Parts {
+impl Part {
     /// The rows of tables, which come first.
     pub fn rows(rows: &[Arc<[u8]>]) -> Self {
-        Self { bytes: rows.concat(), lengths: rows.iter().map(|row| row.len() as u32).collect() }
+        let lengths = rows.iter().map(|row| row.len() as u32).collect();
+        Self { bytes: rows.concat(), lengths, ..Self::default() }.hashed()
+    }
+
+    /// Call this after the last record.
+    pub fn hashed(self) -> Self {
+        Self { digest: Digest::of(Tag::PageFile, &self.bytes), ..self }
     }
 
     /// Adds the empty record of a lane that has no trades in the page.
@@ -88,7 +97,8 @@ pub(crate) struct PageFile {
 
 #[derive(Debug)]
 enum Contents {
-    Memory(Vec<u8>),
+    /// All before the rows, then the rows, then each block's records.
+    Memory(Vec<Vec<u8>>),
     /// What has been read so far, by lane.
     Disk(Vec<Loaded>),
 }
@@ -101,31 +111,41 @@ struct Loaded {
 
 impl PageFile {
     /// The file and its digest.
-    pub fn build(header: PageHeader, parts: &[Parts]) -> (Self, Digest) {
-        let size: usize = parts.iter().map(|part| part.bytes.len() + 3 * part.lengths.len()).sum();
-        let (mut bytes, mut ends) = (Vec::with_capacity(size + 4096), Vec::new());
-        bytes.extend([0; 4]);
-        header.encode(&mut bytes);
+    pub fn build(header: PageHeader, parts: Vec<Part>) -> (Self, Digest) {
+        let (mut front, mut ends) = (vec![0; 4], Vec::new());
+        header.encode(&mut front);
         for &length in parts.iter().flat_map(|part| &part.lengths) {
-            bytes.put_varint(length.into());
+            front.put_varint(length.into());
             ends.push(length + ends.last().unwrap_or(&0));
         }
-        let base = bytes.len();
-        bytes[..4].copy_from_slice(&(base as u32 - 4).to_le_bytes());
-        parts.iter().for_each(|part| bytes.extend_from_slice(&part.bytes));
-        let digest = Digest::of(Tag::PageFile, &bytes);
-        (Self { header, base, ends, contents: Contents::Memory(bytes) }, digest)
+        let base = front.len();
+        front[..4].copy_from_slice(&(base as u32 - 4).to_le_bytes());
+        let digests =
+            [Digest::of(Tag::PageFile, &front)].into_iter().chain(parts.iter().map(|part| part.digest));
+        let digest = Tree::new(digests).root();
+        let contents =
+            Contents::Memory([front].into_iter().chain(parts.into_iter().map(|part| part.bytes)).collect());
+        (Self { header, base, ends, contents }, digest)
+    }
+
+    /// The digest that [`Self::build`] gave, from a file's untrusted contents.
+    pub(super) fn digest(bytes: &[u8]) -> Result<Digest, Malformed> {
+        let reader = &mut Reader::new(bytes);
+        let header_len = u32::from_le_bytes(reader.array()?) as usize;
+        let (_, ends) = read_header(reader.take(header_len)?)?;
+        let (mut parts, mut start) = (vec![&bytes[..4 + header_len]], 0);
+        let (rows, records) = ends.split_at_checked(TABLE_ROWS).ok_or(Malformed("too few rows"))?;
+        for ends in [rows].into_iter().chain(records.chunks(BLOCK_LANES)) {
+            let end = ends[ends.len() - 1];
+            parts.push(reader.take((end - std::mem::replace(&mut start, end)) as usize)?);
+        }
+        reader.finish().map(|()| Tree::new(parts.iter().map(|part| Digest::of(Tag::PageFile, part))).root())
     }
 
     pub(super) fn open(blocks: &Blocks) -> io::Result<Self> {
         let base =
             4 + u32::from_le_bytes(Reader::new(&blocks.read(0..4)?).array().map_err(damaged)?) as usize;
-        let (bytes, mut ends) = (blocks.read(4..base)?, Vec::new());
-        let reader = &mut Reader::new(&bytes);
-        let header = PageHeader::decode(reader).map_err(damaged)?;
-        while !reader.is_empty() {
-            ends.push(reader.varint32().map_err(damaged)?.wrapping_add(ends.last().copied().unwrap_or(0)));
-        }
+        let (header, ends) = read_header(&blocks.read(4..base)?).map_err(damaged)?;
         let lanes = (TABLE_ROWS..ends.len()).map(|_| Loaded::default()).collect();
         Ok(Self { header, base, ends, contents: Contents::Disk(lanes) })
     }
@@ -136,23 +156,28 @@ impl PageFile {
     }
 
     /// The whole file, for a page that has just been finished.
-    pub(super) fn bytes(&self) -> Option<&[u8]> {
-        if let Contents::Memory(bytes) = &self.contents { Some(bytes) } else { None }
+    pub(super) fn bytes(&self) -> Option<Vec<u8>> {
+        if let Contents::Memory(parts) = &self.contents { Some(parts.concat()) } else { None }
     }
 
     /// Row 0 makes the table at the page's start from nothing. Each later row adds an epoch.
     pub fn table_row(&self, archive: &Archive, row: usize) -> Result<Vec<u8>, Unavailable> {
-        self.bytes().map_or_else(|| self.read(archive, row), |bytes| Ok(bytes[self.range(row)].to_vec()))
+        match &self.contents {
+            Contents::Memory(parts) => Ok(parts[1][self.range(row, 0)].to_vec()),
+            Contents::Disk(_) => self.read(archive, row),
+        }
     }
 
     /// The nodes of lane `id` that end with this page. It must have trades in it.
     #[inline]
     pub fn record(&self, archive: &Archive, id: u32) -> Result<Record<'_>, Unavailable> {
-        let part = TABLE_ROWS + id as usize;
+        let entry = TABLE_ROWS + id as usize;
         Ok(Record(match &self.contents {
-            Contents::Memory(bytes) => &bytes[self.range(part)],
+            Contents::Memory(parts) => {
+                &parts[2 + id as usize / BLOCK_LANES][self.range(entry, entry - id as usize % BLOCK_LANES)]
+            }
             Contents::Disk(lanes) => {
-                let read = || self.read(archive, part).map(|bytes| (bytes.len(), bytes.as_slice().into()));
+                let read = || self.read(archive, entry).map(|bytes| (bytes.len(), bytes.as_slice().into()));
                 archive.keep(&lanes[id as usize].record, read)?
             }
         }))
@@ -173,15 +198,31 @@ impl PageFile {
         })?)
     }
 
-    fn range(&self, part: usize) -> Range<usize> {
-        self.base + part.checked_sub(1).map_or(0, |before| self.ends[before] as usize)
-            ..self.base + self.ends[part] as usize
+    /// Where a row or record is, counted from the start of the one at `origin`.
+    fn range(&self, entry: usize, origin: usize) -> Range<usize> {
+        let start = |entry: usize| entry.checked_sub(1).map_or(0, |before| self.ends[before] as usize);
+        start(entry) - start(origin)..start(entry + 1) - start(origin)
     }
 
-    fn read(&self, archive: &Archive, part: usize) -> Result<Vec<u8>, Unavailable> {
-        let id = FileId { kind: Kind::Page, page: self.header.page };
-        archive.checked(id, archive.page_blocks(id.page)?.read(self.range(part)))
+    fn read(&self, archive: &Archive, entry: usize) -> Result<Vec<u8>, Unavailable> {
+        let (id, Range { start, end }) =
+            (FileId { kind: Kind::Page, page: self.header.page }, self.range(entry, 0));
+        archive.checked(id, archive.page_blocks(id.page)?.read(self.base + start..self.base + end))
     }
+}
+
+/// A header, and where each row and record after it ends.
+fn read_header(bytes: &[u8]) -> Result<(PageHeader, Vec<u32>), Malformed> {
+    let reader = &mut Reader::new(bytes);
+    let (header, mut ends) = (PageHeader::decode(reader)?, Vec::<u32>::new());
+    while !reader.is_empty() {
+        let end = reader.varint32()?.checked_add(ends.last().copied().unwrap_or(0));
+        ends.push(
+            end.filter(|_| ends.len() <= TABLE_ROWS + MAX_SYMBOLS)
+                .ok_or(Malformed("a page file is too large"))?,
+        );
+    }
+    Ok((header, ends))
 }
 
 /// One lane's part of a page file, read in place: the number of merges, each merge's two children as a

@@ -1,8 +1,8 @@
 //! Takes history files from nodes that are not trusted.
 
-use tickproof_core::{Digest, Keyring, Rejection, Tag};
+use tickproof_core::{Keyring, Rejection};
 
-use super::{Archive, FileId, Kind, TradesFile};
+use super::{Archive, FileId, Kind, PageFile, TradesFile};
 use crate::{ForestError, PAGE_EPOCHS, Unavailable, View};
 
 impl Archive {
@@ -17,7 +17,7 @@ impl Archive {
                 let is_newest = id.page + 1 == view.pages();
                 let digest =
                     if is_newest { view.state.page } else { view.page(id.page + 1)?.header.previous };
-                Digest::of(Tag::PageFile, bytes) == digest
+                PageFile::digest(bytes) == Ok(digest)
             }
             Kind::Trades => {
                 let (page, epochs) = (view.page(id.page)?, TradesFile::parse(bytes)?);

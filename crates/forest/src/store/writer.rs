@@ -129,7 +129,7 @@ impl Shared {
         let (nodes, trades) =
             (recent.finished.file.bytes().expect("it is in memory"), TradesFile::build(&recent.epochs));
         let files =
-            [(FileId { kind: Kind::Page, page }, nodes), (FileId { kind: Kind::Trades, page }, &trades)];
+            [(FileId { kind: Kind::Page, page }, &nodes), (FileId { kind: Kind::Trades, page }, &trades)];
         files.iter().try_for_each(|(id, contents)| view.archive.write(*id, contents, false))?;
         let files = files.map(|(id, contents)| (id, contents.len()));
         let mut backlog = self.backlog.lock();
