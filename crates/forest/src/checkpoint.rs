@@ -7,7 +7,7 @@ use tickproof_core::proof::node::{LaneLabel, PAGE_EPOCHS, Totals};
 use tickproof_core::{Digest, Epoch, Keyring, Rejection};
 
 use crate::SignedEpoch;
-use crate::span::Peak;
+use crate::span::Peaks;
 use crate::state::State;
 
 /// A page's last epoch, and every lane's label and peaks. Its head proves all of it.
@@ -21,10 +21,10 @@ impl Checkpoint {
     pub(crate) fn new(state: &State, latest: Arc<SignedEpoch>) -> Self {
         let mut trees = state.tables.peaks.to_bytes();
         for id in 0..state.lanes() as u32 {
-            let peaks = state.peaks(id);
+            let spans = state.peaks(id).spans();
             trees.put_blob(state.lane(id).1);
-            trees.put_varint(peaks.len() as u64);
-            for span in peaks.iter().map(Peak::span) {
+            trees.put_varint(spans.len() as u64);
+            for span in spans {
                 trees.put_blob(span.label);
                 span.child.encode(&mut trees);
             }
@@ -59,11 +59,11 @@ impl Checkpoint {
     }
 }
 
-fn read_lane<'a>(reader: &mut Reader<'a>) -> Result<(&'a str, Totals, Vec<Peak>), Malformed> {
+fn read_lane<'a>(reader: &mut Reader<'a>) -> Result<(&'a str, Totals, Peaks), Malformed> {
     let LaneLabel { name, totals, .. } = LaneLabel::read(reader.blob()?)?;
-    let mut peaks = Vec::new();
+    let mut peaks = Peaks::default();
     for _ in 0..reader.length()?.min(64) {
-        peaks.push(Peak::new(&peaks, reader.blob()?, Digest::decode(reader)?)?);
+        peaks = peaks.with(reader.blob()?, Digest::decode(reader)?)?;
     }
     Ok((name, totals, peaks))
 }

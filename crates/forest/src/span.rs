@@ -4,12 +4,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::node::{EpochLabel, Node, PAGE_EPOCHS, SpanLabel};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Tag};
 
 use crate::GENUINE;
+use crate::links::EMPTY;
 
 /// A node over whole pages, read in place. It is stored as its label, its child's digest and its own.
 #[derive(Clone, Debug)]
@@ -44,58 +46,101 @@ pub(crate) fn last_page(epochs: &Range<u64>) -> u64 {
 }
 
 /// A span with no parent yet.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) struct Peak {
-    pub epochs: Range<u64>,
-    /// The stored span.
-    pub bytes: Arc<[u8]>,
     /// The digest over this peak and all older ones.
     pub spine: Digest,
+    pub older: Peaks,
+    /// The stored span, which mostly fits in place.
+    bytes: SmallVec<[u8; 160]>,
 }
 
 impl Peak {
-    /// The peak that follows `older`.
-    pub fn new(older: &[Self], label: &[u8], child: Digest) -> Result<Self, Malformed> {
-        let (epochs, digest) =
-            (SpanLabel::read(label)?.epochs, Node { tag: Tag::Span, label }.digest(&[child]));
-        let mut bytes = Vec::with_capacity(label.len() + 66);
-        bytes.put_blob(label);
-        bytes.extend_from_slice([child.0, digest.0].as_flattened());
-        let spine = older.last().map_or(digest, |older| split(epochs.start, older.spine, digest));
-        Ok(Self { epochs, bytes: bytes.into(), spine })
-    }
-
+    #[inline]
     pub fn span(&self) -> Span<'_> {
         Span::read(&mut Reader::new(&self.bytes)).expect(GENUINE)
     }
 }
 
+/// A lane's peaks, as a list from the newest, so that a page's end copies none of those that stay.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Peaks(Option<Arc<Peak>>);
+
+impl Peaks {
+    #[inline]
+    pub fn newest(&self) -> Option<&Peak> {
+        self.0.as_deref()
+    }
+
+    /// The digest over them all.
+    pub fn spine(&self) -> Digest {
+        self.newest().map_or(*EMPTY, |peak| peak.spine)
+    }
+
+    /// Oldest first.
+    pub fn spans(&self) -> impl ExactSizeIterator<Item = Span<'_>> {
+        let peaks: SmallVec<[&Peak; 16]> =
+            std::iter::successors(self.newest(), |peak| peak.older.newest()).collect();
+        peaks.into_iter().rev().map(Peak::span)
+    }
+
+    /// These and a newer one.
+    pub fn with(&self, label: &[u8], child: Digest) -> Result<Self, Malformed> {
+        let (start, mut bytes) = (SpanLabel::read(label)?.epochs.start, Vec::new());
+        let digest = put_span(label, child, &mut bytes);
+        Ok(self.with_stored(start, &bytes, digest))
+    }
+
+    fn with_stored(&self, start: u64, bytes: &[u8], digest: Digest) -> Self {
+        let spine = self.newest().map_or(digest, |older| split(start, older.spine, digest));
+        Self(Some(Arc::new(Peak { spine, older: self.clone(), bytes: SmallVec::from_slice(bytes) })))
+    }
+
+    /// These and a finished page. Appends the number of merges that this causes, and then the two children of
+    /// each as a blob, lowest first. `label` is scratch space.
+    pub fn with_page(
+        &self,
+        page: u64,
+        mut summary: Summary,
+        mut child: Digest,
+        label: &mut Vec<u8>,
+        out: &mut Vec<u8>,
+    ) -> Self {
+        let (mut epochs, mut older, count_at) =
+            (page * PAGE_EPOCHS..(page + 1) * PAGE_EPOCHS, self, out.len());
+        out.push(0);
+        loop {
+            let (height, start) = (out[count_at], out.len());
+            label.clear();
+            SpanLabel { height, epochs: epochs.clone(), summary: &[] }.put(label);
+            summary.encode(label);
+            let left =
+                older.newest().map(|peak| (peak, peak.span())).filter(|(_, span)| span.height == height);
+            let Some((peak, left)) = left else {
+                let digest = put_span(label, child, out);
+                let peaks = older.with_stored(epochs.start, &out[start..], digest);
+                out.truncate(start);
+                return peaks;
+            };
+            out.extend_from_slice(&peak.bytes);
+            child = split(epochs.start, left.digest, put_span(label, child, out));
+            out.close_blob(start);
+            out[count_at] += 1;
+            summary.merge(&Summary::from_bytes(left.summary).expect(GENUINE));
+            (epochs.start, older) = (left.epochs.start, &peak.older);
+        }
+    }
+}
+
+/// Appends a span as it is stored, and returns its digest.
+fn put_span(label: &[u8], child: Digest, out: &mut Vec<u8>) -> Digest {
+    let digest = Node { tag: Tag::Span, label }.digest(&[child]);
+    out.put_blob(label);
+    out.extend_from_slice([child.0, digest.0].as_flattened());
+    digest
+}
+
 /// The digest of a split.
 pub(crate) fn split(at: u64, left: Digest, right: Digest) -> Digest {
     EpochLabel::new(at).node(Tag::Split).digest(&[left, right])
-}
-
-/// Adds a finished page to a lane's peaks. Returns the children of each merge that this causes, lowest first.
-pub(crate) fn add_page(
-    peaks: &mut Vec<Peak>,
-    page: u64,
-    mut summary: Summary,
-    mut child: Digest,
-) -> Vec<[Peak; 2]> {
-    let (mut epochs, mut merges) = (page * PAGE_EPOCHS..(page + 1) * PAGE_EPOCHS, Vec::new());
-    loop {
-        let (height, mut label) = (merges.len() as u8, Vec::with_capacity(128));
-        SpanLabel { height, epochs: epochs.clone(), summary: &[] }.put(&mut label);
-        summary.encode(&mut label);
-        let left = peaks.pop_if(|peak| peak.span().height == height);
-        let right = Peak::new(if left.is_some() { &[] } else { peaks }, &label, child).expect(GENUINE);
-        let Some(left) = left else {
-            peaks.push(right);
-            return merges;
-        };
-        summary.merge(&Summary::from_bytes(left.span().summary).expect(GENUINE));
-        child = split(epochs.start, left.span().digest, right.span().digest);
-        epochs.start = left.epochs.start;
-        merges.push([left, right]);
-    }
 }

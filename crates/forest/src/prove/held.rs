@@ -45,7 +45,7 @@ impl Held {
         match known {
             Some(spans) => spans.into_iter().try_for_each(|span| search.visit(span, false))?,
             None => lanes.by_name(&view.state, scope, |lane| {
-                view.state.peaks(lane).iter().try_for_each(|peak| search.judge(lane, &peak.span(), false))
+                view.state.peaks(lane).spans().try_for_each(|span| search.judge(lane, &span, false))
             })?,
         }
         self.next_cut = search.left.iter().map(|span| span.cut_at).min().unwrap_or(u64::MAX);

@@ -107,9 +107,9 @@ impl<'a> Walk<'a> {
     /// Proves all the lane's finished pages, whose digest is `spine`.
     fn finished_pages(&mut self, spine: &Digest, epochs: Range<u64>) -> Walked {
         if !self.closes(&epochs, spine) {
-            match self.view.state.peaks(self.id) {
-                [] => Node::EMPTY.put(self.out),
-                peaks => self.spine(peaks, epochs)?,
+            match self.view.state.peaks(self.id).newest() {
+                None => Node::EMPTY.put(self.out),
+                Some(peak) => self.spine(peak, epochs)?,
             }
         }
         Ok(())
@@ -136,18 +136,17 @@ impl<'a> Walk<'a> {
         }
     }
 
-    fn spine(&mut self, peaks: &[Peak], epochs: Range<u64>) -> Walked {
-        let (peak, older) = peaks.split_last().expect("a spine has a peak");
+    fn spine(&mut self, peak: &Peak, epochs: Range<u64>) -> Walked {
         if self.closes(&epochs, &peak.spine) {
             return Ok(());
         }
-        let mut start = epochs.start;
-        if !older.is_empty() {
-            start = peak.epochs.start;
+        let (span, mut start) = (peak.span(), epochs.start);
+        if let Some(older) = peak.older.newest() {
+            start = span.epochs.start;
             self.put_epoch(Tag::Split, start);
             self.spine(older, epochs.start..start)?;
         }
-        self.span(&peak.span(), start..epochs.end, None)
+        self.span(&span, start..epochs.end, None)
     }
 
     /// `file` is that of the span's last page, if the caller has it.

@@ -11,7 +11,7 @@ use super::gathered::Gathered;
 use crate::body::{Place, Segment, summarise};
 use crate::links::{EMPTY, Strip, chain_base};
 use crate::names::Names;
-use crate::span::{Peak, add_page};
+use crate::span::Peaks;
 use crate::store::Part;
 
 /// Lanes in a block. It is part of the format, since a page file is hashed block by block.
@@ -37,8 +37,7 @@ pub(crate) struct Block {
     pub lanes: Vec<Lane>,
     labels: Arc<[u8]>,
     pub totals: Vec<Totals>,
-    /// Each lane's, oldest first.
-    pub peaks: Arc<Vec<Arc<[Peak]>>>,
+    pub peaks: Arc<Vec<Peaks>>,
 }
 
 /// One block's share of an epoch.
@@ -106,7 +105,11 @@ impl Step<'_> {
 
     /// Turns each lane's open page, if it has trades, into a peak, and returns the lanes' records.
     fn seal(&mut self) -> Part {
-        let (block, mut records, mut peaks) = (Arc::make_mut(self.block), Part::default(), Vec::new());
+        let (block, page, mut label) = (Arc::make_mut(self.block), self.epoch / PAGE_EPOCHS, Vec::new());
+        // A record's digests, a merge, and its rows.
+        let estimate =
+            |lane: &Lane| if lane.mask == 0 { 0 } else { 450 + 24 * lane.mask.count_ones() as usize };
+        let mut records = Part::with_capacity(block.lanes.iter().map(estimate).sum());
         for (index, gathered) in self.gathered.iter_mut().enumerate() {
             let Lane { mask, spine, chains: [_, links], .. } = block.lanes[index];
             if mask == 0 {
@@ -117,13 +120,14 @@ impl Step<'_> {
             for (at, label) in labels.iter().enumerate().rev() {
                 columns[at] = Node { tag: Tag::Column, label }.digest(&[columns[at + 1]]);
             }
-            peaks.extend_from_slice(&block.peaks[index]);
-            let page = Node::PAGE.digest(&[columns[0], links]);
-            let merges = add_page(&mut peaks, self.epoch / PAGE_EPOCHS, gathered.summary, page);
+            let (child, mut peaks) = (Node::PAGE.digest(&[columns[0], links]), Peaks::default());
+            let put_merges = |out: &mut _| {
+                peaks = block.peaks[index].with_page(page, gathered.summary, child, &mut label, out)
+            };
             let digests = [columns[0], columns[1], columns[2], links, spine];
-            records.put_lane(&merges, mask, digests, labels, &gathered.places);
+            records.put_lane(put_merges, mask, digests, labels, &gathered.places);
             gathered.clear();
-            block.set_peaks(index, peaks.drain(..).collect());
+            block.set_peaks(index, peaks);
             self.changed[index] = true;
         }
         records.hashed()
@@ -132,10 +136,10 @@ impl Step<'_> {
 
 impl Block {
     /// Adds a lane at a page's end, or one with no trades. It has no label until [`Self::relabel`].
-    pub(super) fn add_lane(&mut self, totals: Totals, peaks: Arc<[Peak]>) {
+    pub(super) fn add_lane(&mut self, totals: Totals, peaks: Peaks) {
         self.lanes.push(Lane::default());
         self.totals.push(totals);
-        Arc::make_mut(&mut self.peaks).push(Arc::default());
+        Arc::make_mut(&mut self.peaks).push(Peaks::default());
         self.set_peaks(self.lanes.len() - 1, peaks);
     }
 
@@ -146,9 +150,9 @@ impl Block {
     }
 
     /// Makes `peaks` all that a lane has.
-    fn set_peaks(&mut self, index: usize, peaks: Arc<[Peak]>) {
+    fn set_peaks(&mut self, index: usize, peaks: Peaks) {
         let lane = &mut self.lanes[index];
-        (lane.mask, lane.spine) = (0, peaks.last().map_or(*EMPTY, |peak| peak.spine));
+        (lane.mask, lane.spine) = (0, peaks.spine());
         Arc::make_mut(&mut self.peaks)[index] = peaks;
     }
 

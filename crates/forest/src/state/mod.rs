@@ -17,7 +17,7 @@ use self::gathered::{Gathered, Handover};
 use crate::body::Segment;
 use crate::links::Strips;
 use crate::names::Names;
-use crate::span::Peak;
+use crate::span::Peaks;
 use crate::store::{PageFile, PageHeader, Part};
 use crate::tables::Tables;
 use crate::{Body, ForestError};
@@ -52,14 +52,14 @@ pub(crate) struct Finished {
 impl State {
     /// The state before epoch 0.
     pub fn genesis() -> Self {
-        Self::with_lanes([("", Totals::ZERO, Vec::new())])
+        Self::with_lanes([("", Totals::ZERO, Peaks::default())])
     }
 
     /// A state at a page's end with these lanes. The caller sets its end, its page and its tables.
-    pub fn with_lanes<'a>(lanes: impl IntoIterator<Item = (&'a str, Totals, Vec<Peak>)>) -> Self {
+    pub fn with_lanes<'a>(lanes: impl IntoIterator<Item = (&'a str, Totals, Peaks)>) -> Self {
         let (mut state, mut leaves) = (Self::default(), Vec::new());
         for (name, totals, peaks) in lanes {
-            state.add_lane(name, totals, peaks.into());
+            state.add_lane(name, totals, peaks);
         }
         let mut changed = vec![true; state.lanes()];
         Arc::make_mut(&mut state.names).relink(&mut changed);
@@ -84,9 +84,9 @@ impl State {
         (lane, block.label(lane))
     }
 
-    /// A lane's peaks, oldest first.
+    /// A lane's peaks.
     #[inline]
-    pub fn peaks(&self, id: u32) -> &[Peak] {
+    pub fn peaks(&self, id: u32) -> &Peaks {
         &self.blocks[id as usize / BLOCK_LANES].peaks[id as usize % BLOCK_LANES]
     }
 
@@ -174,7 +174,7 @@ impl State {
         for segment in new {
             let known = self.names.ids.get(segment.name).copied();
             by_lane.push((
-                known.unwrap_or_else(|| self.add_lane(segment.name, Totals::ZERO, Arc::default())),
+                known.unwrap_or_else(|| self.add_lane(segment.name, Totals::ZERO, Peaks::default())),
                 segment,
             ));
         }
@@ -186,7 +186,7 @@ impl State {
         }
     }
 
-    fn add_lane(&mut self, name: &str, totals: Totals, peaks: Arc<[Peak]>) -> u32 {
+    fn add_lane(&mut self, name: &str, totals: Totals, peaks: Peaks) -> u32 {
         let id = Arc::make_mut(&mut self.names).add(name);
         self.blocks.resize_with(self.lanes().div_ceil(BLOCK_LANES), Arc::default);
         Arc::make_mut(&mut self.blocks[id as usize / BLOCK_LANES]).add_lane(totals, peaks);

@@ -14,7 +14,7 @@ use super::blocks::Blocks;
 use super::{Archive, FileId, Kind, damaged};
 use crate::body::Place;
 use crate::links::Links;
-use crate::span::{Peak, Span};
+use crate::span::Span;
 use crate::state::BLOCK_LANES;
 use crate::{GENUINE, Unavailable};
 
@@ -45,6 +45,11 @@ pub(crate) struct Part {
 }
 
 impl Part {
+    /// With room for about `bytes` of records.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), lengths: Vec::with_capacity(BLOCK_LANES), ..Self::default() }
+    }
+
     /// The rows of tables, which come first.
     pub fn rows(rows: &[Arc<[u8]>]) -> Self {
         let lengths = rows.iter().map(|row| row.len() as u32).collect();
@@ -61,22 +66,17 @@ impl Part {
         self.lengths.push(0);
     }
 
-    /// Adds the next lane's record: see [`Record`].
+    /// Adds the next lane's record: see [`Record`]. `put_merges` writes its start.
     pub fn put_lane(
         &mut self,
-        merges: &[[Peak; 2]],
+        put_merges: impl FnOnce(&mut Vec<u8>),
         mask: u32,
         digests: [Digest; COLUMNS + 2],
         columns: &[Vec<u8>; COLUMNS],
         places: &[u8],
     ) {
         let (start, out) = (self.bytes.len(), &mut self.bytes);
-        out.push(merges.len() as u8);
-        for [left, right] in merges {
-            out.put_varint((left.bytes.len() + right.bytes.len()) as u64);
-            out.extend_from_slice(&left.bytes);
-            out.extend_from_slice(&right.bytes);
-        }
+        put_merges(out);
         out.extend_from_slice(&mask.to_le_bytes());
         digests.iter().for_each(|digest| digest.encode(out));
         columns.iter().for_each(|label| out.put_blob(label));

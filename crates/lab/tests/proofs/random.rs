@@ -22,7 +22,7 @@ pub fn seeds(usual: u64) -> std::ops::Range<u64> {
 /// Trades in sequence order.
 pub fn market(rng: &mut StdRng, epochs: u64) -> Vec<Trade> {
     let odd_names = ["O'K", "é", "A", "AA", "a", " ", "\0", &"Z".repeat(64)].map(Symbol::from);
-    let symbol_count = *[1, 2, 3, 5, 9, 20, 70].choose(rng).unwrap();
+    let symbol_count = *[1, 2, 3, 5, 9, 20, 70, 300].choose(rng).unwrap();
     let mut symbols: Vec<Symbol> = (0..symbol_count).map(|index| format!("S{index}").into()).collect();
     let odd_count = rng.random_range(0..4);
     symbols.extend(odd_names.choose_multiple(rng, odd_count).cloned());
