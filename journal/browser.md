@@ -73,8 +73,8 @@ can be set. A laptop would wake, take the results that it had missed, and call t
   `handle_clock_jump`, which drops the bound and sends a nonce at once.
 
 The tests stop `performance.now()` by a mock, not by a real suspend. Chromium, as driven by Playwright, ignored a
-request to freeze the tab, which the test noticed only because it asserted the `freeze` event. It now blocks the
-page's script instead. Real throttling of a hidden tab is not tested.
+request to freeze the tab, which the test noticed only because it asserted the `freeze` event. Blocking the
+page's script came next, which left its other threads running. The tests now stop the renderer process with SIGSTOP, and fail if the page answers meanwhile. Real throttling of a hidden tab is not tested.
 
 ## No back-pressure
 

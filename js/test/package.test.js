@@ -6,12 +6,13 @@ import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 import { buildSync } from "esbuild";
 
-import { launchBrowser } from "./support/browser.js";
-import { run, startCluster } from "./support/cluster.js";
+import { freeze, launchBrowser } from "./support/browser.js";
+import { parse, run, startCluster } from "./support/cluster.js";
 
 const root = fileURLToPath(new URL("..", import.meta.url));
 const cluster = await startCluster(["--relays", "1"], ["--rate", "2000", "--symbols", "20"]);
@@ -38,10 +39,8 @@ test("its types check in strict mode, and catch a mistake", async () => {
   assert.equal(await run(join(root, "node_modules/.bin/tsc"), options, dir), "");
 });
 
-test("the example runs in a browser, bundled", async (t) => {
-  const contents = example
-    .replace(/.*node:fs.*/, "")
-    .replace(/readFileSync\(.*\)/, JSON.stringify(cluster.feed));
+/** @type {(t: import("node:test").TestContext, contents: string) => Promise<{ page: import("playwright-core").Page, url: string }>} */
+async function bundleAndServe(t, contents) {
   buildSync({
     stdin: { contents, resolveDir: dir },
     bundle: true,
@@ -59,7 +58,38 @@ test("the example runs in a browser, bundled", async (t) => {
   t.after(() => browser.close().then(() => server.close()));
   const page = await browser.newPage();
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  return { page, url: `http://127.0.0.1:${port}/` };
+}
+
+test("the example runs in a browser, bundled", async (t) => {
+  const contents = example
+    .replace(/.*node:fs.*/, "")
+    .replace(/readFileSync\(.*\)/, JSON.stringify(cluster.feed));
+  const { page, url } = await bundleAndServe(t, contents);
   const printed = page.waitForEvent("console", (message) => COPPER.test(message.text()));
-  await page.goto(`http://127.0.0.1:${port}/`);
+  await page.goto(url);
   assert.match((await printed).text(), COPPER);
+});
+
+test("a tab that was frozen gets every result, and none that has aged as fresh", async (t) => {
+  const { page, url } = await bundleAndServe(
+    t,
+    `import { Client } from "tickproof";
+    const client = await Client.open(${JSON.stringify(cluster.feed)}, ["SELECT count FROM trades WINDOW 1s"]);
+    for await (const { event, epoch, fresh, end_ns } of client) {
+      if (event === "result") console.log(JSON.stringify({ epoch, fresh, ageMs: Date.now() - end_ns / 1e6 }));
+    }`,
+  );
+  /** @type {{ epoch: number, fresh: boolean, ageMs: number }[]} */
+  const results = [];
+  page.on("console", (message) => message.type() === "log" && results.push(parse(message.text())));
+  await page.goto(url);
+  while (!results.some(({ fresh }) => fresh)) await sleep(50);
+  await freeze(page, 4000);
+  while (!results.some(({ ageMs }) => ageMs > 3000) || !results.at(-1)?.fresh) await sleep(50);
+  assert.ok(results.every(({ epoch }, index) => epoch === (results[0]?.epoch ?? NaN) + index));
+  assert.deepEqual(
+    results.filter(({ fresh, ageMs }) => fresh && ageMs > 2050),
+    [],
+  );
 });

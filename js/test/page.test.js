@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { launchBrowser } from "./support/browser.js";
+import { freeze, launchBrowser } from "./support/browser.js";
 import { PROGRAM, run, start } from "./support/cluster.js";
 
 const browser = await launchBrowser();
@@ -72,12 +72,10 @@ test("its buttons make a relay lie, die and come back", async () => {
   await shows("#results-note", /^0 skipped or repeated/);
 });
 
-test("a page whose script stands still, as in a frozen tab, misses no result", async () => {
+test("a frozen tab misses no result", async () => {
   const results = async () => Number((await page.innerText("#results")).replace(",", ""));
   const before = await results();
-  await page.evaluate(() => {
-    for (const end = performance.now() + 3000; performance.now() < end;);
-  });
+  await freeze(page, 3000);
   while ((await results()) < before + 40) await sleep(100);
   await shows("#freshness", "Fresh");
   await shows("#results-note", /^0 skipped or repeated/);
