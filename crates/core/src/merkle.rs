@@ -148,4 +148,14 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn no_repeated_tail_gives_the_same_root_and_no_leaf_passes_for_a_pair() {
+        let leaves = Vec::from_iter((0..20u8).map(|index| Digest::of(Tag::Lane, &[index])));
+        for (size, tail) in (1..=20).flat_map(|size| (1..=size).map(move |tail| (size, tail))) {
+            let padded = [&leaves[..size], &leaves[size - tail..size]].concat();
+            assert_ne!(Tree::new(padded).root(), Tree::new(leaves[..size].to_vec()).root());
+        }
+        assert_ne!(pair(&leaves[0], &leaves[1]), Digest::of(Tag::Lane, &[leaves[0].0, leaves[1].0].concat()));
+    }
 }

@@ -45,6 +45,20 @@ fn a_workload_with_a_fault_is_run_checked_and_reported() {
 }
 
 #[test]
+fn a_run_whose_fault_hits_nobody_or_whose_liar_tells_no_lie_fails() {
+    // Where no trade matches none can be dropped.
+    let truthful = WORKLOAD.replace("{symbol}", "'NONE'").replace("{price -0.001 0.001}", "0");
+    let truthful = truthful.replace("do = \"kill\"", "do = \"lie\"\nmode = \"drop\"");
+    for (workload, subscribers) in [(WORKLOAD.to_owned(), "0"), (truthful, "10")] {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("idle.toml"), workload).unwrap();
+        let args = ["bench", "idle.toml", "--subscribers", subscribers, "--relays", "2", "--ramp", "1s"];
+        let run = tickproof(dir.path(), &args).ends_with(1);
+        assert!((run.stdout() + &run.stderr()).contains("hit nothing"));
+    }
+}
+
+#[test]
 fn the_floor_delivers_what_the_relay_did() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("calm.toml"), WORKLOAD.split("[[fault]]").next().unwrap()).unwrap();

@@ -168,3 +168,21 @@ impl fmt::Debug for Row<'_> {
         f.debug_map().entries(self.values()).finish()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Price, Qty, Seq};
+
+    /// Far more than a day of the fullest epochs, which no test could publish.
+    #[test]
+    fn two_to_the_63_of_the_largest_trades_sum_exactly() {
+        for price in [Price(i64::MAX), Price(i64::MIN)] {
+            let mut stats = Stats::of(Seq(1), price, Qty(u64::MAX));
+            (0..63).for_each(|_| stats.merge(&stats.clone()));
+            assert_eq!((stats.sums.count, stats.sums.volume), (1 << 63, u128::from(u64::MAX) << 63));
+            assert_eq!(stats.sums.turnover, (I256::from(price.0) * I256::from(u64::MAX)) << 63);
+            assert_eq!(vwap(&stats.sums), Some(price.0.into()));
+        }
+    }
+}

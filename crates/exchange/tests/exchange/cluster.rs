@@ -8,6 +8,7 @@ use std::{fs, thread};
 
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
+use tickproof_core::FeedFile;
 use tickproof_exchange::{Node, NodeAddresses, NodeFile, NodeId, NodeStatus, Operator, Options, Topology};
 use tickproof_publisher::{Ack, Acks, Publisher, PublisherFile, Start};
 use tokio::runtime::{Builder, Runtime};
@@ -98,6 +99,10 @@ impl Cluster {
 
     pub fn data_dir(&self, id: NodeId) -> PathBuf {
         self.node_file(id).data_dir
+    }
+
+    pub fn feed_file(&self) -> FeedFile {
+        fs::read_to_string(self.dir.path().join("feed.toml")).unwrap().parse().unwrap()
     }
 
     pub fn publisher_file(&self) -> PublisherFile {

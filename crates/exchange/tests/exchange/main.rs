@@ -6,6 +6,7 @@ mod disks;
 mod failover;
 mod machine;
 mod model;
+mod nonces;
 mod operations;
 mod platter;
 mod power;

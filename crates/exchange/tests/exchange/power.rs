@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::{fs, thread};
+use std::thread;
 
 use tempfile::TempDir;
-use tickproof_core::{Digest, Epoch, Feed, FeedFile, PublicKey, RootKey, Seq, Signer};
+use tickproof_core::{Digest, Epoch, Feed, PublicKey, RootKey, Seq, Signer};
 use tickproof_forest::{Batch, FileId, Forest, Kind, Location, PAGE_EPOCHS, Retention};
 
 use crate::cluster::{Cluster, eventually};
@@ -50,8 +50,7 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
         cluster.wait_for_compaction();
     });
     cluster.stop(0);
-    let file: FeedFile = fs::read_to_string(cluster.dir.path().join("feed.toml")).unwrap().parse().unwrap();
-    assert!(whole_pages(&cluster.data_dir(0).join("forest"), file.feed) > 2);
+    assert!(whole_pages(&cluster.data_dir(0).join("forest"), cluster.feed_file().feed) > 2);
     cluster.restart(0);
     cluster.finish(rows);
     changed

@@ -142,7 +142,8 @@ const DOCTORINGS: [(&str, Doctoring); 19] = [
 ];
 
 /// Genuine proofs with one stretch of false bytes, which is how a liar keeps the genuine hashes around its data:
-/// each run of bytes that differ, and all before or after it.
+/// each run of bytes that differ, and all before or after it. Also all the runs that are too short for a digest
+/// at once, as when volume moves between siblings whose parent's total and digests stay.
 fn splices(genuine: &[u8], false_one: &[u8]) -> HashSet<Vec<u8>> {
     let mut splices = HashSet::new();
     let shared = genuine.len().min(false_one.len());
@@ -150,7 +151,12 @@ fn splices(genuine: &[u8], false_one: &[u8]) -> HashSet<Vec<u8>> {
     for (skip, false_skip) in [(0, 0), (genuine.len() - shared, false_one.len() - shared)] {
         let differs = |at: &usize| genuine[skip + at] != false_one[false_skip + at];
         let differing: Vec<usize> = (0..shared).filter(differs).collect();
-        for run in differing.chunk_by(|left, right| right - left < 4).take(40) {
+        let (runs, mut labelled) = (differing.chunk_by(|left, right| right - left < 4), genuine.to_vec());
+        for at in runs.clone().filter(|run| run.len() < 24).flatten() {
+            labelled[skip + at] = false_one[false_skip + at];
+        }
+        splices.insert(labelled);
+        for run in runs.take(40) {
             let (start, end) = (run[0], run[run.len() - 1] + 1);
             let (before, after) = (&genuine[..skip + start], &genuine[skip + end..]);
             splices.insert([before, &false_one[false_skip + start..false_skip + end], after].concat());
@@ -192,6 +198,28 @@ fn no_doctored_history_verifies_whole_or_spliced_into_the_genuine_proof() {
             }
         }
         trials.into_iter().for_each(Trial::finish);
+    }
+}
+
+/// The doctorings above are renumbered, so they leave this field out.
+#[test]
+fn other_sequence_numbers_are_rejected() {
+    let (world, mut shifted) = (World::new(&history(), EPOCHS), history());
+    shifted.iter_mut().for_each(|trade| trade.seq.0 += 1);
+    let fork = World::new(&shifted, EPOCHS);
+    for (moment, query) in MOMENTS.iter().flat_map(|moment| QUERIES.map(|query| (moment, query))) {
+        let mut trial = Trial::new(moment.subscriber(&world, query), moment.head);
+        let [genuine, lie] = [&trial.client, &moment.subscriber(&fork, query)]
+            .map(|client| client.peek(&client.world.views[moment.head as usize]).unwrap());
+        let (genuine, lie) = (update(&genuine), update(&lie));
+        for proof in splices(genuine.proof, lie.proof) {
+            assert!(trial.offer(&Update { proof: &proof, ..lie }).is_err(), "{query} at {moment:?}");
+        }
+        assert!(
+            trial.offer(&lie).is_err() || (lie == genuine && !query.contains('*')),
+            "{query} at {moment:?}"
+        );
+        trial.finish();
     }
 }
 

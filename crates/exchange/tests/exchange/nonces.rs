@@ -1,0 +1,67 @@
+//! A nonce is signed in the epoch that is current when it arrives. In an earlier one, it would make old results look fresh.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tickproof_core::{Digest, Keyring};
+use tickproof_exchange::{Host, NodeId, RealHost};
+use tickproof_feed::wire::{self, Hello, Reply, Request};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use crate::cluster::{Cluster, PATIENCE};
+
+/// Sends a node a nonce, as a relay would. Gives how long before that moment the signed epoch ended, if at all.
+fn ask_the_time(cluster: &Cluster, id: NodeId) -> JoinHandle<Duration> {
+    let file = cluster.feed_file();
+    let (feed, address) = (file.feed, file.upstreams[id as usize].clone());
+    cluster.runtime.spawn(async move {
+        let hello = Hello { feed: feed.id, node: 1, port: 0, link: true };
+        let (mut socket, nonce) = (wire::connect(&address, hello).await.unwrap(), Digest(rand::random()));
+        let sent_ns = RealHost.wall_ns();
+        let mut request = Request::Nonces(vec![nonce]);
+        loop {
+            wire::write_frame(&mut socket, &std::mem::replace(&mut request, Request::Ping).frame())
+                .await
+                .unwrap();
+            let frame = wire::read_frame(&mut socket, wire::MAX_LINK_BYTES).await.unwrap();
+            if let Reply::Time(time) = Reply::decode(&frame).unwrap() {
+                let keyring = &mut Keyring::new(feed, 0);
+                keyring.admit(&time.delegation).unwrap();
+                let epoch = time.proof.verify(keyring, nonce).unwrap().epoch();
+                return Duration::from_nanos(sent_ns.saturating_sub(feed.end_ns(epoch)));
+            }
+        }
+    })
+}
+
+fn backdating(cluster: &Cluster, asked: JoinHandle<Duration>) -> Duration {
+    cluster.runtime.block_on(async { timeout(PATIENCE, asked).await }).unwrap().unwrap()
+}
+
+#[test]
+fn a_node_whose_clock_is_an_hour_slow_backdates_no_nonce() {
+    let cluster = Cluster::start(3);
+    for role in 0..2 {
+        let slow = &cluster.machines[&cluster.roles::<3>()[role]];
+        slow.clock_offset_ns.store(-3_600_000_000_000, Ordering::Relaxed);
+        for id in [0, 1, 2].repeat(3) {
+            // Without its own clock, a leader knows the time to within one round trip of at most 250 ms.
+            assert!(backdating(&cluster, ask_the_time(&cluster, id)) <= Duration::from_millis(250));
+        }
+        slow.clock_offset_ns.store(0, Ordering::Relaxed);
+    }
+    cluster.finish(0);
+}
+
+#[test]
+fn a_nonce_from_during_an_outage_is_in_none_of_the_earlier_epochs_that_fill_it() {
+    let cluster = Cluster::start(3);
+    (0..2).for_each(|id| cluster.isolate(&[id]));
+    cluster.assert_halted();
+    let asked = [0, 1, 2].map(|id| ask_the_time(&cluster, id));
+    std::thread::sleep(Duration::from_millis(100));
+    cluster.heal();
+    assert_eq!(asked.map(|asked| backdating(&cluster, asked)), [Duration::ZERO; 3]);
+    cluster.finish(0);
+}
