@@ -91,7 +91,7 @@ export interface Refused {
   event: "refused";
   query?: number;
   relay: string;
-  refusal: "busy" | "over_limit" | "history_gone" | "invalid" | "draining";
+  refusal: "busy" | "over_limit" | "history_gone" | "invalid" | "draining" | "congested";
   reason: string;
 }
 

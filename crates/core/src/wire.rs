@@ -129,6 +129,8 @@ pub enum Reply<'a> {
     },
     /// The relay's upstream has gone quiet. Unproven advice.
     Stalled,
+    /// Updates may come this many milliseconds late, so one that has not come is not lost yet. Unproven advice.
+    Late(u32),
     /// Over the connection, what to [`knock`] with. By datagram, what to [`Request::Confirm`].
     Ticket(Ticket),
     /// The operator's list of relays.
@@ -148,6 +150,8 @@ pub enum Refusal {
     Invalid,
     /// It is about to stop, and goes on serving until the subscriber has moved.
     Draining,
+    /// Its link is full, and each try adds to that. Much later may do.
+    Congested,
 }
 
 /// How an update proves its epochs.
@@ -249,12 +253,13 @@ impl<'a> Reply<'a> {
             Self::Stalled => put_frame(out, 7, |_| {}),
             Self::Ticket(ticket) => put_frame(out, 8, |out| out.extend_from_slice(ticket)),
             Self::Relays(list) => put_frame(out, 9, |out| list.encode(out)),
+            Self::Late(millis) => put_frame(out, 10, |out| out.put_varint((*millis).into())),
         }
     }
 
     /// Reads a frame from [`split_frame`].
     pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
-        use Refusal::{Busy, Draining, HistoryGone, Invalid, OverLimit};
+        use Refusal::{Busy, Congested, Draining, HistoryGone, Invalid, OverLimit};
         let reader = &mut Reader::new(frame);
         let reply = match reader.byte()? {
             kind @ 0..=2 => {
@@ -268,7 +273,7 @@ impl<'a> Reply<'a> {
             5 => Self::Time { spread: reader.byte()?, proof: Box::new(TimeProof::decode(reader)?) },
             6 => Self::Refused {
                 id: reader.varint32()?.checked_sub(1),
-                refusal: *[Busy, OverLimit, HistoryGone, Invalid, Draining]
+                refusal: *[Busy, OverLimit, HistoryGone, Invalid, Draining, Congested]
                     .get(usize::from(reader.byte()?))
                     .ok_or(Malformed("unknown refusal"))?,
                 reason: reader.text()?,
@@ -276,6 +281,7 @@ impl<'a> Reply<'a> {
             7 => Self::Stalled,
             8 => Self::Ticket(reader.array()?),
             9 => Self::Relays(Box::new(RelayList::decode(reader)?)),
+            10 => Self::Late(reader.varint32()?),
             _ => return Err(Malformed("unknown reply")),
         };
         reader.finish().map(|()| reply)

@@ -90,6 +90,7 @@ fn refusal_name(refusal: Refusal) -> &'static str {
     match refusal {
         Refusal::Busy => "busy",
         Refusal::OverLimit => "over_limit",
+        Refusal::Congested => "congested",
         Refusal::HistoryGone => "history_gone",
         Refusal::Invalid => "invalid",
         Refusal::Draining => "draining",

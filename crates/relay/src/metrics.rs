@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use tickproof_ops::Registry;
 
@@ -32,7 +33,7 @@ const COUNTS: [(&str, &str); 8] = [
     ("evicted", "Connections closed for being silent, idle, too slow or congested"),
 ];
 /// The name of each `Refusal`.
-const REFUSALS: [&str; 5] = ["busy", "over_limit", "history_gone", "invalid", "draining"];
+const REFUSALS: [&str; 6] = ["busy", "over_limit", "history_gone", "invalid", "draining", "congested"];
 
 /// A worker's own counts, so that sending touches no shared memory.
 #[derive(Default)]
@@ -48,25 +49,29 @@ impl Tally {
 pub(crate) struct Metrics {
     counts: [AtomicU64; COUNTS.len()],
     pub refused: [AtomicU64; REFUSALS.len()],
-    /// The bits of each worker's load.
-    loads: Vec<AtomicU64>,
+    /// The bits of each worker's load, and of its link's delay in seconds.
+    readings: Vec<[AtomicU64; 2]>,
 }
 
 impl Metrics {
     pub fn new(workers: usize) -> Self {
-        let loads = (0..workers).map(|_| AtomicU64::default()).collect();
-        Self { counts: Default::default(), refused: Default::default(), loads }
+        let readings = (0..workers).map(|_| Default::default()).collect();
+        Self { counts: Default::default(), refused: Default::default(), readings }
     }
 
-    pub fn report(&self, worker: usize, tally: Tally, load: f64) {
+    pub fn report(&self, worker: usize, tally: Tally, load: f64, delay: Duration) {
         for (total, amount) in self.counts.iter().zip(tally.0) {
             total.fetch_add(amount, Relaxed);
         }
-        self.loads[worker].store(load.to_bits(), Relaxed);
+        for (place, reading) in self.readings[worker].iter().zip([load, delay.as_secs_f64()]) {
+            place.store(reading.to_bits(), Relaxed);
+        }
     }
 
-    fn load(&self) -> f64 {
-        self.loads.iter().map(|load| f64::from_bits(load.load(Relaxed))).fold(0.0, f64::max)
+    /// The highest load and delay of any worker.
+    fn highest(&self) -> [f64; 2] {
+        let read = |index: usize| self.readings.iter().map(move |worker| worker[index].load(Relaxed));
+        [0, 1].map(|index| read(index).map(f64::from_bits).fold(0.0, f64::max))
     }
 }
 
@@ -83,7 +88,10 @@ pub(crate) fn register(shared: &Arc<Shared>, registry: &mut Registry) {
     gauge("buffered_bytes", "Proofs waiting for a socket", |shared| shared.admission.buffered.used() as f64);
     gauge("backlog", "Jobs waiting to be proven", |shared| shared.backlog.waiting() as f64);
     gauge("load", "The busiest thread's share of time or bytes for live updates", |shared| {
-        shared.metrics.load()
+        shared.metrics.highest()[0]
+    });
+    gauge("delay_seconds", "How long live updates wait because the link is full", |shared| {
+        shared.metrics.highest()[1]
     });
     for (index, (name, help)) in COUNTS.into_iter().enumerate() {
         let shared = shared.clone();

@@ -6,7 +6,9 @@ use crate::Config;
 use crate::admission::Load;
 
 /// Live updates that a worker sends back to back. All workers' together fit a usual transmit queue of 1,000.
-pub(crate) const BURST: usize = 200;
+const BURST: usize = 200;
+/// At a slow pace a burst is what this long allows, since a slow link has a short queue.
+const BURST_TIME: Duration = Duration::from_millis(4);
 /// The pace rises so that a usual epoch's updates take at most this share of an epoch. An epoch with more,
 /// as when `ALIGNED` queries are due, may take all of one.
 const USUAL_STRETCH: f64 = 0.25;
@@ -58,11 +60,16 @@ impl Pacer {
         }
     }
 
-    /// Sets the pace for an epoch in which `updates` are due.
-    pub fn begin_epoch(&mut self, updates: usize) {
+    /// Sets the pace for an epoch in which `updates` are due, and the link takes one each `least_gap`.
+    pub fn begin_epoch(&mut self, updates: usize, least_gap: Duration) {
         self.usual_updates += (updates as f64 - self.usual_updates) / USUAL_EPOCHS;
         let per_epoch = (self.usual_updates / USUAL_STRETCH).max(updates as f64).max(1.0);
-        self.gap = self.usual_gap.min(self.epoch.div_f64(per_epoch));
+        self.gap = self.usual_gap.min(self.epoch.div_f64(per_epoch)).max(least_gap);
+    }
+
+    /// How many live updates may go back to back.
+    pub fn burst(&self) -> usize {
+        (BURST_TIME.div_duration_f64(self.gap) as usize).clamp(1, BURST)
     }
 
     /// How long the next burst of live updates must wait.
@@ -134,7 +141,8 @@ mod tests {
             FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 0, upstreams: vec![], relays: vec![] };
         let now = Instant::now();
         let mut pacer = Pacer::new(&Config { threads: 1, ..Config::new(file, "".into()) }, now);
-        let last = epochs.into_iter().inspect(|updates| pacer.begin_epoch(*updates)).last().unwrap();
+        let last =
+            epochs.into_iter().inspect(|updates| pacer.begin_epoch(*updates, Duration::ZERO)).last().unwrap();
         pacer.sent_burst(last, now);
         pacer.live_wait(now + Duration::from_micros(500)).as_millis() + 1
     }

@@ -28,7 +28,11 @@ impl Subscriber {
     /// A connection has ended, or could not be opened.
     pub fn handle_closed(&mut self, link: LinkId, reason: &str, now: Duration) {
         let Some(link) = self.find(link) else { return };
-        let Link { relay, has_answered, .. } = &self.links[link];
+        let Link { relay, has_answered, has_served, .. } = &self.links[link];
+        if *has_served {
+            // That says nothing of the others, and several may have died with it.
+            self.restraint = Default::default();
+        }
         if !has_answered && !self.relays.is_troubled(relay) {
             self.events.push(Event::Unreachable { relay: relay.clone(), reason: reason.to_owned() });
         }
@@ -49,7 +53,7 @@ impl Subscriber {
         let best_probe = (0..self.links.len()).max_by_key(|link| self.links[*link].has_answered);
         let link = match best_probe {
             Some(link) => link,
-            None if self.is_due(self.connect_at, now) => {
+            None if self.is_due(self.connect_at.max(self.restraint.until), now) => {
                 let relay = self.relays.pick(|_| false, now, &mut self.random);
                 let relay = relay.inspect_err(|at| self.wake_at = self.wake_at.min(*at)).ok()?;
                 self.attempts = self.attempts.saturating_add(1);
@@ -61,6 +65,7 @@ impl Subscriber {
     }
 
     pub(super) fn open(&mut self, relay: Arc<str>, now: Nanos) -> usize {
+        self.restraint.opened(now, &mut self.random);
         let link = LinkId(self.next_link);
         self.next_link = self.next_link.wrapping_add(1);
         self.links.reserve_exact(1);
@@ -119,6 +124,10 @@ impl Subscriber {
         let (id, relay) = (self.links[link].id, self.links[link].relay.clone());
         let rest = if fault == Fault::Refused { REFUSED_REST } else { FAILED_REST };
         self.relays.rest(&relay, rest, fault == Fault::Lied, now, &mut self.random);
+        if fault == Fault::Lied {
+            // It may have made up the congestion too.
+            self.restraint = Default::default();
+        }
         if self.links[link].current {
             self.left.get_or_insert_with(|| Box::new((relay, reason.to_owned())));
             self.connect_at = now + self.reconnect_delay(now);

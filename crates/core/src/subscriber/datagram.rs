@@ -64,12 +64,14 @@ impl Subscriber {
                     head = Some(self.verify_head(link, &signed, now).ok()?)
                 }
                 Reply::Update(update) => {
-                    if let Some(stream) = self.links[link].stream(update.id)
-                        && self.apply_unordered(link, stream, &head?, &update, length, now).is_err()
-                    {
-                        self.ask_again(link, stream);
+                    if let Some(stream) = self.links[link].stream(update.id) {
+                        self.note_lateness(link, stream, &update, now);
+                        if self.apply_unordered(link, stream, &head?, &update, length, now).is_err() {
+                            self.ask_again(link, stream);
+                        }
                     }
                 }
+                Reply::Late(millis) if head.is_some() => self.read_late(link, millis, now),
                 Reply::Ticket(ticket) => {
                     let datagrams = self.links[link].datagrams.as_mut().filter(|state| state.knocks > 0)?;
                     (datagrams.knocks, datagrams.confirmed) = (0, true);
@@ -79,6 +81,16 @@ impl Subscriber {
                 }
                 _ => return None,
             }
+        }
+    }
+
+    fn note_lateness(&mut self, link: usize, stream: Stream, update: &Update<'_>, now: Nanos) {
+        let (slot, known) = self.place(stream);
+        let slot = &self.slots[slot];
+        if update.from == known
+            && let Some(arrival) = slot.due().and_then(|due| self.clock.arrival(due, now))
+        {
+            self.links[link].leeway.note_datagram(now - arrival, slot.asked_again, now);
         }
     }
 
@@ -158,12 +170,15 @@ impl Subscriber {
             return;
         }
         // Asking would only double an update that is arriving, or trouble a relay that has said it has none.
-        let Link { inbox, heard_at, stalled_until, .. } = &self.links[link];
+        let Link { inbox, heard_at, stalled_until, leeway, .. } = &self.links[link];
         let not_before = if inbox.is_empty() { *stalled_until } else { heard_at + REPAIR_AFTER };
+        let (not_before, leeway) = (not_before.max(leeway.drained_at), leeway.at(now));
         for stream in 0..self.links[link].streams().len() {
             let stream = self.links[link].streams()[stream];
             let slot = &self.slots[self.slot(stream.query)];
-            if !slot.asked_again && self.is_due(slot.repair_at(&self.clock, now).max(not_before), now) {
+            if !slot.asked_again
+                && self.is_due((slot.repair_at(&self.clock, now) + leeway).max(not_before), now)
+            {
                 self.ask_again(link, stream);
             }
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::datagram::Datagrams;
 use super::event::{LinkId, QueryId};
+use super::leeway::Leeway;
 use super::timing::{NEVER, Nanos};
 use super::waste::Waste;
 use crate::{Epoch, Nonce, VerifiedHead};
@@ -34,6 +35,7 @@ pub(super) struct Link {
     pub stalled_until: Nanos,
     /// How much later than the best its last head came.
     pub lag: Nanos,
+    pub leeway: Leeway,
     /// When to look for another relay although this one still serves.
     pub leave_at: Nanos,
     pub waste: Waste,
@@ -75,6 +77,7 @@ impl Link {
             has_served: false,
             stalled_until: 0,
             lag: 0,
+            leeway: Leeway::default(),
             leave_at: NEVER,
             waste: Waste::default(),
             datagrams: None,

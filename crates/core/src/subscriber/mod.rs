@@ -18,12 +18,14 @@ mod clock;
 mod connect;
 mod datagram;
 mod event;
+mod leeway;
 mod link;
 mod probe;
 mod random;
 mod receive;
 mod refusal;
 mod relays;
+mod restraint;
 mod slot;
 mod timing;
 mod waste;
@@ -99,6 +101,7 @@ pub struct Subscriber {
     /// At most one is current. The others are probes.
     links: Vec<Link>,
     probing: Probing,
+    restraint: restraint::Restraint,
     /// The relay that was left and why, until another has shown a signed head.
     left: Option<Box<(Arc<str>, String)>>,
     /// With no current link, when to open one.
@@ -126,6 +129,7 @@ impl Subscriber {
             slots: Vec::new(),
             links: Vec::new(),
             probing: Probing::new(&mut random),
+            restraint: Default::default(),
             left: None,
             connect_at: 0,
             attempts: 0,

@@ -20,6 +20,8 @@ use crate::wire::Request;
 const MAX_PROBES: usize = 3;
 /// Probes that may bring no result on time before further ones are held back.
 const FREE_PROBES: u8 = 3;
+/// A link's leeway counts this many times before a probe: for an update, its repair, and TCP's repair of that.
+const LEEWAYS: Nanos = 4;
 
 #[derive(Debug)]
 pub(super) struct Probing {
@@ -73,7 +75,9 @@ impl Probing {
 
     /// When the next probe may start. If all relays are late, probes and moves add to what makes them so.
     fn allowed_at(&self) -> Nanos {
-        self.next_at.max(self.held_until.min(self.slow_at + SLOW_OR_DEAD))
+        // On a path that is full, silences grow as TCP backs off.
+        let dead_after = SLOW_OR_DEAD << self.futile.saturating_sub(FREE_PROBES).min(4);
+        self.next_at.max(self.held_until.min(self.slow_at + dead_after))
     }
 
     /// For a probe that has just started, from a relay whose last head came `lag` late.
@@ -123,7 +127,7 @@ impl Subscriber {
         if !self.is_due(overdue_at.min(nonce_overdue_at).min(link.leave_at), now) {
             return self.call_off_probes(now);
         }
-        if !self.is_due(self.probing.allowed_at(), now) {
+        if !self.is_due(self.probing.allowed_at().max(self.restraint.until), now) {
             return;
         }
         // As a last resort, it may be the connection that is dead and not the relay.
@@ -177,7 +181,7 @@ impl Subscriber {
             return usual;
         }
         // A relay that is slow but delivering is probably overloaded, and probes would spread the overload.
-        let slow = usual + current.lag.min(TOLERATED_LAG);
+        let slow = usual + current.lag.min(TOLERATED_LAG).max(LEEWAYS * current.leeway.at(now));
         let stalled = (usual + STALLED_PATIENCE + 2 * jitter).min(current.stalled_until);
         // Either is in a relay's power to feign, so they must leave time to move before the query is stale.
         let last_chance = slot.stale_at(&self.clock, now) - LAST_CHANCE - jitter / 4;

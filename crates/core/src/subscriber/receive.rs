@@ -6,7 +6,7 @@ use super::Subscriber;
 use super::connect::Fault;
 use super::event::{Event, LinkId};
 use super::link::{Proven, Stream};
-use super::timing::{NEVER, Nanos, PATIENCE, RESUME_GRACE, SECOND, nanos};
+use super::timing::{CONGESTED_LATENESS, MS, NEVER, Nanos, PATIENCE, RESUME_GRACE, SECOND, nanos};
 use crate::codec::Malformed;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Update, split_frame};
 use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof};
@@ -96,7 +96,7 @@ impl Subscriber {
         if matches!(reply, Reply::Delegation(_) | Reply::Relays(_)) {
             self.links[link].waste.signature();
         }
-        if !matches!(reply, Reply::Head(_) | Reply::Update(_)) || self.links.len() > 1 {
+        if !matches!(reply, Reply::Head(_) | Reply::Update(_) | Reply::Late(_)) || self.links.len() > 1 {
             self.tick_soon();
         }
         match reply {
@@ -118,9 +118,18 @@ impl Subscriber {
                 }
             }
             Reply::Stalled => self.links[link].stalled_until = NEVER,
+            Reply::Late(millis) => self.read_late(link, millis, now),
             Reply::Ticket(ticket) => self.read_ticket(link, ticket),
         }
         Ok(())
+    }
+
+    pub(super) fn read_late(&mut self, link: usize, millis: u32, now: Nanos) {
+        let late = Nanos::from(millis) * MS;
+        self.links[link].leeway.raise(late, now);
+        if late >= CONGESTED_LATENESS {
+            self.restraint.saw_congestion(now);
+        }
     }
 
     fn read_delegation(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
@@ -258,7 +267,11 @@ impl Subscriber {
         let arrival = self.clock.arrival(subscription.due(), now);
         let answers = subscription.apply(&proven.head, update)?;
         self.links[link].waste.progress(length);
-        self.probing.updated(!answers.is_empty() && arrival.is_some_and(|at| now <= at + PATIENCE), now);
+        let on_time = !answers.is_empty() && arrival.is_some_and(|at| now <= at + PATIENCE);
+        self.probing.updated(on_time, now);
+        if on_time && self.links[link].leeway.at(now) < CONGESTED_LATENESS {
+            self.restraint = Default::default();
+        }
         self.tick_soon();
 
         if !self.links[link].current {

@@ -3,7 +3,7 @@
 use super::Subscriber;
 use super::connect::Fault;
 use super::event::{Event, QueryId};
-use super::slot::Standing;
+use super::slot::{Slot, Standing};
 use super::timing::{Nanos, REFUSED_REST};
 use crate::wire::Refusal;
 
@@ -33,6 +33,9 @@ impl Subscriber {
         if !self.links[link].current && !self.links[link].has_answered {
             self.probing.answered(now, &mut self.random);
         }
+        if refusal == Refusal::Congested {
+            self.restraint.refused(self.slots.iter().all(Slot::is_joining), now, &mut self.random);
+        }
         let refused: Vec<QueryId> = self
             .slots
             .iter()
@@ -59,7 +62,7 @@ impl Subscriber {
         slot.refusals = slot.refusals.saturating_add(1);
         slot.refused_for_good.retain(|relay| *relay != link.relay);
         let why = match refusal {
-            Refusal::Busy | Refusal::Draining => return,
+            Refusal::Busy | Refusal::Draining | Refusal::Congested => return,
             Refusal::HistoryGone => "the history that it needs is gone",
             Refusal::OverLimit => "it is over the limit",
             Refusal::Invalid => "the request is invalid",

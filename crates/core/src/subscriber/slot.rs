@@ -81,7 +81,7 @@ impl Slot {
         self.subscription.as_ref().map(Subscription::due)
     }
 
-    fn is_joining(&self) -> bool {
+    pub fn is_joining(&self) -> bool {
         self.subscription.as_ref().map(Subscription::cursor).is_none_or(|cursor| cursor.known <= cursor.first)
     }
 

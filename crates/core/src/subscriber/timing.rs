@@ -7,7 +7,7 @@ pub(super) type Nanos = i64;
 
 /// Later than any real time, and small enough that a few can be added.
 pub(super) const NEVER: Nanos = 1 << 61;
-const MS: Nanos = 1_000_000;
+pub(super) const MS: Nanos = 1_000_000;
 pub(super) const SECOND: Nanos = 1000 * MS;
 
 pub(super) fn nanos(time: Duration) -> Nanos {
@@ -78,6 +78,12 @@ pub(super) const RECONNECT_LEAD: Nanos = 100 * MS;
 pub(super) const SETTLE: Nanos = 4 * SECOND;
 /// Between connections, once the first few have failed.
 pub(super) const CONNECT_BACKOFF: Backoff = Backoff { first: 20 * MS, longest: 400 * MS };
+/// Between connections of any kind, while relays say that their links are full.
+pub(super) const CONGESTED_BACKOFF: Backoff = Backoff { first: 3 * SECOND, longest: 40 * SECOND };
+/// How long their word counts, unless a result comes on time from one that does not say so.
+pub(super) const CONGESTION_LASTS: Nanos = 60 * SECOND;
+/// A notice of this much lateness says so too.
+pub(super) const CONGESTED_LATENESS: Nanos = 150 * MS;
 /// Before a relay that failed is tried again.
 pub(super) const FAILED_REST: Backoff = Backoff { first: 100 * MS, longest: 2 * SECOND };
 /// The same after a refusal: longer, since each try adds to its load.
@@ -91,6 +97,12 @@ pub(super) const GRUDGE: Nanos = 60 * SECOND;
 
 /// How much later than the relay's best a result may be before its datagram counts as lost.
 pub(super) const REPAIR_AFTER: Nanos = 150 * MS;
+/// How long after one datagram another may be waiting in the socket, as after the application has paused.
+pub(super) const NEXT_DATAGRAM: Nanos = 10 * MS;
+/// The most that is added to `REPAIR_AFTER` while updates are late and not lost. Asking for those would make them later.
+pub(super) const MAX_LEEWAY: Nanos = SECOND;
+/// How long a sign that they are late counts.
+pub(super) const LEEWAY_LASTS: Nanos = 5 * SECOND;
 /// Between knocks that get no answer.
 pub(super) const KNOCK_BACKOFF: Backoff = Backoff { first: 500 * MS, longest: 60 * SECOND };
 

@@ -1,5 +1,6 @@
 //! Real subscribers and real proofs, on a simulated network under a fake clock.
 
+mod congestion;
 mod datagrams;
 mod failover;
 mod freshness;

@@ -20,7 +20,7 @@ use tickproof_core::wire::{Refusal, Reply};
 
 use crate::admission::Declined;
 use crate::backlog;
-use crate::congestion::Sample;
+use crate::congestion::{Path, tcp};
 use crate::datagram::Route;
 use crate::door::close_in_order;
 use crate::link::Link;
@@ -45,6 +45,9 @@ pub(crate) struct Connection {
     link: Link,
     queries: Vec<query::Served>,
     route: Option<Route>,
+    path: Path,
+    /// Whether it has been written to since its losses were last counted.
+    written: bool,
     /// This connection's entry in the wheel.
     entered: Option<Epoch>,
     /// The number of the last delegation sent, or 0.
@@ -77,8 +80,8 @@ struct Cold {
     job: Option<backlog::Ticket>,
     /// What recent jobs cost, halved at each review.
     cost: Duration,
-    /// Its count of packets sent again, when it was last sampled.
-    retransmitted: u32,
+    /// Its counts when it was last sampled.
+    packets: tcp::Packets,
     /// When it opened, or was last seen with a query.
     active: Instant,
     seat: Option<Claim>,
@@ -132,7 +135,7 @@ impl Connection {
             relays: None,
             job: None,
             cost: Duration::ZERO,
-            retransmitted: 0,
+            packets: tcp::Packets::default(),
             active: now,
             seat: None,
             _socket: claim,
@@ -142,6 +145,8 @@ impl Connection {
             link: Link::new(socket),
             queries: Vec::new(),
             route: None,
+            path: Path::default(),
+            written: false,
             entered: None,
             delegation_number: 0,
             blocked: None,
@@ -187,6 +192,7 @@ impl Connection {
     pub fn write(&mut self, cx: &mut Context) -> Result<(), End> {
         if !cx.out.is_empty() {
             let sent = self.link.send(&cx.out);
+            self.written = true;
             cx.tally.add(Count::Writes, 1);
             cx.tally.add(Count::Bytes, cx.out.len() as u64);
             cx.out.clear();
@@ -206,6 +212,7 @@ impl Connection {
 
     /// Applies the time limits, about once a second.
     pub fn review(&mut self, cx: &mut Context) -> Result<(), End> {
+        self.count_losses(cx);
         let (admission, cold) = (&cx.shared.admission, &mut *self.cold);
         cold.requests = 0;
         cold.cost /= 2;
@@ -228,18 +235,22 @@ impl Connection {
         }
     }
 
-    /// Tells the worker's gauge how this connection's packets fare if it is `sampled`, and ends it if it
-    /// is picked to relieve a full link. One whose packets get through is never ended.
-    pub fn watch_link(&mut self, sampled: bool, cx: &mut Context) -> Result<(), End> {
-        let picked = cx.link.picks_to_shed();
-        let wanted = (sampled || picked) && self.is_seated();
-        let Some(sample) = wanted.then(|| Sample::of(&self.link.socket)).flatten() else { return Ok(()) };
-        let troubled =
-            sample.is_troubled(std::mem::replace(&mut self.cold.retransmitted, sample.retransmitted));
-        if sampled {
-            cx.link.add(troubled, cx.now);
+    /// Tells the worker's gauge how the last write fared, which was a scout.
+    pub fn report_queueing(&mut self, cx: &mut Context) -> Result<(), End> {
+        tcp::queueing(&self.link.socket).inspect(|queueing| cx.link.gauge.add_queueing(*queueing));
+        Ok(())
+    }
+
+    /// Asks TCP what it has sent and lost since the last time. The gauge counts the losses as one, as one path's.
+    fn count_losses(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.written)
+            && let Some(now) = tcp::packets(&self.link.socket)
+        {
+            let before = std::mem::replace(&mut self.cold.packets, now);
+            let lost = now.sent_again.wrapping_sub(before.sent_again);
+            let tells = lost > 0 && self.path.lose(lost);
+            cx.link.gauge.add_packets(now.sent.wrapping_sub(before.sent), tells.into());
         }
-        if picked && troubled { Err(End::Evicted("its network is congested")) } else { Ok(()) }
     }
 
     pub fn close(mut self, end: End, registry: &Registry, cx: &mut Context) {

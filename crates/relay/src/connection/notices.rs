@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use tickproof_core::TimeProof;
 use tickproof_core::wire::{Refusal, Reply, Ticket};
@@ -9,6 +10,9 @@ use tickproof_core::wire::{Refusal, Reply, Ticket};
 use super::{Connection, End, Stage, refuse};
 use crate::admission::Declined;
 use crate::worker::Context;
+
+/// A delay that a subscriber waits out in any case, with room left for the network.
+const UNANNOUNCED_DELAY: Duration = Duration::from_millis(50);
 
 impl Connection {
     /// Passes on that the feed has stalled, any newer list of relays, and that this one is draining.
@@ -19,6 +23,7 @@ impl Connection {
         if cx.stalled {
             Reply::Stalled.encode(&mut cx.out);
         }
+        Self::put_lateness(Duration::ZERO, cx);
         self.put_relays(cx);
         if cx.shared.admission.draining.load(Relaxed) {
             refuse(None, &Declined(Refusal::Draining, "this relay is about to stop".into()), cx);
@@ -50,6 +55,16 @@ impl Connection {
         {
             *known = list.serial;
             Reply::Relays(Box::new((**list).clone())).encode(&mut cx.out);
+        }
+    }
+
+    /// Warns of a delay that the subscriber could mistake for a loss, or for a failing relay: the link's,
+    /// and its path's `own`.
+    #[inline]
+    pub(super) fn put_lateness(own: Duration, cx: &mut Context) {
+        let late = cx.link.delay() + own;
+        if late > UNANNOUNCED_DELAY {
+            Reply::Late(late.as_millis() as u32).encode(&mut cx.out);
         }
     }
 

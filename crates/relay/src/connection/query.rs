@@ -132,8 +132,9 @@ impl Served {
         self.not_before >= end
     }
 
-    /// Makes sure that the update from `known` comes over the connection. Says whether a datagram was missed.
-    pub fn resend(&mut self, known: Epoch) -> Result<bool, Declined> {
+    /// Makes sure that the update from `known` comes over the connection. If a datagram was missed, returns
+    /// how many steps had been sent since.
+    pub fn resend(&mut self, known: Epoch) -> Result<Option<u64>, Declined> {
         self.reliable = true;
         let sent = self.stream.cursor().known;
         let missed = known < self.unconfirmed && known != sent;
@@ -144,6 +145,6 @@ impl Served {
             // A job that is under way is void.
             (self.stream, self.away) = (stream.map_err(Declined::invalid)?, false);
         }
-        Ok(missed)
+        Ok(missed.then(|| sent.0.saturating_sub(known.0).div_ceil(self.stream.plan().step)))
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use socket2::SockRef;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::wire::{self, MAX_REQUEST_BYTES, Refusal, Reply, Request};
-use tickproof_core::{Cursor, Query};
+use tickproof_core::{Cursor, Epoch, Query};
 
 use super::query::Served;
 use super::{Connection, End, Stage, refuse};
@@ -71,13 +71,16 @@ impl Connection {
                 if cx.serial() < lowest_serial {
                     return Err(Declined::busy("this relay has not caught up with a change of key").into());
                 }
+                cx.link.admit(Class::Resume)?;
                 cx.shared.admission.greet(cx.load())?;
                 self.cold.stage = Stage::Greeted;
                 self.inform(cx)?;
             }
             Request::Subscribe { id, cursor, query } => match self.subscribe(id, cursor, query, cx) {
                 Ok(()) => {}
-                Err(busy @ Declined(Refusal::Busy, _)) if !self.is_seated() => return Err(busy.into()),
+                Err(busy @ Declined(Refusal::Busy | Refusal::Congested, _)) if !self.is_seated() => {
+                    return Err(busy.into());
+                }
                 Err(declined) => refuse(Some(id), &declined, cx),
             },
             Request::Unsubscribe(id) => self.forget(id, cx),
@@ -85,6 +88,10 @@ impl Connection {
                 return Err(Declined(Refusal::OverLimit, "too many nonces are unanswered".into()).into());
             }
             Request::Nonce(nonce) => {
+                // A joiner starts with a nonce. Refusing it now spares a full link the proof and the query.
+                if !self.is_seated() {
+                    cx.link.admit(Class::Join)?;
+                }
                 self.cold.nonces += 1;
                 cx.nonces.push((self.key, nonce));
             }
@@ -103,14 +110,21 @@ impl Connection {
             }
             Request::Datagrams(_) => {}
             Request::Confirm(ticket) => self.route.iter_mut().for_each(|route| route.confirm(&ticket)),
-            Request::Resend { id, known } => {
-                if let Some(query) = self.queries.iter_mut().find(|query| query.id == id)
-                    && query.resend(known)?
-                {
-                    cx.tally.add(Count::Resends, 1);
-                    self.route.iter_mut().for_each(Route::lost);
-                }
+            Request::Resend { id, known } => self.resend(id, known, cx)?,
+        }
+        Ok(())
+    }
+
+    fn resend(&mut self, id: u32, known: Epoch, cx: &mut Context) -> Result<(), Declined> {
+        let Some(query) = self.queries.iter_mut().find(|query| query.id == id) else { return Ok(()) };
+        let missed = query.resend(known)?;
+        cx.tally.add(Count::Resends, missed.is_some().into());
+        match missed {
+            Some(updates) if self.route.as_mut().is_some_and(|route| route.lost(updates)) => {
+                cx.link.gauge.add_packets(0, self.path.lose(1).into());
             }
+            Some(_) => {}
+            None => self.path.asked_needlessly(),
         }
         Ok(())
     }
@@ -125,6 +139,7 @@ impl Connection {
         let plan =
             text.parse::<Query>().and_then(|query| Plan::new(feed, &query)).map_err(Declined::invalid)?;
         let (class, step_ns) = (Class::of_arrival(&plan, cursor), plan.step * feed.epoch_ns);
+        cx.link.admit(class)?;
         let claim = admission.query(&plan, class, self.queries.len(), cx.load())?;
         let cost = if self.is_seated() { GUESSED_SHARED_RESULT_COST } else { GUESSED_RESULT_COST };
         let mut guess = Load::new(cx.now);

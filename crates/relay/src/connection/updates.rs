@@ -59,9 +59,13 @@ impl Connection {
             next = self.queries.iter().map(Served::due).filter(|due| *due >= end).min().unwrap_or(Epoch::MAX);
         }
         if next < Epoch::MAX {
-            if step <= cx.linger_epochs {
+            let mut linger = cx.linger_epochs;
+            if self.path.is_resting() {
+                linger = linger.max(self.path.rest().as_nanos() as u64 / cx.shared.config.feed.feed.epoch_ns);
+            }
+            if step <= linger {
                 // Connections take turns by slot, so that each epoch has an equal share of the packets.
-                let period = cx.linger_epochs + 1;
+                let period = linger + 1;
                 next.0 += period - 1 - (next.0 + u64::from(self.key.slot)) % period;
             }
             cx.wheel.enter(self.key.slot, self.queries[0].stream.locality(), next, &mut self.entered);
@@ -104,7 +108,9 @@ impl Connection {
             }
         }
         if let Some(start) = start {
+            Self::put_lateness(self.path.send(), cx);
             cx.pacer.sent_bytes(cx.out.len(), true, cx.now);
+            reliable |= cx.link.gauge.picks_scout(self.key, cx.now);
             // An unread request may say that this update is late. Sent by datagram, it would then count as
             // lost and be proven again, just when the relay is busiest.
             self.choose_route(reliable || start > 0 || self.queued, cx);
@@ -131,6 +137,7 @@ impl Connection {
         {
             cx.datagrams.push(address, &route.tag, &cx.out);
             cx.tally.add(Count::Datagrams, 1);
+            cx.link.gauge.add_packets(1, 0);
             cx.tally.add(Count::Bytes, bytes as u64);
             cx.out.clear();
             for query in self.queries.iter_mut().filter(|query| query.just_proven) {

@@ -13,12 +13,13 @@ use crate::mail::Key;
 
 /// How long after its last knock an address is used: one knock may be lost.
 const LEASE: Duration = Duration::from_secs(KNOCK_EVERY.as_secs() * 5 / 2);
-/// Updates that go by TCP after a loss. It doubles while losses follow closely.
+/// Losses in a row with no datagram arriving between them, after which the path counts as dead. A path that is
+/// only full keeps its datagrams, since TCP would double its packets with acknowledgements.
+const DEAD_AFTER: u8 = 3;
+/// Updates that then go by TCP. It doubles each time that the path is still dead.
 const FIRST_DETOUR: u32 = 4;
 /// The longest detour, after which a path that drops everything makes one result in this many late.
 const MAX_DETOUR: u32 = 4096;
-/// Datagrams in a row that show the path to be sound: at one loss in 200, a p99 is untouched.
-const SOUND_RUN: u32 = 200;
 /// Updates that follow a large one by TCP, since a datagram would overtake it.
 const LARGE_DETOUR: u32 = 2;
 
@@ -32,6 +33,8 @@ pub(crate) struct Route {
     /// Datagrams since the last loss.
     run: u32,
     next_detour: u32,
+    /// Losses since a datagram last arrived.
+    silent_losses: u8,
     proof: Box<Proof>,
 }
 
@@ -61,9 +64,17 @@ impl Route {
         ticket[..4].copy_from_slice(&key.slot.to_le_bytes());
         ticket[3] = key.worker;
         let proof = Box::new(Proof { peer, ticket, challenge: None, knocked: now });
-        let max_bytes = segment_bytes.min(MAX_DATAGRAM_BYTES);
         (
-            Self { tag, max_bytes, confirmed: None, detour: 0, run: 0, next_detour: FIRST_DETOUR, proof },
+            Self {
+                tag,
+                max_bytes: segment_bytes.min(MAX_DATAGRAM_BYTES),
+                confirmed: None,
+                detour: 0,
+                run: 0,
+                next_detour: FIRST_DETOUR,
+                silent_losses: 0,
+                proof,
+            },
             ticket,
         )
     }
@@ -107,15 +118,22 @@ impl Route {
         self.detour = self.detour.max(LARGE_DETOUR);
     }
 
-    /// Falls back to TCP for a while. The losses of one datagram's several queries count once.
-    pub fn lost(&mut self) {
-        match std::mem::take(&mut self.run) {
-            0 => return,
-            SOUND_RUN.. => self.next_detour = FIRST_DETOUR,
-            _ => {}
+    /// Notes that the subscriber lacks the last `updates`. Says whether that is news, since one datagram may
+    /// carry several queries.
+    pub fn lost(&mut self, updates: u64) -> bool {
+        let run = std::mem::take(&mut self.run);
+        if run == 0 {
+            return false;
         }
-        self.detour = self.next_detour;
-        self.next_detour = (self.next_detour * 2).min(MAX_DETOUR);
+        if u64::from(run) > updates {
+            (self.silent_losses, self.next_detour) = (0, FIRST_DETOUR);
+        }
+        self.silent_losses = self.silent_losses.saturating_add(1);
+        if self.silent_losses >= DEAD_AFTER {
+            self.detour = self.next_detour;
+            self.next_detour = (self.next_detour * 2).min(MAX_DETOUR);
+        }
+        true
     }
 }
 
@@ -151,7 +169,7 @@ mod tests {
         let (mut route, ticket) = route(peer, now);
         let challenge = route.knock(&ticket, peer, now).unwrap();
         route.confirm(&challenge);
-        let lost = (0..10_000).filter(|_| route.take().inspect(|_| route.lost()).is_some()).count();
-        assert_eq!(lost, 12);
+        let lost = (0..10_000).filter(|_| route.take().inspect(|_| _ = route.lost(1)).is_some()).count();
+        assert_eq!(lost, 14);
     }
 }

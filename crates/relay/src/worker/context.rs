@@ -12,7 +12,7 @@ use tickproof_forest::{Prover, View};
 
 use super::wheel::Wheel;
 use crate::admission::Load;
-use crate::congestion::Gauge;
+use crate::congestion::Congestion;
 use crate::datagram::Batch;
 use crate::mail::Key;
 use crate::metrics::{Count, Tally};
@@ -46,7 +46,7 @@ pub(crate) struct Context<'a> {
     /// Epochs that a result may wait for the next.
     pub linger_epochs: u64,
     pub pacer: Pacer,
-    pub link: Gauge,
+    pub link: Congestion,
     /// Time spent on live updates.
     pub busy: Load,
     /// The backlog's load, as of the last tick.
@@ -84,7 +84,7 @@ impl<'a> Context<'a> {
             datagrams: Batch::default(),
             linger_epochs: shared.config.linger.as_nanos() as u64 / shared.config.feed.feed.epoch_ns,
             pacer: Pacer::new(&shared.config, now),
-            link: Gauge::default(),
+            link: Congestion::new(now),
             busy: Load::new(now),
             backlog_load: 0.0,
             tally: Tally::default(),
@@ -102,7 +102,8 @@ impl<'a> Context<'a> {
         let number = |old: &Newest| old.delegation_number + u32::from(old.delegation != delegation);
         let delegation_number = self.newest.as_ref().map_or(1, number);
         self.wheel.turn(view.end(), &mut self.due);
-        self.pacer.begin_epoch(self.due.len());
+        let least_gap = self.link.begin_epoch(self.due.len(), self.now);
+        self.pacer.begin_epoch(self.due.len(), least_gap);
         self.newest = Some(Newest { view, head, delegation, delegation_number });
     }
 
@@ -122,10 +123,9 @@ impl<'a> Context<'a> {
         self.newest.as_ref().is_some_and(|newest| newest.delegation == *delegation)
     }
 
-    /// The share that live updates take of whatever is scarcest. A full link counts as the most that is allowed.
+    /// The share that live updates take of whatever is scarcest.
     pub fn load(&self) -> f64 {
-        let link = self.link.pressure() * self.shared.config.limits.load.min(1.0);
-        self.busy.share(self.now).max(self.pacer.load(self.now)).max(self.backlog_load).max(link)
+        self.busy.share(self.now).max(self.pacer.load(self.now)).max(self.backlog_load)
     }
 
     pub fn send_datagrams(&mut self) {

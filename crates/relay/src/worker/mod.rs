@@ -22,7 +22,6 @@ use crate::admission::Class;
 use crate::backlog::Piece;
 use crate::connection::{Connection, End};
 use crate::mail::{Key, MAIL, Mail};
-use crate::pace::BURST;
 use crate::quota::Claim;
 use crate::relay::Shared;
 
@@ -133,8 +132,8 @@ impl<'a> Worker<'a> {
         if self.cx.due.is_empty() || !self.cx.pacer.live_wait(start).is_zero() {
             return;
         }
-        let mut sent = 0;
-        while sent < BURST
+        let (mut sent, burst) = (0, self.cx.pacer.burst());
+        while sent < burst
             && self.cx.now - start < MAX_BURST_TIME
             && let Some((slot, continuing)) = self.cx.due.pop_front()
         {
@@ -151,6 +150,7 @@ impl<'a> Worker<'a> {
         self.cx.send_datagrams();
         self.cx.now = Instant::now();
         self.cx.pacer.sent_burst(sent, start);
+        self.cx.link.sent_burst(sent);
         self.cx.busy.spend(self.cx.now - start, self.cx.now);
     }
 

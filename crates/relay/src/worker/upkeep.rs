@@ -6,8 +6,11 @@ use std::time::{Duration, Instant};
 use tickproof_core::wire::{self, Ticket};
 
 use super::Worker;
+use crate::congestion::Congestion;
+use crate::connection::Connection;
 use crate::datagram::addressee;
 use crate::mail::Mail;
+use crate::metrics::Count;
 
 /// The longest time between chores. They are done early if the worker is awake, so they rarely wake it.
 const TICK: Duration = Duration::from_millis(120);
@@ -15,9 +18,6 @@ const TICK: Duration = Duration::from_millis(120);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// Datagrams that one tick reads, so that a flood of them costs live updates a millisecond at most.
 const KNOCKS_PER_TICK: usize = 1000;
-/// The gauge of the link samples this many slots, and one in so many of the others, at a system call each.
-const ALWAYS_SAMPLED: u32 = 128;
-const SAMPLE_ONE_IN: u32 = 16;
 
 pub(super) struct Upkeep {
     last_tick: Instant,
@@ -53,17 +53,34 @@ impl Worker<'_> {
             self.upkeep.unreviewed = (self.slots(), now);
         }
         for _ in 0..share.min(self.upkeep.unreviewed.0.len()) {
-            self.upkeep.unreviewed.0.pop().map(|slot| {
-                self.visit(slot, |connection, cx| {
-                    connection.watch_link(slot < ALWAYS_SAMPLED || slot % SAMPLE_ONE_IN == 0, cx)?;
-                    connection.review(cx)
-                })
-            });
+            self.upkeep.unreviewed.0.pop().map(|slot| self.visit(slot, Connection::review));
         }
-        self.cx.link.read(shared.admission.seats.used(), self.cx.now);
-        self.cx.pacer.adapt(self.cx.link.is_full(), passed);
+        self.watch_link(passed);
         self.cx.backlog_load = shared.backlog.load(now);
-        shared.metrics.report(self.index.into(), std::mem::take(&mut self.cx.tally), self.cx.load());
+        shared.metrics.report(
+            self.index.into(),
+            std::mem::take(&mut self.cx.tally),
+            self.cx.load(),
+            self.cx.link.delay(),
+        );
+    }
+
+    fn watch_link(&mut self, passed: Duration) {
+        while let Some(key) = self.cx.link.gauge.returned_scout(self.cx.now) {
+            self.visit_key(key, Connection::report_queueing);
+        }
+        let excess = self.cx.link.adapt(self.connections.len(), self.cx.now);
+        self.cx.pacer.adapt(self.cx.link.is_full(), passed);
+        if excess > 0 {
+            // The newest go, so that a crowd cannot push out those who were served before it came.
+            let seated = self.connections.iter().filter(|(_, connection)| connection.is_seated());
+            let mut keys: Vec<_> = seated.map(|(_, connection)| connection.key).collect();
+            keys.sort_unstable_by_key(|key| self.generation.wrapping_sub(key.generation));
+            for key in keys.into_iter().take(excess) {
+                self.cx.tally.add(Count::Evicted, 1);
+                self.visit_key(key, |_, _| Err(Congestion::refusal().into()));
+            }
+        }
     }
 
     /// Whichever worker reads a knock leaves it for the one whose connection it names.

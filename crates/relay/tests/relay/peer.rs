@@ -186,7 +186,7 @@ impl Peer {
                 self.notes.push_back(Note::Refused(id, refusal, reason.into()))
             }
             Reply::Ticket(ticket) => self.notes.push_back(Note::Ticket(ticket)),
-            Reply::Stalled | Reply::Relays(_) => {}
+            Reply::Stalled | Reply::Late(_) | Reply::Relays(_) => {}
         }
     }
 }

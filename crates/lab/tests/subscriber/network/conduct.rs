@@ -29,6 +29,8 @@ pub struct Conduct {
     pub refuses: Option<(&'static str, Refusal)>,
     /// It adds this many copies of its newest head to whatever it sends.
     pub spare_heads: usize,
+    /// It says with its updates that they may be this many milliseconds late.
+    pub announces_ms: Option<u32>,
     pub draining: bool,
     pub lie: Option<Mode>,
     pub spread: u8,

@@ -287,6 +287,9 @@ impl Relay {
                 connection.reliable |= connection.resent.extract_if(.., |resent| resent == id).count() > 0;
             }
         }
+        if let Some(millis) = self.conduct.announces_ms.filter(|_| !updates.is_empty()) {
+            Reply::Late(millis).encode(&mut updates);
+        }
         updates
     }
 

@@ -1,0 +1,248 @@
+//! Keeps a worker's packets within what its link carries, and its subscribers within what those packets serve.
+//!
+//! Updates that wait in the relay cost less than updates that wait in the network: those of one connection merge
+//! into one packet, and none is lost or sent twice. So a full link lowers the rate of updates, even below the rate
+//! at which they fall due. How long they then wait decides who is refused, and who is sent away.
+
+mod gauge;
+mod path;
+pub(crate) mod tcp;
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use tickproof_core::wire::Refusal;
+
+pub(crate) use gauge::Gauge;
+pub(crate) use path::Path;
+
+use self::gauge::Reading;
+use crate::admission::{Class, Declined};
+
+/// What a reading of a full link multiplies the rate by, after moving it halfway to the rate in use.
+const CUT: f64 = 0.88;
+/// The cut also makes room for repairs: a request, its answer and an acknowledgement for each packet lost.
+const PACKETS_PER_REPAIR: f64 = 3.0;
+const DEEPEST_CUT: f64 = 0.7;
+/// How long a cut takes to show in the readings.
+const CUT_TAKES: Duration = Duration::from_millis(550);
+/// A loss that cannot wait for that.
+const HEAVY_LOSS: f64 = 0.08;
+/// Bursts that nothing has paced count as this many times the mean rate.
+const UNPACED: f64 = 4.0;
+/// How much the rate grows each second, until it is near the one that failed. Most of a series of cuts serve only
+/// to drain a queue, or to outlast a crowd.
+const RECOVERY: f64 = 0.15;
+/// How much more it grows each second beyond that, for each second since a cut. It is back where it failed after
+/// some 10 s, and has forgotten a passing fault within a minute.
+const PROBING: f64 = 0.003;
+/// The rate is unlimited again once the busiest epoch's updates would take less than this.
+const NEGLIGIBLE_DELAY: Duration = Duration::from_millis(10);
+/// The rate never makes updates wait longer than this, after which subscribers look for another relay.
+const MAX_DELAY: Duration = Duration::from_millis(300);
+/// The delay at which new subscribers are refused.
+const JOIN_DELAY: Duration = Duration::from_millis(100);
+/// The same for those who resume.
+const RESUME_DELAY: Duration = Duration::from_millis(150);
+/// A delay above this leaves too little of a quarter second for the exchange and the network.
+const SHED_DELAY: Duration = Duration::from_millis(180);
+/// If it lasts this long with nobody admitted and pieces held back, the relay has too many subscribers.
+const SHED_AFTER: Duration = Duration::from_secs(3);
+/// Few, since each then spends many seconds' worth of packets on finding another relay.
+const SHED_PER_SECOND: f64 = 0.03;
+/// The most that are shed while it lasts. If that does not help, the relay's traffic is not the cause.
+const MAX_SHED: f64 = 0.5;
+/// The delay is that of the busiest epoch in this long, which takes in a peak of `ALIGNED` queries.
+const PEAK_MEMORY: Duration = Duration::from_millis(1100);
+
+/// One worker's share of the link.
+pub(crate) struct Congestion {
+    pub gauge: Gauge,
+    /// Updates a second. Infinite until the link has been full.
+    rate: f64,
+    /// A little below the rate at which the link last filled.
+    safe_rate: f64,
+    cut_at: Instant,
+    was_full: bool,
+    /// Updates since the last reading.
+    sent: usize,
+    /// How many updates were waiting as each recent epoch began.
+    queues: VecDeque<(Instant, usize)>,
+    delay: Duration,
+    /// When the delay passed [`SHED_DELAY`], and the worker's connections then.
+    over_since: Option<(Instant, usize)>,
+}
+
+impl Congestion {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            gauge: Gauge::new(now),
+            rate: f64::INFINITY,
+            safe_rate: 0.0,
+            cut_at: now,
+            was_full: false,
+            sent: 0,
+            queues: VecDeque::new(),
+            delay: Duration::ZERO,
+            over_since: None,
+        }
+    }
+
+    /// Notes that `updates` wait as an epoch begins, and returns the least time from one to the next.
+    pub fn begin_epoch(&mut self, updates: usize, now: Instant) -> Duration {
+        self.gauge.begin_epoch(updates);
+        while self.queues.pop_front_if(|(at, _)| now - *at > PEAK_MEMORY).is_some() {}
+        self.queues.push_back((now, updates));
+        let peak = self.queues.iter().map(|(_, updates)| *updates).fold(1, usize::max) as f64;
+        self.rate = self.rate.max(peak / MAX_DELAY.as_secs_f64());
+        self.delay = Duration::from_secs_f64(peak / self.rate);
+        if self.delay < NEGLIGIBLE_DELAY && !self.was_full {
+            self.rate = f64::INFINITY;
+        }
+        Duration::from_secs_f64(1.0 / self.rate)
+    }
+
+    pub fn sent_burst(&mut self, updates: usize) {
+        self.sent += updates;
+    }
+
+    /// Reads the gauge if it is time, and says how many of the worker's `connections` to send away.
+    pub fn adapt(&mut self, connections: usize, now: Instant) -> usize {
+        let Some(Reading { full, loss, passed }) = self.gauge.read(now) else { return 0 };
+        let used = std::mem::take(&mut self.sent).max(1) as f64 / passed.as_secs_f64();
+        if full && now - self.cut_at < CUT_TAKES && loss < HEAVY_LOSS {
+            // It tells of packets that left before the last cut.
+        } else if full {
+            // It is between the pace of the bursts and the mean rate that the link's capacity lies.
+            let failed = (self.rate.min(UNPACED * used) * self.rate.min(used)).sqrt();
+            if !self.was_full {
+                self.safe_rate = CUT * failed.max(self.safe_rate);
+            }
+            let cut = (CUT - loss * PACKETS_PER_REPAIR).max(DEEPEST_CUT);
+            (self.rate, self.cut_at) = (cut * failed, now);
+        } else {
+            let probing = PROBING * (now - self.cut_at).as_secs_f64();
+            let growth = if self.rate < self.safe_rate { RECOVERY.max(probing) } else { probing };
+            self.rate *= 1.0 + growth * passed.as_secs_f64();
+        }
+        self.was_full = full;
+
+        // A rate that is recovering will shorten the delay by itself.
+        let over = self.delay > SHED_DELAY && (full || self.rate >= self.safe_rate);
+        self.over_since = over.then(|| self.over_since.unwrap_or((now, connections)));
+        let Some((_, before)) = self.over_since.filter(|(since, _)| now - *since >= SHED_AFTER) else {
+            return 0;
+        };
+        let most = connections.saturating_sub((before as f64 * (1.0 - MAX_SHED)) as usize);
+        most.min((connections as f64 * SHED_PER_SECOND * passed.as_secs_f64()).ceil() as usize)
+    }
+
+    /// How long the rate makes the last of a busy epoch's updates wait.
+    #[inline]
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// Declines a new query of this class if the link has no room for it.
+    pub fn admit(&self, class: Class) -> Result<(), Declined> {
+        let room = match class {
+            Class::Join => self.delay < JOIN_DELAY && !self.was_full,
+            _ => self.delay < RESUME_DELAY,
+        };
+        if room { Ok(()) } else { Err(Self::refusal()) }
+    }
+
+    pub fn refusal() -> Declined {
+        Declined(Refusal::Congested, "this relay's link is full".into())
+    }
+
+    /// Whether pieces should leave more of the link to live updates.
+    pub fn is_full(&self) -> bool {
+        self.was_full || self.delay > SHED_DELAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EPOCH: Duration = Duration::from_millis(100);
+
+    /// A worker whose subscribers are all due every epoch, on a link that drops what it cannot carry.
+    struct World {
+        link: Congestion,
+        now: Instant,
+        subscribers: usize,
+    }
+
+    impl World {
+        fn new(subscribers: usize) -> Self {
+            let now = Instant::now();
+            Self { link: Congestion::new(now), now, subscribers }
+        }
+
+        /// Runs with `capacity` packets a second and some `loss` besides. Returns the share that was lost.
+        fn run(&mut self, seconds: usize, capacity: f64, loss: f64) -> f64 {
+            let (mut all_sent, mut all_lost) = (0.0, 0.0);
+            for _ in 0..10 * seconds {
+                self.now += EPOCH;
+                let gap = self.link.begin_epoch(self.subscribers, self.now);
+                let sent = EPOCH.div_duration_f64(gap).min(self.subscribers as f64);
+                let lost = (sent - capacity * EPOCH.as_secs_f64()).max(sent * loss);
+                self.link.sent_burst(sent as usize);
+                self.link.gauge.add_packets(sent as u32, lost as u32);
+                self.subscribers -= self.link.adapt(self.subscribers, self.now);
+                (all_sent, all_lost) = (all_sent + sent, all_lost + lost);
+            }
+            all_lost / all_sent
+        }
+
+        fn admits(&self) -> [bool; 2] {
+            [Class::Join, Class::Resume].map(|class| self.link.admit(class).is_ok())
+        }
+    }
+
+    #[test]
+    fn the_losses_of_a_working_network_change_nothing() {
+        let mut world = World::new(1000);
+        world.run(60, 1e6, 0.02);
+        assert_eq!((world.link.delay(), world.admits()), (Duration::ZERO, [true, true]));
+    }
+
+    #[test]
+    fn a_link_a_little_too_small_delays_and_refuses_and_keeps_everyone() {
+        let mut world = World::new(1000);
+        world.run(5, 8000.0, 0.0);
+        assert!(world.run(120, 8000.0, 0.0) < 0.01);
+        assert_eq!((world.subscribers, world.admits()[0]), (1000, false));
+        world.run(60, 1e6, 0.0);
+        assert_eq!((world.link.delay(), world.admits()), (Duration::ZERO, [true, true]));
+    }
+
+    #[test]
+    fn a_link_far_too_small_sheds_until_the_rest_wait_little() {
+        let mut world = World::new(1000);
+        world.run(120, 4000.0, 0.0);
+        assert!((450..720).contains(&world.subscribers), "{}", world.subscribers);
+        assert!(world.run(60, 4000.0, 0.0) < 0.01);
+    }
+
+    #[test]
+    fn losses_that_shedding_does_not_cure_cost_half_at_most() {
+        let mut world = World::new(1000);
+        world.run(300, 1e6, 0.1);
+        assert_eq!((world.subscribers, world.admits()), (500, [false, false]));
+    }
+
+    #[test]
+    fn scouts_that_queue_show_a_full_link_unless_they_are_few() {
+        for (one_in, full) in [(4, false), (2, true)] {
+            let mut world = World::new(1000);
+            let queueing = |scout| Duration::from_millis(if scout % one_in == 0 { 90 } else { 40 });
+            world.run(3, 1e6, 0.0);
+            (0..24).for_each(|scout| world.link.gauge.add_queueing(queueing(scout)));
+            world.run(1, 1e6, 0.0);
+            assert_eq!(!world.link.delay().is_zero(), full);
+        }
+    }
+}
