@@ -11,6 +11,15 @@ use crate::{Column, Decimal, Epoch, Feed, Price, Symbol, Trade};
 /// A group's symbol, if the query has groups, and its stats.
 pub(super) type Group = (Option<Symbol>, Stats);
 
+/// The rows of one result.
+#[derive(Clone)]
+pub(super) enum Groups {
+    /// Exact only in what the query selects, since running totals carry no single prices.
+    Listed(Vec<Group>),
+    /// Each row has its symbol's place in `names`, so that a thousand rows share one count of references.
+    Table { names: Arc<Vec<Symbol>>, rows: Vec<(usize, Sums)> },
+}
+
 /// One result of one query. Only the verifier makes one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
@@ -72,15 +81,17 @@ pub struct Change {
 #[derive(Clone)]
 pub struct Rows {
     columns: Arc<[Column]>,
-    /// Exact only in what `columns` selects, since running totals carry no single prices.
-    groups: Vec<Group>,
+    groups: Groups,
 }
 
 /// One row of an aggregate.
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
     columns: &'a [Column],
-    group: &'a Group,
+    symbol: Option<&'a Symbol>,
+    sums: &'a Sums,
+    /// For the single prices.
+    stats: &'a Stats,
 }
 
 /// One cell.
@@ -97,7 +108,7 @@ pub enum Value<'a> {
 }
 
 impl Rows {
-    pub(super) fn new(columns: Arc<[Column]>, groups: Vec<Group>) -> Self {
+    pub(super) fn new(columns: Arc<[Column]>, groups: Groups) -> Self {
         Self { columns, groups }
     }
 
@@ -108,7 +119,17 @@ impl Rows {
 
     /// The rows.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
-        self.groups.iter().map(|group| Row { columns: &self.columns, group })
+        let count = match &self.groups {
+            Groups::Listed(groups) => groups.len(),
+            Groups::Table { rows, .. } => rows.len(),
+        };
+        (0..count).map(|index| {
+            let (symbol, sums, stats) = match &self.groups {
+                Groups::Listed(groups) => (groups[index].0.as_ref(), &groups[index].1.sums, &groups[index].1),
+                Groups::Table { names, rows } => (Some(&names[rows[index].0]), &rows[index].1, &Stats::EMPTY),
+            };
+            Row { columns: &self.columns, symbol, sums, stats }
+        })
     }
 }
 
@@ -124,15 +145,15 @@ impl<'a> Row<'a> {
     }
 
     fn value(self, column: Column) -> Value<'a> {
-        let (symbol, stats) = self.group;
+        let Self { symbol, sums, stats, .. } = self;
         let decimal = |units: I256, decimals: u8| Value::Decimal(Decimal { units, decimals });
         let price = |price: Price| if stats.is_empty() { Value::Null } else { Value::Decimal(price.into()) };
         match column {
-            Column::Symbol => symbol.as_deref().map_or(Value::Null, Value::Symbol),
-            Column::Count => Value::Count(stats.sums.count),
-            Column::Volume => decimal(stats.sums.volume.into(), DECIMALS),
-            Column::Turnover => decimal(stats.sums.turnover, 2 * DECIMALS),
-            Column::Vwap => vwap(&stats.sums).map_or(Value::Null, |units| decimal(units, DECIMALS)),
+            Column::Symbol => symbol.map_or(Value::Null, |symbol| Value::Symbol(symbol)),
+            Column::Count => Value::Count(sums.count),
+            Column::Volume => decimal(sums.volume.into(), DECIMALS),
+            Column::Turnover => decimal(sums.turnover, 2 * DECIMALS),
+            Column::Vwap => vwap(sums).map_or(Value::Null, |units| decimal(units, DECIMALS)),
             Column::Open => price(stats.open.price),
             Column::High => price(stats.high),
             Column::Low => price(stats.low),

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 pub use answer::{Answer, Change, Content, Row, Rows, Value};
 
+use self::answer::Groups;
 use crate::codec::Reader;
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
@@ -108,7 +109,7 @@ impl Subscription {
                 window.apply(&advance)?.into_iter().map(Content::Trades).collect()
             }
             (Window::Aggregate(window), Method::Trees | Method::Totals) => {
-                window.apply(&advance)?.into_iter().map(rows).collect()
+                window.apply(&advance)?.into_iter().map(Groups::Listed).map(rows).collect()
             }
             (Window::Table(window), Method::Table) => vec![rows(window.apply(&advance)?)],
             _ => return Err(Rejection::Shape("the method is another query's")),

@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 
 use super::Advance;
-use super::answer::Group;
+use super::answer::Groups;
 use crate::Rejection;
 use crate::proof::node::Totals;
-use crate::proof::stats::Stats;
 use crate::verify::{Ledger, tables_root};
 
 #[derive(Clone, Debug, Default)]
@@ -21,7 +20,7 @@ pub(super) struct TableWindow {
 
 impl TableWindow {
     /// Returns the rows of the update's one result.
-    pub fn apply(&mut self, advance: &Advance<'_>) -> Result<Vec<Group>, Rejection> {
+    pub fn apply(&mut self, advance: &Advance<'_>) -> Result<Groups, Rejection> {
         let Advance { schedule, from, to, .. } = *advance;
         if to != schedule.next_end(from) {
             return Err(Rejection::Shape("a table must end at the next result"));
@@ -51,7 +50,7 @@ impl TableWindow {
         Ok(self.rows())
     }
 
-    fn rows(&mut self) -> Vec<Group> {
+    fn rows(&mut self) -> Groups {
         let Ledger { names, totals, .. } = &self.end;
         if self.sorted.len() < names.len() {
             self.sorted.extend(self.sorted.len()..names.len());
@@ -60,8 +59,8 @@ impl TableWindow {
         let mut rows = Vec::with_capacity(names.len());
         rows.extend(self.sorted.iter().filter_map(|&index| {
             let sums = totals[index].sums.minus(&self.start.totals.get(index).unwrap_or(&Totals::ZERO).sums);
-            (sums.count > 0).then(|| (Some(names[index].clone()), Stats { sums, ..Stats::EMPTY }))
+            (sums.count > 0).then_some((index, sums))
         }));
-        rows
+        Groups::Table { names: names.clone(), rows }
     }
 }
