@@ -1,7 +1,8 @@
 //! Leaves a relay that is connected but late, and only for one that does better.
 //!
-//! A probe first asks for a head. If that is too old to hold the overdue result, the exchange is the likelier
-//! cause, and the probe is closed. Otherwise it subscribes to the overdue query, and takes over if it delivers.
+//! A probe asks for a head. If that is too old to hold the overdue result, the exchange is the likelier cause,
+//! and the probe is closed. Otherwise it is put on trial with the overdue query, and takes over if it delivers.
+//! After a sudden silence it sends that query at once, which saves a round trip.
 //! The current link stays open meanwhile, so a probe can lose nothing.
 
 use super::Subscriber;
@@ -71,6 +72,11 @@ impl Probing {
         } else {
             self.slow_at = now;
         }
+    }
+
+    /// Whether the last update came on time, and no probe has been answered or overtaken since.
+    fn has_no_doubts(&self) -> bool {
+        (self.round, self.futile, self.slow_at) == (0, 0, -NEVER)
     }
 
     /// When the next probe may start. If all relays are late, probes and moves add to what makes them so.
@@ -152,6 +158,9 @@ impl Subscriber {
                     self.send_nonce(probe, now);
                 }
                 self.probing.started(lag, now, &mut self.random);
+                if let Some(slot) = self.cut_off(now) {
+                    self.ask(probe, slot);
+                }
             }
             // Every other relay rests or has a silent probe, which gets another chance on a new connection.
             Err(rested_at) => {
@@ -162,6 +171,21 @@ impl Subscriber {
             }
         }
         self.is_due(self.probing.allowed_at(), now);
+    }
+
+    /// The most overdue query, if the current link was prompt until it fell silent and nothing says that others are slow.
+    fn cut_off(&self, now: Nanos) -> Option<usize> {
+        let current = &self.links[self.current()?];
+        let sudden = current.has_served && current.stalled_until < now && self.probing.has_no_doubts();
+        let overdue =
+            |slot: &Slot| slot.standing == Standing::Asked && now >= self.overdue_at(slot, current, now);
+        self.most_overdue(current, overdue, now).filter(|_| sudden)
+    }
+
+    fn most_overdue(&self, current: &Link, among: impl Fn(&Slot) -> bool, now: Nanos) -> Option<usize> {
+        (0..self.slots.len())
+            .filter(|slot| among(&self.slots[*slot]))
+            .min_by_key(|slot| self.overdue_at(&self.slots[*slot], current, now))
     }
 
     /// The current link has delivered after all.
@@ -220,9 +244,7 @@ impl Subscriber {
                 || matches!(slot.standing, Standing::Refused { .. })
                 || (due <= newest && now >= self.overdue_at(slot, current, now))
         };
-        let trial = (0..self.slots.len())
-            .filter(|slot| could_answer(&self.slots[*slot]))
-            .min_by_key(|slot| self.overdue_at(&self.slots[*slot], current, now));
+        let trial = self.most_overdue(current, could_answer, now);
         self.probing.answered(now, &mut self.random);
         if self.slots.iter().all(|slot| slot.due() > Some(newest)) {
             self.probing.held_until = 0;
@@ -230,10 +252,14 @@ impl Subscriber {
             self.probing.slow_at = now;
             self.probing.found_slow(now, &mut self.random);
         }
+        let asked = self.links[probe].streams().first().map(|stream| stream.query);
         match trial {
-            Some(slot) => self.ask(probe, slot),
+            Some(slot) if asked == Some(self.slots[slot].id) => {}
             None if self.links[probe].nonce.is_none() => self.give_up(probe, Fault::Failed, "", now),
-            None => {}
+            _ => {
+                asked.inspect(|query| self.cancel(probe, *query));
+                trial.inspect(|slot| self.ask(probe, *slot));
+            }
         }
     }
 

@@ -149,7 +149,12 @@ impl Subscriber {
         now: Nanos,
     ) -> Result<Proven, Rejection> {
         self.links[link].waste.signature();
-        let head = self.keyring.verify(signed)?;
+        // A probe's answer and the update behind it bear the same head, as do the pieces of a catch-up.
+        let repeated = self.links[link].head.filter(|last| {
+            (last.head.head(), last.signature) == (&signed.head, signed.signature)
+                && signed.head.serial >= self.keyring.lowest_serial()
+        });
+        let head = repeated.map_or_else(|| self.keyring.verify(signed), |last| Ok(last.head))?;
         let soonest = self.clock.saw_head(head.epoch(), now);
         let lag = self.clock.arrival(head.epoch(), now).map_or(0, |arrival| now - arrival);
         let state = &mut self.links[link];

@@ -75,7 +75,7 @@ pub(super) const RECONNECT_SPREAD: Nanos = SECOND;
 /// How long before its next result it reconnects at the latest.
 pub(super) const RECONNECT_LEAD: Nanos = 100 * MS;
 /// After a switch, the new nonce and the datagram handshake wait for half to all of this.
-pub(super) const SETTLE: Nanos = 4 * SECOND;
+pub(super) const SETTLE: Nanos = 8 * SECOND;
 /// Between connections, once the first few have failed.
 pub(super) const CONNECT_BACKOFF: Backoff = Backoff { first: 20 * MS, longest: 400 * MS };
 /// Between connections of any kind, while relays say that their links are full.

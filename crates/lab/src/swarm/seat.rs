@@ -203,7 +203,8 @@ impl Guest {
             while let Some(event) = self.subscriber.poll_event(Duration::from_nanos(now_ns)) {
                 self.record(event, now_ns);
             }
-            if let Some(relay) = self.subscriber.relay().filter(|relay| self.relay.as_ref() != Some(relay)) {
+            let is_new = |relay: &&Arc<str>| self.relay.as_ref().is_none_or(|old| !Arc::ptr_eq(old, relay));
+            if let Some(relay) = self.subscriber.relay().filter(is_new) {
                 let place = turn.scene.relays.get(relay).map_or(usize::MAX, |(place, _)| *place);
                 self.visit.stints.push(Stint { relay: place, since_ns: now_ns });
                 self.relay = Some(relay.clone());

@@ -90,6 +90,20 @@ fn half_of_the_relays_freeze_and_all_move_within_a_second() {
     assert!(waits(&network, true).pop().unwrap() < ms(1000));
 }
 
+#[test]
+fn after_a_sudden_silence_a_probe_takes_one_round_trip_once_connected() {
+    let mut network = Network::new(2);
+    network.conduct(1).latency = ms(100);
+    (0..50).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(1500);
+    network.conduct(0).frozen = true;
+    network.run(2500);
+    network.assert_well();
+    // Up to 520 ms to notice, 200 to connect and 200 for the answer.
+    let wait = waits(&network, true).pop().unwrap();
+    assert!(wait < ms(950), "{wait:?}");
+}
+
 /// Eight bad relays in a row are the luck of a few subscribers among millions, when one relay in five is bad.
 #[test]
 fn a_run_of_silent_relays_is_passed_without_long_pauses() {

@@ -27,8 +27,8 @@ use crate::relay::Shared;
 
 /// A turn's time for all but live updates, which is how long a new epoch can go unnoticed.
 const SLICE: Duration = Duration::from_millis(1);
-/// The same while live updates wait: enough that refusals, repairs and departures still get through.
-const SLICE_WHILE_DUE: Duration = Duration::from_micros(150);
+/// The same while live updates wait: about a fifth of the time, since a resume is later than any of them.
+const SLICE_WHILE_DUE: Duration = Duration::from_micros(500);
 /// A burst ends after this long, however few it has served.
 const MAX_BURST_TIME: Duration = Duration::from_millis(3);
 /// Datagrams go out after this many connections, while their bytes are still in the nearest cache.
