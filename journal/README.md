@@ -21,6 +21,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [relay-identity](relay-identity.md) | A relay is known by its address on a signed list |
 | [relay-io](relay-io.md) | A few event loops, and not a task for each connection |
 | [datagrams](datagrams.md) | Small updates go by UDP, and the cursor repairs a loss |
+| [linger](linger.md) | Two epochs may share a packet, at the operator's choice |
 | [spread-and-pacing](spread-and-pacing.md) | A crowd is spread over epochs, and a burst is paced |
 | [overload](overload.md) | Admission by measured load, and shedding when the link is full |
 | **Subscribers** | |

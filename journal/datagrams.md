@@ -12,7 +12,7 @@ a busy machine. Trust the ratios.
 | 8,400 | 13.2 | | | | 28.1 | 12.2 |
 
 One datagram costs under half a write, and batching adds little. Splitting gains at most 30%, for a narrow range of sizes, and
-needs reassembly and multiplies the chance of loss. So an update that fits 1,400 bytes is a datagram, and all else is TCP.
+needs reassembly and multiplies the chance of loss. So an update that fits one packet is a datagram, and all else is TCP.
 
 **Repair without acknowledgements.** An acknowledgement for each datagram would cost the relay a receive, about what
 was saved. Sequence numbers with a retransmission buffer would keep bytes for each subscriber, and still not cover a reader who stops for
@@ -29,6 +29,20 @@ usual, sends its cursor over TCP, and the relay proves the update again. A lost 
 That is 17% and not half. About 85% of the sends were datagrams, but the rest carry most of the bytes, and on loopback both kinds paid alike
 to wake the receiver. While a window's start predates joining, updates are larger (about 1,100 B for a VWAP, 1,500 B for a bar), so many
 miss the limit. Loss was tested for exactness, up to total loss, and not timed at scale.
+
+**How long a datagram may be.** At 1,400 bytes, 13% of the results went by TCP and took 30% of the sending: 14.5 µs each, on sockets
+that had gone cold, against 5.4 for a datagram. These are thousandths of a core from profiles of the whole standard mix at 18,000. The machine was busy, so
+the share outside the kernel, which none of these changes, shows the noise.
+
+| Longest datagram | By TCP, a second | Sending | Outside the kernel |
+|---|---|---|---|
+| 1,400 B | 6,840 | 338 | 134 |
+| 20,000 B, as a bound on the gain; before mimalloc, which takes 20 off the last column | 113 | 337 | 164 |
+| **One packet of the connection, up to 8,900 B** | 1,120 | 294 | 134 |
+
+The last row also gave each thread its own socket, which was not measured apart. The limit now follows the connection's own segment size, so a path
+with jumbo frames gains and a tunnel with a small MTU is no longer guessed at. Loopback is such a path, so the manual gives the cost at an MTU of 1,500 too. There the gain
+has to come from [smaller proofs](steps-and-epochs.md). Trains of datagrams split by the kernel were designed and again not built: by the first table they would save about 3% of the relay.
 
 **What went wrong.**
 

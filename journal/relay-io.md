@@ -39,5 +39,22 @@ decides what runs next.
 - The loop's own code was 4.5% of its profile, presumably cache misses. Touching 25 connections ahead of their turns, with unfragmented
   datagrams in the same commit, gave 0.65, 0.63, 0.55 core against 0.67, 0.64, 0.60: lower in each pair, but within the spread of the runs.
 
+**Later trials.** A busy machine moves these figures by more than the changes do, so each pair ran at the same moment on the same twelve cores: the
+standard mix with 5 minutes of history, 18,000 subscribers each, 29 s and no burst. One pair a row.
+
+| Change | Cores without, with | Wait p99, ms | Outcome |
+|---|---|---|---|
+| mimalloc, for its huge pages | 0.532, 0.512 | 64, 64 | Kept. Proving fell by 13%, for 100 MiB more memory |
+| Prefetching the next connections and the newest view (`c16ea20`) | 0.487, 0.484 | 59, 60 | Removed. It needed `unsafe` |
+| No pacing, so half the wake-ups | 0.449, 0.436 | 76, 70 | Not taken: real networks drop bursts |
+| 2 loops in place of 4 | 0.475, 0.453 | 64, 61 | Left to `--threads` |
+| 1 loop in place of 4 | 0.510, 0.455; later 0.478, 0.420 | 60, 79; 55, 63 | Left to `--threads` |
+
+So one loop is the cheapest after all, now that the swarm no longer has to be woken. I took the gain for four loops each missing the same trees in the cache, and
+expected prefetching to win it back. It did not, and half of the gain is in the kernel. Four stay the default, because connections do not move between loops: a
+relay packed by its average load would have no room for a burst, or for a crowd of `ALIGNED` queries.
+
+Decoding a varint a word at a time (`ee30cbd`) took rebuilding from 2.19 to 1.88 ms an epoch, and a filtered proof from 80 to 64 µs, as the means of two alternating runs.
+
 **What is left.** Two thirds of the relay's time is the kernel sending packets, so the next gain is in
 [fewer and cheaper packets](datagrams.md), not in this loop. io_uring was not built: before the code it measured 7.1 µs a write against 7.3.
