@@ -7,5 +7,6 @@ pub mod load;
 pub mod market;
 pub mod oracle;
 pub mod peers;
+mod replace;
 pub mod swarm;
 pub mod workload;

@@ -64,9 +64,7 @@ impl Part {
 
     /// Replaces the file in one step, so that a machine that dies leaves its last whole one.
     fn save(&self, path: &Path) -> Result<()> {
-        let draft = path.with_added_extension("draft");
-        let saved = fs::write(&draft, serde_json::to_vec(self)?).and_then(|()| fs::rename(&draft, path));
-        saved.with_context(|| format!("cannot write {}", path.display()))
+        crate::replace::replace_file(path, serde_json::to_vec(self)?)
     }
 
     fn load(path: &Path) -> Result<Self> {

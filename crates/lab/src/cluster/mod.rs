@@ -28,6 +28,7 @@ use self::process::Process;
 pub use self::process::{NodeInfo, Role};
 pub use self::spec::Spec;
 use crate::liar::{self, Mode};
+use crate::replace::replace_file;
 
 /// How long nodes may take to serve. Relays that start behind minutes of a full-rate feed need most of it.
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
@@ -273,12 +274,5 @@ fn orders_path(dir: &Path, relay: usize) -> PathBuf {
 }
 
 fn write_orders(dir: &Path, relay: usize, mode: Option<Mode>) -> Result<()> {
-    replace_file(&orders_path(dir, relay), &mode.map_or("honest".into(), |mode| mode.to_string()))
-}
-
-/// A reader sees the old text or the new, never a part.
-fn replace_file(path: &Path, text: &str) -> Result<()> {
-    let draft = path.with_added_extension("new");
-    let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, path));
-    written.with_context(|| format!("cannot write {}", path.display()))
+    replace_file(&orders_path(dir, relay), mode.map_or("honest".into(), |mode| mode.to_string()))
 }

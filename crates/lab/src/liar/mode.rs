@@ -1,7 +1,7 @@
 //! The kinds of lie, and the file through which a running liar is told which to tell.
 
 use std::path::Path;
-use std::{fmt, fs, io, str::FromStr};
+use std::{fmt, fs, str::FromStr};
 
 use anyhow::Context;
 
@@ -79,8 +79,6 @@ pub fn told(orders: &Path) -> u64 {
 }
 
 /// Replaces what [`told`] reads, in one step.
-pub(super) fn report(orders: &Path, told: u64) -> io::Result<()> {
-    let draft = orders.with_extension("telling");
-    fs::write(&draft, told.to_string())?;
-    fs::rename(draft, orders.with_extension("told"))
+pub(super) fn report(orders: &Path, told: u64) -> anyhow::Result<()> {
+    crate::replace::replace_file(&orders.with_extension("told"), told.to_string())
 }

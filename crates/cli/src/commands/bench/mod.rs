@@ -85,7 +85,7 @@ struct AudienceArgs {
     /// How long before the start they begin to connect [default: 3s and 1s for each 2,000, up to 60s]
     #[arg(long, value_name = "T", value_parser = parse_duration)]
     ramp: Option<Duration>,
-    /// Threads that verify live updates [default: one for each 1,000 subscribers, up to the cores]
+    /// Threads that verify live updates [default: one for each 100 subscribers up to 8, then for each 1,000]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroU64>,
     /// Have them take every update over TCP, as browsers do
@@ -109,8 +109,10 @@ impl AudienceArgs {
     fn audience(&self, parts: u64) -> Audience {
         let Self { subscribers, no_datagrams, .. } = *self;
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-        let threads =
-            self.threads.map_or((subscribers / parts).div_ceil(1000).clamp(1, cores), NonZeroU64::get);
+        // A few subscribers may have a hundred queries each, or megabytes to verify.
+        let own = subscribers / parts;
+        let usual = own.div_ceil(1000).max(own.div_ceil(100).min(8));
+        let threads = self.threads.map_or(usual.clamp(1, cores), NonZeroU64::get);
         let ramp = self.ramp.unwrap_or(Duration::from_millis((3000 + subscribers / 2).min(60_000)));
         Audience { subscribers, ramp, threads, datagrams: !no_datagrams }
     }

@@ -1,7 +1,5 @@
 //! The promises, checked against the oracle and true time.
 
-use tickproof_core::Rejection;
-
 use super::{Network, Taken, end_of, ms};
 
 impl Network {
