@@ -2,7 +2,8 @@
 //!
 //! `cargo run --release --example proofs -- WORKLOAD SUBSCRIBERS [SECONDS] [EPOCH_MS] [BEHIND_S]`
 //!
-//! With `BEHIND_S` everybody starts that far back, so the first update is a catch-up.
+//! With `BEHIND_S` everybody starts that far back, so the first update is a catch-up. A second before the end,
+//! everybody moves to a relay that knows only their cursors, but has this one's caches.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -23,8 +24,9 @@ use tickproof_lab::workload::{Template, Workload};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The first update; those whose window starts before the subscriber joined; and the rest.
-const KINDS: [&str; 3] = ["first", "early", "later"];
+/// The first update; those whose window starts before the subscriber joined; the rest; and the first
+/// after a move to another relay.
+const KINDS: [&str; 4] = ["first", "early", "later", "moved"];
 
 /// One kind of update of one group: its count, bytes, and time to prove and to verify.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +44,7 @@ struct Seat {
     group: usize,
     /// Which of [`KINDS`] its last update was.
     kind: usize,
+    moved: bool,
     subscription: Subscription,
     stream: Stream,
     frames: Vec<u8>,
@@ -122,7 +125,7 @@ fn main() -> Result<()> {
         let query = templates[group].draw(&tape.market, 0, &mut random).parse()?;
         let subscription = Subscription::new(&feed, &query, Epoch(joined + random.below(per_second)))?;
         let stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor())?;
-        Ok(Seat { group, kind: 0, subscription, stream, frames: Vec::new() })
+        Ok(Seat { group, kind: 0, moved: false, subscription, stream, frames: Vec::new() })
     };
     let mut seats: Vec<Seat> = (0..subscribers).map(seat).collect::<Result<_>>()?;
     let (mut prover, mut keyring, mut costs) =
@@ -140,13 +143,22 @@ fn main() -> Result<()> {
         let (head, mut head_frame) = (keyring.verify(&signed.head)?, Vec::new());
         signatures.push(started.elapsed());
         Reply::Head(signed.head).encode(&mut head_frame);
+        if epoch + per_second + 1 == history + seconds * per_second {
+            for seat in &mut seats {
+                (seat.stream, seat.moved) = (Stream::new(seat.stream.plan(), seat.stream.cursor())?, true);
+            }
+        }
         let mut due: Vec<&mut Seat> =
             seats.iter_mut().filter(|seat| seat.stream.due() < view.end()).collect();
         due.sort_by_key(|seat| seat.stream.locality());
         let mut prove = |seat: &mut Seat| -> Result<()> {
             let cursor = seat.stream.cursor();
             let early = seat.stream.due().0 <= cursor.first.0 + seat.stream.plan().window;
-            seat.kind = if cursor.known <= cursor.first { 0 } else { 2 - usize::from(early) };
+            seat.kind = match std::mem::take(&mut seat.moved) {
+                _ if cursor.known <= cursor.first => 0,
+                true => 3,
+                false => 2 - usize::from(early),
+            };
             out.clear();
             let started = Instant::now();
             while prover.advance(&view, &mut seat.stream, 0, &mut out)? {}
@@ -189,7 +201,7 @@ fn main() -> Result<()> {
             println!("{group:5} {kind} {bytes:10} {most:11} {long:7} {proving:9.2} {verifying:10.1}");
         }
     }
-    let live = |of: fn(&Cost) -> f64| costs.iter().flat_map(|kinds| &kinds[1..]).map(of).sum::<f64>();
+    let live = |of: fn(&Cost) -> f64| costs.iter().flat_map(|kinds| &kinds[1..3]).map(of).sum::<f64>();
     let count = live(|cost| cost.count.into());
     let (proving, bytes) =
         (live(|cost| cost.proving.as_secs_f64()) * 1e6 / count, live(|cost| cost.bytes as f64) / count);
