@@ -24,21 +24,22 @@ pub(crate) struct Link {
     pub older: Digest,
     pub segment: Digest,
     pub place: Place,
-    /// Where its root is in [`Links::roots`].
-    root: Place,
+    /// Where its first bytes are in [`Links::tops`].
+    top: Place,
+    /// How many of those are its root as a proof shows it closed: a bare leaf, or a summary and its child's digest.
+    pub root_len: u32,
 }
 
 /// Links in one allocation: one epoch's by lane, or one lane's through a page.
 #[derive(Debug, Default)]
 pub(crate) struct Links {
     links: Vec<Link>,
-    /// Each segment's root as a proof shows it closed: a bare leaf, or a summary and its child's digest.
-    roots: Vec<u8>,
+    tops: Vec<u8>,
 }
 
 impl Links {
     pub fn with_capacity(links: usize) -> Self {
-        Self { links: Vec::with_capacity(links), roots: Vec::with_capacity(96 * links) }
+        Self { links: Vec::with_capacity(links), tops: Vec::with_capacity(96 * links) }
     }
 
     /// Adds the segment of `epoch` to the chain whose digest is `older`, and returns the chain's new digest.
@@ -51,21 +52,27 @@ impl Links {
         root: &[u8],
         stats: &Stats,
     ) -> Digest {
-        let at = Place { offset: self.roots.len() as u32, len: root.len() as u32 };
-        self.roots.extend_from_slice(root);
-        self.links.push(Link { bounds: stats.bounds(), older, segment, place, root: at });
+        let at = Place { offset: self.tops.len() as u32, len: root.len() as u32 };
+        self.tops.extend_from_slice(root);
+        self.links.push(Link { bounds: stats.bounds(), older, segment, place, top: at, root_len: at.len });
         EpochLabel::new(epoch).node(Tag::Link).digest(&[older, segment])
     }
 
-    /// A link and its closed root.
+    /// Keeps the bytes that follow the last segment's root too.
+    pub fn extend_top(&mut self, bytes: &[u8]) {
+        self.tops.extend_from_slice(bytes);
+        self.links.last_mut().expect("a link was pushed").top.len += bytes.len() as u32;
+    }
+
+    /// A link and the first bytes of its segment.
     #[inline]
     pub fn get(&self, index: usize) -> (&Link, &[u8]) {
         let link = &self.links[index];
-        (link, &self.roots[link.root.range()])
+        (link, &self.tops[link.top.range()])
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.links.capacity() * size_of::<Link>() + self.roots.capacity()
+        self.links.capacity() * size_of::<Link>() + self.tops.capacity()
     }
 }
 
@@ -121,7 +128,7 @@ impl Strips {
         (strip, strip.positions[id as usize % BLOCK_LANES].into())
     }
 
-    /// Lane `id`'s link and its closed root.
+    /// Lane `id`'s link and the first bytes of its segment.
     #[inline]
     pub fn link(&self, id: u32) -> (&Link, &[u8]) {
         let (strip, position) = self.find(id);

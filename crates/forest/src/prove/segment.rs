@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Reader};
+use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
@@ -16,6 +16,11 @@ use crate::{GENUINE, Unavailable, View};
 const FRAMING_BYTES: usize = 40;
 /// The first read of a segment. Each further read doubles, since a proof that opens much will open more.
 const FIRST_READ_BYTES: usize = 256;
+
+/// What stays in memory of a large segment: enough for its first tier, which holds its largest trades.
+const TOP_BYTES: usize = 320;
+/// Smaller segments are too many to keep, and seldom have a large trade.
+const LARGE_SEGMENT_BYTES: usize = 1024;
 
 /// A summary's child: its digest and its length.
 type Child = (Digest, usize);
@@ -31,111 +36,107 @@ pub(super) fn read_links(
         (Links::with_capacity(record.mask.count_ones() as usize), chain_base(page_start, record.spine));
     for (offset, place) in offsets(record.mask).zip(record.places()) {
         let epoch = page_start + offset as u64;
-        let mut source = Source::new(view, epoch, place, buffer)?;
-        let (root, node, child) = closed_root(Source::peek(&mut source.bytes, source.at)?).expect(GENUINE);
+        let kept = if place.len as usize >= LARGE_SEGMENT_BYTES { TOP_BYTES } else { 0 };
+        let mut disk = Disk::new(view, epoch, place)?;
+        disk.load(place.offset as usize, kept, buffer)?;
+        let bytes = disk.node(place.offset as usize, buffer)?;
+        let (root, node, child) = closed_root(bytes).expect(GENUINE);
         let stats = summarise(root).expect(GENUINE).total();
         chain = links.push(chain, epoch, node.digest(child.as_slice()), place, root, &stats);
+        links.extend_top(&bytes[root.len()..kept.max(root.len())]);
     }
     Ok(links)
 }
 
-/// A segment's bytes, in memory or on disk.
-pub(super) struct Source<'a> {
-    /// The next unread byte, as an offset in the body.
-    at: usize,
-    bytes: Bytes<'a>,
-}
-
-enum Bytes<'a> {
-    Memory(&'a [u8]),
-    Disk(Disk<'a>),
-}
-
+/// Reads parts of one segment from its file, in order.
 struct Disk<'a> {
     view: &'a View,
     file: Arc<TradesFile>,
     epoch: u64,
     /// Where the segment ends in the body.
     end: usize,
-    buffer: &'a mut Vec<u8>,
     /// An offset in the body, and where it is in the buffer.
     loaded: Option<(usize, usize)>,
     read_bytes: usize,
 }
 
-impl Disk<'_> {
-    fn load(&mut self, at: usize, len: usize) -> Result<&[u8], Unavailable> {
+impl<'a> Disk<'a> {
+    fn new(view: &'a View, epoch: u64, place: Place) -> Result<Self, Unavailable> {
+        let file = view.archive.trades_file(epoch / PAGE_EPOCHS)?;
+        Ok(Self { view, file, epoch, end: place.range().end, loaded: None, read_bytes: FIRST_READ_BYTES })
+    }
+
+    /// At least `len` bytes from the offset `at` in the body on, unless the segment ends first.
+    fn load<'b>(&mut self, at: usize, len: usize, buffer: &'b mut Vec<u8>) -> Result<&'b [u8], Unavailable> {
         let len = len.min(self.end - at);
         let buffered = self
             .loaded
             .map(|(offset, start)| start + at - offset)
-            .filter(|start| start + len <= self.buffer.len());
+            .filter(|start| start + len <= buffer.len());
         let start = match buffered {
             Some(start) => start,
             None => {
-                let read = self.file.read_body(
-                    self.epoch,
-                    at,
-                    self.read_bytes.clamp(len, self.end - at),
-                    self.buffer,
-                );
+                let read =
+                    self.file.read_body(self.epoch, at, self.read_bytes.clamp(len, self.end - at), buffer);
                 let start = self.view.archive.checked(self.file.id(), read)?;
                 (self.loaded, self.read_bytes) = (Some((at, start)), 2 * self.read_bytes);
                 start
             }
         };
-        Ok(&self.buffer[start..])
+        Ok(&buffer[start..])
+    }
+
+    /// At least the node at `at`, and a summary's digest and length.
+    fn node<'b>(&mut self, at: usize, buffer: &'b mut Vec<u8>) -> Result<&'b [u8], Unavailable> {
+        let label_len = Reader::new(&self.load(at, FRAMING_BYTES, buffer)?[1..]).varint().expect(GENUINE);
+        self.load(at, label_len as usize + 2 * FRAMING_BYTES, buffer)
     }
 }
 
-impl<'a> Source<'a> {
-    pub fn new(
-        view: &'a View,
-        epoch: u64,
-        place: Place,
-        buffer: &'a mut Vec<u8>,
-    ) -> Result<Self, Unavailable> {
-        let (at, end) = (place.offset as usize, (place.offset + place.len) as usize);
-        let bytes = match view.in_memory(epoch) {
-            Some(signed) => Bytes::Memory(signed.body.bytes()),
-            None => {
-                let file = view.archive.trades_file(epoch / PAGE_EPOCHS)?;
-                Bytes::Disk(Disk {
-                    view,
-                    file,
-                    epoch,
-                    end,
-                    buffer,
-                    loaded: None,
-                    read_bytes: FIRST_READ_BYTES,
-                })
-            }
-        };
-        Ok(Self { at, bytes })
-    }
+/// A segment's bytes: from memory as far as they are there, and then from disk.
+pub(super) struct Source<'a> {
+    view: &'a View,
+    epoch: u64,
+    place: Place,
+    /// Its start, or all of it.
+    top: &'a [u8],
+    /// The next unread byte, counted from its start.
+    at: usize,
+    disk: Option<Disk<'a>>,
+    buffer: &'a mut Vec<u8>,
+}
 
-    /// The bytes from the next node on: at least that node, and a summary's digest and length.
-    #[inline]
-    fn peek<'b>(bytes: &'b mut Bytes<'_>, at: usize) -> Result<&'b [u8], Unavailable> {
-        match bytes {
-            Bytes::Memory(body) => Ok(&body[at..]),
-            Bytes::Disk(disk) => {
-                let label_len = Reader::new(&disk.load(at, FRAMING_BYTES)?[1..]).varint().expect(GENUINE);
-                disk.load(at, label_len as usize + 2 * FRAMING_BYTES)
-            }
-        }
+/// The node at the start of `bytes`, a summary's child, and how many bytes those take.
+#[inline]
+fn read_node(bytes: &[u8]) -> Result<(Node<'_>, Option<Child>, usize), Malformed> {
+    let reader = &mut Reader::new(bytes);
+    let node = Node::read(reader)?;
+    let child =
+        if node.tag == Tag::Sum { Some((Digest::decode(reader)?, reader.varint()? as usize)) } else { None };
+    Ok((node, child, bytes.len() - reader.rest().len()))
+}
+
+impl<'a> Source<'a> {
+    /// `top` is what its link holds of it.
+    pub fn new(view: &'a View, epoch: u64, place: Place, top: &'a [u8], buffer: &'a mut Vec<u8>) -> Self {
+        let top = view.in_memory(epoch).map_or(top, |signed| &signed.body.bytes()[place.range()]);
+        Self { view, epoch, place, top, at: 0, disk: None, buffer }
     }
 
     /// Steps over the next node. For a summary, also returns its child's digest and length.
     #[inline]
     fn next(&mut self) -> Result<(Node<'_>, Option<Child>), Unavailable> {
-        let bytes = Self::peek(&mut self.bytes, self.at)?;
-        let reader = &mut Reader::new(bytes);
-        let node = Node::read(reader).expect(GENUINE);
-        let read_child =
-            || (Digest::decode(reader).expect(GENUINE), reader.varint().expect(GENUINE) as usize);
-        let child = (node.tag == Tag::Sum).then(read_child);
-        self.at += bytes.len() - reader.rest().len();
+        let (node, child, len) = match self.top.get(self.at..).and_then(|rest| read_node(rest).ok()) {
+            Some(read) => read,
+            None => {
+                let disk = match &mut self.disk {
+                    Some(disk) => disk,
+                    none => none.insert(Disk::new(self.view, self.epoch, self.place)?),
+                };
+                read_node(disk.node(self.place.offset as usize + self.at, self.buffer)?).expect(GENUINE)
+            }
+        };
+        self.at += len;
         Ok((node, child))
     }
 

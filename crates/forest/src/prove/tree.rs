@@ -205,15 +205,16 @@ impl<'a> Walk<'a> {
         }
         let Some(offset) = mask.checked_ilog2() else { return self.chain_base(page_start, spine, epochs) };
         let (epoch, older) = (page_start + u64::from(offset), mask ^ (1 << offset));
-        let (link, root) = match stored {
+        let (link, top) = match stored {
             Stored::Strips(strips) => strips[offset as usize].link(self.id),
             Stored::Links(links) => links.get(older.count_ones() as usize),
         };
         self.put_epoch(Tag::Link, epoch);
         self.chain(chain, older, epochs.start..epoch, &link.older)?;
         if !self.closes(&(epoch..epoch + 1), &link.segment) {
+            let root = &top[..link.root_len as usize];
             if self.opens(link, root) {
-                Source::new(self.view, epoch, link.place, self.buffer)?.prove(
+                Source::new(self.view, epoch, link.place, top, self.buffer).prove(
                     &self.pass,
                     self.id != 0,
                     self.out,
