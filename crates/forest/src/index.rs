@@ -4,6 +4,7 @@
 //! A segment peels off its largest trades in tiers, so a query for large trades stops near the root. Each
 //! tier splits between prices, so a price bound cuts one leaf at most, and then between quantities.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use tickproof_core::codec::Encoded;
@@ -11,7 +12,8 @@ use tickproof_core::proof::leaf::{Entry, put_leaf};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::stats::{MAX_POWER, Scale, Stats, ten_to};
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Digest, Price, Seq, Tag};
+use tickproof_core::query::Bounds;
+use tickproof_core::{Digest, Seq, Tag};
 
 use crate::batch::Item;
 use crate::body::put_sum_header;
@@ -26,6 +28,11 @@ const LEVEL_LEAF_TRADES: usize = 256;
 const TIER_TRADES: usize = 8;
 /// Children of a node over symbols.
 const MARKET_FAN_OUT: usize = 8;
+/// The most symbols in the market's first tier, and how many times more each next tier holds.
+const TIER_SYMBOLS: usize = 4;
+fn env(n: &str, d: usize) -> usize {
+    std::env::var(n).map_or(d, |v| v.parse().unwrap())
+}
 /// Past this depth, splits halve by position, so that no choice of prices makes a tree deep.
 const MAX_SPLIT_DEPTH: u32 = 24;
 
@@ -46,7 +53,7 @@ pub(crate) struct Subtree {
 /// A finished subtree under its symbol's name.
 pub(crate) struct Segment {
     bytes: Vec<u8>,
-    low: Price,
+    bounds: Bounds,
     subtree: Subtree,
 }
 
@@ -83,36 +90,48 @@ pub(crate) fn segment(context: &Context<'_>, name: &str, items: &mut [Item], sha
     };
     Segment {
         bytes: builder.out,
-        low: summary.total().low,
+        bounds: summary.total().bounds(),
         subtree: Subtree { digest: symbol.digest(&[digest]), summary },
     }
 }
 
-/// Joins the segments into one tree, in price order so that a price bound skips most symbols.
+/// Joins the segments into one tree: in tiers by their largest trade, and in each tier by price.
 pub(crate) fn market(segments: Vec<Segment>) -> Vec<u8> {
-    fn join(segments: &[&Segment], out: &mut Vec<u8>) -> Subtree {
-        let start = out.len();
-        let mut group = 1;
-        while group * MARKET_FAN_OUT < segments.len() {
-            group *= MARKET_FAN_OUT;
-        }
-        let child = |segments: &[&Segment]| match segments {
-            [Segment { bytes, subtree, .. }] => {
-                out.extend_from_slice(bytes);
-                Subtree { ..*subtree }
-            }
-            _ => join(segments, out),
-        };
-        let children: Vec<Subtree> = segments.chunks(group).map(child).collect();
-        fork(out, start, &children)
-    }
     let mut out = Vec::with_capacity(segments.iter().map(|segment| segment.bytes.len() + 32).sum());
     let mut sorted: Vec<&Segment> = segments.iter().collect();
-    sorted.sort_unstable_by_key(|segment| (segment.low, &segment.bytes));
+    sorted.sort_unstable_by_key(|segment| (Reverse(segment.bounds.qty.1), &segment.bytes));
     if !sorted.is_empty() {
-        join(&sorted, &mut out);
+        symbols_by_tier(&mut sorted, env("T0", TIER_SYMBOLS), &mut out);
     }
     out
+}
+
+fn symbols_by_tier(segments: &mut [&Segment], tier: usize, out: &mut Vec<u8>) -> Subtree {
+    if segments.len() <= 4 * tier || tier > env("TM", 10000) {
+        segments.sort_by_key(|segment| segment.bounds.price.0);
+        return symbols_in_order(segments, out);
+    }
+    let (start, (large, rest)) = (out.len(), segments.split_at_mut(tier));
+    let children =
+        [symbols_by_tier(large, tier, out), symbols_by_tier(rest, tier * env("TG", TIER_SYMBOLS), out)];
+    fork(out, start, &children)
+}
+
+fn symbols_in_order(segments: &[&Segment], out: &mut Vec<u8>) -> Subtree {
+    let start = out.len();
+    let mut group = 1;
+    while group * MARKET_FAN_OUT < segments.len() {
+        group *= MARKET_FAN_OUT;
+    }
+    let child = |segments: &[&Segment]| match segments {
+        [Segment { bytes, subtree, .. }] => {
+            out.extend_from_slice(bytes);
+            Subtree { ..*subtree }
+        }
+        _ => symbols_in_order(segments, out),
+    };
+    let children: Vec<Subtree> = segments.chunks(group).map(child).collect();
+    fork(out, start, &children)
 }
 
 /// The highest power of ten that divides all the values.
