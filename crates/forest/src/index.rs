@@ -2,7 +2,8 @@
 //! exchange must choose the same.
 //!
 //! A segment peels off its largest trades in tiers, so a query for large trades stops near the root. Each
-//! tier splits between prices, so a price bound cuts one leaf at most, and then between quantities.
+//! tier splits between prices, so a price bound cuts one leaf at most, and then between quantities. The market's
+//! tree does the same with whole segments.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -28,11 +29,8 @@ const LEVEL_LEAF_TRADES: usize = 256;
 const TIER_TRADES: usize = 8;
 /// Children of a node over symbols.
 const MARKET_FAN_OUT: usize = 8;
-/// The most symbols in the market's first tier, and how many times more each next tier holds.
-const TIER_SYMBOLS: usize = 4;
-fn env(n: &str, d: usize) -> usize {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
-}
+/// The symbols in each of the market's tiers but the last. Every further tier makes a price bound dearer.
+const TIER_SYMBOLS: [usize; 2] = [4, 16];
 /// Past this depth, splits halve by position, so that no choice of prices makes a tree deep.
 const MAX_SPLIT_DEPTH: u32 = 24;
 
@@ -101,19 +99,18 @@ pub(crate) fn market(segments: Vec<Segment>) -> Vec<u8> {
     let mut sorted: Vec<&Segment> = segments.iter().collect();
     sorted.sort_unstable_by_key(|segment| (Reverse(segment.bounds.qty.1), &segment.bytes));
     if !sorted.is_empty() {
-        symbols_by_tier(&mut sorted, env("T0", TIER_SYMBOLS), &mut out);
+        symbols_by_tier(&mut sorted, &TIER_SYMBOLS, &mut out);
     }
     out
 }
 
-fn symbols_by_tier(segments: &mut [&Segment], tier: usize, out: &mut Vec<u8>) -> Subtree {
-    if segments.len() <= 4 * tier || tier > env("TM", 10000) {
+fn symbols_by_tier(segments: &mut [&Segment], tiers: &[usize], out: &mut Vec<u8>) -> Subtree {
+    let Some((tier, tiers)) = tiers.split_first().filter(|(tier, _)| segments.len() > 4 * **tier) else {
         segments.sort_by_key(|segment| segment.bounds.price.0);
         return symbols_in_order(segments, out);
-    }
-    let (start, (large, rest)) = (out.len(), segments.split_at_mut(tier));
-    let children =
-        [symbols_by_tier(large, tier, out), symbols_by_tier(rest, tier * env("TG", TIER_SYMBOLS), out)];
+    };
+    let (start, (large, rest)) = (out.len(), segments.split_at_mut(*tier));
+    let children = [symbols_by_tier(large, &[], out), symbols_by_tier(rest, tiers, out)];
     fork(out, start, &children)
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::wire::{DatagramTag, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, Reply, split_frame};
+use tickproof_core::wire::{DatagramTag, MAX_REPLY_BYTES, Reply, split_frame};
 use tickproof_core::{
     Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Signer, Subscription, VerifiedHead,
 };
@@ -24,6 +24,9 @@ use tickproof_lab::workload::{Template, Workload};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// What one packet carries at an MTU of 1,500, with IPv6 and a tunnel.
+const PACKET_BYTES: usize = 1400;
+
 /// The first update; those whose window starts before the subscriber joined; the rest; and the first
 /// after a move to another relay.
 const KINDS: [&str; 4] = ["first", "early", "later", "moved"];
@@ -34,7 +37,7 @@ struct Cost {
     count: u32,
     bytes: usize,
     most_bytes: usize,
-    /// How many were too long for one datagram.
+    /// How many were too long for one packet.
     long: u32,
     proving: Duration,
     verifying: Duration,
@@ -166,7 +169,7 @@ fn main() -> Result<()> {
             cost.proving += started.elapsed();
             (cost.count, cost.bytes, cost.most_bytes) =
                 (cost.count + 1, cost.bytes + bytes, cost.most_bytes.max(bytes));
-            cost.long += u32::from(size_of::<DatagramTag>() + bytes > MAX_DATAGRAM_BYTES);
+            cost.long += u32::from(size_of::<DatagramTag>() + bytes > PACKET_BYTES);
             seat.frames.clone_from(&out);
             Ok(())
         };
@@ -207,7 +210,7 @@ fn main() -> Result<()> {
         (live(|cost| cost.proving.as_secs_f64()) * 1e6 / count, live(|cost| cost.bytes as f64) / count);
     let long = 100.0 * live(|cost| cost.long.into()) / count;
     println!(
-        "a result after the first: {proving:.2} µs to prove, {bytes:.0} B, {long:.1}% too long for a datagram"
+        "a result after the first: {proving:.2} µs to prove, {bytes:.0} B, {long:.1}% too long for a packet"
     );
     Ok(())
 }
