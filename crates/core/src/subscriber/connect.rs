@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Subscriber;
 use super::event::{Action, Event, LinkId, QueryId};
-use super::link::Link;
+use super::link::{Link, Question};
 use super::slot::Standing;
 use super::timing::{
     CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, SETTLE, nanos,
@@ -183,7 +183,8 @@ impl Subscriber {
 
     pub(super) fn send_nonce(&mut self, link: usize, now: Nanos) {
         let nonce = Digest(self.random.bytes());
-        self.links[link].nonce = Some((nonce, now));
+        self.links[link].nonce =
+            Some(Question { nonce, made: now, lowest_serial: self.keyring.lowest_serial() });
         self.send(link, &Request::Nonce(nonce));
     }
 

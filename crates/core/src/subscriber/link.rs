@@ -23,8 +23,8 @@ pub(super) struct Link {
     pub heard_at: Nanos,
     /// What its next updates are proven against.
     pub head: Option<Proven>,
-    /// The nonce that it has yet to answer, and when that was made.
-    pub nonce: Option<(Nonce, Nanos)>,
+    /// The nonce that it has yet to answer.
+    pub nonce: Option<Question>,
     /// Whether any byte has come.
     pub has_spoken: bool,
     /// Whether it has brought a verified head or time.
@@ -50,6 +50,15 @@ pub(super) struct Link {
 pub(super) struct Proven {
     pub head: VerifiedHead,
     pub signature: [u8; 64],
+}
+
+/// A nonce, and how things stood when it was made.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Question {
+    pub nonce: Nonce,
+    pub made: Nanos,
+    /// No older key can have signed the epoch that commits it.
+    pub lowest_serial: u32,
 }
 
 /// A query as one relay knows it.

@@ -218,7 +218,7 @@ impl Subscriber {
             true => self.clock.prompt() + STALLED_PATIENCE + self.probing.jitter,
             false => self.clock.span(1) + FIRST_WORD + self.probing.jitter / 2,
         };
-        current.nonce.map_or(NEVER, |(_, made)| made + patience)
+        current.nonce.map_or(NEVER, |question| question.made + patience)
     }
 
     pub(super) fn leave_if_unlisted(&mut self, link: usize, now: Nanos) {

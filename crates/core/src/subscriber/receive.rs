@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Subscriber;
 use super::connect::Fault;
 use super::event::{Event, LinkId};
-use super::link::{Proven, Stream};
+use super::link::{Proven, Question, Stream};
 use super::timing::{CONGESTED_LATENESS, MS, NEVER, Nanos, PATIENCE, RESUME_GRACE, SECOND, nanos};
 use crate::codec::Malformed;
 use crate::wire::{MAX_REPLY_BYTES, Reply, Update, split_frame};
@@ -174,12 +174,11 @@ impl Subscriber {
     }
 
     fn read_time(&mut self, link: usize, spread: u8, proof: &TimeProof, now: Nanos) -> Result<(), Rejection> {
-        let (nonce, made) = self.links[link].nonce.take().ok_or(Rejection::WrongNonce)?;
+        let Question { nonce, made, lowest_serial } =
+            self.links[link].nonce.take().ok_or(Rejection::WrongNonce)?;
         let epoch = match proof.verify(&mut self.keyring, nonce) {
-            // The key changed while the answer was on its way.
-            Err(Rejection::RetiredKey(serial))
-                if self.links[link].current && serial >= self.links[link].lowest_serial =>
-            {
+            // The key changed while the answer was on its way. Nothing shows that, so it is believed once for each change.
+            Err(Rejection::RetiredKey(serial)) if self.links[link].current && serial >= lowest_serial => {
                 self.clock.renew_at = now + self.clock.prompt();
                 return Ok(());
             }

@@ -346,6 +346,19 @@ fn a_retired_key_is_refused_but_a_relay_that_is_merely_late_is_not_shunned() {
     assert!(results.iter().all(|taken| taken.fresh) && results.last().unwrap().relay == 1);
 }
 
+/// One answer may be overtaken by a change of key. No nonce that was made after the change can be.
+#[test]
+fn a_relay_that_answers_every_nonce_under_a_retired_key_is_left() {
+    let mut network = served(2, &[VWAP]);
+    network.exchange.rotate_key();
+    network.run(1000);
+    network.conduct(0).backdates_time = true;
+    network.run(250_000);
+    network.assert_well();
+    assert!(never_stale(&network));
+    assert_eq!(network.users[0].switches(), [(0, 1)]);
+}
+
 #[test]
 fn in_an_exchange_outage_all_turn_stale_nobody_is_shunned_and_all_recover() {
     let mut network = Network::new(3);

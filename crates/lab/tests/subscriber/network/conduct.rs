@@ -21,6 +21,8 @@ pub struct Conduct {
     pub holds_nonces: Duration,
     /// It answers each nonce with the proof for another.
     pub swaps_nonces: bool,
+    /// It says that a key before the real one signed the answer to each nonce.
+    pub backdates_time: bool,
     /// It serves a subscriber who has said that its key is retired.
     pub uses_retired_keys: bool,
     /// It sends heads and no updates for the queries that contain this.

@@ -263,8 +263,9 @@ impl Relay {
         if let Some(receipt) = receipt.filter(|receipt| receipt.epoch < self.epochs) {
             connection.nonce = None;
             connection.introduce(&exchange.views[receipt.epoch].1, out);
-            Reply::Time { spread: self.conduct.spread, proof: Box::new(exchange.time_proof(receipt)) }
-                .encode(out);
+            let mut proof = Box::new(exchange.time_proof(receipt));
+            proof.head.head.serial -= u32::from(self.conduct.backdates_time);
+            Reply::Time { spread: self.conduct.spread, proof }.encode(out);
         }
     }
 
