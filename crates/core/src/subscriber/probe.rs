@@ -133,11 +133,12 @@ impl Subscriber {
         if !self.is_due(overdue_at.min(nonce_overdue_at).min(link.leave_at), now) {
             return self.call_off_probes(now);
         }
-        if !self.is_due(self.probing.allowed_at().max(self.restraint.until), now) {
+        let stale = self.slots.iter().any(|slot| slot.stale);
+        if !self.is_due(self.probing.allowed_at().max(self.restraint.probes_at(stale, now)), now) {
             return;
         }
         // As a last resort, it may be the connection that is dead and not the relay.
-        let may_redial = now >= nonce_overdue_at || self.slots.iter().any(|slot| slot.stale);
+        let may_redial = now >= nonce_overdue_at || stale;
         let lag = self.links[current].lag;
         if self.links.len() > MAX_PROBES {
             let probes = (0..self.links.len()).filter(|link| *link != current);

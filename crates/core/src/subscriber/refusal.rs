@@ -34,7 +34,7 @@ impl Subscriber {
             self.probing.answered(now, &mut self.random);
         }
         if refusal == Refusal::Congested {
-            self.restraint.refused(self.slots.iter().all(Slot::is_joining), now, &mut self.random);
+            self.restraint.saw_congestion(now);
         }
         let refused: Vec<QueryId> = self
             .slots
@@ -47,6 +47,9 @@ impl Subscriber {
         }
         let all_refused = self.slots.iter().all(|slot| matches!(slot.standing, Standing::Refused { .. }));
         if all_refused || !self.links[link].current {
+            if refusal == Refusal::Congested {
+                self.restraint.refused(self.slots.iter().all(Slot::is_joining), now, &mut self.random);
+            }
             self.give_up(link, Fault::Refused, &format!("it refused: {reason}"), now);
         }
     }

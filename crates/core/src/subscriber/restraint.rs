@@ -10,6 +10,8 @@ use super::timing::{CONGESTED_BACKOFF, CONGESTION_LASTS, Nanos};
 pub(super) struct Restraint {
     /// Until when the last sign of a full link counts.
     congested_until: Nanos,
+    /// The same for the last relay that turned the subscriber away for it.
+    refused_until: Nanos,
     /// The number of the next wait.
     waits: u8,
     /// No connection is opened before this.
@@ -24,9 +26,18 @@ impl Restraint {
         self.congested_until = now + CONGESTION_LASTS;
     }
 
-    /// For a refusal as congested. A subscriber that has results to lose may try one more relay at once.
+    /// When a probe may start. The relay in use gains by feigning a full link, so its word alone keeps nobody `stale`.
+    pub fn probes_at(&self, stale: bool, now: Nanos) -> Nanos {
+        if stale && now >= self.refused_until { 0 } else { self.until }
+    }
+
+    /// For a refusal as congested that ends a link. A subscriber that has results to lose may try one more relay at once.
     pub fn refused(&mut self, joining: bool, now: Nanos, random: &mut Random) {
         self.saw_congestion(now);
+        if now >= std::mem::replace(&mut self.refused_until, self.congested_until) {
+            // The waits so far grew on one relay's word.
+            (self.waits, self.until) = (self.waits.min(1), self.until.min(now + CONGESTED_BACKOFF.first));
+        }
         if joining && self.waits == 0 {
             self.opened(now, random);
         }

@@ -70,3 +70,24 @@ fn a_relay_that_announces_any_lateness_is_left_before_results_are_stale() {
     assert_eq!(network.users[0].relay(), Some(1));
     assert!(network.users[0].longest_wait(0) < ms(2000));
 }
+
+/// Its pauses are just long enough to start probes, which it then overtakes.
+#[test]
+fn a_relay_that_feigns_a_full_link_cannot_keep_stale_subscribers_from_one_with_room() {
+    let mut network = Network::new(2);
+    network.conduct(0).announces_ms = Some(150);
+    network.conduct(1).latency = ms(60);
+    (0..50).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(2000);
+    for calm in [3000, 12_000, 500] {
+        network.conduct(0).frozen = true;
+        network.run(1100);
+        network.conduct(0).frozen = false;
+        network.run(calm);
+    }
+    network.conduct(0).frozen = true;
+    network.run(45_000);
+    network.assert_well();
+    let wait = network.users.iter().map(|user| user.longest_wait(0)).max().unwrap();
+    assert!(wait < ms(2500), "{wait:?}");
+}
