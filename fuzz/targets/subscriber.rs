@@ -42,6 +42,7 @@ enum Act {
     Update { stream: u8, cut: Option<u8>, route: Route },
     Refuse { stream: Option<u8>, kind: u8 },
     Stalled,
+    Late(u32),
     Ticket { by_datagram: bool },
     Close,
 }
@@ -177,13 +178,15 @@ impl Run {
                     Refusal::HistoryGone,
                     Refusal::Invalid,
                     Refusal::Draining,
+                    Refusal::Congested,
                 ];
                 let id = stream
                     .and_then(|stream| link.stream_id(stream))
                     .inspect(|id| _ = link.streams.remove(id));
-                Reply::Refused { id, refusal: kinds[usize::from(kind % 5)], reason: "" }.encode(&mut out);
+                Reply::Refused { id, refusal: kinds[usize::from(kind % 6)], reason: "" }.encode(&mut out);
             }
             Act::Stalled => Reply::Stalled.encode(&mut out),
+            Act::Late(millis) => Reply::Late(millis).encode(&mut out),
             Act::Ticket { by_datagram: route } => {
                 by_datagram = route;
                 Reply::Ticket([0; 16]).encode(&mut out);
