@@ -26,7 +26,7 @@ pub(crate) struct Link {
     pub place: Place,
     /// Where its first bytes are in [`Links::tops`].
     top: Place,
-    /// How many of those are its root as a proof shows it closed: a bare leaf, or a summary and its child's digest.
+    /// How many of those are its closed root: a bare leaf, or a summary and its child's digest.
     pub root_len: u32,
 }
 

@@ -92,8 +92,17 @@ impl Sums {
 
     /// Writes the volume, and the turnover beyond that volume at the price `base`. The caller writes the count.
     pub(super) fn put_amounts(&self, scale: Scale, base: Price, out: &mut Vec<u8>) {
-        let excess = self.turnover.wrapping_sub(I256::from(self.volume).wrapping_mul(base.0.into()));
         out.put_wide(U256::from(self.volume / u128::from(scale.qty_unit())));
+        // Rebuilding does this four times for each segment, and the usual sizes are much faster in 128 bits.
+        let narrow = || {
+            let at_base = i128::from(u64::try_from(self.volume).ok()?) * i128::from(base.0);
+            let excess = i128::try_from(self.turnover).ok()?.checked_sub(at_base)?;
+            i64::try_from(excess / scale.turnover_unit().as_i128()).ok()
+        };
+        if let Some(excess) = narrow() {
+            return out.put_signed(excess);
+        }
+        let excess = self.turnover.wrapping_sub(I256::from(self.volume).wrapping_mul(base.0.into()));
         out.put_wide_signed(excess / scale.turnover_unit());
     }
 

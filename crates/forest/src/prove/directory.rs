@@ -7,6 +7,7 @@ use tickproof_core::proof::plan::{Plan, Scope};
 
 use super::tree::{Walk, Walked};
 use crate::Unavailable;
+use crate::links::offsets;
 use crate::state::State;
 
 /// A lane to open, and whether the query wants its trades or only the absence that it proves.
@@ -93,15 +94,30 @@ fn subtree(
     trees: bool,
 ) -> Result<(), Unavailable> {
     let state = &walk.view.state;
-    match (opened, height.checked_sub(1)) {
-        ([], _) => state.directory.node(height, (start >> height) as usize).encode(walk.out),
-        ([(id, wanted), ..], None) => {
-            let (lane, label) = state.lane(*id);
+    match *opened {
+        [] => state.directory.node(height, (start >> height) as usize).encode(walk.out),
+        // Most of an opening is the path to one lane, whose turns a recursion would mispredict.
+        [(id, wanted)] => {
+            let sibling = |height: usize| state.directory.node(height as u32, (id as usize >> height) ^ 1);
+            let mut lefts = id - start;
+            while let Some(height) = lefts.checked_ilog2() {
+                sibling(height as usize).encode(walk.out);
+                lefts ^= 1 << height;
+            }
+            let (lane, label) = state.lane(id);
             walk.out.put_blob(label);
-            if *wanted && trees { walk.lane(*id)? } else { lane.root.encode(walk.out) }
+            if wanted && trees {
+                walk.lane(id)?
+            } else {
+                lane.root.encode(walk.out)
+            }
+            let exists = |height: &usize| ((id as usize >> height) + 1) << height < state.lanes();
+            offsets(!id & ((1 << height) - 1))
+                .take_while(exists)
+                .for_each(|height| sibling(height).encode(walk.out));
         }
-        (_, Some(height)) => {
-            let middle = start + (1 << height);
+        _ => {
+            let (height, middle) = (height - 1, start + (1 << (height - 1)));
             let (left, right) = opened.split_at(opened.partition_point(|(id, _)| *id < middle));
             subtree(walk, height, start, left, trees)?;
             if (middle as usize) < state.lanes() {

@@ -140,6 +140,14 @@ impl<'a> Source<'a> {
         Ok((node, child))
     }
 
+    /// Writes the whole segment opened, which takes no judging.
+    pub fn prove_all(&mut self, out: &mut Vec<u8>) -> Result<(), Unavailable> {
+        while self.at < self.place.len as usize {
+            self.next()?.0.put(out);
+        }
+        Ok(())
+    }
+
     /// Writes the next subtree as the verifier will read it.
     pub fn prove(&mut self, pass: &Pass<'_>, one_symbol: bool, out: &mut Vec<u8>) -> Result<(), Unavailable> {
         let (node, child) = self.next()?;

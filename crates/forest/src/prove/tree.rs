@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tickproof_core::codec::{Encoded, Put, Reader};
+use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::proof::node::{EpochLabel, Node};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::query::Overlap;
@@ -212,32 +212,27 @@ impl<'a> Walk<'a> {
         self.put_epoch(Tag::Link, epoch);
         self.chain(chain, older, epochs.start..epoch, &link.older)?;
         if !self.closes(&(epoch..epoch + 1), &link.segment) {
-            let root = &top[..link.root_len as usize];
-            if self.opens(link, root) {
-                Source::new(self.view, epoch, link.place, top, self.buffer).prove(
-                    &self.pass,
-                    self.id != 0,
-                    self.out,
-                )?;
-            } else {
-                self.out.extend_from_slice(root);
-            }
+            self.segment(epoch, link, top)?;
             self.check_room(epoch + 1);
         }
         Ok(())
     }
 
-    /// Whether a segment needs more than its root. Its bounds mostly tell, without reading its summary.
+    /// Proves a segment that starts with `top`. Its bounds mostly tell how, without reading its summary.
     #[inline]
-    fn opens(&self, link: &Link, root: &[u8]) -> bool {
-        let (filter, usable) = (&self.pass.plan.filter, self.pass.sum_use(self.id != 0));
-        match filter.overlap(&link.bounds) {
-            _ if root.len() == link.place.len as usize => false,
-            Overlap::Outside => false,
-            Overlap::Inside if usable == Use::Take => false,
-            _ => Node::read(&mut Reader::new(root))
-                .and_then(|sum| self.pass.opens(usable, sum.label))
-                .expect(GENUINE),
+    fn segment(&mut self, epoch: u64, link: &Link, top: &[u8]) -> Walked {
+        let (plan, one_symbol, root) = (self.pass.plan, self.id != 0, &top[..link.root_len as usize]);
+        let overlap = plan.filter.overlap(&link.bounds);
+        let taken = overlap == Overlap::Inside && self.pass.sum_use(one_symbol) == Use::Take;
+        if taken || overlap == Overlap::Outside || link.root_len == link.place.len {
+            self.out.extend_from_slice(root);
+            return Ok(());
+        }
+        let mut source = Source::new(self.view, epoch, link.place, top, self.buffer);
+        if overlap == Overlap::Inside && plan.lists_trades && plan.filter.sides == [true; 3] {
+            source.prove_all(self.out)
+        } else {
+            source.prove(&self.pass, one_symbol, self.out)
         }
     }
 }
