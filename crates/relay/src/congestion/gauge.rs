@@ -97,6 +97,11 @@ impl Gauge {
         self.lost.troubled = self.lost.troubled.saturating_add(lost);
     }
 
+    /// Drops the losses so far, which were not the link's doing.
+    pub fn forget_losses(&mut self) {
+        self.lost = Share::default();
+    }
+
     /// How the link has fared since the last reading. `None` if it is too soon.
     pub(super) fn read(&mut self, now: Instant) -> Option<Reading> {
         let passed = Some(now - self.since).filter(|passed| *passed >= WINDOW)?;

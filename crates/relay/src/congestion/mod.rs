@@ -5,6 +5,7 @@
 //! at which they fall due. How long they then wait decides who is refused, and who is sent away.
 
 mod gauge;
+mod lateness;
 mod path;
 pub(crate) mod tcp;
 
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use tickproof_core::wire::Refusal;
 
 pub(crate) use gauge::Gauge;
+pub(crate) use lateness::Lateness;
 pub(crate) use path::Path;
 
 use self::gauge::Reading;

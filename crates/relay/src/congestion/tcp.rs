@@ -9,12 +9,16 @@ use linux_raw_sys::net::tcp_info;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Packets {
     pub sent: u32,
+    /// Without those that the peer says it got twice, as a reader that is short of a core does.
     pub sent_again: u32,
 }
 
 pub(crate) fn packets(socket: impl AsFd) -> Option<Packets> {
     let info = read_tcp_info(socket)?;
-    Some(Packets { sent: info.tcpi_data_segs_out, sent_again: info.tcpi_total_retrans })
+    Some(Packets {
+        sent: info.tcpi_data_segs_out,
+        sent_again: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups),
+    })
 }
 
 /// How much longer than the best round trip the last write took to be acknowledged, or has taken so far.

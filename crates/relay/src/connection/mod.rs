@@ -247,7 +247,7 @@ impl Connection {
             && let Some(now) = tcp::packets(&self.link.socket)
         {
             let before = std::mem::replace(&mut self.cold.packets, now);
-            let lost = now.sent_again.wrapping_sub(before.sent_again);
+            let lost = now.sent_again.wrapping_sub(before.sent_again).cast_signed().max(0).cast_unsigned();
             let tells = lost > 0 && self.path.lose(lost);
             cx.link.gauge.add_packets(now.sent.wrapping_sub(before.sent), tells.into());
         }

@@ -70,7 +70,7 @@ impl<'a> Worker<'a> {
             times: VecDeque::new(),
             uninformed: Vec::new(),
             retries: Vec::new(),
-            upkeep: upkeep::Upkeep::new(cx.now),
+            upkeep: upkeep::Upkeep::new(Duration::from_nanos(shared.config.feed.feed.epoch_ns), cx.now),
             cx,
         }
     }

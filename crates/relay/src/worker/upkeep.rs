@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tickproof_core::wire::{self, Ticket};
 
 use super::Worker;
-use crate::congestion::Congestion;
+use crate::congestion::{Congestion, Lateness};
 use crate::connection::Connection;
 use crate::datagram::addressee;
 use crate::mail::Mail;
@@ -21,13 +21,14 @@ const KNOCKS_PER_TICK: usize = 1000;
 
 pub(super) struct Upkeep {
     last_tick: Instant,
+    lateness: Lateness,
     /// The slots that this round has yet to review, and when it began.
     unreviewed: (Vec<u32>, Instant),
 }
 
 impl Upkeep {
-    pub fn new(now: Instant) -> Self {
-        Self { last_tick: now, unreviewed: (Vec::new(), now) }
+    pub fn new(epoch: Duration, now: Instant) -> Self {
+        Self { last_tick: now, lateness: Lateness::new(epoch, now), unreviewed: (Vec::new(), now) }
     }
 
     pub fn wait(&self, now: Instant) -> Duration {
@@ -38,6 +39,7 @@ impl Upkeep {
 impl Worker<'_> {
     pub(super) fn keep_up(&mut self) {
         let (now, shared) = (self.cx.now, self.cx.shared);
+        let late = self.upkeep.lateness.turn(self.cx.end(), self.cx.due.is_empty(), now);
         let passed = now - self.upkeep.last_tick;
         if passed < if self.cx.due.is_empty() { TICK / 2 } else { TICK } {
             return;
@@ -54,6 +56,10 @@ impl Worker<'_> {
         }
         for _ in 0..share.min(self.upkeep.unreviewed.0.len()) {
             self.upkeep.unreviewed.0.pop().map(|slot| self.visit(slot, Connection::review));
+        }
+        // Once the link sets the pace, it is the link that makes the worker late.
+        if late && self.cx.link.delay().is_zero() {
+            self.cx.link.gauge.forget_losses();
         }
         self.watch_link(passed);
         self.cx.backlog_load = shared.backlog.load(now);
