@@ -97,9 +97,10 @@ impl Gauge {
         self.lost.troubled = self.lost.troubled.saturating_add(lost);
     }
 
-    /// Drops the losses so far, which were not the link's doing.
-    pub fn forget_losses(&mut self) {
-        self.lost = Share::default();
+    /// Drops the evidence so far, which was not the link's doing.
+    pub fn forget(&mut self) {
+        (self.late, self.lost) = Default::default();
+        self.scouts.clear();
     }
 
     /// How the link has fared since the last reading. `None` if it is too soon.

@@ -1,6 +1,7 @@
 //! Whether a worker has itself been late, for want of a core or of the feed.
 //!
-//! Subscribers then ask again for datagrams that are only just leaving, which looks like loss and is none.
+//! Subscribers then ask again for datagrams that are only just leaving, which looks like loss. To a scout, such a
+//! request looks like a late acknowledgement.
 
 use std::time::{Duration, Instant};
 

@@ -59,7 +59,7 @@ impl Worker<'_> {
         }
         // Once the link sets the pace, it is the link that makes the worker late.
         if late && self.cx.link.delay().is_zero() {
-            self.cx.link.gauge.forget_losses();
+            self.cx.link.gauge.forget();
         }
         self.watch_link(passed);
         self.cx.backlog_load = shared.backlog.load(now);
