@@ -10,6 +10,9 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [attribute-index](attribute-index.md) | A segment has tiers by quantity, each in price order |
 | [steps-and-epochs](steps-and-epochs.md) | Deltas and not fresh proofs, pages of 32 epochs, and epochs of 100 ms |
 | [query-shapes](query-shapes.md) | What other queries cost, and why a state hands its open page's summaries on |
+| [leaving-edge](leaving-edge.md) | Held spans open in turns, and bars lie in a chain and then in columns |
+| [page-end](page-end.md) | Blocks of lanes rebuild side by side, and a page file is hashed in parts |
+| [signature-check](signature-check.md) | A table of the signing key's multiples, and not a faster backend |
 | **Exchange** | |
 | [exchange-log](exchange-log.md) | Trades are replicated as they come, and a small seal ends the epoch |
 | [exchange-elections](exchange-elections.md) | Short election timeouts, and a publisher that asks every node |

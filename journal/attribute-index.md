@@ -48,3 +48,19 @@ node about 85, so a split pays only if it hides 17 trades or more. For the same 
 | 2 | 9.63 | 29,657 | 16,004 |
 | **8** | 8.04 | 36,161 | 20,798 |
 | 32 | 7.81 | 61,176 | 45,555 |
+
+## Tiers of symbols
+
+The market's tree was in price order alone, so each of the market's largest trades lay at the end of its own path, with eight summaries at each
+level. The tiers of a segment work here too, with symbols ranked by their largest trade. All options are in `aaf48da`. Bytes for each one-second step:
+
+| Symbols in the tiers before the rest | Top 0.01–0.001% by qty | A side's top 0.1–0.001%, aggregate | A price bound, aggregate |
+|---|---|---|---|
+| None | 36,169 | 104,819 | **20,090** |
+| 8, 64 | 10,417 | 44,581 | 40,048 |
+| 2, 8, 32 | 9,399 | 36,613 | 38,836 |
+| **4, 16** | 8,811 | 40,296 | 32,288 |
+| 4, 16, 64 | 8,811 | 35,522 | 45,458 |
+| 2, 4, 8, 16, 32, 64 | **8,293** | **32,224** | 63,722 |
+
+A price bound cuts every tier, and is the loser. I took that trade because one price across all symbols means little, and the market's large trades are a usual thing to watch.

@@ -51,6 +51,23 @@ they are bound by one read for each segment.
 The same change mended a latency fault that the mean had hidden. Finishing a page took 40 ms on a loaded machine, on the exchange and again on each relay, and one epoch in 32 is more than 1%,
 so it was the p99 of every wait. Bars and page summaries are now gathered as epochs arrive, and finishing takes 6 to 9 ms there.
 
+## First results and moves
+
+Half the time of a first window of trades is the kernel's, for one read in each segment that it opens. The first 320 bytes of a large segment hold its
+largest trades, so they now stay beside its link (`680c4ff`). A segment whose bounds show that all its trades match is copied without judging each node,
+and the path to one lane is written without recursion (`b0d7740`). With [the leaving edge](leaving-edge.md) as well, in two alternating runs of
+`examples/proofs workloads/kestrel.toml 6000 20`:
+
+| µs to prove | Before (`1a3713c`) | After |
+|---|---|---|
+| First window of large trades | 1,368, 1,367 | 803, 836 |
+| First window of trades above a price | 1,646, 1,630 | 1,351, 1,403 |
+| First window of a side and price aggregate | 867, 864 | 857, 871 |
+| A later result of the mix | 1.35, 1.45 | 1.02, 1.15 |
+
+I had expected a resume to cost as much as a first window. It proves only what was missed: 1 to 34 µs by class, with the relay's caches warm. First windows
+were 2% of a relay's CPU on this mix, so storing trades by lane, which would make a page one read, was not tried.
+
 ## Not taken: shorter digests
 
 A VWAP update is 64 B of signature, 13 digests and about 50 B of labels. SHA-256 cut to 24 bytes would save about 100 B, and still miss the goal of 350 B, in exchange for 96-bit collision resistance. The cost of a

@@ -38,7 +38,7 @@ The trades themselves cost 1.3 ms, and the rest is paid by lane. A page's end is
 
 My estimate from the stages was 21 ms for a page's end, and it was not reached. The three changes were not timed apart, and in
 `bench` the gain in waits is within the noise. The target of 100 ms is still missed in most runs. The next step would be to stagger
-lanes' page ends over the 32 epochs, which changes what is signed.
+lanes' page ends over the 32 epochs, which changes what is signed. [Another way](page-end.md) was taken.
 
 ## Runs that failed
 
