@@ -274,7 +274,7 @@ impl Subscriber {
         let on_time = !answers.is_empty() && arrival.is_some_and(|at| now <= at + PATIENCE);
         self.probing.updated(on_time, now);
         if on_time && self.links[link].leeway.at(now) < CONGESTED_LATENESS {
-            self.restraint = Default::default();
+            self.restraint.saw_calm(now);
         }
         self.tick_soon();
 

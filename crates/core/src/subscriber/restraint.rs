@@ -4,7 +4,7 @@
 //! that kept trying would keep the links full by itself.
 
 use super::random::Random;
-use super::timing::{CONGESTED_BACKOFF, CONGESTION_LASTS, Nanos};
+use super::timing::{CALM, CONGESTED_BACKOFF, CONGESTION_LASTS, Nanos};
 
 #[derive(Debug, Default)]
 pub(super) struct Restraint {
@@ -12,6 +12,8 @@ pub(super) struct Restraint {
     congested_until: Nanos,
     /// The same for the last relay that turned the subscriber away for it.
     refused_until: Nanos,
+    /// The same for the last refusal.
+    refusal_until: Nanos,
     /// The number of the next wait.
     waits: u8,
     /// No connection is opened before this.
@@ -31,15 +33,23 @@ impl Restraint {
         if stale && now >= self.refused_until { 0 } else { self.until }
     }
 
-    /// For a refusal as congested that ends a link. A subscriber that has results to lose may try one more relay at once.
+    /// For a result on time. One alone shows little, since a new relay has yet to find the path full.
+    pub fn saw_calm(&mut self, now: Nanos) {
+        self.congested_until = self.congested_until.min(now + CALM);
+        self.refusal_until = self.refusal_until.min(now + CALM);
+        self.until = self.until.min(self.congested_until);
+    }
+
+    /// For a refusal as congested. The first may be of one relay alone. After the second, a subscriber that has
+    /// no results to lose starts with a longer wait.
     pub fn refused(&mut self, joining: bool, now: Nanos, random: &mut Random) {
-        self.saw_congestion(now);
-        if now >= std::mem::replace(&mut self.refused_until, self.congested_until) {
-            // The waits so far grew on one relay's word.
-            (self.waits, self.until) = (self.waits.min(1), self.until.min(now + CONGESTED_BACKOFF.first));
-        }
-        if joining && self.waits == 0 {
-            self.opened(now, random);
+        let again = now < std::mem::replace(&mut self.refusal_until, now + CONGESTION_LASTS);
+        if again {
+            self.saw_congestion(now);
+            if self.waits == 0 {
+                self.waits = joining.into();
+                self.opened(now, random);
+            }
         }
     }
 

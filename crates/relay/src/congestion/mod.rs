@@ -43,7 +43,7 @@ const NEGLIGIBLE_DELAY: Duration = Duration::from_millis(10);
 /// The rate never makes updates wait longer than this, after which subscribers look for another relay.
 const MAX_DELAY: Duration = Duration::from_millis(300);
 /// The delay at which new subscribers are refused.
-const JOIN_DELAY: Duration = Duration::from_millis(100);
+const JOIN_DELAY: Duration = Duration::from_millis(110);
 /// The same for those who resume.
 const RESUME_DELAY: Duration = Duration::from_millis(150);
 /// A delay above this leaves too little of a quarter second for the exchange and the network.
@@ -148,7 +148,7 @@ impl Congestion {
     /// Declines a new query of this class if the link has no room for it.
     pub fn admit(&self, class: Class) -> Result<(), Declined> {
         let room = match class {
-            Class::Join => self.delay < JOIN_DELAY && !self.was_full,
+            Class::Join => self.delay < JOIN_DELAY,
             _ => self.delay < RESUME_DELAY,
         };
         if room { Ok(()) } else { Err(Self::refusal()) }
