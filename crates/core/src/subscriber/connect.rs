@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Subscriber;
 use super::event::{Action, Event, LinkId, QueryId};
 use super::link::{Link, Question};
-use super::slot::Standing;
+use super::slot::{Slot, Standing};
 use super::timing::{
     CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, SETTLE, nanos,
 };
@@ -28,10 +28,13 @@ impl Subscriber {
     /// A connection has ended, or could not be opened.
     pub fn handle_closed(&mut self, link: LinkId, reason: &str, now: Duration) {
         let Some(link) = self.find(link) else { return };
-        let Link { relay, has_answered, has_served, .. } = &self.links[link];
+        let Link { relay, has_answered, has_served, has_spoken, .. } = &self.links[link];
         if *has_served {
             // That says nothing of the others, and several may have died with it.
             self.restraint = Default::default();
+        } else if !has_spoken {
+            // A dead relay's port costs two packets.
+            self.restraint.until = 0;
         }
         if !has_answered && !self.relays.is_troubled(relay) {
             self.events.push(Event::Unreachable { relay: relay.clone(), reason: reason.to_owned() });
@@ -42,6 +45,11 @@ impl Subscriber {
 
     pub(super) fn find(&self, id: LinkId) -> Option<usize> {
         self.links.iter().position(|link| link.id == id)
+    }
+
+    /// Whether no query has had a result yet.
+    pub(super) fn is_joining(&self) -> bool {
+        self.slots.iter().all(Slot::is_joining)
     }
 
     pub(super) fn current(&self) -> Option<usize> {
@@ -65,7 +73,7 @@ impl Subscriber {
     }
 
     pub(super) fn open(&mut self, relay: Arc<str>, now: Nanos) -> usize {
-        self.restraint.opened(now, &mut self.random);
+        self.restraint.opened(self.is_joining(), now, &mut self.random);
         let link = LinkId(self.next_link);
         self.next_link = self.next_link.wrapping_add(1);
         self.links.reserve_exact(1);

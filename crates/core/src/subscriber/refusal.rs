@@ -3,7 +3,7 @@
 use super::Subscriber;
 use super::connect::Fault;
 use super::event::{Event, QueryId};
-use super::slot::{Slot, Standing};
+use super::slot::Standing;
 use super::timing::{Nanos, REFUSED_REST};
 use crate::wire::Refusal;
 
@@ -33,9 +33,6 @@ impl Subscriber {
         if !self.links[link].current && !self.links[link].has_answered {
             self.probing.answered(now, &mut self.random);
         }
-        if refusal == Refusal::Congested {
-            self.restraint.saw_congestion(now);
-        }
         let refused: Vec<QueryId> = self
             .slots
             .iter()
@@ -48,9 +45,11 @@ impl Subscriber {
         let all_refused = self.slots.iter().all(|slot| matches!(slot.standing, Standing::Refused { .. }));
         if all_refused || !self.links[link].current {
             if refusal == Refusal::Congested {
-                self.restraint.refused(self.slots.iter().all(Slot::is_joining), now, &mut self.random);
+                self.restraint.refused(self.is_joining(), now, &mut self.random);
             }
             self.give_up(link, Fault::Refused, &format!("it refused: {reason}"), now);
+        } else if refusal == Refusal::Congested {
+            self.restraint.saw_congestion(now);
         }
     }
 

@@ -4,7 +4,7 @@
 //! that kept trying would keep the links full by itself.
 
 use super::random::Random;
-use super::timing::{CALM, CONGESTED_BACKOFF, CONGESTION_LASTS, Nanos};
+use super::timing::{CALM, CONGESTED_BACKOFF, CONGESTION_LASTS, LONGEST_RESUME_WAIT, Nanos};
 
 #[derive(Debug, Default)]
 pub(super) struct Restraint {
@@ -12,8 +12,6 @@ pub(super) struct Restraint {
     congested_until: Nanos,
     /// The same for the last relay that turned the subscriber away for it.
     refused_until: Nanos,
-    /// The same for the last refusal.
-    refusal_until: Nanos,
     /// The number of the next wait.
     waits: u8,
     /// No connection is opened before this.
@@ -35,28 +33,31 @@ impl Restraint {
 
     /// For a result on time. One alone shows little, since a new relay has yet to find the path full.
     pub fn saw_calm(&mut self, now: Nanos) {
-        self.congested_until = self.congested_until.min(now + CALM);
-        self.refusal_until = self.refusal_until.min(now + CALM);
-        self.until = self.until.min(self.congested_until);
-    }
-
-    /// For a refusal as congested. The first may be of one relay alone. After the second, a subscriber that has
-    /// no results to lose starts with a longer wait.
-    pub fn refused(&mut self, joining: bool, now: Nanos, random: &mut Random) {
-        let again = now < std::mem::replace(&mut self.refusal_until, now + CONGESTION_LASTS);
-        if again {
-            self.saw_congestion(now);
-            if self.waits == 0 {
-                self.waits = joining.into();
-                self.opened(now, random);
-            }
+        for until in [&mut self.congested_until, &mut self.refused_until, &mut self.until] {
+            *until = (*until).min(now + CALM);
         }
     }
 
-    /// Puts off the next connection, if links are full. The waits grow fourfold.
-    pub fn opened(&mut self, now: Nanos, random: &mut Random) {
+    /// For a refusal as congested that ends a link. The first may tell of that relay alone, and starts no wait.
+    pub fn refused(&mut self, joining: bool, now: Nanos, random: &mut Random) {
+        if now >= std::mem::replace(&mut self.refused_until, now + CONGESTION_LASTS) {
+            // Any waits so far grew on one relay's word.
+            (self.waits, self.until) = (self.waits.min(1), self.until.min(now + CONGESTED_BACKOFF.first));
+            return;
+        }
+        self.saw_congestion(now);
+        if self.waits == 0 {
+            self.waits = joining.into();
+            self.opened(joining, now, random);
+        }
+    }
+
+    /// Puts off the next connection, if links are full. The waits grow fourfold, and are shorter for a subscriber
+    /// that has results to lose than for one that is `joining`.
+    pub fn opened(&mut self, joining: bool, now: Nanos, random: &mut Random) {
         if now < self.congested_until {
-            self.until = now + random.wait(CONGESTED_BACKOFF, self.waits.saturating_mul(2));
+            let wait = random.wait(CONGESTED_BACKOFF, self.waits.saturating_mul(2));
+            self.until = now + if joining { wait } else { wait.min(random.about(LONGEST_RESUME_WAIT)) };
             self.waits = self.waits.saturating_add(1);
         }
     }

@@ -39,6 +39,18 @@ fn a_displaced_subscriber_passes_one_full_link_without_a_pause() {
 }
 
 #[test]
+fn a_subscriber_with_results_to_lose_finds_room_within_eight_seconds() {
+    let mut network = one_subscriber(20);
+    (1..20).for_each(|relay| network.conduct(relay).refuses = Some(("", Refusal::Congested)));
+    network.kill(0);
+    network.run(60_000);
+    assert!(connections(&network) < 20, "{}", connections(&network));
+    (1..20).for_each(|relay| network.conduct(relay).refuses = None);
+    network.run(8500);
+    network.assert_well();
+}
+
+#[test]
 fn announced_lateness_is_neither_repaired_nor_probed() {
     let mut network = one_subscriber(3);
     network.conduct(0).announces_ms = Some(400);

@@ -42,6 +42,9 @@ const PROBING: f64 = 0.003;
 const NEGLIGIBLE_DELAY: Duration = Duration::from_millis(10);
 /// The rate never makes updates wait longer than this, after which subscribers look for another relay.
 const MAX_DELAY: Duration = Duration::from_millis(300);
+/// The same until a link has been full again after a cut. One bad moment, such as a pause of the machine, thus
+/// refuses nobody.
+const MAX_DOUBTFUL_DELAY: Duration = Duration::from_millis(90);
 /// The delay at which new subscribers are refused.
 const JOIN_DELAY: Duration = Duration::from_millis(110);
 /// The same for those who resume.
@@ -66,6 +69,8 @@ pub(crate) struct Congestion {
     safe_rate: f64,
     cut_at: Instant,
     was_full: bool,
+    /// Whether the link has been full since the rate was first limited.
+    confirmed: bool,
     /// Updates since the last reading.
     sent: usize,
     /// How many updates were waiting as each recent epoch began.
@@ -83,6 +88,7 @@ impl Congestion {
             safe_rate: 0.0,
             cut_at: now,
             was_full: false,
+            confirmed: false,
             sent: 0,
             queues: VecDeque::new(),
             delay: Duration::ZERO,
@@ -96,10 +102,11 @@ impl Congestion {
         while self.queues.pop_front_if(|(at, _)| now - *at > PEAK_MEMORY).is_some() {}
         self.queues.push_back((now, updates));
         let peak = self.queues.iter().map(|(_, updates)| *updates).fold(1, usize::max) as f64;
-        self.rate = self.rate.max(peak / MAX_DELAY.as_secs_f64());
+        let longest = if self.confirmed { MAX_DELAY } else { MAX_DOUBTFUL_DELAY };
+        self.rate = self.rate.max(peak / longest.as_secs_f64());
         self.delay = Duration::from_secs_f64(peak / self.rate);
         if self.delay < NEGLIGIBLE_DELAY && !self.was_full {
-            self.rate = f64::INFINITY;
+            (self.rate, self.confirmed) = (f64::INFINITY, false);
         }
         Duration::from_secs_f64(1.0 / self.rate)
     }
@@ -112,9 +119,10 @@ impl Congestion {
     pub fn adapt(&mut self, connections: usize, now: Instant) -> usize {
         let Some(Reading { full, loss, passed }) = self.gauge.read(now) else { return 0 };
         let used = std::mem::take(&mut self.sent).max(1) as f64 / passed.as_secs_f64();
-        if full && now - self.cut_at < CUT_TAKES && loss < HEAVY_LOSS {
+        if full && now - self.cut_at < CUT_TAKES && !(self.confirmed && loss >= HEAVY_LOSS) {
             // It tells of packets that left before the last cut.
         } else if full {
+            self.confirmed |= self.rate.is_finite() && now - self.cut_at >= CUT_TAKES;
             // It is between the pace of the bursts and the mean rate that the link's capacity lies.
             let failed = (self.rate.min(UNPACED * used) * self.rate.min(used)).sqrt();
             if !self.was_full {
@@ -160,7 +168,7 @@ impl Congestion {
 
     /// Whether pieces should leave more of the link to live updates.
     pub fn is_full(&self) -> bool {
-        self.was_full || self.delay > SHED_DELAY
+        (self.was_full && self.confirmed) || self.delay > SHED_DELAY
     }
 }
 
@@ -209,6 +217,17 @@ mod tests {
         let mut world = World::new(1000);
         world.run(60, 1e6, 0.02);
         assert_eq!((world.link.delay(), world.admits()), (Duration::ZERO, [true, true]));
+    }
+
+    #[test]
+    fn one_bad_moment_refuses_nobody() {
+        let mut world = World::new(1000);
+        world.run(2, 1e6, 0.0);
+        world.link.gauge.add_packets(0, 3000);
+        for _ in 0..60 {
+            world.run(1, 1e6, 0.0);
+            assert!(world.admits() == [true, true] && !world.link.is_full());
+        }
     }
 
     #[test]
