@@ -44,7 +44,26 @@ The case above needs two restarts. With two ballots that still ran out of 20 GB 
 rule and the wrong one. The way out was a stronger invariant and not a faster search: in every state, ask whether
 one more election *could* choose a node that lacks a commit. That needs a ballot fewer. The one-round rule then failed
 in under 25 s, and the two-round rule held in 2,467,191 states. Five nodes with three restarts is still out of
-reach at 16 GB, and membership changes are not modelled.
+reach at 16 GB.
+
+## Replacing a member broke the survey
+
+The survey asked all *voters* of the newest membership. Going through the argument for a replacement showed that this is not enough: a forgotten
+vote or entry matters to whoever can still use it, and for a moment that includes nodes that are not voters. The model, given the joint membership, agreed, and
+then broke the first repair too. The causes below are reasoned, and not read from its traces.
+
+| Survey | Result, for three nodes and a fourth that replaces one |
+|---|---|
+| Asks the voters, as it did | Loses a commit with 2 ballots and 1 restart. The old member can still campaign under the joint membership |
+| Also the learner, and the old member until its removal is committed | Loses one with 1 ballot and 2 restarts. An old leader goes on committing for a moment after its removal |
+| **Also whoever wrote the newest entry** | Holds in 17,235,357 and 29,991,842 states |
+
+The learner's case comes from the argument alone: it needs more ballots and restarts than the model can explore. Neither loss was staged on real nodes.
+The last rule also failed once, on a trace in which the survey knew of a commit that none of its answers showed. That was the model's mistake, but it fixed a detail of the
+code: the evidence that a removal is committed, a snapshot, must come from the *first* round.
+
+Always asking the old member would be simpler, and useless, since it is usually replaced for being dead. `members replace` now returns only once the
+new node has such a snapshot. The price is that while a replacement is unfinished, a restart of all nodes needs both ends of it, or `--vouch`.
 
 ## Known losses are counted
 

@@ -98,6 +98,9 @@ the others. Only calls race, and never the use of an answer, because a jump that
 signature, by announcing old heads in order, or the decoding of a whole relay list, and opening a link cost its caller nothing. Heads of epochs known to
 exist are no longer checked, other frames count by the kilobyte, and a link counts as 16 requests.
 
+**Changes of membership** are now in the model, which [found a way to lose a commit](exchange-recovery.md#replacing-a-member-broke-the-survey).
+
 ## Left open
 
-- Changes of membership are tested and not modelled.
+- The model replaces one member of three. Five members with a replacement are too many states.
+- The power-cut tests tear a file at its end. They do not reorder its sectors.

@@ -52,6 +52,8 @@ pub struct NodeStatus {
     pub key_last_epoch: u64,
     /// The members' addresses by number.
     pub members: BTreeMap<NodeId, Member>,
+    /// False during a replacement, when a restart may also need an answer from the member that joins or leaves.
+    pub settled: bool,
     /// The number for a new member.
     pub unused_node_id: NodeId,
     /// The publishers' names.
@@ -73,6 +75,7 @@ impl NodeStatus {
         let serving = shared.outlet.is_serving();
         let (next_epoch, missing_files) = (shared.signed.borrow().0, shared.outlet.missing_files());
         let (term, log_bytes) = (consensus.elections(), consensus.log_bytes() as u64);
+        let settled = consensus.is_settled();
         let ledger = shared.ledger.lock();
         Self {
             id: *id,
@@ -87,6 +90,7 @@ impl NodeStatus {
             key_serial: ledger.delegation.map_or(0, |key| key.serial),
             key_last_epoch: ledger.delegation.map_or(0, |key| key.last.0),
             members,
+            settled,
             unused_node_id: ledger.unused_node_id(),
             publishers: ledger.streams.publishers(),
         }

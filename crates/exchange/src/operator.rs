@@ -27,6 +27,9 @@ const ORDER_TIME: Duration = Duration::from_secs(600);
 /// How long a new member may go without fetching a file of history.
 const FETCH_TIME: Duration = Duration::from_secs(120);
 
+/// How long the next snapshot may take: a page of the longest epochs, and an election.
+const SETTLE_TIME: Duration = Duration::from_secs(60);
+
 /// The operator's handle on an exchange.
 pub struct Operator {
     path: PathBuf,
@@ -121,11 +124,13 @@ impl Operator {
         }
         // The new node may be the leader by the time that this is repeated.
         self.file.members.insert(new, member.clone());
+        let address = member.address.clone();
         let (leader, _) = self.wait_for_leader().await?;
         self.send(&leader, &Order::AdmitMember { old, new, member }, ORDER_TIME).await?;
         self.wait_for_history(new).await?;
         let (leader, _) = self.wait_for_leader().await?;
         self.send(&leader, &Order::ReplaceMember { old, new }, ORDER_TIME).await?;
+        self.wait_until_settled(old, &address).await?;
         self.file.members.remove(&old);
         files::replace_secret(&self.path, &self.file)?;
         self.edit_feed_file(|feed| {
@@ -153,6 +158,21 @@ impl Operator {
         bail!(
             "exchange-{new} is not getting the history, so nothing was replaced; check that it serves, \
              reaches the other members' feeds and has their retention_s"
+        )
+    }
+
+    /// Waits for the new node's next snapshot. Until then, a restart of all nodes would wait for the old one.
+    async fn wait_until_settled(&self, old: NodeId, new_address: &str) -> Result<()> {
+        let deadline = Instant::now() + SETTLE_TIME;
+        while Instant::now() < deadline {
+            let status = self.send(new_address, &Order::Status, STATUS_TIME).await;
+            if status.is_ok_and(|status| status.settled && !status.members.contains_key(&old)) {
+                return Ok(());
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        bail!(
+            "exchange-{old} is replaced, but the new node has saved no snapshot since; repeat this once it works"
         )
     }
 

@@ -222,6 +222,7 @@ impl Consensus {
     }
 
     fn standing(&self) -> Standing {
+        let snapshot = self.snapshots.meta();
         Standing {
             boot: self.boot,
             // Read before `last`, so that it never vouches for a log from before the catch-up.
@@ -230,7 +231,16 @@ impl Consensus {
             ballot: self.ballot(),
             leading: *self.leader.borrow() == Some(self.id),
             members: self.members.borrow().clone(),
+            snapshot: (snapshot.last_log_id, snapshot.last_membership.membership().into()),
         }
+    }
+
+    /// Whether a restart would wait for nobody but the voters.
+    pub(crate) fn is_settled(&self) -> bool {
+        let Standing { members, snapshot: (_, committed), last, .. } = self.standing();
+        members == committed
+            && members.addresses.keys().eq(&members.voters)
+            && last.is_some_and(|last| members.voters.contains(&last.leader_id.node_id))
     }
 
     fn raft(&self) -> Result<&Raft> {

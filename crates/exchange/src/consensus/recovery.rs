@@ -2,9 +2,9 @@
 //!
 //! Raft relies on every node remembering its votes and its entries, and a node cannot tell that its
 //! disk is an old copy. So every start finds a [`Floor`] that covers whatever earlier runs of this node
-//! may have promised. `docs/exchange.md` has the argument, and `tests/exchange/model.rs` checks it.
+//! may have promised. `docs/exchange-safety.md` has the argument, and `tests/exchange/model` checks it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -36,6 +36,8 @@ pub(super) struct Standing {
     pub(super) whole: bool,
     pub(super) leading: bool,
     pub(super) members: Members,
+    /// Where its snapshot ends, and the members there, who are known to be committed.
+    pub(super) snapshot: (Option<LogId>, Members),
 }
 
 /// The node supports no lower ballot, and votes for no candidate, itself included, whose log ends lower.
@@ -61,6 +63,19 @@ fn highest(round: &Round) -> Floor {
     }
 }
 
+/// Whoever may lead or campaign on the strength of something that this node has forgotten. While a member is being
+/// replaced, those are more than the voters:
+///
+/// - A learner may have been sent the entry that makes it a voter, which nobody else has kept.
+/// - The old member may campaign until its removal is committed, as a snapshot from before this round shows.
+/// - If it led, it may commit entries from after its removal until another leader has written.
+fn concerned(earlier: &Round, round: &Round, members: &Members) -> BTreeSet<NodeId> {
+    let snapshot = earlier.values().map(|standing| &standing.snapshot).max_by_key(|(last, _)| *last);
+    let committed = snapshot.into_iter().flat_map(|(_, members)| members.addresses.keys());
+    let last_writer = highest(round).last.map(|last| last.leader_id.node_id);
+    members.addresses.keys().chain(committed).copied().chain(last_writer).collect()
+}
+
 /// The floor that two consecutive rounds establish, or why they do not.
 ///
 /// Every voter must answer: one left out may be the leader, about to commit an entry on the strength
@@ -69,10 +84,11 @@ fn highest(round: &Round) -> Floor {
 fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
     let members =
         members(round).ok_or("no member that answers has any history, and only `init` starts one")?;
-    let voters_where = |test: &dyn Fn(&NodeId) -> bool| {
-        members.voters.iter().filter(|id| test(id)).map(|id| format!("exchange-{id}")).collect::<Vec<_>>()
+    let concerned = concerned(earlier, round, members);
+    let those = |test: &dyn Fn(&NodeId) -> bool| {
+        concerned.iter().filter(|id| test(id)).map(|id| format!("exchange-{id}")).collect::<Vec<_>>()
     };
-    let silent = voters_where(&|id| !round.contains_key(id));
+    let silent = those(&|id| !round.contains_key(id));
     if !silent.is_empty() {
         return Err(format!(
             "no answer from {}, which may hold trades that this node acknowledged and no longer has; \
@@ -80,7 +96,7 @@ fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
             silent.join(", ")
         ));
     }
-    let lost = voters_where(&|id| !round[id].whole);
+    let lost = those(&|id| members.voters.contains(id) && !round[id].whole);
     if lost.len() >= members.majority {
         return Err(format!(
             "the disks of {} are empty or damaged, so acknowledged trades may be lost; restore one, \
@@ -88,7 +104,7 @@ fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
             lost.join(", ")
         ));
     }
-    match voters_where(&|id| earlier.get(id).is_none_or(|before| before.boot != round[id].boot)).is_empty() {
+    match those(&|id| earlier.get(id).is_none_or(|before| before.boot != round[id].boot)).is_empty() {
         true => Ok(highest(round)),
         false => Err("asking the other members how far their logs go".into()),
     }
@@ -122,9 +138,8 @@ impl<'a> Survey<'a> {
         }));
         let mut round: Round = answers.await.into_iter().flatten().collect();
         round.insert(self.consensus.id, self.consensus.standing());
-        if let Some(members) = members(&round) {
-            self.meet(&members.addresses);
-        }
+        let snapshots = round.values().map(|standing| &standing.snapshot.1);
+        members(&round).into_iter().chain(snapshots).for_each(|members| self.meet(&members.addresses));
         let earlier = std::mem::replace(&mut self.round, round);
         floor(&earlier, &self.round)
     }
@@ -165,9 +180,15 @@ impl<'a> Survey<'a> {
 mod tests {
     use super::*;
 
+    fn members_of(ids: impl IntoIterator<Item = NodeId>) -> Members {
+        let member = Member { address: String::new(), feed: String::new() };
+        let addresses: BTreeMap<_, _> = ids.into_iter().map(|id| (id, member.clone())).collect();
+        Members { voters: addresses.keys().copied().collect(), majority: 3, addresses }
+    }
+
     /// A round of five members, in which member N's log ends at index N.
     fn round_without(silent: &[NodeId]) -> Round {
-        let members = Members { voters: (0..5).collect(), majority: 3, ..Members::default() };
+        let members = members_of(0..5);
         let standing = |id| {
             let (ballot, last) =
                 (Ballot { term: 9 - id, node_id: id }, LogId::new(Ballot { term: 1, node_id: 0 }, id));
@@ -178,6 +199,7 @@ mod tests {
                 last: Some(last),
                 whole: true,
                 leading: false,
+                snapshot: (None, members.clone()),
                 members,
             }
         };
@@ -188,6 +210,27 @@ mod tests {
     fn the_floor_is_the_highest_of_all_answers() {
         let Floor { ballot, last } = floor(&round_without(&[]), &round_without(&[])).unwrap();
         assert_eq!((ballot.unwrap().term, last.unwrap().index), (9, 4));
+    }
+
+    #[test]
+    fn a_replacement_is_waited_for_at_both_ends() {
+        let is_silent = |round: &Round, id| {
+            floor(round, round)
+                .is_err_and(|reason| reason.starts_with(&format!("no answer from exchange-{id},")))
+        };
+        let mut round = round_without(&[]);
+        round.get_mut(&4).unwrap().members.addresses = members_of(0..6).addresses;
+        assert!(is_silent(&round, 5), "the learner");
+
+        let mut round = round_without(&[]);
+        round.values_mut().for_each(|standing| standing.snapshot.1 = members_of([0, 1, 2, 3, 7]));
+        assert!(is_silent(&round, 7), "the old member, whose removal may not be committed");
+        let before = round.clone();
+        round.get_mut(&1).unwrap().snapshot = (round[&1].last, members_of(0..5));
+        assert!(floor(&before, &round).is_err() && floor(&round, &round).is_ok());
+
+        round.get_mut(&2).unwrap().last = Some(LogId::new(Ballot { term: 2, node_id: 7 }, 9));
+        assert!(is_silent(&round, 7), "the old member, which may still lead");
     }
 
     #[test]

@@ -2,15 +2,17 @@
 //!
 //! Requests stay deliverable for ever, and so do the votes and acknowledgements of a node's earlier
 //! runs. A leader may replicate an entry that its own disk lacks. A node may restart with any older log
-//! and vote, as long as only a minority has not caught up from such a loss. Membership is fixed.
+//! and vote, as long as only a minority has not caught up from such a loss. One member may be
+//! replaced through a joint membership, by a node that is already known to all as a learner.
 //!
 //! In a survey all but one answer at the same instant, and the last at any later one. Spreading the
 //! others out would only raise the floor or, with a restart, void the survey.
 
+mod state;
+
 use rustc_hash::FxHashSet;
 
-const MAX_BALLOTS: usize = 3;
-const MAX_SURVEYS: usize = 3;
+use self::state::{AFTER, Ballot, Node, Role, State, Survey};
 
 /// What a starting node does. All but the first are tempting simplifications.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,151 +22,18 @@ enum Rule {
     NoBallotInTheFloor,
     AskAllButOne,
     OneRound,
-}
-
-/// Entries, each the ballot that wrote it, in two bits; the last entry is lowest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Log(u16);
-
-/// A log's last ballot and its length, which is how Raft compares logs.
-type Position = (u8, u8);
-
-impl Log {
-    fn len(self) -> u8 {
-        (16 - self.0.leading_zeros()).div_ceil(2) as u8
-    }
-    fn with(self, ballot: u8) -> Self {
-        Self(self.0 << 2 | u16::from(ballot))
-    }
-    fn prefix(self, length: u8) -> Self {
-        Self(self.0 >> (2 * self.len().saturating_sub(length)))
-    }
-    fn holds(self, other: Self) -> bool {
-        self.prefix(other.len()) == other
-    }
-    fn position(self) -> Position {
-        (self.0 as u8 & 3, self.len())
-    }
-}
-
-/// Nodes have no names, so states that differ by a renaming are one state.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Node {
-    ballot: u8,
-    disk: Log,
-    floor: Position,
-    /// The ballot that this run campaigns or leads under, or 0.
-    running: u8,
-    recovering: bool,
-    survey: Option<u8>,
-    lossy: bool,
-    // What others know of this node, which outlives its disk. Sets are bit masks.
-    started: u8,
-    voted: u8,
-    acknowledged: [u8; MAX_BALLOTS + 1],
-    answered: u8,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Ballot {
-    /// Its candidate's log, once there is one.
-    proposed: Option<Log>,
-    /// Its leader's log, once elected.
-    log: Option<Log>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Survey {
-    ballot: u8,
-    last: Position,
-    /// Where a leader put the boot id.
-    boot: Option<Position>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct State<const N: usize> {
-    nodes: [Node; N],
-    ballots: [Ballot; MAX_BALLOTS + 1],
-    surveys: [Survey; MAX_SURVEYS],
-    surveys_used: u8,
-    committed: Log,
+    /// Asks only the voters of the newest membership that it hears of.
+    AskVoters,
+    /// Leaves out a replaced member even if it wrote the newest entry.
+    SkipTheOldLeader,
 }
 
 struct Model<const N: usize> {
     rule: Rule,
     ballots: u8,
     restarts: u8,
-}
-
-impl<const N: usize> State<N> {
-    fn majority(&self, test: impl Fn(&Node) -> bool) -> bool {
-        self.nodes.iter().filter(|node| test(node)).count() > N / 2
-    }
-
-    /// The log in a node's memory.
-    fn log_of(&self, node: &Node) -> Log {
-        self.ballots[node.running as usize].log.unwrap_or(node.disk)
-    }
-
-    fn can_commit(&self, (ballot, length): Position) -> bool {
-        self.nodes.iter().any(|node| node.running == ballot)
-            && self.majority(|node| node.acknowledged[ballot as usize] >= length)
-    }
-
-    /// Whether one more ballot could elect a node that lacks a committed entry.
-    fn could_forget(&self) -> bool {
-        let supports = |voter: &Node, log: Log| {
-            !voter.recovering && log.position() >= self.log_of(voter).position().max(voter.floor)
-        };
-        self.nodes.iter().any(|candidate| {
-            let log = self.log_of(candidate);
-            !log.holds(self.committed)
-                && supports(candidate, log)
-                && self.majority(|voter| supports(voter, log))
-        })
-    }
-
-    fn adopt(&mut self, i: usize, ballot: u8) {
-        if ballot > self.nodes[i].ballot {
-            // Saving the vote waits for the entries before it.
-            let disk = self.log_of(&self.nodes[i]);
-            self.nodes[i] = Node { ballot, disk, running: 0, ..self.nodes[i] };
-        }
-    }
-
-    fn forget_answers(&mut self, survey: u8) {
-        self.nodes.iter_mut().for_each(|node| node.answered &= !(1 << survey));
-        self.surveys[survey as usize] =
-            Survey { boot: self.surveys[survey as usize].boot, ..Survey::default() };
-    }
-
-    fn end_survey(&mut self, i: usize) {
-        if let Some(survey) = self.nodes[i].survey.take() {
-            self.forget_answers(survey);
-            self.surveys[survey as usize].boot = None;
-        }
-    }
-
-    /// Drops what can no longer matter, and sorts the nodes.
-    fn normalise(&mut self) {
-        let running = self.nodes.iter().fold(0, |ballots, node| ballots | 1 << node.running);
-        for node in &mut self.nodes {
-            if !node.recovering && node.disk.position() >= node.floor {
-                (node.floor, node.lossy) = ((0, 0), false);
-            }
-            node.voted &= running;
-            for (ballot, length) in node.acknowledged.iter_mut().enumerate() {
-                *length *= running >> ballot & 1;
-            }
-        }
-        self.nodes.sort_unstable();
-    }
-
-    fn start_survey(&mut self, i: usize) {
-        self.end_survey(i);
-        self.nodes[i].survey = Some(self.surveys_used);
-        self.surveys_used += 1;
-    }
+    /// Whether one of the nodes is to replace another.
+    replaces: bool,
 }
 
 impl<const N: usize> Model<N> {
@@ -172,7 +41,11 @@ impl<const N: usize> Model<N> {
     fn check(&self) -> Result<usize, &'static str> {
         let (ballots, surveys, committed) = Default::default();
         let first = State { nodes: [Node::default(); N], ballots, surveys, surveys_used: 0, committed };
-        let (mut seen, mut unexplored) = (FxHashSet::from_iter([first]), vec![first]);
+        let mut unexplored = match self.replaces {
+            true => vec![first.before_a_replacement(0), first.before_a_replacement(N - 2)],
+            false => vec![first],
+        };
+        let mut seen = FxHashSet::from_iter(unexplored.iter().copied());
         while let Some(state) = unexplored.pop() {
             if state.could_forget() {
                 return Err("a committed entry could be lost");
@@ -184,7 +57,7 @@ impl<const N: usize> Model<N> {
                 unexplored.extend(seen.insert(next).then_some(next));
             };
             for i in (0..N).filter(|&i| i == 0 || state.nodes[i] != state.nodes[i - 1]) {
-                (1..=self.ballots).try_for_each(|ballot| Self::raft(&state, i, ballot, &mut step))?;
+                (1..=self.ballots).try_for_each(|ballot| self.raft(&state, i, ballot, &mut step))?;
                 self.restart(&state, i, &mut step);
                 self.recover(&state, i, &mut step);
             }
@@ -193,7 +66,13 @@ impl<const N: usize> Model<N> {
     }
 
     /// What node `i` can do about `ballot`.
-    fn raft(state: &State<N>, i: usize, ballot: u8, step: &mut impl Step<N>) -> Result<(), &'static str> {
+    fn raft(
+        &self,
+        state: &State<N>,
+        i: usize,
+        ballot: u8,
+        step: &mut impl Step<N>,
+    ) -> Result<(), &'static str> {
         let (node, b, bit) = (state.nodes[i], ballot as usize, 1 << ballot);
         let Ballot { proposed, log } = state.ballots[b];
         if node.recovering || node.ballot > ballot {
@@ -203,7 +82,7 @@ impl<const N: usize> Model<N> {
             return Err("a node could lead twice under one ballot");
         }
         let own = state.log_of(&node);
-        if proposed.is_none() && own.position() >= node.floor {
+        if proposed.is_none() && own.position() >= node.floor && node.role.votes_in(own.members()) {
             step(&|next| {
                 next.adopt(i, ballot);
                 next.nodes[i] = Node {
@@ -222,13 +101,20 @@ impl<const N: usize> Model<N> {
                 next.nodes[i].voted |= if log.is_none() { bit } else { 0 };
             });
         }
-        if node.running == ballot && log.is_none() && state.majority(|voter| voter.voted & bit != 0) {
+        if node.running == ballot
+            && log.is_none()
+            && state.majority(proposed.members(), |voter| voter.voted & bit != 0)
+        {
             step(&|next| {
                 next.ballots[b].log = Some(proposed.with(ballot));
                 next.nodes.iter_mut().for_each(|voter| voter.voted &= !bit);
             });
         }
         let Some(log) = log else { return Ok(()) };
+        let is_settled = log.holds(state.committed) && log.members() == state.committed.members();
+        if self.replaces && node.running == ballot && is_settled && log.members() < AFTER {
+            step(&|next| next.ballots[b].log = Some(log.with_next_members(ballot)));
+        }
         for entries in (proposed.len() + 1..=log.len()).map(|length| log.prefix(length)) {
             step(&|next| {
                 next.adopt(i, ballot);
@@ -257,7 +143,8 @@ impl<const N: usize> Model<N> {
         if !node.recovering && node.floor > (0, 0) {
             step(&|next| next.start_survey(i));
         }
-        let may_lose = node.lossy || state.nodes.iter().filter(|node| node.lossy).count() < N / 2;
+        let may_lose = node.lossy
+            || state.nodes.iter().filter(|node| node.lossy).count() < (N - usize::from(self.replaces)) / 2;
         // An old disk has the lowest ballot that its log allows, as a higher one would only refuse more.
         let old = (0..=node.disk.len()).filter(|_| may_lose).map(|length| node.disk.prefix(length));
         for (ballot, disk) in old.map(|disk| (disk.position().0, disk)).chain([(node.ballot, node.disk)]) {
@@ -290,11 +177,21 @@ impl<const N: usize> Model<N> {
             (next.nodes[i].floor, next.nodes[i].recovering) = (floor, false);
         };
         let hear = |next: &mut State<N>, other: usize| {
-            let (ballot, last) = (state.nodes[other].ballot, state.log_of(&state.nodes[other]).position());
-            let so_far = next.surveys[s];
+            let (log, found) = (state.log_of(&state.nodes[other]), &mut next.surveys[s]);
+            found.ballot = found.ballot.max(state.nodes[other].ballot);
+            if log.position() > found.last {
+                (found.last, found.members) = (log.position(), log.members());
+            }
             next.nodes[other].answered |= bit;
-            next.surveys[s] =
-                Survey { ballot: so_far.ballot.max(ballot), last: so_far.last.max(last), ..so_far };
+        };
+        let is_enough = |found: Survey| {
+            let own = state.log_of(&node);
+            let (last, members) = (own.position(), own.members()).max((found.last, found.members));
+            let wrote_last =
+                |role| state.nodes.iter().any(|it| it.role == role && it.started & 1 << last.0 != 0);
+            found.skipped.is_none_or(|role| {
+                !role.votes_in(members) && (self.rule != Rule::AsBuilt || !wrote_last(role))
+            })
         };
         let silent = || (0..N).filter(|&other| other != i && state.nodes[other].answered & bit == 0);
         for late in silent() {
@@ -304,9 +201,24 @@ impl<const N: usize> Model<N> {
                     if self.rule != Rule::AskAllButOne {
                         hear(next, late);
                     }
-                    take_floor(next, next.surveys[s].ballot, next.surveys[s].last);
+                    match is_enough(next.surveys[s]) {
+                        true => take_floor(next, next.surveys[s].ballot, next.surveys[s].last),
+                        false => next.forget_answers(survey),
+                    }
                 }
             });
+            let role = state.nodes[late].role;
+            let may_skip = match self.rule {
+                Rule::AskVoters => role != Role::Stays,
+                // A snapshot in the first round shows that its removal was committed before any of these answers.
+                _ => role == Role::Leaves && state.committed.members() == AFTER,
+            };
+            if may_skip && silent().count() == N - 1 {
+                step(&|next| {
+                    next.nodes[late].answered |= bit;
+                    next.surveys[s].skipped = Some(role);
+                });
+            }
         }
         for leader in state.nodes.iter().filter(|_| node.recovering && found.boot.is_none()) {
             let Some(log) = state.ballots[leader.running as usize].log else { continue };
@@ -327,7 +239,8 @@ trait Step<const N: usize>: FnMut(&dyn Fn(&mut State<N>)) {}
 impl<const N: usize, F: FnMut(&dyn Fn(&mut State<N>))> Step<N> for F {}
 
 fn explore<const N: usize>(rule: Rule, ballots: u8, restarts: u8) -> Result<usize, &'static str> {
-    let outcome = Model::<N> { rule, ballots, restarts }.check();
+    // An even number is an odd one and a replacement.
+    let outcome = Model::<N> { rule, ballots, restarts, replaces: N.is_multiple_of(2) }.check();
     println!("{rule:?}, {N} nodes, {ballots} ballots, {restarts} restarts: {outcome:?}");
     outcome
 }
@@ -345,6 +258,13 @@ fn recovery_keeps_one_history_on_five_nodes() {
 }
 
 #[test]
+fn recovery_keeps_one_history_while_a_member_is_replaced() {
+    explore::<4>(Rule::AsBuilt, 1, 1).unwrap();
+    explore::<4>(Rule::AskVoters, 2, 1).unwrap_err();
+    explore::<4>(Rule::SkipTheOldLeader, 1, 2).unwrap_err();
+}
+
+#[test]
 fn every_simpler_rule_breaks_a_promise() {
     explore::<3>(Rule::TrustTheDisk, 1, 1).unwrap_err();
     explore::<3>(Rule::NoBallotInTheFloor, 1, 1).unwrap_err();
@@ -357,4 +277,6 @@ fn every_simpler_rule_breaks_a_promise() {
 fn recovery_keeps_one_history_with_more_faults() {
     explore::<3>(Rule::AsBuilt, 2, 2).unwrap();
     explore::<3>(Rule::AsBuilt, 3, 1).unwrap();
+    explore::<4>(Rule::AsBuilt, 2, 1).unwrap();
+    explore::<4>(Rule::AsBuilt, 1, 2).unwrap();
 }
