@@ -17,6 +17,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [exchange-log](exchange-log.md) | Trades are replicated as they come, and a small seal ends the epoch |
 | [exchange-elections](exchange-elections.md) | Short election timeouts, and a publisher that asks every node |
 | [exchange-recovery](exchange-recovery.md) | A node distrusts its disk at every start |
+| [slow-disks](slow-disks.md) | History is synced apart from signing, and a slow disk is named |
 | [exchange-time](exchange-time.md) | Exchange time is the latest that a majority of clocks has reached |
 | [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
 | **Feed and relay** | |

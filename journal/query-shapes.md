@@ -53,7 +53,7 @@ lanes' page ends over the 32 epochs, which changes what is signed. [Another way]
 `bench` gives a thread to each 1,000 subscribers, which is too few when each has 100 queries or reads 100 KB a second. In the first row
 the relay spent 1.6 cores and not 0.4, as late subscribers moved 774 times. The last row is not explained. Both runs fell behind in the same
 second, the twelfth, which looks like a cause of its own; but three more runs of the same binary and seed had no late result. The cores'
-idle time was recorded only for those three.
+idle time was recorded only for those three. A stall of that size was later [reproduced with a rival for the disk](slow-disks.md).
 
 ## Left as it is
 
