@@ -12,7 +12,7 @@ use super::random::Random;
 use super::slot::{Slot, Standing};
 use super::timing::{
     CALM, DRAIN_SPREAD, FIRST_WORD, FUTILE_BACKOFF, JITTER, LAST_CHANCE, NEVER, NEXT_PROBE, Nanos, PATIENCE,
-    PROBE_BACKOFF, SLOW_OR_DEAD, STALLED_PATIENCE, TOLERATED_LAG,
+    PROBE_BACKOFF, RESUME_GRACE, SLOW_OR_DEAD, STALLED_PATIENCE, TOLERATED_LAG,
 };
 use crate::Epoch;
 use crate::wire::Request;
@@ -36,6 +36,9 @@ pub(super) struct Probing {
     jitter: Nanos,
     /// Since a result last came on time, the probes that found a live relay or were overtaken by the current one.
     futile: u8,
+    /// Those of them that told of the other relay: it was slow too, or was moved to. The current relay can bring about
+    /// the rest by itself, with pauses that end just after a probe has started.
+    telling: u8,
     /// Until then, no probe starts while relays are slow. Neither a move nor turning stale shortens it.
     held_until: Nanos,
     /// When they last showed that they are slow and not dead, by a late update or by answering a probe.
@@ -50,6 +53,7 @@ impl Probing {
             unanswered: 0,
             jitter: random.below(JITTER),
             futile: 0,
+            telling: 0,
             held_until: 0,
             slow_at: -NEVER,
         }
@@ -68,7 +72,7 @@ impl Probing {
     /// For a verified update, whose first result came `on_time` or not.
     pub fn updated(&mut self, on_time: bool, now: Nanos) {
         if on_time {
-            (self.futile, self.held_until, self.slow_at) = (0, 0, -NEVER);
+            (self.futile, self.telling, self.held_until, self.slow_at) = (0, 0, 0, -NEVER);
         } else {
             self.slow_at = now;
         }
@@ -80,7 +84,10 @@ impl Probing {
     }
 
     /// When the next probe may start. If all relays are late, probes and moves add to what makes them so.
-    fn allowed_at(&self) -> Nanos {
+    fn allowed_at(&self, stale: bool) -> Nanos {
+        if stale && self.telling < FREE_PROBES {
+            return self.next_at;
+        }
         // On a path that is full, silences grow as TCP backs off.
         let dead_after = SLOW_OR_DEAD << self.futile.saturating_sub(FREE_PROBES).min(4);
         self.next_at.max(self.held_until.min(self.slow_at + dead_after))
@@ -107,7 +114,8 @@ impl Probing {
     }
 
     /// For a probe that has shown relays to be slow, and not dead.
-    fn found_slow(&mut self, now: Nanos, random: &mut Random) {
+    fn found_slow(&mut self, telling: bool, now: Nanos, random: &mut Random) {
+        self.telling = self.telling.saturating_add(telling.into());
         self.futile = self.futile.saturating_add(1);
         self.hold(now, random);
     }
@@ -134,7 +142,7 @@ impl Subscriber {
             return self.call_off_probes(now);
         }
         let stale = self.slots.iter().any(|slot| slot.stale);
-        if !self.is_due(self.probing.allowed_at().max(self.restraint.probes_at(stale, now)), now) {
+        if !self.is_due(self.probing.allowed_at(stale).max(self.restraint.probes_at(stale, now)), now) {
             return;
         }
         // As a last resort, it may be the connection that is dead and not the relay.
@@ -171,7 +179,7 @@ impl Subscriber {
                 self.close_links(silent);
             }
         }
-        self.is_due(self.probing.allowed_at(), now);
+        self.is_due(self.probing.allowed_at(stale), now);
     }
 
     /// The most overdue query, if the current link was prompt until it fell silent and nothing says that others are slow.
@@ -192,8 +200,9 @@ impl Subscriber {
     /// The current link has delivered after all.
     fn call_off_probes(&mut self, now: Nanos) {
         if self.links.len() > 1 {
-            if self.links.iter().any(|link| !link.current && !link.has_answered) {
-                self.probing.found_slow(now, &mut self.random);
+            let unanswered = self.links.iter().filter(|link| !link.current && !link.has_answered);
+            if let Some(since) = unanswered.map(|link| link.heard_at).min() {
+                self.probing.found_slow(now - since > RESUME_GRACE, now, &mut self.random);
             }
             self.close_links(|link| !link.current);
         }
@@ -251,7 +260,7 @@ impl Subscriber {
             self.probing.held_until = 0;
         } else {
             self.probing.slow_at = now;
-            self.probing.found_slow(now, &mut self.random);
+            self.probing.found_slow(self.links[probe].lag > PATIENCE, now, &mut self.random);
         }
         let asked = self.links[probe].streams().first().map(|stream| stream.query);
         match trial {
@@ -292,7 +301,8 @@ impl Subscriber {
     }
 
     fn take_over(&mut self, probe: usize, reason: &str, now: Nanos) -> usize {
-        let id = self.links[probe].id;
+        let Link { id, lag, .. } = self.links[probe];
+        self.probing.telling = self.probing.telling.saturating_add((lag <= PATIENCE).into());
         if let Some(current) = self.current() {
             self.give_up(current, Fault::Failed, reason, now);
         }

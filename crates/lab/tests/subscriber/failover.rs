@@ -81,6 +81,30 @@ fn probes_die_down_while_every_relay_is_late() {
     network.assert_well();
 }
 
+/// It is never on time, and ends each pause before the probes that this started can deliver.
+#[test]
+fn a_relay_that_overtakes_its_probes_does_not_pass_for_all_being_late() {
+    let mut network = Network::new(2);
+    network.conduct(1).latency = ms(60);
+    (0..50).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(2000);
+    for step in 1..=7 {
+        network.conduct(0).lag = ms(50 * step);
+        network.run(300);
+    }
+    for calm in [3000, 3000, 4000, 8000, 16_000, 500] {
+        network.conduct(0).frozen = true;
+        network.run(600);
+        network.conduct(0).frozen = false;
+        network.run(calm);
+    }
+    network.conduct(0).frozen = true;
+    network.run(35_000);
+    network.assert_well();
+    let wait = waits(&network, true).pop().unwrap();
+    assert!(wait < ms(2500), "{wait:?}");
+}
+
 #[test]
 fn half_of_the_relays_freeze_and_all_move_within_a_second() {
     let mut network = crowd(0, 6, 300);
