@@ -21,4 +21,4 @@ Its price is that `signature.rs` states the conditions of `verify_strict` a seco
 keys and nonces of small and mixed order, and try every flipped bit and an unreduced scalar.
 
 Taking turns inside the `proofs` example, the old check had a median of 50 to 54 µs and the new one 36 to 40. The gain shrinks when other work has emptied every
-cache or shares the core: that example has also shown medians of 55 to 69 µs for the table, against means of 56 to 73 for the old check in the runs beside them.
+cache or shares the core: that example has also shown medians of 55 to 69 µs for the table (77 under a profiler), against means of 56 to 73 for the old check in the runs beside them.
