@@ -86,7 +86,8 @@ def _record(args: argparse.Namespace, folder: Path) -> None:
         with local_cluster(args.program, home, args.exchange, sandboxed, children) as nodes:
             plan = _plan(args, folder, home, [nodes[-1].feed_address])
             recorder = Recorder(plan, children)
-            recorder.run(Schedule(plan, nodes, recorder, sandboxed).lanes())
+            schedule = Schedule(plan, nodes, recorder, sandboxed)
+            recorder.run(schedule.lanes(), schedule.last)
 
 
 def _audit(args: argparse.Namespace) -> int:

@@ -3,8 +3,9 @@
 | `run.json`     | The settings                                                     |
 | `events.jsonl` | What was done and seen: starts, stops, faults, probes and heads  |
 | `growth.jsonl` | When each output file was seen to grow, which dates its lines    |
-| `NAME.out`     | What one run of `watch --json` printed; `NAME.err` is its stderr |
+| `NAME.N.out`   | What `watch --json` printed; `NAME.err` is its stderr            |
 | `NAME.rec`     | Its recording, if it made one                                    |
+| `NAME.proven`  | What `verify --json` printed for that, if it was asked           |
 | `market.rows`  | The generator's trades that the checker reads                    |
 | `NAME.csv`     | A publisher's trades; `NAME.acks` has their acknowledgements     |
 """
@@ -13,10 +14,11 @@ import json
 import threading
 import time
 from dataclasses import asdict, dataclass
+from enum import StrEnum
 from pathlib import Path
 from typing import Any, Self
 
-VERSION = 1
+VERSION = 2
 SECOND = 10**9
 MILLISECOND = 10**6
 CENSUS = "census"
@@ -28,6 +30,20 @@ WHOLE_ROWS = 2_000_000
 WHOLE_SPAN_S = 0.6
 
 Json = dict[str, Any]
+
+
+class Place(StrEnum):
+    """How a subscriber finds its place after a restart: the rows of docs/clients.md's table."""
+
+    NONE = "is never restarted"
+    NEW_FILE = "a cursor, and a new file for each run"
+    SAME_FILE = "a cursor, and one file"
+    READER = "a pipe, whose reader passes --after"
+    PIPE = "a cursor, and a pipe"
+
+    @property
+    def piped(self) -> bool:
+        return self in (Place.READER, Place.PIPE)
 
 
 @dataclass(frozen=True)

@@ -39,7 +39,7 @@ def check_stale(subscriber: Subscriber, settings: Settings, verdict: Verdict) ->
                 for event, absent_at, _ in run.lines
                 if event["event"] in ("result", "stale") and event["query"] == number
             ]
-            silent_until = [absent_at for _, absent_at in news[1:]] + [run.stop["at"]]
+            silent_until = [absent_at for _, absent_at in news[1:]] + [run.heard_until]
             for (event, _), until in zip(news, silent_until, strict=False):
                 if not event.get("fresh"):
                     continue

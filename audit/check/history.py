@@ -6,11 +6,12 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import zip_longest
 from pathlib import Path
 from typing import NamedTuple
 
 from audit import decimals
-from audit.folder import Json, Settings
+from audit.folder import Json, Place, Settings
 from audit.processes import AuditError
 from audit.query import Query, Trade
 
@@ -29,6 +30,10 @@ class Run:
 
     lines: list[Line]
     stop: Json
+    torn: list[bytes]
+    """What it left in its output that is no whole line of JSON."""
+    heard_until: int
+    """All that it had printed by then is in `lines`."""
 
 
 @dataclass(frozen=True)
@@ -36,6 +41,7 @@ class Subscriber:
     name: str
     queries: list[Query]
     first_epoch: int | None
+    place: Place
     runs: list[Run]
     pauses: list[tuple[int, int]]
 
@@ -79,37 +85,65 @@ class History:
         def events(kind: str) -> list[Json]:
             return [event for event in self.events[kind] if event["name"] == name]
 
-        start = events("subscriber")[0]
+        start, stops = events("subscriber")[0], events("stop")
         return Subscriber(
             name,
             [Query.from_json(fields) for fields in start["queries"]],
             start["first_epoch"],
-            [Run(self._lines(stop["file"], stop["killed"]), stop) for stop in events("stop")],
+            Place(start["place"]),
+            [self._run(stop, following) for stop, following in zip_longest(stops, stops[1:])],
             [(a["at"], b["at"]) for a, b in zip(events("pause"), events("wake"), strict=True)],
         )
 
-    def _lines(self, name: str, may_be_torn: bool) -> list[Line]:
-        growth, end, lines = self._growth[name], 0, []
+    def _run(self, stop: Json, following: Json | None) -> Run:
+        limit = following["start"] if following and following["file"] == stop["file"] else None
+        lines, torn, end = self._lines(stop["file"], stop["label"], stop["start"], limit)
+        heard_until = stop["at"]
+        if stop["lost_bytes"]:
+            heard_until = min(heard_until, self._dates(stop["label"], end + 1)[0])
+        return Run(lines, stop, torn, heard_until)
+
+    def _lines(
+        self, name: str, label: str, start: int = 0, limit: int | None = None
+    ) -> tuple[list[Line], list[bytes], int]:
+        """One writer's whole lines, its torn ones, and where the last whole one ends."""
+        lines, torn, at, end = [], [], start, start
         with (self.folder / name).open("rb") as file:
+            file.seek(start)
             for line in file:
-                if may_be_torn and not line.endswith(b"\n"):
+                if limit is not None and at >= limit:
                     break
+                at += len(line)
+                if (fields := _parsed(line)) is None:
+                    torn.append(line)
+                    continue
                 # The first byte dates a line's absence, and the last its presence.
-                absent_at = growth[bisect_left(growth, (end + 1,))][1]
-                end += len(line)
-                present_at = growth[bisect_left(growth, (end,))][2]
-                lines.append(Line(json.loads(line), absent_at, present_at))
-        return lines
+                absent_at = self._dates(label, at - len(line) + 1)[0]
+                lines.append(Line(fields, absent_at, self._dates(label, at)[1]))
+                end = at
+        return lines, torn, end
+
+    def _dates(self, label: str, size: int) -> tuple[int, int]:
+        """A time at which the file was shorter than that, and one by which it was not."""
+        growth = self._growth[label]
+        return growth[bisect_left(growth, (size,))][1:]
 
     def _publication(self, name: str) -> Publication:
         with (self.folder / f"{name}.csv").open(newline="", encoding="utf-8") as file:
             rows = list(csv.reader(file))[1:]
-        acks = self._lines(f"{name}.acks", may_be_torn=True)
+        acks, _, _ = self._lines(f"{name}.acks", f"{name}.acks")
         trades = [
             trade_from_row(row, ack["seq"], ack["epoch"], int(ack["time_ns"]))
             for row, (ack, _, _) in zip(rows, acks, strict=False)
         ]
         return Publication(name, len(rows), acks, trades)
+
+
+def _parsed(line: bytes) -> Json | None:
+    try:
+        return json.loads(line) if line.endswith(b"\n") else None
+    except ValueError:
+        return None
 
 
 def trade_from_row(row: list[str], seq: int, epoch: int, time_ns: int | None) -> Trade:

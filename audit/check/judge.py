@@ -4,7 +4,7 @@ import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
 
-from audit.check import acknowledged, exact, freshness, heads, order
+from audit.check import acknowledged, evidence, exact, freshness, heads, order
 from audit.check.history import History
 from audit.check.tape import Tape
 from audit.check.verdict import Promise, Verdict
@@ -22,6 +22,7 @@ def judge(history: History) -> Verdict:
     acknowledged.check_kept(history, census, tape, verdict)
     acknowledged.check_signed_first(history, verdict)
     heads.check(history, verdict)
+    evidence.check_stored(history, verdict)
     _check_subscribers(history, tape, verdict)
     for event in history.events["stuck"]:
         epoch = history.settings.epoch_at(event["at"])
@@ -58,8 +59,11 @@ def _check_subscriber(name: str) -> tuple[Verdict, exact.Opinions]:
     subscriber, verdict = history.subscriber(name), Verdict()
     order.check_order(subscriber, history, verdict)
     order.check_notices(subscriber, history, verdict)
-    freshness.check_fresh(subscriber, history.settings, verdict)
-    freshness.check_stale(subscriber, history.settings, verdict)
+    evidence.check_recording(subscriber, history, verdict)
+    evidence.check_retired(subscriber, history, verdict)
+    if not subscriber.place.piped:  # its reader's delay would count against it
+        freshness.check_fresh(subscriber, history.settings, verdict)
+        freshness.check_stale(subscriber, history.settings, verdict)
     return verdict, exact.check(subscriber, tape, history.settings, verdict)
 
 

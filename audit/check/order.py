@@ -2,6 +2,7 @@
 
 from audit.check.history import History, Subscriber
 from audit.check.verdict import Promise, Verdict
+from audit.folder import Place
 from audit.query import Query
 
 
@@ -9,25 +10,37 @@ def check_order(subscriber: Subscriber, history: History, verdict: Verdict) -> N
     for number, query in enumerate(subscriber.queries):
         for problem in _disorder(subscriber, number, query, history):
             verdict.broken(Promise.IN_ORDER, f"{subscriber.name} query {number}: {problem}")
+    for run in subscriber.runs:
+        # Only a pipe's reader, which cannot be written to again, is left with part of a line.
+        if run.torn and not (subscriber.place.piped and run.stop["killed"]):
+            verdict.broken(
+                Promise.IN_ORDER, f"{run.stop['file']} keeps a torn line: {run.torn[0]!r}"
+            )
+        verdict.counts["restarts after lost output"] += run.stop["lost_bytes"] > 0
 
 
 def _disorder(subscriber: Subscriber, number: int, query: Query, history: History) -> list[str]:
     settings, step, first = history.settings, query.step, subscriber.first_epoch
     problems = []
     due: int | None = None
+    handed_over: int | None = None  # the one result that a kill may have left unnoted
     for run in subscriber.runs:
-        for event, _, _ in run.lines:
-            if event["event"] != "result" or event["query"] != number:
-                continue
+        results = [event for event, _, _ in run.lines if event["event"] == "result"]
+        for index, event in enumerate(one for one in results if one["query"] == number):
             epoch = event["epoch"]
+            if index == 0 and not query.columns and not event.get("reset"):
+                problems.append(f"epoch {epoch} began a run without its whole window")
             if query.aligned and settings.end_ns(epoch) % (step * settings.epoch_ns):
                 problems.append(f"epoch {epoch} is not aligned")
             if due is not None:
-                if epoch != due:
+                if epoch not in (due, handed_over):
                     problems.append(f"epoch {epoch} came when {due} was due")
             elif first is not None and not 0 <= epoch - first < (step if query.aligned else 1):
                 problems.append(f"epoch {epoch} came first, with --from {first}")
-            due = epoch + step
+            due, handed_over = epoch + step, None
+        cut_short = subscriber.place is Place.PIPE and run.stop["killed"]
+        if cut_short and results and results[-1]["query"] == number:
+            handed_over = results[-1]["epoch"]
     if subscriber.runs[-1].stop["final"] and (due is None or due <= history.last_epoch):
         problems.append(f"epoch {due} never came, and the run went to {history.last_epoch}")
     return problems

@@ -17,6 +17,9 @@ class Promise(Enum):
     FRESH = "no result is falsely fresh"
     STALE = "staleness is marked in time"
     HONEST = "no honest relay is rejected"
+    RETIRED = "a retired key proves nothing"
+    RECORDED = "a recording proves what was printed"
+    MENDED = "damaged history is mended"
     PROGRESS = "a healed cluster catches up"
     TESTED = "the run met faults and lies"
 

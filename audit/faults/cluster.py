@@ -18,8 +18,13 @@ from audit.processes import AuditError, Children
 
 RELAYS = 5
 SMALL_RELAY = "relay-3"
-SMALL_RELAY_FLAGS = ["--max-subscribers", "4", "--max-bytes", "150KB"]
-"""So little that this relay is always overloaded."""
+ONE_THREAD = ("relay-1", "relay-2")
+"""Each thread measures the link by itself, which takes a few dozen subscribers."""
+FLAGS = {
+    ONE_THREAD[0]: ["--threads", "1", "--linger", "100ms"],
+    ONE_THREAD[1]: ["--threads", "1"],
+    SMALL_RELAY: ["--max-subscribers", "4", "--max-bytes", "150KB"],  # always overloaded
+}
 LIAR = RELAYS - 1
 RETENTION_S = 120
 """Room for the longest window of single trades, a start in the past and an outage."""
@@ -38,7 +43,7 @@ class Node:
         self.data = self.disk / "data"
         self.backup = self.disk / "backup"
         self.clock = self.home / "clock"
-        self.argv: list[str] = entry["argv"] + SMALL_RELAY_FLAGS * (self.name == SMALL_RELAY)
+        self.argv: list[str] = entry["argv"] + FLAGS.get(self.name, [])
         self.can_fill = False
         self.busy = threading.Lock()
         """Held while a fault has this node."""

@@ -29,6 +29,19 @@ def restore(data: Path, copy: Path) -> None:
     copy.rename(data)
 
 
+def history(data: Path) -> list[Path]:
+    """A node's history files, oldest first. It may be running."""
+    return sorted(path for path in data.rglob("*") if path.suffix in IMMUTABLE)
+
+
+def flip_in_place(path: Path, rng: random.Random) -> None:
+    """Changes one bit under whoever has the file open."""
+    with path.open("r+b") as file:
+        offset = rng.randrange(file.seek(0, os.SEEK_END) or 1)
+        byte = int.from_bytes(os.pread(file.fileno(), 1, offset))
+        os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
+
+
 def damage(data: Path, rng: random.Random, truncate: bool) -> list[str]:
     """Flips a bit in a few files, or cuts them short. Says what it did."""
     files = sorted(path for path in data.rglob("*") if path.is_file() and path.stat().st_size)

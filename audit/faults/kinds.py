@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from audit import processes
@@ -78,6 +79,17 @@ def flip_bits(blow: Blow) -> Json:
 
 def truncate_files(blow: Blow) -> Json:
     return _damage(blow, truncate=True)
+
+
+def rot(blow: Blow) -> Json:
+    """Flips bits in the history that a running node is answering from."""
+    files = disks.history(blow.node.data)[-12:]
+    files = blow.rng.sample(files, min(len(files), 4))
+    for path in files:
+        with suppress(FileNotFoundError):
+            disks.flip_in_place(path, blow.rng)
+    time.sleep(blow.lasts_s)
+    return {"hit": bool(files), "files": [path.name for path in files]}
 
 
 def partition(blow: Blow) -> Json:

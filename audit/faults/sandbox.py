@@ -61,10 +61,23 @@ def cut(
     )
 
 
+def narrow(name: str, host: Host, packets_per_second: int) -> None:
+    """Drops what `host` sends to its callers beyond that rate."""
+    limit = f"limit rate over {packets_per_second}/second burst 10 packets"
+    _add_table(name, "input", [f"th sport {_set(host.ports)} {limit} counter drop"])
+
+
+def spoil_datagrams(name: str, host: Host, actions: list[str]) -> None:
+    """Applies nftables statements to the datagrams that `host` sends."""
+    _add_table(
+        name, "postrouting", [f"udp sport {_set(host.ports)} {action}" for action in actions]
+    )
+
+
 def mend(name: str) -> int:
-    """Ends a partition, and says how many packets it dropped."""
-    listing = json.loads(_run("nft", "--json", "list", "table", "inet", name))["nftables"]
-    _run("nft", "delete", "table", "inet", name)
+    """Ends a fault of the network, and says how many packets it hit."""
+    listing = json.loads(_run("nft", "--json", "list", "table", "ip", name))["nftables"]
+    _run("nft", "delete", "table", "ip", name)
     steps = [step for item in listing if "rule" in item for step in item["rule"]["expr"]]
     return sum(step["counter"]["packets"] for step in steps if "counter" in step)
 
@@ -91,7 +104,7 @@ def free_disk(path: Path) -> None:
 
 def _add_table(name: str, hook: str, rules: list[str]) -> None:
     chain = "".join(f"{line}; " for line in [f"type filter hook {hook} priority 0", *rules])
-    _run("nft", f"table inet {name} {{ chain only {{ {chain}}}; }}")
+    _run("nft", f"table ip {name} {{ chain only {{ {chain}}}; }}")
 
 
 def _set(numbers: Iterable[int]) -> str:

@@ -5,7 +5,6 @@ is whole again. Everything else may overlap freely, even if that halts the feed 
 """
 
 import random
-import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
@@ -13,8 +12,10 @@ from typing import TypeVar
 
 from audit import processes
 from audit.faults import kinds
-from audit.faults.cluster import Node
+from audit.faults.cluster import ONE_THREAD, SMALL_RELAY, Node
 from audit.faults.kinds import Blow, Kind
+from audit.faults.scenes import Scenes
+from audit.faults.scrub import scrub
 from audit.record.recorder import Plan, Recorder
 
 LYING_MODES = "drop forge alter replay swap skip lag stall garbage any".split()  # noqa: SIM905
@@ -32,7 +33,8 @@ class Schedule:
     def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder, sandboxed: bool) -> None:
         self._members = [node for node in nodes if node.role == "exchange"]
         *self._relays, self._liar = [node for node in nodes if node.role == "relay"]
-        self._plan = plan
+        self._nodes = nodes
+        self._scenes = Scenes(plan, nodes, recorder)
         self._recorder = recorder
         self._sandboxed = sandboxed
 
@@ -43,16 +45,33 @@ class Schedule:
         )
         severe = mild + kinds.LOSING_DATA + [kinds.full_disk] * self._sandboxed
         special = [kinds.step_clock, kinds.forget_a_commit] * self._sandboxed
+        of_relays = [*severe, kinds.rot]
+        scenes: list[Kind] = [self._scenes.behind_a_key, self._scenes.spoil_datagrams]
+        roomy = [node for node in self._relays if node.name != SMALL_RELAY]
+        simple = [node for node in self._relays if node.name in ONE_THREAD]
+        of_the_network: list[Callable[[], None]] = [
+            lambda: self._lane("scenes", roomy, scenes, (2, 12)),
+            lambda: self._lane("full links", simple, [self._scenes.full_link], (10, 60)),
+        ]
         return [
+            *of_the_network * self._sandboxed,
             lambda: self._lane("exchange", self._members, severe + special, (0.5, 3)),
             lambda: self._lane("exchange again", self._members, mild, (8, 25)),
-            lambda: self._lane("relays", self._relays, severe, (0.5, 3)),
-            lambda: self._lane("relays again", self._relays, severe, (0.5, 3)),
+            lambda: self._lane("relays", self._relays, of_relays, (0.5, 3)),
+            lambda: self._lane("relays again", self._relays, of_relays, (0.5, 3)),
             self._blackouts,
             self._lies,
             self._rotations,
             self._watch_for_crashes,
         ]
+
+    def last(self) -> None:
+        """The fault that needs a cluster with no client."""
+        for node in self._nodes:
+            self._note_crash(node)
+        scrub(self._nodes, self._rng("scrub"), self._recorder.log)
+        for node in self._nodes:
+            self._note_crash(node)
 
     def _rng(self, lane: str) -> random.Random:
         return random.Random(f"{self._recorder.settings.seed} {lane}")
@@ -138,12 +157,9 @@ class Schedule:
             )
 
     def _rotations(self) -> None:
-        """Changes the signing key amid the faults. It may fail for want of a leader."""
-        plan, rng = self._plan, self._rng("rotations")
-        argv = [str(plan.program), "keys", "rotate", "--operator", f"{plan.cluster}/operator.toml"]
+        rng = self._rng("rotations")
         while not self._recorder.over.wait(rng.uniform(15, 90)):
-            self._recorder.log.add("rotation")
-            subprocess.run(argv, capture_output=True, check=False)
+            self._scenes.rotate()
 
     def _told(self) -> int:
         path = self._liar.home / "orders.told"
@@ -151,7 +167,7 @@ class Schedule:
 
     def _watch_for_crashes(self) -> None:
         while not self._recorder.over.wait(0.5):
-            for node in (*self._members, *self._relays, self._liar):
+            for node in self._nodes:
                 if node.process.poll() is not None and node.busy.acquire(blocking=False):
                     self._note_crash(node)
                     node.busy.release()

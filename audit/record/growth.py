@@ -15,14 +15,15 @@ POLL_S = 0.01
 class Growth:
     def __init__(self, folder: Path) -> None:
         self._log = folder / "growth.jsonl"
-        self._seen: dict[Path, tuple[int, int]] = {}  # the size, and a time before it was read
+        # Each file's label, its size, and a time before that was read.
+        self._seen: dict[Path, tuple[str, int, int]] = {}
         self._lock = threading.Lock()
 
-    def follow(self, path: Path) -> None:
-        """Call this before the writer starts."""
+    def follow(self, path: Path, label: str, start: int = 0) -> None:
+        """Call this before the writer starts. `label` tells apart the writers of one file."""
         path.touch()
         with self._lock:
-            self._seen[path] = (0, time.time_ns())
+            self._seen[path] = (label, start, time.time_ns())
 
     def drop(self, path: Path) -> None:
         """Call this after the writer has ended."""
@@ -32,12 +33,12 @@ class Growth:
 
     def poll(self) -> None:
         with self._lock, self._log.open("a") as log:
-            for path, (old_size, absent_at) in self._seen.items():
+            for path, (label, old_size, absent_at) in self._seen.items():
                 before = time.time_ns()
                 size = max(path.stat().st_size, old_size)
                 if size > old_size:
-                    log.write(json.dumps([path.name, size, absent_at, time.time_ns()]) + "\n")
-                self._seen[path] = (size, before)
+                    log.write(json.dumps([label, size, absent_at, time.time_ns()]) + "\n")
+                self._seen[path] = (label, size, before)
 
     def run(self, until: threading.Event) -> None:
         while not until.wait(POLL_S):

@@ -19,6 +19,9 @@ CENSUS_QUERIES = [Query(("count",), 1), Query((), 10, symbols=awkward.SYMBOLS)]
 BAIT = Query(COLUMNS, 20, symbols=("AU.EDGE", "AU.CROSS"), grouped=True)
 """Has matching trades in every epoch, so a liar always has something to lie about."""
 
+RESTART_QUERIES = [BAIT, Query((), 20, symbols=awkward.SYMBOLS), Query(("count",), 5, 3)]
+"""Two results an epoch to be killed between, and a first one that is too long for a pipe."""
+
 MARKET_QUERIES = [
     Query(SUMS, 600, 10, grouped=True),
     Query(SUMS, 2, 7, grouped=True),

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import shutil
 import signal
 import sys
 import threading
@@ -13,18 +14,21 @@ from functools import partial
 from pathlib import Path
 
 from audit import processes
-from audit.folder import CENSUS, EXCERPT, EventLog, Settings, market_arguments
+from audit.folder import CENSUS, EXCERPT, EventLog, Place, Settings, market_arguments
 from audit.processes import Children
 from audit.query import Query
 from audit.record import awkward, questions
-from audit.record.clients import Desk, Publisher, Watcher
+from audit.record.clients import Desk, Publisher
 from audit.record.growth import Growth
 from audit.record.probes import Prober
+from audit.record.watcher import Watcher
 from audit.record.witness import witness
 
 PUBLISHER_RATES = {"steady": 400, "trickle": 23}
 PROGRESS_TIMEOUT_S = 120
 """How long a healed cluster may take over each step of catching up, on a busy machine."""
+VERIFY_EVERY = 5
+"""One in so many recordings goes through `verify`, whose output is as large as `watch`'s."""
 
 
 @dataclass(frozen=True)
@@ -46,12 +50,15 @@ class Recorder:
     def __init__(self, plan: Plan, children: Children) -> None:
         feed_file = plan.cluster / "feed.toml"
         self._feed = tomllib.loads(feed_file.read_text())
+        # Retiring a key changes the cluster's file, which then refuses older recordings.
+        self._first_feed = shutil.copy(feed_file, plan.folder)
         self._plan = plan
         self._children = children
         self._prices = questions.sample_prices(plan.program, plan.seed, plan.rate)
         self._numbers = itertools.count()
         self._quiet = threading.Event()
         self._watchers: list[Watcher] = []
+        self._guests: list[str] = []
         self._publishers: list[Publisher] = []
         self.settings = Settings(
             plan.seed,
@@ -80,8 +87,13 @@ class Recorder:
             Growth(plan.folder),
         )
 
-    def run(self, faults: Sequence[Callable[[], None]] = ()) -> None:
-        """Records for the planned time. Each of `faults` runs until `over`, and heals its own."""
+    def run(
+        self, faults: Sequence[Callable[[], None]] = (), last: Callable[[], None] | None = None
+    ) -> None:
+        """Records for the planned time. Each of `faults` runs until `over`, and heals its own.
+
+        `last` runs when every client has left.
+        """
         plan, children = self._plan, self._children
         observers = [
             children.thread(lambda: self._desk.growth.run(self._quiet)),
@@ -102,7 +114,9 @@ class Recorder:
         excerpt = children.start(argv, plan.folder / "excerpt.err", plan.folder / EXCERPT)
         self.log.add("begin")
         print(f"recording for {plan.seconds} s in {plan.folder}", flush=True)
-        lanes = [children.thread(work) for work in (self._visits, self._client_faults, *faults)]
+        restarts = [partial(self._restarts, one) for one in self._named("restarter")]
+        works: list[Callable[[], None]] = [self._visits, self._client_faults, *restarts, *faults]
+        lanes = [children.thread(work) for work in works]
         for _ in range(plan.seconds):
             time.sleep(1)
             children.raise_failures()
@@ -110,6 +124,9 @@ class Recorder:
         for lane in lanes:
             lane.join()
         self._require_progress(market)
+        self._verify_recordings()
+        if last:
+            last()
         self._quiet.set()
         for observer in observers:
             observer.join()
@@ -139,11 +156,19 @@ class Recorder:
             relays.sort(key=lambda relay: relay != first_relay)
         if relays[0] in self._plan.liars:
             queries.append(questions.BAIT)
-        flags = [word for relay in relays for word in ("--relay", relay)]
         now = self.settings.epoch_at(time.time_ns())
         first = max(0, now - rng.randrange(200)) if rng.random() < 0.3 else None
+        return self.guest(queries, relays, first)
+
+    def guest(self, queries: list[Query], relays: list[str], first: int | None = None) -> Watcher:
+        """Starts a subscriber that uses only those relays, and that the caller stops."""
+        flags = [word for relay in relays for word in ("--relay", relay)]
         name = f"visitor-{next(self._numbers)}"
+        self._guests.append(name)
         return Watcher(self._desk, name, queries, flags, first_epoch=first, recording=True)
+
+    def _named(self, prefix: str) -> list[Watcher]:
+        return [watcher for watcher in self._watchers if watcher.name.startswith(prefix)]
 
     def _draw(self, rng: random.Random, brief: bool) -> list[Query]:
         return [questions.draw(rng, self._prices, brief) for _ in range(rng.randint(1, 4))]
@@ -165,10 +190,15 @@ class Recorder:
                 f"resident-{number}",
                 self._draw(rng, brief=False),
                 ["--no-datagrams"] * (number % 2),
-                cursor=number % 3 == 0,
+                place=Place.NONE if number % 3 else Place.NEW_FILE,
                 clock_offset_s=offset,
             )
             self._watchers.append(watcher)
+        self._watchers += [
+            Watcher(desk, f"restarter-{place.name.lower()}", questions.RESTART_QUERIES, place=place)
+            for place in Place
+            if place is not Place.NONE
+        ]
 
     def _start_publishers(self) -> None:
         for name, rate in PUBLISHER_RATES.items():
@@ -188,7 +218,7 @@ class Recorder:
 
     def _client_faults(self) -> None:
         rng = self._rng("client faults")
-        residents = [watcher for watcher in self._watchers if watcher.name.startswith("resident")]
+        residents = self._named("resident")
         while not self.over.wait(rng.uniform(1, 3)):
             how, lasts_s = rng.choice([signal.SIGKILL, signal.SIGTERM]), rng.uniform(0, 4)
             watcher, publisher = rng.choice(residents), rng.choice(self._publishers)
@@ -196,7 +226,7 @@ class Recorder:
                 self.log.add("client fault", what=f"{how.name} a publisher", name=publisher.name)
                 publisher.stop(how)
                 publisher.resume()
-            elif watcher.cursor:
+            elif watcher.place is not Place.NONE:
                 self.log.add("client fault", what=f"{how.name} a subscriber", name=watcher.name)
                 watcher.stop(how)
                 time.sleep(lasts_s)
@@ -205,6 +235,30 @@ class Recorder:
                 self.log.add("client fault", what="pause a subscriber", name=watcher.name)
                 with watcher.paused():
                     time.sleep(lasts_s)
+
+    def _restarts(self, watcher: Watcher) -> None:
+        """Stops one subscriber again and again, often amid the burst with which it catches up."""
+        rng = self._rng(watcher.name)
+        while not self.over.is_set():
+            deadline = time.monotonic() + rng.uniform(0, 3)
+            in_burst, delay_s = rng.random() < 0.5, rng.uniform(0, 0.01)
+            while time.monotonic() < deadline and not (in_burst and watcher.has_printed()):
+                time.sleep(0.002)
+            time.sleep(delay_s)
+            how = signal.SIGTERM if rng.random() < 0.2 else signal.SIGKILL
+            loses = rng.random() < 0.4 and how == signal.SIGKILL and watcher.place is not Place.PIPE
+            self.log.add("client fault", what=f"{how.name} a subscriber", name=watcher.name)
+            watcher.stop(how, losing=random.Random(rng.random()) if loses else None)
+            time.sleep(rng.uniform(0, 2))
+            watcher.start()
+
+    def _verify_recordings(self) -> None:
+        folder = self._plan.folder
+        argv = [str(self._plan.program), "verify", "--json", "--feed", str(self._first_feed)]
+        for name in self._guests[::VERIFY_EVERY]:
+            files = folder / f"{name}.err", folder / f"{name}.proven"
+            process = self._children.start([*argv, folder / f"{name}.rec"], *files)
+            self.log.add("verify", name=name, exit_code=processes.wait(process, PROGRESS_TIMEOUT_S))
 
     def _require_progress(self, market: processes.Process) -> None:
         healed = time.time_ns()

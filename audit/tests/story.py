@@ -16,7 +16,7 @@ from pathlib import Path
 from audit.check.history import History
 from audit.check.judge import judge
 from audit.check.verdict import Verdict
-from audit.folder import CENSUS, EXCERPT, MILLISECOND, Json, Settings
+from audit.folder import CENSUS, EXCERPT, MILLISECOND, Json, Place, Settings
 from audit.query import Query
 from audit.record.excerpt import excerpt
 
@@ -101,7 +101,32 @@ def _events() -> list[Json]:
         {"kind": "head", "member": "two", "head": HEAD.hex()},
         {"kind": "last epoch", "epoch": 3},
         {"kind": "end"},
+        {"kind": "verify", "name": CENSUS, "exit_code": 0},
+        {"kind": "barred", "name": "desk", "relay": "cut off"},
     ]
+
+
+def _proven() -> list[Json]:
+    lines = [fields | {"fresh": False} for _, fields in sorted(_census(), key=lambda line: line[0])]
+    return [{key: fields[key] for key in fields.keys() - {"relay"}} for fields in lines]
+
+
+def _stored() -> Json:
+    digests = {"0.page": {"one": "aa", "two": "aa"}, "1.trades": {"one": "bb", "two": "bb"}}
+    damaged = [["one", "0.page"], ["one", "0.trades"]]
+    return {"kind": "stored", "digests": digests, "damaged": damaged, "seconds": 3}
+
+
+@dataclass
+class Restart:
+    """The desk's first run ends at 350 ms, and a second appends to its file."""
+
+    place: Place = Place.SAME_FILE
+    killed: bool = True
+    torn: str = ""
+    """What the first run leaves after its last whole line."""
+    lost_bytes: int = 0
+    at_ms: int = 350
 
 
 @dataclass
@@ -113,25 +138,56 @@ class Story:
     accepted_head: bytes = HEAD
     market: bytes = MARKET
     stop_ms: int = 600
+    proven: list[Json] = field(default_factory=_proven)
+    stored: Json = field(default_factory=_stored)
+    restart: Restart | None = None
 
     def judge(self, folder: Path) -> Verdict:
         SETTINGS.save(folder)
         (folder / "ours.csv").write_text(OURS)
         frame = bytes([len(self.accepted_head) + 1, 4]) + self.accepted_head
         (folder / "desk.rec").write_bytes(b"TPR1" + bytes(32) + frame)
-        growth = []
-        for name, lines in {CENSUS: self.census, "desk": self.desk, "ours.acks": self.acks}.items():
-            text = ""
-            for ms, fields in sorted(lines, key=lambda line: line[0]):
-                text += json.dumps(fields) + "\n"
-                growth.append([name, len(text), (ms - 1) * MILLISECOND, (ms + 1) * MILLISECOND])
-            (folder / name).write_text(text)
-        events = list(self.events)
-        stop = {"killed": False, "final": True, "exited": None, "at": self.stop_ms * MILLISECOND}
+        (folder / f"{CENSUS}.proven").write_text("\n".join(map(json.dumps, self.proven)))
+        growth: list[list[object]] = []
+        events = [*self.events, self.stored]
+
+        def write(name: str, label: str, lines: list[Timed]) -> int:
+            with (folder / name).open("a") as file:
+                start = file.tell()
+                for ms, fields in sorted(lines, key=lambda line: line[0]):
+                    file.write(json.dumps(fields) + "\n")
+                    growth.append(
+                        [label, file.tell(), (ms - 1) * MILLISECOND, (ms + 1) * MILLISECOND]
+                    )
+            return start
+
+        def run(name: str, label: str, lines: list[Timed], at_ms: int, **how: object) -> None:
+            stop: Json = {
+                "kind": "stop",
+                "name": name,
+                "file": name,
+                "label": label,
+                "exited": None,
+            }
+            stop |= {"start": write(name, label, lines), "at": at_ms * MILLISECOND}
+            events.append(stop | {"killed": False, "final": True, "lost_bytes": 0} | how)
+
+        write("ours.acks", "ours.acks", self.acks)
+        run(CENSUS, CENSUS, self.census, self.stop_ms)
+        places, desk = dict.fromkeys(QUERIES, Place.NONE), self.desk
+        if restart := self.restart:
+            places["desk"] = restart.place
+            early = [line for line in desk if line[0] < 350]
+            desk = [line for line in desk if line[0] >= 350]
+            how = {"killed": restart.killed, "final": False, "lost_bytes": restart.lost_bytes}
+            run("desk", "first", early, restart.at_ms, **how)
+            with (folder / "desk").open("a") as file:
+                file.write(restart.torn)
+                growth.append(["first", file.tell() + restart.lost_bytes, 349 * MILLISECOND, 0])
+        run("desk", "desk", desk, self.stop_ms)
         for name, queries in QUERIES.items():
             asked = {"queries": [asdict(query) for query in queries], "first_epoch": None}
-            events.append({"kind": "subscriber", "name": name} | asked)
-            events.append({"kind": "stop", "name": name, "file": name} | stop)
+            events.append({"kind": "subscriber", "name": name, "place": places[name]} | asked)
         (folder / "events.jsonl").write_text("\n".join(map(json.dumps, events)))
         (folder / "growth.jsonl").write_text("\n".join(map(json.dumps, growth)))
         (folder / EXCERPT).write_bytes(b"".join(excerpt([self.market], SETTINGS)))

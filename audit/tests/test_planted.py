@@ -7,8 +7,8 @@ from pathlib import Path
 from unittest import mock
 
 from audit.check.verdict import Promise, Verdict
-from audit.folder import Settings
-from audit.tests.story import Story, result
+from audit.folder import Place, Settings
+from audit.tests.story import Restart, Story, result
 
 Plant = Callable[[Story], object]
 
@@ -33,6 +33,31 @@ def keep_twice(story: Story) -> None:
     added = story.census[7][1]["added"]
     added.append(added[0] | {"seq": 6})
 
+
+def restarted(restart: Restart, repeat: int | None = None, reset: bool = True) -> Plant:
+    """The desk restarts after epoch 2, and then prints its `repeat`th result again."""
+
+    def plant(story: Story) -> None:
+        story.restart = restart
+        if reset:
+            story.desk[5][1].update(reset=True, expired=0)
+        if repeat is not None:
+            story.desk.append((360, story.desk[repeat][1]))
+
+    return plant
+
+
+def skip_at_restart(story: Story) -> None:
+    restarted(Restart(Place.PIPE))(story)
+    story.desk.pop(2)
+
+
+SOUND_RESTARTS: dict[str, Plant] = {
+    "into a file": restarted(Restart()),
+    "into a pipe, which repeats the last result": restarted(Restart(Place.PIPE), repeat=1),
+    "into a pipe, amid a line": restarted(Restart(Place.READER, torn='{"ev\n')),
+    "with its stale marks lost": restarted(Restart(at_ms=9000, lost_bytes=50)),
+}
 
 PLANTS: dict[str, tuple[Promise, Plant]] = {
     "a billionth off": (
@@ -63,6 +88,27 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     "a result repeated": (Promise.IN_ORDER, lambda s: s.desk.append(s.desk[1])),
     "results swapped": (Promise.IN_ORDER, lambda s: delay(s, 1, 150)),
     "the tail missing": (Promise.IN_ORDER, lambda s: s.desk.pop(5)),
+    "repeated into a file after a kill": (Promise.IN_ORDER, restarted(Restart(), repeat=1)),
+    "repeated in spite of --after": (Promise.IN_ORDER, restarted(Restart(Place.READER), repeat=1)),
+    "repeated into a pipe after SIGTERM": (
+        Promise.IN_ORDER,
+        restarted(Restart(Place.PIPE, killed=False), repeat=1),
+    ),
+    "repeated into a pipe, and not the last": (
+        Promise.IN_ORDER,
+        restarted(Restart(Place.PIPE), repeat=4),
+    ),
+    "skipped at a restart": (Promise.IN_ORDER, skip_at_restart),
+    "a torn line left in a file": (Promise.IN_ORDER, restarted(Restart(torn='{"ev\n'))),
+    "resumed without its window": (Promise.IN_ORDER, restarted(Restart(), reset=False)),
+    "silent before a kill": (Promise.STALE, restarted(Restart(at_ms=9000))),
+    "a retired key accepted": (Promise.RETIRED, lambda s: s.desk[1][1].update(relay="cut off")),
+    "a recording that proves less": (Promise.RECORDED, lambda s: s.proven.pop()),
+    "a recording that proves another": (Promise.RECORDED, lambda s: s.proven[0].update(rows=[])),
+    "a recording called fresh": (Promise.RECORDED, lambda s: s.proven[0].update(fresh=True)),
+    "a recording refused": (Promise.RECORDED, lambda s: s.events[9].update(exit_code=1)),
+    "damage left": (Promise.MENDED, lambda s: s.stored["digests"]["1.trades"].update(two="bc")),
+    "a damaged page lost": (Promise.MENDED, lambda s: s.stored["digests"]["0.page"].pop("one")),
     "falsely fresh": (Promise.FRESH, lambda s: delay(s, 3, 1990)),
     "stale and silent": (Promise.STALE, fall_silent),
     "an honest relay rejected": (Promise.HONEST, lambda s: s.desk[6][1].update(relay="honest")),
@@ -104,6 +150,12 @@ class Planted(unittest.TestCase):
         verdict = judged(lambda _: None)
         self.assertFalse(verdict.violations, verdict.report())
         self.assertEqual(verdict.counts["results checked in full"], 16)
+
+    def test_sound_restarts_pass(self) -> None:
+        for name, plant in SOUND_RESTARTS.items():
+            with self.subTest(name):
+                verdict = judged(plant)
+                self.assertFalse(verdict.violations, verdict.report())
 
     def test_each_violation_is_caught(self) -> None:
         for name, (promise, plant) in PLANTS.items():

@@ -1,0 +1,58 @@
+"""What lasts beyond a subscription: recordings, retired keys and the nodes' stored history."""
+
+import json
+from itertools import zip_longest
+
+from audit.check.history import History, Subscriber
+from audit.check.verdict import Promise, Verdict
+from audit.folder import Json
+
+
+def check_recording(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
+    for event in history.events["verify"]:
+        if event["name"] != subscriber.name:
+            continue
+        if event["exit_code"] != 0:
+            verdict.broken(Promise.RECORDED, f"{event['name']}: exit code {event['exit_code']}")
+            continue
+        lines = (history.folder / f"{subscriber.name}.proven").read_bytes().splitlines()
+        printed = (_offline(one) for one, _, _ in subscriber.runs[0].lines if "epoch" in one)
+        for proven, result in zip_longest(map(json.loads, lines), printed):
+            if proven != result:
+                verdict.broken(Promise.RECORDED, f"{subscriber.name}: {proven} for {result}")
+                break
+            verdict.counts["results proven again from recordings"] += 1
+
+
+def _offline(result: Json) -> Json:
+    return {key: value for key, value in result.items() if key != "relay"} | {"fresh": False}
+
+
+def check_retired(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
+    """A `barred` relay was cut off before the oldest key that this subscriber accepts was made."""
+    barred = {e["relay"] for e in history.events["barred"] if e["name"] == subscriber.name}
+    for event, _, _ in subscriber.runs[0].lines:
+        if event["event"] == "result" and event["relay"] in barred:
+            verdict.broken(Promise.RETIRED, f"{subscriber.name} accepted {event}")
+
+
+def check_stored(history: History, verdict: Verdict) -> None:
+    for event in history.events["stored"]:
+        for problem in unmended(event["digests"], event["damaged"]):
+            verdict.broken(Promise.MENDED, f"after {event['seconds']} s, {problem}")
+        verdict.counts["history files compared"] = sum(map(len, event["digests"].values()))
+        verdict.counts["history files damaged for the scan to find"] = len(event["damaged"])
+        verdict.peak("s: until every node's history agreed", event["seconds"])
+
+
+def unmended(digests: dict[str, dict[str, str]], damaged: list[list[str]]) -> list[str]:
+    """`digests` has each file's by node, and `damaged` pairs of a node and a file.
+
+    A damaged file of trades may have expired. A page is kept for far longer, and must be back.
+    """
+    differing = [f"{name} differs: {by}" for name, by in digests.items() if len({*by.values()}) > 1]
+    return differing + [
+        f"{node} has lost {name}"
+        for node, name in damaged
+        if name.endswith(".page") and node not in digests.get(name, ())
+    ]

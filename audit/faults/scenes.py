@@ -1,0 +1,103 @@
+"""Faults of a relay that bring their own subscribers."""
+
+import subprocess
+import time
+
+from audit.faults import disks, sandbox
+from audit.faults.cluster import Node
+from audit.faults.kinds import Blow
+from audit.folder import Json
+from audit.record import questions
+from audit.record.recorder import Plan, Recorder
+from audit.record.watcher import Watcher
+
+CROWD = 24
+
+
+class Scenes:
+    def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder) -> None:
+        self._plan = plan
+        self._nodes = nodes
+        self._recorder = recorder
+
+    def rotate(self, *flags: str) -> bool:
+        """Changes the signing key. It may fail for want of a leader."""
+        plan = self._plan
+        argv = [str(plan.program), "keys", "rotate", "--operator", f"{plan.cluster}/operator.toml"]
+        self._recorder.log.add("rotation")
+        return subprocess.run([*argv, *flags], capture_output=True, check=False).returncode == 0
+
+    def behind_a_key(self, blow: Blow) -> Json:
+        """Retires the only key that a relay knows, and asks it for results that it could prove."""
+        node, recorder, name = blow.node, self._recorder, f"cut{blow.node.host.group}"
+        others = [other.host for other in self._nodes if other is not node]
+        sandbox.cut(name, node.host, others, "both")
+        if restarted := node.backup.exists() and blow.rng.random() < 0.5:
+            node.kill()
+            disks.restore(node.data, node.backup)
+            node.start()
+        refusals = 0
+        if self.rotate("--retire"):
+            first = max(0, recorder.settings.epoch_at(time.time_ns()) - 100)
+            guest = recorder.guest([questions.BAIT], [node.feed_address], first)
+            recorder.log.add("barred", name=guest.name, relay=node.feed_address)
+            time.sleep(2)
+            refusals = _dismiss([guest], "busy")
+        sandbox.mend(name)
+        return {"hit": refusals > 0, "old_disk": restarted, "refusals": refusals}
+
+    def spoil_datagrams(self, blow: Blow) -> Json:
+        """Hits the short and the long datagrams of subscribers that cannot leave."""
+        node, rng, name = blow.node, blow.rng, f"cut{blow.node.host.group}"
+        offsets = [8 + rng.randrange(span) for span in (16, 200, 600, 3000)]  # past UDP's header
+        ways = {
+            "damaged": [
+                f"udp length > {offset} numgen random mod 8 0 "
+                f"counter @th,{8 * offset},8 set {rng.randrange(256)}"
+                for offset in offsets
+            ],
+            "repeated": ["counter dup to 127.0.0.1 device lo"],
+            "dropped": ["counter drop"],
+            "dropped if long": ["udp length > 1480 counter drop"],
+        }
+        way = rng.choice(["damaged", *ways])
+        guests = [
+            self._recorder.guest(queries, [node.feed_address])
+            for queries in ([questions.BAIT], questions.RESTART_QUERIES) * 2
+        ]
+        time.sleep(1)
+        sandbox.spoil_datagrams(name, node.host, ways[way])
+        time.sleep(1 + blow.lasts_s)
+        packets = sandbox.mend(name)
+        for guest in guests:
+            guest.stop()
+        return {"hit": packets > 0, "way": way, "packets": packets}
+
+    def full_link(self, blow: Blow) -> Json:
+        """Gives a crowd, which keeps growing, fewer packets than its results take.
+
+        It has hit only if the relay says that its link is full.
+        """
+        node, name = blow.node, f"cut{blow.node.host.group}"
+        rate = blow.rng.choice([CROWD * 3, CROWD * 7])
+
+        def join() -> Watcher:
+            return self._recorder.guest([questions.BAIT], [node.feed_address])
+
+        crowd = [join() for _ in range(CROWD)]
+        time.sleep(1.5)
+        sandbox.narrow(name, node.host, rate)
+        for _ in range(6):
+            time.sleep(0.7 + blow.lasts_s / 6)
+            crowd.append(join())
+        dropped = sandbox.mend(name)
+        time.sleep(2)  # for what was held back
+        refusals = _dismiss(crowd, "congested")
+        return {"hit": refusals > 0, "rate": rate, "packets": dropped, "refusals": refusals}
+
+
+def _dismiss(guests: list[Watcher], refusal: str) -> int:
+    """Stops them, and says how often they were refused in that way."""
+    for guest in guests:
+        guest.stop()
+    return sum(event.get("refusal") == refusal for guest in guests for event in guest.events())
