@@ -34,10 +34,23 @@ member's feed port. It worked at the first try from `docs/feed.md`.
 
 ## Does it catch anything?
 
-The tests plant 31 violations in a history of five trades. For a real one, all members were started with a false
+The tests plant 46 violations in a history of five trades. For a real one, all members were started with a false
 `--vouch`, and then a bare majority committed trades and forgot them. The manual says that this loses trades and signs
 an epoch twice. The audit reported 3,939 violations of "kept", 324 wrong results, 3 epochs with two heads, 50
 rejections of honest relays, and 25 queries that never finished. The same fault without `--vouch` is in every long run, and loses nothing.
+
+## Rare moments, made common
+
+A subscriber that is killed every minute or so almost never dies between printing a result and noting it, and a relay was behind a new key
+once in 29 rotations. Passing such runs says little about exactly-once files or retired keys. So four subscribers now do nothing but die and
+resume, half of the time within 10 ms of starting to catch up, and a relay is cut off on purpose while the key is retired.
+
+To see whether that is enough, seed 21 was run for 70 s against a build from before those promises, with the flags that it lacks left out. It
+gave 15 skipped or repeated results, 21 rejections of honest relays, and 7 history files that stayed damaged. The build of the day gave none.
+
+Two new faults missed at first. A link narrowed to 168 packets a second dropped 1,670 packets in two tries, and the relay refused nobody: its 30
+subscribers were spread over four threads, and each measures alone. With one thread the same load drew `congested` refusals within a second, so
+the fault now counts only when it does. Spoiling the datagrams of whoever happened to be on a relay hit 0 to 8 of them, so that fault brings its own subscribers too.
 
 ## Runs
 
@@ -59,6 +72,9 @@ node; clients were also killed or paused about every 4 s.
 | 8424243, on 2 cores | 1 | 30 | 5,000 | 28 | 6,739 | Passed |
 | 8424243 | 12 | 610 | 400,000 | 585 | 296,655 | **Failed**, below |
 | 8424243, nine machines | 13 | 200 | 400,000 | 32 | 51,785 | Passed |
+| c85d9f5 | 12 | 610 | 400,000 | 570 | 296,915 | Passed |
+| c85d9f5, the first with [the added checks](#rare-moments-made-common) | 21 | 70 | 5,000 | 70 | 28,726 | Passed |
+| b1ae413 | 22 | 400 | 400,000 | 416 | 229,084 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and eight times of all members
@@ -77,7 +93,7 @@ repeated until there was a fix.
 The first idea was that a relay shows no head until it has heard from an upstream. That mends the restart alone: a relay that is cut off,
 or just one epoch late, when the key changes would do the same. Only the subscriber knows which keys it has retired, so its hello now says, and a
 relay that has not got there refuses. A key that is retired after the hello is nobody's fault. What is left, a head below the hello's serial, is now
-a lie like any other, and the simulation's judge has lost its exception for it.
+a lie like any other, and the simulation's judge has lost its exception for it. With the fix, seed 12 met a relay behind the key 29 times, and each was a refusal.
 
 ## What it found
 
