@@ -31,6 +31,8 @@ def judge(history: History) -> Verdict:
         if fault["what"] == "terminate" and fault["exit_code"] is None:
             verdict.broken(Promise.PROGRESS, f"{fault['name']} did not stop on SIGTERM")
     _check_tested(history, verdict)
+    occasions = {Promise.RETIRED: "barred", Promise.RECORDED: "verify", Promise.MENDED: "stored"}
+    verdict.unchecked = {promise for promise, kind in occasions.items() if not history.events[kind]}
     return verdict
 
 

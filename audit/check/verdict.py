@@ -30,6 +30,8 @@ class Verdict:
     examples: dict[Promise, list[str]] = field(default_factory=lambda: defaultdict(list))
     counts: Counter[str] = field(default_factory=Counter)
     maxima: dict[str, int] = field(default_factory=dict)
+    unchecked: set[Promise] = field(default_factory=set)
+    """Those that nothing in the run put to the test."""
 
     def broken(self, promise: Promise, evidence: str) -> None:
         self.violations[promise] += 1
@@ -52,7 +54,9 @@ class Verdict:
         lines = [f"{value:>14,}  {name}" for name, value in figures] + [""]
         for promise in Promise:
             count = self.violations[promise]
-            lines.append(f"{f'BROKEN {count:,}' if count else 'ok':>14}  {promise.value}")
+            sound = "not checked" if promise in self.unchecked else "ok"
+            lines.append(f"{f'BROKEN {count:,}' if count else sound:>14}  {promise.value}")
             lines += [f"{'':16}- {example!a}" for example in self.examples[promise]]
         failed = len(self.violations)
-        return "\n".join([*lines, f"audit: {len(Promise) - failed} passed, {failed} failed"])
+        passed = len(set(Promise) - self.unchecked - self.violations.keys())
+        return "\n".join([*lines, f"audit: {passed} passed, {failed} failed"])

@@ -151,6 +151,10 @@ class Planted(unittest.TestCase):
         self.assertFalse(verdict.violations, verdict.report())
         self.assertEqual(verdict.counts["results checked in full"], 16)
 
+    def test_a_promise_that_was_not_put_to_the_test_has_not_passed(self) -> None:
+        self.assertIn("13 passed, 0 failed", judged(lambda _: None).report())
+        self.assertIn("12 passed, 0 failed", judged(lambda s: s.events.pop()).report())
+
     def test_sound_restarts_pass(self) -> None:
         for name, plant in SOUND_RESTARTS.items():
             with self.subTest(name):
