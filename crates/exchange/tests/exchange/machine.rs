@@ -64,6 +64,8 @@ pub struct Machine {
     pub disk: Mutex<Disk>,
     /// After this many more syncs, not counting the log's, they all fail.
     pub fuse: Mutex<Option<usize>>,
+    /// They also all fail from the next sync of a path with this ending on, or if that one passes, from just after it.
+    pub trip: Mutex<Option<(&'static str, bool)>>,
     platter: Mutex<Platter>,
     network: Arc<Mutex<Network>>,
     /// The durable length of each file of the log.
@@ -72,8 +74,17 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(address: &str, network: Arc<Mutex<Network>>) -> Arc<Self> {
-        let (clock_offset_ns, disk, fuse, platter, synced) = Default::default();
-        Arc::new(Self { address: address.into(), clock_offset_ns, disk, fuse, platter, network, synced })
+        let (clock_offset_ns, disk, fuse, trip, platter, synced) = Default::default();
+        Arc::new(Self {
+            address: address.into(),
+            clock_offset_ns,
+            disk,
+            fuse,
+            trip,
+            platter,
+            network,
+            synced,
+        })
     }
 
     /// Mends the disk, and takes what these folders hold to be durable.
@@ -101,7 +112,12 @@ impl Machine {
             }
             *fuse = fuse.and_then(|left| left.checked_sub(1));
         }
-        if *disk == Disk::SyncFails {
+        let trip = self.trip.lock().take_if(|(name, _)| path.to_str().unwrap().ends_with(*name));
+        let passes = *disk != Disk::SyncFails && trip.is_none_or(|(_, passes)| passes);
+        if trip.is_some() {
+            *disk = Disk::SyncFails;
+        }
+        if !passes {
             return Err(io::Error::other("input/output error"));
         }
         note(&mut self.platter.lock());

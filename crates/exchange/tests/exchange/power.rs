@@ -45,6 +45,14 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
                 (*machine.disk.lock() == Disk::SyncFails).then_some(())
             });
         }
+        // Several threads sync at once, so counting may pass over a snapshot's, a checkpoint's or a page's.
+        for trip in [("snapshot.new", false), ("snapshot.new", true), (".tmp", true), (".page", false)] {
+            changed.extend(cluster.cut_power(0, names));
+            let machine = cluster.machines[&0].clone();
+            *machine.trip.lock() = Some(trip);
+            cluster.launch(0, false);
+            eventually("that sync comes", || (*machine.disk.lock() == Disk::SyncFails).then_some(()));
+        }
         changed.extend(cluster.cut_power(0, names));
         cluster.restart(0);
         cluster.wait_for_compaction();
