@@ -63,8 +63,8 @@ wrong, skipped or repeated.
 | Killed | 5,967 | 33, 203, 216 ms | 64 ms |
 | Frozen | 5,915 | 479, 805, 882 ms | 74 ms |
 
-In the freeze, 18 subscribers turned stale for a moment. A new subscriber that picks a frozen relay does worse: its nonce
-has to be 1.1 s overdue first, and first results took up to 1.7 s. That patience is long so that a mass join does not probe.
+In the freeze, 18 subscribers turned stale for a moment. A new subscriber that picked a frozen relay did worse: its nonce
+had to be 1.1 s overdue first, and first results took up to 1.7 s. That was [changed later](silent-relays.md).
 
 ## Faults that the simulation found
 

@@ -1,5 +1,6 @@
 //! A relay with room to spare.
 
+use std::io::{ErrorKind, Read};
 use std::net::TcpListener;
 
 use tickproof_core::wire::{Refusal, Request};
@@ -35,6 +36,16 @@ fn results_are_exact_alone_and_on_a_shared_connection() {
     assert_eq!(relay.subscribers(), peers.len());
     peers.clear();
     wait_until("all was given back", || relay.metric("connections") + relay.metric("queries") == 0.0);
+}
+
+#[test]
+fn a_relay_that_stops_at_once_resets_its_connections() {
+    let source = Source::new(100);
+    let relay = source.relay(|_| {});
+    let mut socket = dial(&relay);
+    wait_until("it was taken in", || relay.metric("connections") == 1.0);
+    drop(relay);
+    assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
 #[test]
