@@ -37,6 +37,22 @@ at two thirds of a core were not explained. Woken readers taking its processor w
 The tag `baseline` is older than the pause, so about a quarter of any fall in relay CPU since then may be this
 change to the harness. To compare like with like, apply commit ff48484 to it.
 
+## Cheaper results
+
+With 120,000 subscribers the swarm took twice the relays' CPU, and a failover had no cores left. At 30,000 it spent 24.5 µs on a result. The profile was flat, and
+mostly first touches of a subscriber's memory, so the changes remove visits and not instructions:
+
+| Waste | Change | Who gains |
+|---|---|---|
+| Each result left a timer behind, which woke the subscriber for nothing | A result puts the timer off | Every client |
+| A table's 1,000 rows each counted a reference to their symbol: 7% of the swarm's profile | The rows share one list of names | Every client |
+| A probe's answer and its update bore the same head, checked twice | A link's last head is not checked again | Every client |
+| A datagram cost a read of the connection too | Only sockets that are ready are read | The swarm |
+| All threads of a process locked one cache of signatures | One for each pair of threads | The swarm |
+
+The first and the last two, run one after the other on an otherwise idle machine, took the swarm from 12.3 to 11.5 cores at 120,000 and from 6.6 to 5.6 at 57,000. The others were not
+measured alone. Holding freed memory for 10 s, to spare the zeroing of huge pages in a burst, gave 2.8% and 7.6% of all samples in page faults against 7.8%, and was left.
+
 ## What a peer is given
 
 Keeping the relay's real frames would take about 3.6 GB a minute at 18,000 subscribers (3,300 B a second each).

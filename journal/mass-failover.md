@@ -2,10 +2,10 @@
 
 **The problem.** [The rules for leaving a relay](failover.md) were chosen in a model and tried with 6,000 displaced at an
 eighth of the feed's rate. The target is 40,000 at the peak of a burst to 1.2 million trades/s, with a longest wait of
-500 ms at p99 after a kill and 1 s after a freeze. This is what the full size showed. Both targets are
-[still missed](../docs/performance.md#under-faults). No failover gave a wrong, skipped or repeated result.
+500 ms at p99 after a kill and 1 s after a freeze. This is what the full size showed. The first attempt missed both
+targets, and [the second](#the-second-attempt) led to the [current figures](../docs/performance.md#under-faults). No failover gave a wrong or repeated result.
 
-## Every run
+## Every run of the first attempt
 
 All share one 32-core machine with other work. *Idle* is its lowest idle share over 2 s around the fault.
 
@@ -88,7 +88,81 @@ In a shortened run, those whose result was due in the first epoch after the free
 900 ms after it waited 1.7 s. So detection is quick enough, and the delay is a queue that builds at the survivors. With no
 idle core, they answer probes more than 150 ms late, each subscriber opens another, and the 4,400 files that a survivor has
 spare run out: 10,716 subscribers were refused for that in the second full run, and none in the third. A live thread gives new connections 150 µs
-after each burst of up to 3 ms while updates are due. A larger share is the next thing to try, and has not been.
+after each burst of up to 3 ms while updates are due. It now gives 500 µs.
+
+## The second attempt
+
+### A dead process closes its files from the top
+
+The dying port was no law of nature. A script with 8,000 connections and 400 MB, killed once in each way, showed that Linux frees the
+memory and then closes files from the highest number down. The listener has a low number, so it went last. In ms after the kill:
+
+| Listener | Connections end by | First subscriber hears | Last hears | Port refuses | Subscribers' own closes take |
+|---|---|---|---|---|---|
+| Low | FIN | 70 | 174 | 172 | 115 |
+| Low | Reset | 63 | 138 | 136 | 38 |
+| High | FIN | 51 | 143 | 51 | 138 |
+| **High** | **Reset** | 43 | 105 | 44 | 36 |
+
+So the relay moves its listener above every connection, and sets `SO_LINGER` to zero until it has something to say in parting. At full size, subscribers
+reset by a second dying relay fell from 4,107 and 6,854 to 35 and 157. That made hedging a late resume needless. A reset is not sent again if it is
+lost, and that subscriber leaves by its timer. The first version also reset the answer to a stray HTTP request, which a test caught.
+
+### One round trip after a sudden silence
+
+A probe asked for a head, and only then for the query. Each round trip queues at a busy survivor, and meanwhile the next probe starts. A subscriber whose
+relay was on time until it fell silent now sends both at once. Where relays are known to be late it still asks first, since a needless trial costs a
+proof. Probes are also [paced by what they find](silent-relays.md). In the model, with half of six relays frozen:
+
+| Option | Survivors at 50%: p99 | At 75%: p99, connections, stale | Killed, at 75%: p99 |
+|---|---|---|---|
+| Before | 820 ms | 2,395 ms, 26,426, 6,390 | 425 ms |
+| **Chosen: both changes, with 300 to 500 ms of patience** | 816 | 1,229, 9,159, 705 | 432 |
+| With 300 to 400 ms | 723 | 1,406, 11,711, 622 | 434 |
+| With 200 to 300 ms | 623 | 1,336, 17,238, 347 | 1,575, and the test for a cascade fails |
+
+A quicker timer was the obvious idea, and it pays only where there is room anyway. With 42,000 real subscribers on 8 cores, 300 to 400 ms took the
+displaced p99 from 715 and 718 ms to 642 and 650, and the others' from 85 and 90 to 99 and 225.
+
+### A relay took its own lateness for a full link
+
+[The link's gauge](overload.md) arrived meanwhile, and on loopback it refused resumes in the middle of a failover. In one run 1,196 results were
+still undelivered 15 s after the end, and the run failed. The likely cause is the subscribers' pause of up to 40 s after such refusals, which is now
+8 s at most for one that has had results. With 48,000 subscribers starved on 8 cores, the gauge's evidence was logged:
+
+| Evidence | Seen | What it really was |
+|---|---|---|
+| Retransmissions | 397 | Tail loss probes. In later runs the peer reported 99% as duplicates, and those are now subtracted |
+| Lost datagrams | 350 | Taken to be requests that crossed a datagram which the relay sent late, since loopback dropped none |
+| Late scouts | Only later, in relays that had been frozen | Probably a later request, which looks like the acknowledgement |
+
+Until the link has set its pace, a worker now forgets all of it for 1.5 s after it has itself been 100 ms late. The first version forgot only the losses,
+and refused 313 subscribers in one of four runs.
+
+### Runs
+
+*Short* runs have a minute of history and the fault after 5 s, and the others are the whole workload up to 42 s. *Own* is a machine with nothing else to do, though its host
+was shared: its cores waited for the host's for 1 to 14 s in a short run, and 57 to 125 s in the others. The idle figure is the lowest over 200 ms.
+
+| Fault | Code | Machine | Idle | Displaced wait: p50, p99, max | Others' p99 | Notes |
+|---|---|---|---|---|---|---|
+| 7 of 10 killed, 57,000 | 7ed8b77, before | Own, short | 8% | 45, 391, 423 ms | 67 ms | |
+| | 6617ac5, the port | Own, short | 5% | 95, 376, 412 | 118 | |
+| | e2e8ec7, one round trip | Own | 13% | 61, 337, never | 103 | **Failed:** false full link |
+| | 9468987, the gauge fixed | Shared | 3% | 53, 324, 398 | 59 | |
+| 4 of 12 killed, 120,000 | 7ed8b77 | Own, short | 0% | 117, 626, 840 | 160 | |
+| | 6617ac5 | Own, short | 2% | 150, 758, 1,018 | 202 | |
+| | 6617ac5 | Shared, 30 s of history | 2% | 77, 246, 445 | 128 | |
+| | e2e8ec7 | Own | 12% | 51, 246, 318 | 239 | Half not held; false full link |
+| 4 of 12 frozen, 120,000 | 7ed8b77 | Own, short | 0% | 798, 1,519, 9,702 | 979 | Nobody held |
+| | 6617ac5 | Own, short | 4% | 546, 1,518, 2,003 | 260 | Most not held |
+| | 6617ac5 | Shared, 2 minutes of history | 5% | 513, 946, 1,250 | 148 | |
+| | e2e8ec7 | Own | 6% | 543, 1,317, 4,685 | 157 | False full link |
+| | 9468987 | Shared | 8% | 490, 892, 1,167 | 76 | |
+
+Two things in it are not to this work's credit. The old code already met the target on three survivors, once it had a machine to itself. And the port's fix alone
+gained nothing at 120,000, where the wait is a queue for cores: the same code gave 758 and 246 ms on two machines. Smaller proofs, a new allocator and
+[a cheaper swarm](benchmark-swarm.md#cheaper-results) came between 6617ac5 and e2e8ec7, and their shares were not separated.
 
 ## Three times a relay's capacity
 
