@@ -45,7 +45,7 @@ pub enum CursorError {
     #[error(transparent)]
     Query(#[from] QueryError),
     /// It holds something else.
-    #[error("it is no cursor: {0}")]
+    #[error("it is no cursor file: {0}")]
     Damaged(serde_json::Error),
     /// Another release wrote it.
     #[error("it has version {0}, and this program reads version {VERSION}")]
