@@ -42,9 +42,11 @@ const PROBING: f64 = 0.003;
 const NEGLIGIBLE_DELAY: Duration = Duration::from_millis(10);
 /// The rate never makes updates wait longer than this, after which subscribers look for another relay.
 const MAX_DELAY: Duration = Duration::from_millis(300);
-/// The same until a link has been full again after a cut. One bad moment, such as a pause of the machine, thus
+/// The same until a link has stayed full after a cut. One bad moment, such as a pause of the machine, thus
 /// refuses nobody.
 const MAX_DOUBTFUL_DELAY: Duration = Duration::from_millis(90);
+/// The cut for such a moment, where the delay is longer already.
+const DOUBTFUL_CUT: f64 = 0.93;
 /// The delay at which new subscribers are refused.
 const JOIN_DELAY: Duration = Duration::from_millis(110);
 /// The same for those who resume.
@@ -68,8 +70,8 @@ pub(crate) struct Congestion {
     /// A little below the rate at which the link last filled.
     safe_rate: f64,
     cut_at: Instant,
-    was_full: bool,
-    /// Whether the link has been full since the rate was first limited.
+    full_since: Option<Instant>,
+    /// Whether the link has stayed full after a cut, since the rate was last unlimited.
     confirmed: bool,
     /// Updates since the last reading.
     sent: usize,
@@ -87,7 +89,7 @@ impl Congestion {
             rate: f64::INFINITY,
             safe_rate: 0.0,
             cut_at: now,
-            was_full: false,
+            full_since: None,
             confirmed: false,
             sent: 0,
             queues: VecDeque::new(),
@@ -105,7 +107,7 @@ impl Congestion {
         let longest = if self.confirmed { MAX_DELAY } else { MAX_DOUBTFUL_DELAY };
         self.rate = self.rate.max(peak / longest.as_secs_f64());
         self.delay = Duration::from_secs_f64(peak / self.rate);
-        if self.delay < NEGLIGIBLE_DELAY && !self.was_full {
+        if self.delay < NEGLIGIBLE_DELAY && self.full_since.is_none() {
             (self.rate, self.confirmed) = (f64::INFINITY, false);
         }
         Duration::from_secs_f64(1.0 / self.rate)
@@ -119,23 +121,29 @@ impl Congestion {
     pub fn adapt(&mut self, connections: usize, now: Instant) -> usize {
         let Some(Reading { full, loss, passed }) = self.gauge.read(now) else { return 0 };
         let used = std::mem::take(&mut self.sent).max(1) as f64 / passed.as_secs_f64();
-        if full && now - self.cut_at < CUT_TAKES && !(self.confirmed && loss >= HEAVY_LOSS) {
+        let was_full = self.full_since.is_some();
+        self.full_since = full.then(|| self.full_since.unwrap_or(now));
+        let lasts = self.full_since.is_some_and(|since| now - since >= CUT_TAKES);
+        self.confirmed |= lasts;
+        if full && now - self.cut_at < CUT_TAKES && !(lasts && loss >= HEAVY_LOSS) {
             // It tells of packets that left before the last cut.
         } else if full {
-            self.confirmed |= self.rate.is_finite() && now - self.cut_at >= CUT_TAKES;
             // It is between the pace of the bursts and the mean rate that the link's capacity lies.
             let failed = (self.rate.min(UNPACED * used) * self.rate.min(used)).sqrt();
-            if !self.was_full {
+            if !was_full {
                 self.safe_rate = CUT * failed.max(self.safe_rate);
             }
-            let cut = (CUT - loss * PACKETS_PER_REPAIR).max(DEEPEST_CUT);
-            (self.rate, self.cut_at) = (cut * failed, now);
+            let mut rate = failed * (CUT - loss * PACKETS_PER_REPAIR).max(DEEPEST_CUT);
+            if !lasts && self.rate.is_finite() {
+                let harmless = self.rate * self.delay.div_duration_f64(MAX_DOUBTFUL_DELAY);
+                rate = rate.max(harmless.min(self.rate * DOUBTFUL_CUT));
+            }
+            (self.rate, self.cut_at) = (rate, now);
         } else {
             let probing = PROBING * (now - self.cut_at).as_secs_f64();
             let growth = if self.rate < self.safe_rate { RECOVERY.max(probing) } else { probing };
             self.rate *= 1.0 + growth * passed.as_secs_f64();
         }
-        self.was_full = full;
 
         // A rate that is recovering will shorten the delay by itself.
         let over = self.delay > SHED_DELAY && (full || self.rate >= self.safe_rate);
@@ -168,7 +176,7 @@ impl Congestion {
 
     /// Whether pieces should leave more of the link to live updates.
     pub fn is_full(&self) -> bool {
-        (self.was_full && self.confirmed) || self.delay > SHED_DELAY
+        (self.full_since.is_some() && self.confirmed) || self.delay > SHED_DELAY
     }
 }
 
@@ -220,11 +228,11 @@ mod tests {
     }
 
     #[test]
-    fn one_bad_moment_refuses_nobody() {
+    fn bad_moments_refuse_nobody() {
         let mut world = World::new(1000);
         world.run(2, 1e6, 0.0);
-        world.link.gauge.add_packets(0, 3000);
-        for _ in 0..60 {
+        for second in 0..60 {
+            world.link.gauge.add_packets(0, if second % 3 == 0 { 3000 } else { 0 });
             world.run(1, 1e6, 0.0);
             assert!(world.admits() == [true, true] && !world.link.is_full());
         }
