@@ -85,11 +85,10 @@ impl Probing {
 
     /// When the next probe may start. If all relays are late, probes and moves add to what makes them so.
     fn allowed_at(&self, stale: bool) -> Nanos {
-        if stale && self.telling < FREE_PROBES {
-            return self.next_at;
-        }
+        let count = if stale { self.telling } else { self.futile };
+        let Some(tries) = count.checked_sub(FREE_PROBES) else { return self.next_at };
         // On a path that is full, silences grow as TCP backs off.
-        let dead_after = SLOW_OR_DEAD << self.futile.saturating_sub(FREE_PROBES).min(4);
+        let dead_after = SLOW_OR_DEAD << tries.min(4);
         self.next_at.max(self.held_until.min(self.slow_at + dead_after))
     }
 
@@ -200,9 +199,14 @@ impl Subscriber {
     /// The current link has delivered after all.
     fn call_off_probes(&mut self, now: Nanos) {
         if self.links.len() > 1 {
-            let unanswered = self.links.iter().filter(|link| !link.current && !link.has_answered);
-            if let Some(since) = unanswered.map(|link| link.heard_at).min() {
-                self.probing.found_slow(now - since > RESUME_GRACE, now, &mut self.random);
+            let unanswered = |link: &Link| !link.current && !link.has_answered;
+            let slow = |link: &Link| unanswered(link) && now - link.heard_at > RESUME_GRACE;
+            if self.links.iter().any(unanswered) {
+                self.probing.found_slow(self.links.iter().any(slow), now, &mut self.random);
+            }
+            // So that the next probe goes to another.
+            while let Some(link) = self.links.iter().position(slow) {
+                self.give_up(link, Fault::Failed, "", now);
             }
             self.close_links(|link| !link.current);
         }

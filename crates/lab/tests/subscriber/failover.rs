@@ -105,6 +105,24 @@ fn a_relay_that_overtakes_its_probes_does_not_pass_for_all_being_late() {
     assert!(wait < ms(2500), "{wait:?}");
 }
 
+/// Relays are tried in order here, so the second comes first again unless its slowness counts against it.
+#[test]
+fn probes_get_past_a_second_relay_that_is_as_slow_as_the_first() {
+    let mut network = Network::new(3);
+    (0..20).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(2000);
+    for step in 1..=8 {
+        (0..2).for_each(|relay| network.conduct(relay).latency = ms(100 * step));
+        network.run(5000);
+    }
+    network.run(40_000);
+    (0..2).for_each(|relay| network.conduct(relay).frozen = true);
+    network.run(60_000);
+    network.assert_well();
+    let wait = waits(&network, true).pop().unwrap();
+    assert!(wait < ms(3000), "{wait:?}");
+}
+
 #[test]
 fn half_of_the_relays_freeze_and_all_move_within_a_second() {
     let mut network = crowd(0, 6, 300);
