@@ -141,8 +141,8 @@ and refused 313 subscribers in one of four runs.
 
 ### Runs
 
-*Short* runs have a minute of history and the fault after 5 s, and the others are the whole workload up to 42 s. *Own* is a machine with nothing else to do, though its host
-was shared: its cores waited for the host's for 1 to 14 s in a short run, and 57 to 125 s in the others. The idle figure is the lowest over 200 ms.
+*Short* runs have a minute of history and the fault after 5 s, and the others are the whole workload up to 40 or 42 s. *Own* is a machine with nothing else to do, though its host
+was shared: its cores waited for the host's for 1 to 14 s in a short run, 57 to 125 s in those of e2e8ec7, and 5 to 20 s in those of 548179f. The idle figure is the lowest over 200 ms.
 
 | Fault | Code | Machine | Idle | Displaced wait: p50, p99, max | Others' p99 | Notes |
 |---|---|---|---|---|---|---|
@@ -154,11 +154,14 @@ was shared: its cores waited for the host's for 1 to 14 s in a short run, and 57
 | | 6617ac5 | Own, short | 2% | 150, 758, 1,018 | 202 | |
 | | 6617ac5 | Shared, 30 s of history | 2% | 77, 246, 445 | 128 | |
 | | e2e8ec7 | Own | 12% | 51, 246, 318 | 239 | Half not held; false full link |
+| | 548179f | Own | 4% | 92, 322, 553 | 92 | |
 | 4 of 12 frozen, 120,000 | 7ed8b77 | Own, short | 0% | 798, 1,519, 9,702 | 979 | Nobody held |
 | | 6617ac5 | Own, short | 4% | 546, 1,518, 2,003 | 260 | Most not held |
 | | 6617ac5 | Shared, 2 minutes of history | 5% | 513, 946, 1,250 | 148 | |
 | | e2e8ec7 | Own | 6% | 543, 1,317, 4,685 | 157 | False full link |
 | | 9468987 | Shared | 8% | 490, 892, 1,167 | 76 | |
+| | 548179f | Own | 7% | 510, 915, 1,228 | 104 | |
+| | 548179f | Own | 8% | 500, 908, 1,185 | 88 | |
 
 Two things in it are not to this work's credit. The old code already met the target on three survivors, once it had a machine to itself. And the port's fix alone
 gained nothing at 120,000, where the wait is a queue for cores: the same code gave 758 and 246 ms on two machines. Smaller proofs, a new allocator and
