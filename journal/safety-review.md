@@ -100,6 +100,11 @@ exist are no longer checked, other frames count by the kilobyte, and a link coun
 
 **Changes of membership** are now in the model, which [found a way to lose a commit](exchange-recovery.md#replacing-a-member-broke-the-survey).
 
+**A second reading** of the two threads that write and sync history, the scan and the shared rebuilding found no loss. A snapshot is released only
+once its page is synced, a failed write or sync is an error for good, and the log is purged only behind a saved snapshot. The power-cut test itself
+failed in 3 runs of 12 on a busy machine, for having hit too little: several threads sync at once, so counting syncs can pass over one. Repeating the
+round still missed in 2 runs of 40. Four further cuts now aim at syncs by name, and it passed 120 of 120.
+
 ## Left open
 
 - The model replaces one member of three. Five members with a replacement are too many states.

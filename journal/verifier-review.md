@@ -47,20 +47,43 @@ Skipping a head that equals the last would stop only that one form, as a relay h
 So each frame and signature is charged to its link, and an update that verifies pays for itself and its head. A link that is 8 s in debt
 is left, with no `rejected`, since nothing false was sent. In the simulation 100 spare heads a second are tolerated, and 2,000 are not.
 
+## Staying on a bad relay
+
+A second reading followed the change to bars and columns, the key table and the rules for full links. It found no wrong result, and four
+ways to keep a subscriber stale beside an idle honest relay. Each rule excused a delay on evidence that the relay in use could make up alone.
+
+| The relay in use | Longest wait before | Now |
+|---|---|---|
+| After a change of key, answers every nonce "under the old key", which was excused before any signature was checked | For good, once the bound had expired | Never stale: only a nonce made before the change is excused |
+| Announces 150 ms of lateness, starts probes with short pauses, overtakes them, and falls silent | 39 s | Under 2.5 s: its word alone holds no stale query |
+| The same with no notice, but always 350 ms late, so that all relays seem to be | 24.6 s | 2.1 s: only probes that told of another relay count |
+| Is as slow as the second on an ordered list, which got every probe, as an overtaken one left no mark | 48 s | Under 3 s in the scripted case: 400 ms without an answer rests a relay |
+
+The storms cannot see these, as they ask for recovery only after every relay is healed. The first three came from reading. The fourth came from a
+search that leaves one relay honest, gives the others 25 random spells of trouble, freezes them, and reports the longest time with no fresh result. Over 400 seeds
+that is now 3.3 s with one bad relay and 12.2 s with two.
+
 ## Found nothing
 
 - Nineteen ways of doctoring a history, at four moments and for nine queries, whole and spliced into the genuine proof.
 - A flipped bit, a truncation, an insertion and a deletion at every byte of those 36 genuine updates, and of a delegation, a head and a time proof.
+- After the change of format, the five property tests on 1,400 further markets of up to 2,300 epochs. The prover cut at 300 bytes to 256 KB,
+  forgot its held spans and gathered columns, and changed between one thread and several, all at random.
+- The key table against `verify_strict` on 194,892 signatures: keys and `R` of small order, of mixed order and not canonical, and `s` not reduced.
+- 4,500 storms with notices of lateness, refusals as congested and spare heads added.
 - Reading the freshness clock: a relay can make the bound only too high.
 
 The fuzzers found nothing in the product, and one bug in the oracle. They ran on one core each, with overflow checks, for between
 40 seconds and 16 minutes, which is short. Inputs tried:
 
-| `query` | `frames` | `update` | `subscriber` | `cursor` | `upstream` |
-|---|---|---|---|---|---|
-| 3,183,218 | 704,135 | 802,079 | 468,854 | 507,912 | 560,794 |
+| | `query` | `frames` | `update` | `subscriber` | `cursor` | `upstream` |
+|---|---|---|---|---|---|---|
+| At first | 3,183,218 | 704,135 | 802,079 | 468,854 | 507,912 | 560,794 |
+| The new format, 4 minutes each | 2,828,037 | 1,658,579 | 447,456 | 642,163 | 6,105,406 | 1,121,989 |
 
 ## Left open
 
 - A first window with a high, low, open or close for every symbol is one frame: 9.0 MB for 10,000 symbols and 46 MB for 50,000, over 100 s. It grows
   with the logarithm of the window, and no frame may pass 64 MiB.
+- Two relays that both refuse as congested, or three slow answers to probes, still hold a subscriber back by the waits in
+  [freshness](../docs/freshness.md#full-links), although another relay has room. No relay can prove either.
