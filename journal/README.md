@@ -27,7 +27,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [datagrams](datagrams.md) | Small updates go by UDP, and the cursor repairs a loss |
 | [linger](linger.md) | Two epochs may share a packet, at the operator's choice |
 | [spread-and-pacing](spread-and-pacing.md) | A crowd is spread over epochs, and a burst is paced |
-| [overload](overload.md) | Admission by measured load, and shedding when the link is full |
+| [overload](overload.md) | Admission by measured load, and the first gauge of the link |
+| [full-links](full-links.md) | The retries of refused subscribers fill a link; updates should queue in the relay, where they merge |
 | **Subscribers** | |
 | [freshness](freshness.md) | A nonce in a signed head bounds exchange time |
 | [failover](failover.md) | Probe another relay, and move only if it delivers first |
@@ -46,4 +47,4 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |
 | [benchmark-swarm](benchmark-swarm.md) | Real state machines as subscribers, and what the brokers are given |
 | [baseline](baseline.md) | The commit that speed is measured against, and the runs against it and the brokers |
-| [scale](scale.md) | On real machines the link is the limit, and recovery can feed an overload |
+| [scale](scale.md) | What limits a real machine, and how recovery can feed an overload |

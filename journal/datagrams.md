@@ -51,6 +51,7 @@ has to come from [smaller proofs](steps-and-epochs.md). Trains of datagrams spli
   A later starved run had 3,900, though the swarm had changed too.
 - *A late relay still falls back to the dearer route.* Once results are 150 ms late, everyone asks and gets TCP. In that later run datagrams fell from
   45,000 a second to under 5,000 until the end. This is why admission leaves 40% of each thread free.
+- *Falling back to TCP after every loss* doubled the packets on a full link. See [full links](full-links.md).
 - *Two tellings of the same epochs.* After a rewind, an old datagram can still arrive and leave the subscriber in the middle of the new, longer
   update. Rewinding only for cursors before the last datagram would then strand it, so the relay rewinds for any cursor up to all that it had sent.
 

@@ -17,9 +17,15 @@ at which measurement replaces it. The first version never took a guess back, so 
 | 18,000, one loop, on an idle machine | 60% | 15a72ca | 9,018 refused, wait p50 99 ms, 227 MiB. The relay took 0.89 core, more than the limit should allow; the cause was not found. The benchmark then counted the refused in the p99, so it cannot say whether the others were held |
 | 18,000, four loops, on an idle machine | 60% | 15a72ca | All held at a p99 of 68 ms, 1.54 cores |
 
+The second row was repeated later, at 20,000 trades/s with relay and swarm on three cores. The relay took 0.85 core, and its load read 0.61 when it began to refuse and then
+rose to 0.77 with few more subscribers. Load counts only the bursts of live updates, so the 2,000 to 4,900 refusals a second were outside it. And nothing sheds for the processor, so load
+can pass the limit when the admitted get dearer, as a quarter to three quarters of their updates fell back to TCP. Nobody was held (p99 2.8 s). This is not fixed.
+
 Load is measured by the clock, not as CPU time, because a relay that is not being run is as full as one that is busy. The price is refusals when other programs take the cores.
 
 ## The link
+
+This is the first gauge. It did not cure a link that is limited in packets, and [was replaced](full-links.md).
 
 I had assumed that a full link would show as sockets that take no more. It does not: updates are so small that the kernel accepts seconds of them. On real machines a saturated
 link made everyone late while the relay's load read 0.06. To reproduce it, a relay's port was shaped to 40 Mbit/s with a queue of 2,000 packets, and offered 4,000 subscribers by TCP,

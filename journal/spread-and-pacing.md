@@ -23,5 +23,7 @@ on the senders' own time, which slows them to its rate as no remote queue would.
 What it showed is that pacing costs 10 to 15 ms of p99 and saves 30% of the CPU, probably because the threads no longer fight over the queue. On the standard
 mix, unshaped, it made no difference (p99 62–63 ms with, 59–64 without).
 
+On a full link the pace now does cap throughput, on purpose: see [full links](full-links.md).
+
 **A wrong first rule.** Pacing must not cap throughput, so the first rule never stretched an epoch's updates over more than 25 ms. For 18,000 aligned subscribers
 that is 720,000 a second, and the table shows it to be no pacing at all, in the one case that pacing is for. The limit now applies to the *average* epoch, and a peak may take a whole one.
