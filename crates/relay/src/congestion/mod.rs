@@ -45,7 +45,7 @@ const MAX_DELAY: Duration = Duration::from_millis(300);
 /// The same until a link has stayed full after a cut. One bad moment, such as a pause of the machine, thus
 /// refuses nobody.
 const MAX_DOUBTFUL_DELAY: Duration = Duration::from_millis(90);
-/// The cut for such a moment, where the delay is longer already.
+/// The cut for such a moment, where the delay is a little longer already.
 const DOUBTFUL_CUT: f64 = 0.93;
 /// The delay at which new subscribers are refused.
 const JOIN_DELAY: Duration = Duration::from_millis(110);
@@ -123,7 +123,8 @@ impl Congestion {
         let used = std::mem::take(&mut self.sent).max(1) as f64 / passed.as_secs_f64();
         let was_full = self.full_since.is_some();
         self.full_since = full.then(|| self.full_since.unwrap_or(now));
-        let lasts = self.full_since.is_some_and(|since| now - since >= CUT_TAKES);
+        // A link that is known to be tight gets no benefit of the doubt.
+        let lasts = self.full_since.is_some_and(|since| now - since >= CUT_TAKES || self.delay >= JOIN_DELAY);
         self.confirmed |= lasts;
         if full && now - self.cut_at < CUT_TAKES && !(lasts && loss >= HEAVY_LOSS) {
             // It tells of packets that left before the last cut.
