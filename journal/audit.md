@@ -76,6 +76,7 @@ node; clients were also killed or paused about every 4 s.
 | c85d9f5, the first with [the added checks](#rare-moments-made-common) | 21 | 70 | 5,000 | 70 | 28,726 | Passed |
 | b1ae413 | 22 | 400 | 400,000 | 416 | 229,084 | Passed |
 | 647a34f, nine network namespaces on one machine | 23 | 100 | 400,000 | 21 | 50,045 | Passed |
+| 03064f3, five members | 24 | 400 | 400,000 | 417 | 233,702 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and eight times of all members

@@ -79,7 +79,7 @@ class Scenes:
         It has hit only if the relay says that its link is full.
         """
         node, name = blow.node, f"cut{blow.node.host.group}"
-        rate = blow.rng.choice([CROWD * 3, CROWD * 7])
+        rate = blow.rng.choice([CROWD * 2, CROWD * 4])
 
         def join() -> Watcher:
             return self._recorder.guest([questions.BAIT], [node.feed_address])
@@ -87,8 +87,8 @@ class Scenes:
         crowd = [join() for _ in range(CROWD)]
         time.sleep(1.5)
         sandbox.narrow(name, node.host, rate)
-        for _ in range(6):
-            time.sleep(0.7 + blow.lasts_s / 6)
+        for _ in range(10):
+            time.sleep(0.8 + blow.lasts_s / 10)
             crowd.append(join())
         dropped = sandbox.mend(name)
         time.sleep(2)  # for what was held back
