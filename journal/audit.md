@@ -77,6 +77,9 @@ node; clients were also killed or paused about every 4 s.
 | b1ae413 | 22 | 400 | 400,000 | 416 | 229,084 | Passed |
 | 647a34f, nine network namespaces on one machine | 23 | 100 | 400,000 | 21 | 50,045 | Passed |
 | 03064f3, five members | 24 | 400 | 400,000 | 417 | 233,702 | Passed |
+| 2411835, on 2 cores | 1 | 30 | 5,000 | 28 | 10,374 | Passed |
+| 2411835, on 2 cores, `--plain` | 25 | 30 | 5,000 | 34 | 12,490 | Passed |
+| 2411835 | 26 | 610 | 400,000 | 622 | 366,827 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and eight times of all members
