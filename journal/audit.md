@@ -81,6 +81,7 @@ node; clients were also killed or paused about every 4 s.
 | 2411835, on 2 cores, `--plain` | 25 | 30 | 5,000 | 34 | 12,490 | Passed |
 | 2411835 | 26 | 610 | 400,000 | 622 | 366,827 | Passed |
 | b11c713 | 27 | 300 | 400,000 | 310 | 175,879 | Passed |
+| 119cb81 | 28 | 620 | 400,000 | 636 | 410,875 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and eight times of all members
