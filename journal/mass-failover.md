@@ -163,7 +163,10 @@ was shared: its cores waited for the host's for 1 to 14 s in a short run, 57 to 
 | | 548179f | Own | 7% | 510, 915, 1,228 | 104 | |
 | | 548179f | Own | 8% | 500, 908, 1,185 | 88 | |
 
-Two things in it are not to this work's credit. The old code already met the target on three survivors, once it had a machine to itself. And the port's fix alone
+The nine runs of 119cb81 are in [the manual](../docs/performance.md#relays-killed-or-frozen). One kill missed, at 506 ms against 258 and 268. It had the least idle time
+of the three (2%), and nothing else that was recorded sets it apart.
+
+Two things in the table are not to this work's credit. The old code already met the target on three survivors, once it had a machine to itself. And the port's fix alone
 gained nothing at 120,000, where the wait is a queue for cores: the same code gave 758 and 246 ms on two machines. Smaller proofs, a new allocator and
 [a cheaper swarm](benchmark-swarm.md#cheaper-results) came between 6617ac5 and e2e8ec7, and their shares were not separated.
 
