@@ -50,10 +50,13 @@ lanes' page ends over the 32 epochs, which changes what is signed. [Another way]
 | `wide-every-epoch`, 10,000 | 87 | Wait p99 1.3 s, 292 refused; head p99 196 ms | 82 ms at a load of 55 |
 | `wide-symbols`, 10,000, twice | 61, 60 | Wait p99 1.2 and 3.7 s; head p99 0.8 and 1.9 s | 125, 109 and 93 ms at loads of 49, 37 and 33 |
 
-`bench` gives a thread to each 1,000 subscribers, which is too few when each has 100 queries or reads 100 KB a second. In the first row
+`bench` gave a thread to each 1,000 subscribers, which is too few when each has 100 queries or reads 100 KB a second. In the first row
 the relay spent 1.6 cores and not 0.4, as late subscribers moved 774 times. The last row is not explained. Both runs fell behind in the same
 second, the twelfth, which looks like a cause of its own; but three more runs of the same binary and seed had no late result. The cores'
 idle time was recorded only for those three. A stall of that size was later [reproduced with a rival for the disk](slow-disks.md).
+
+At `119cb81` on a quiet machine, with more threads for small swarms and a new seed, every shape was held. `wide-symbols` at 10,000 had a wait p99 of 123 ms.
+I ran it once more to see where the time went, and it had 56, with heads on time and no slow disk. So that miss is not explained.
 
 ## Left as it is
 
