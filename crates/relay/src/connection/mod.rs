@@ -156,6 +156,11 @@ impl Connection {
         }
     }
 
+    /// The epoch of its last entry in the wheel, which is no later than its next result is sent.
+    pub fn next_visit(&self) -> Option<Epoch> {
+        self.entered
+    }
+
     pub fn is_seated(&self) -> bool {
         !self.queries.is_empty()
     }

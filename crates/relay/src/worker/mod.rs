@@ -51,6 +51,8 @@ pub(crate) struct Worker<'a> {
     times: VecDeque<time::Answers>,
     /// Connections that may have news to hear, each once.
     uninformed: Vec<u32>,
+    /// Connections that have yet to hear that the feed has stalled, and when each should. The soonest is last.
+    unwarned: Vec<(Instant, u32)>,
     /// Connections to try again after a file was missing.
     retries: Vec<u32>,
     upkeep: upkeep::Upkeep,
@@ -69,6 +71,7 @@ impl<'a> Worker<'a> {
             pieces: Default::default(),
             times: VecDeque::new(),
             uninformed: Vec::new(),
+            unwarned: Vec::new(),
             retries: Vec::new(),
             upkeep: upkeep::Upkeep::new(Duration::from_nanos(shared.config.feed.feed.epoch_ns), cx.now),
             cx,
@@ -112,9 +115,7 @@ impl<'a> Worker<'a> {
                 Mail::Knock(ticket, from) => self.knock(&ticket, from),
                 Mail::Stalled(stalled) => {
                     self.cx.stalled = stalled;
-                    if stalled {
-                        self.uninformed = self.slots();
-                    }
+                    self.unwarned = if stalled { self.plan_warnings() } else { Vec::new() };
                 }
                 Mail::Relays(list) => {
                     self.cx.relays = Some(list);
@@ -161,7 +162,10 @@ impl<'a> Worker<'a> {
         while self.cx.now < end {
             let arrived = self.arrivals.pop_front().map(|(socket, claim)| self.open(socket, claim)).is_some();
             let exchanged = self.ready.pop_front().map(|slot| self.exchange(slot)).is_some();
-            let informed = self.uninformed.pop().map(|slot| self.visit(slot, Connection::inform)).is_some();
+            let now = self.cx.now;
+            let warned = || self.unwarned.pop_if(|(at, _)| *at <= now).map(|(_, slot)| slot);
+            let informed = self.uninformed.pop().or_else(warned);
+            let informed = informed.map(|slot| self.visit(slot, Connection::inform)).is_some();
             let retried = self.retries.pop().map(|slot| self.visit(slot, Connection::retry)).is_some();
             let timed = self.answer_time();
             if !(self.send_piece() || arrived || exchanged || informed || retried || timed) {
@@ -176,7 +180,8 @@ impl<'a> Worker<'a> {
         let (now, pacer) = (Instant::now(), &self.cx.pacer);
         let live = (!self.cx.due.is_empty()).then(|| pacer.live_wait(now));
         let pieces = self.next_piece(now).map(|(_, wait)| wait);
-        live.into_iter().chain(pieces).fold(self.upkeep.wait(now), Duration::min)
+        let warning = self.unwarned.last().map(|(at, _)| at.saturating_duration_since(now));
+        live.into_iter().chain(pieces).chain(warning).fold(self.upkeep.wait(now), Duration::min)
     }
 
     fn open(&mut self, mut socket: TcpStream, claim: Claim) {
@@ -213,6 +218,19 @@ impl<'a> Worker<'a> {
         let Some(piece) = allowed.and_then(|(class, _)| self.pieces[class].pop_front()) else { return false };
         self.visit_key(piece.job.key, |connection, cx| connection.deliver(*piece, cx));
         true
+    }
+
+    /// Tells each connection of a stall as its own next result becomes as late as the feed is now. All at once they
+    /// would overflow the link's queue, and most stalls end before most connections are due.
+    fn plan_warnings(&self) -> Vec<(Instant, u32)> {
+        let (end, epoch_ns) = (self.cx.end(), self.cx.shared.config.feed.feed.epoch_ns);
+        let plan = |(slot, connection): (usize, &Connection)| {
+            let ahead = connection.next_visit().map_or(0, |epoch| epoch.0.saturating_sub(end.0));
+            (self.cx.now + Duration::from_nanos(ahead * epoch_ns), slot as u32)
+        };
+        let mut warnings: Vec<_> = self.connections.iter().map(plan).collect();
+        warnings.sort_unstable_by_key(|(at, _)| std::cmp::Reverse(*at));
+        warnings
     }
 
     fn slots(&self) -> Vec<u32> {

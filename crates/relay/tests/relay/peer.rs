@@ -23,6 +23,8 @@ pub struct Peer {
     /// By id.
     pub queries: Vec<(String, Subscription, Vec<Answer>)>,
     notes: VecDeque<Note>,
+    /// Whether it has been told of a stall since its last update.
+    pub stalled: bool,
 }
 
 /// Whatever is no head and no update.
@@ -46,7 +48,7 @@ impl Peer {
     pub fn silent(source: &Source, pipe: impl Pipe + 'static) -> Self {
         let keyring = Keyring::new(source.file.feed, 0);
         let (unread, queries, notes) = Default::default();
-        Self { pipe: Box::new(pipe), unread, keyring, head: None, queries, notes }
+        Self { pipe: Box::new(pipe), unread, keyring, head: None, queries, notes, stalled: false }
     }
 
     pub fn over(source: &Source, pipe: impl Pipe + 'static) -> Self {
@@ -178,6 +180,7 @@ impl Peer {
             Reply::Delegation(delegation) => self.keyring.admit(&delegation).unwrap(),
             Reply::Head(head) => self.head = Some(self.keyring.verify(&head).unwrap()),
             Reply::Update(update) => {
+                self.stalled = false;
                 let (_, subscription, answers) = &mut self.queries[update.id as usize];
                 answers.extend(subscription.apply(&self.head.unwrap(), &update).unwrap());
             }
@@ -186,7 +189,8 @@ impl Peer {
                 self.notes.push_back(Note::Refused(id, refusal, reason.into()))
             }
             Reply::Ticket(ticket) => self.notes.push_back(Note::Ticket(ticket)),
-            Reply::Stalled | Reply::Late(_) | Reply::Relays(_) => {}
+            Reply::Stalled => self.stalled = true,
+            Reply::Late(_) | Reply::Relays(_) => {}
         }
     }
 }

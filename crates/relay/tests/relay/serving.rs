@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read};
 use std::net::TcpListener;
+use std::time::{Duration, Instant};
 
 use tickproof_core::wire::{Refusal, Request};
 use tickproof_core::{Cursor, Digest, Epoch};
@@ -220,4 +221,21 @@ fn a_draining_relay_admits_nobody_and_serves_its_subscribers_until_they_leave() 
     Peer::connect(&source, &relay).expect_refusal(None, Refusal::Busy, "about to stop");
     hold(&mut source, &mut [peer], 5);
     wait_until("it was empty", || relay.subscribers() == 0);
+}
+
+#[test]
+fn a_stall_is_told_to_each_connection_once_its_own_result_is_late() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|_| {});
+    let mut peers =
+        [VWAP, "SELECT count FROM trades WINDOW 1s EVERY 3s"].map(|query| Peer::held(&source, &relay, query));
+    let began = Instant::now();
+    hold(&mut source, &mut peers, 1);
+    let [often, rare] = peers.map(|mut peer| {
+        while !peer.stalled {
+            peer.read_frame();
+        }
+        began.elapsed()
+    });
+    assert!(rare >= Duration::from_millis(2500), "{often:?} and {rare:?}");
 }
