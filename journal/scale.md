@@ -29,9 +29,9 @@ Each is right for one bad relay, and wrong when everything is late.
 | The same from a moving average of the lag (`18e900e`) | Failed that test too. Removed, so the second cause remains |
 | 7,000 subscribers on a machine | 400,000 on 60 machines were all held |
 
-Neither collapse was run again at its own density after these changes, so they are not shown to be cured.
+Neither collapse was run again at its own density with these changes alone. [Later](#the-limit-was-the-processor), one machine held twice that.
 
-## Why not 2 million
+## Why not 2 million, at first
 
 At 7,000 to 9,000 a machine, 2 million subscribers need about 250 relay machines and as many for the swarm. That many were not available. So the
 whole topology of 60 machines and 120 relays was run with as many subscribers as its links carry.
@@ -53,5 +53,55 @@ Three things changed together: the code (`8424243`, with the link gauge and a li
 run passed, and `ALIGNED` fell from 288 to 160 ms. I believe that the pace did most of that, since late results in a quiet second fell from hundreds to about none, but I
 did not separate the three. One run does not show that the runaway on a subscriber machine cannot recur.
 
-Still open: the default pace suits loopback and not these links, and a relay could set it from its own resends. A joiner that draws a silent relay waits over a second
-before it tries another. A few displaced subscribers waited 9 to 10 s, and I did not find why.
+The default pace suited loopback and not these links, so a relay now [finds its own](full-links.md). A joiner that drew a silent relay waited over a second, and a few displaced
+subscribers 9 to 10 s; [silent relays](silent-relays.md) has both causes.
+
+## The limit was the processor
+
+I had taken 45,000 packets a second for the limit of a tunnel. Bare sockets showed otherwise: 600-byte datagrams passed at 100,000 a second without loss on three machines, at a p99 of 2 to 4 ms, and
+losses began between 150,000 and 200,000 on the best and below 150,000 on the others. Unpaced bursts at a mean of 60,000 lost 14% and 30% in two of three tries, in pauses of 210 ms. What ran out was each machine's
+share of the processor, which also pays for the host's work on its packets, and shows as stolen time.
+
+| Commit | Relay machine | Subscribers | Outcome |
+|---|---|---|---|
+| de7dc0c | One of 2 cores and one of 4, together | 66,000 | **Failed** during the ramp. The small one ran out of processor at 12,000, its subscribers fled to the other, and both collapsed. 2,506 undelivered |
+| de7dc0c | 8 cores | 33,000 | All held, p99 123 ms |
+| de7dc0c | 2 cores, `--linger 100ms` | 11,000 | 9,318 held, p99 238 ms. Pauses of the network passed for a full link |
+| 42daa05 | Four machines, with a liar and all three faults, 80 s | 28,000 | All held. The displaced waited 1.0 to 1.1 s at p99 |
+| 42daa05 | 4 cores | 36,000 | All held, p99 154 ms |
+| 42daa05 | 2 cores | 16,500 | **Failed.** Out of processor at 11,000. 411 undelivered |
+| 42daa05 | 8 cores, with all subscribers on one machine of 3 | 24,000 | **Failed.** That machine ran out of processor at 17,000. 1.2 million undelivered |
+
+A relay that is short of processor collapses as one on a full link did. Late datagrams are asked for again, so nearly all updates move to TCP, which costs more. Probes then
+arrived at up to 11,000 a second, and filled its files with connections that it had no time to answer. Its load read 0.6 and it refused newcomers, but nothing
+sheds for the processor. This is not cured.
+
+## A million, twice
+
+237 more machines were not to be had, and 120 were. All runs here are of 644643d on 127 machines, for five minutes after five of history.
+
+**1,000,000 on 40 machines with three relays each: failed.** I sized it from the machine that had held 36,000. The median machine still had half its processor idle at 24,000, but a network
+depends on its slowest. At 22,000 subscribers that one ran out of processor, before the ramp was over. Its subscribers moved within 7 s, and by then
+every relay machine was late and each subscriber machine was opening 14,000 connections a second. Relays fell behind the feed, restarted from checkpoints 397 times, and 17 times could not open a
+history file for want of files. I stopped it three minutes later, so its results were not checked. The probes are the likely fuel: one that gets no answer does not count as futile, so
+only the growing gap between probes holds them back.
+
+**700,000 on 60 machines with two each: no promise broken.** [Performance](../docs/performance.md#with-faults) has its figures. It missed the p99 after the power loss by 42 ms, and 1,743 subscribers were refused for a time.
+Its worst moment was the leader's loss, which I had thought the mildest fault. Each relay told all its connections of the stall at once, by TCP and outside its pace. The median machine dropped
+11,000 packets in that second, then read its link as full and refused for several seconds. The longest waits, of up to 18 s, fit the backoff after such refusals, but I did not trace them.
+
+**1,000,000 on the same 60 with `--linger 100ms`: failed.** Lingering kept the packets at the level of the run before. I put the six machines with the most stolen time where they mattered least: three were to lie, and three to be cut off.
+The network came through the power loss and the cut, though some subscriber machines fell into a runaway at the first and took three minutes to clear. Then the leader was lost, the median relay machine dropped 22,000 packets, and all collapsed
+for good. Of 1,247 million results checked none was wrong, repeated or falsely fresh, but 24 million were undelivered at the end. One subscriber machine's report could not be fetched.
+
+## Telling of a stall
+
+Most stalls end before most connections are due. So each can be told only once its own result is late, which spreads the notices as updates are spread. That was built and tried once, and is not in the relay yet.
+
+| The leader loses power, at 14,300 subscribers a machine | Dropped by the median machine in that second | Longest wait: p50, p99, max | Refusals |
+|---|---|---|---|
+| All are told at once (the run of 700,000) | 11,134 | 337, 1,406, 17,920 ms | 25,755 in the whole run |
+| Each in its turn | 0 | 146, 448, 1,206 | 180 |
+
+The second run had 700,000 subscribers on 49 machines for 40 s, after 90 s of history. It had no other fault, so probes met no dead relays, which also helped its waits. 699,998 were held, and all 193 million
+results were right. The whole scenario was not run again with this change, at 700,000 or at a million.
