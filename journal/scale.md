@@ -84,7 +84,8 @@ sheds for the processor. This is not cured.
 depends on its slowest. At 22,000 subscribers that one ran out of processor, before the ramp was over. Its subscribers moved within 7 s, and by then
 every relay machine was late and each subscriber machine was opening 14,000 connections a second. Relays fell behind the feed, restarted from checkpoints 397 times, and 17 times could not open a
 history file for want of files. I stopped it three minutes later, so its results were not checked. The probes are the likely fuel: one that gets no answer does not count as futile, so
-only the growing gap between probes holds them back.
+only the growing gap between probes holds them back. In the simulation, with every relay's writes three times as dear, 8,000 subscribers opened 102,000 to 112,000 connections in 20 s and
+none moved. This is still open.
 
 **700,000 on 60 machines with two each: no promise broken.** [Performance](../docs/performance.md#with-faults) has its figures. It missed the p99 after the power loss by 42 ms, and 1,743 subscribers were refused for a time.
 Its worst moment was the leader's loss, which I had thought the mildest fault. Each relay told all its connections of the stall at once, by TCP and outside its pace. The median machine dropped
@@ -96,12 +97,12 @@ for good. Of 1,247 million results checked none was wrong, repeated or falsely f
 
 ## Telling of a stall
 
-Most stalls end before most connections are due. So each can be told only once its own result is late, which spreads the notices as updates are spread. That was built and tried once, and is not in the relay yet.
+Most stalls end before most connections are due. So each can be told only once its own result is late, which spreads the notices as updates are spread. That is 8ce0e27.
 
 | The leader loses power, at 14,300 subscribers a machine | Dropped by the median machine in that second | Longest wait: p50, p99, max | Refusals |
 |---|---|---|---|
 | All are told at once (the run of 700,000) | 11,134 | 337, 1,406, 17,920 ms | 25,755 in the whole run |
-| Each in its turn | 0 | 146, 448, 1,206 | 180 |
+| Each in its turn (8ce0e27) | 0 | 146, 448, 1,206 | 180 |
 
 The second run had 700,000 subscribers on 49 machines for 40 s, after 90 s of history. It had no other fault, so probes met no dead relays, which also helped its waits. 699,998 were held, and all 193 million
 results were right. The whole scenario was not run again with this change, at 700,000 or at a million.
