@@ -51,3 +51,9 @@ piece. The test of the limit on memory therefore needs an epoch far larger than 
 Seven of ten relays were killed at the peak of the burst, which put 39,900 subscribers onto three survivors, 19,000 on each (15a72ca, one run, on a host that withheld 129 s of processor time). Nothing was wrong or
 skipped, and the survivors' own stayed at a p99 of 128 ms. The longest wait of the displaced had a p50 of 158 ms, a p99 of 781 ms and a maximum of 5.7 s, which misses the 500 ms and 2 s aimed at. 119 subscribers
 were refused, as 19,000 is past the 18,460 seats that joins may take.
+
+## A thread as the limit
+
+At `8ce0e27`, 18,000 subscribers of `wide-every-epoch.toml` were offered to one relay with `--threads 1`, which would need over a core. It held 10,484 at a wait p99 of
+82 ms on 0.75 core and refused the rest, in one run. So admission by load works while the thread has a core to itself. What [fails](scale.md#a-million-twice) is a relay that
+is starved of one.
