@@ -11,7 +11,8 @@ from audit.record import questions
 from audit.record.recorder import Plan, Recorder
 from audit.record.watcher import Watcher
 
-CROWD = 24
+CROWD_PER_SUBSCRIBER = 4
+"""A relay slows down for two dozen on a narrow link, and refuses only with about a hundred."""
 
 
 class Scenes:
@@ -79,12 +80,13 @@ class Scenes:
         It has hit only if the relay says that its link is full.
         """
         node, name = blow.node, f"cut{blow.node.host.group}"
-        rate = blow.rng.choice([CROWD * 2, CROWD * 4])
+        size = CROWD_PER_SUBSCRIBER * self._plan.subscribers
+        rate = size * blow.rng.choice([3, 7])
 
         def join() -> Watcher:
             return self._recorder.guest([questions.BAIT], [node.feed_address])
 
-        crowd = [join() for _ in range(CROWD)]
+        crowd = [join() for _ in range(size)]
         time.sleep(1.5)
         sandbox.narrow(name, node.host, rate)
         for _ in range(10):
