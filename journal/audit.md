@@ -52,10 +52,14 @@ Two new faults missed at first. A link narrowed to 168 packets a second dropped 
 subscribers were spread over four threads, and each measures alone. With one thread the same load drew `congested` refusals within a second, so
 the fault now counts only when it does. Spoiling the datagrams of whoever happened to be on a relay hit 0 to 8 of them, so that fault brings its own subscribers too.
 
+The narrow link then went blunt as relays grew slower to refuse: it hit 10 times of 11 in seed 22, 2 of 11 in seed 28 and 0 of 13 in seed 30, each time dropping
+packets. `delay_seconds` showed why. With 24 subscribers the relay did slow down, by 20 to 90 ms, short of the 110 ms at which it refuses; with 100 it reached 230 to 300 ms.
+The crowd is now 96, and seed 32 hit 3 times of 3, with 565 such refusals.
+
 ## Runs
 
 Every run is listed. On one machine, its 32 cores were shared with builds and benchmarks. Faults are those that hit a
-node; clients were also killed or paused about every 4 s.
+node; clients were also killed or paused about every 4 s, and since seed 21 about three times a second.
 
 | Commit | Seed | Seconds | Trades/s | Faults | Results | Outcome |
 |---|---|---|---|---|---|---|
@@ -82,10 +86,17 @@ node; clients were also killed or paused about every 4 s.
 | 2411835 | 26 | 610 | 400,000 | 622 | 366,827 | Passed |
 | b11c713 | 27 | 300 | 400,000 | 310 | 175,879 | Passed |
 | 119cb81 | 28 | 620 | 400,000 | 636 | 410,875 | Passed |
+| 119cb81, nine machines | 29 | 240 | 400,000 | 33 | 103,450 | Passed |
+| 8ce0e27 | 30 | 610 | 400,000 | 607 | 353,450 | Passed |
+| 8ce0e27, nine machines | 31 | 240 | 400,000 | 39 | 134,028 | Passed |
+| 8ce0e27, a larger crowd on the narrow link | 32 | 170 | 50,000 | 177 | 135,528 | Passed |
+| 8ce0e27, on 2 cores | 1 | 30 | 5,000 | 30 | 10,334 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
-outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and eight times of all members
-together), partitions one way and both, pauses, and a member's wiped disk.
+outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
+together), partitions one way and both, pauses, and a member's wiped disk. In seeds 29 and 31 each honest relay's machine also ran
+`watch --cursor` into a file, outside the audit. Through 21 real power losses, those files skipped, repeated and tore no result. The namespaces
+of seed 23 had kills and partitions, and no power loss.
 
 In seed 3, one of 501 subscribers died of SIGHUP 15 s in, and so owed its later results and its stale marks. It was paused at the
 moment when the shell that had started the audit in the background exited. Two `sleep` processes, one of them stopped, showed
