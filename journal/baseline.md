@@ -12,8 +12,8 @@ measured in their own files.
 
 ## Against 644f7a7
 
-The two were run alternately on an idle 32-core EPYC, with 18,000 subscribers by datagram and the shortened workload of
-[performance.md](../docs/performance.md#relay-cost): 2 minutes of history and 16 s, the burst at 8 s, and no warm-up run.
+The two were run alternately on an idle 32-core EPYC, with 18,000 subscribers by datagram and a shortened
+workload: 2 minutes of history and 16 s, the burst at 8 s, and no warm-up run.
 
 **The baseline was patched first.** ff48484 changes only the benchmark's swarm, and by itself cuts measured relay CPU by about a quarter.
 The bare tag would have credited that to the relay. So the baseline here is `git checkout baseline && git cherry-pick ff48484`, on a
@@ -58,10 +58,49 @@ Cells give cores, and the wait p99 in milliseconds.
 - The goal of half Valkey's slope needs 0.34 core for the added 16,000. The kernel's part alone is 0.35, so it takes fewer or cheaper packets.
   [relay-io.md](relay-io.md) has the profile and what was tried.
 
-## The whole workload, at the end
+## The whole workload at 8424243
 
 One unshortened run of `8424243` at 18,000 subscribers gave the relay the same 0.58 core, but the floor 0.37 and Valkey 0.62. So the ratios were 1.56 and 0.94, against
 1.23 and 0.78 in the shortened runs. It was another machine, where a write cost 7.4 µs and not 9.3, and the relay had five minutes of history to prove first windows from. With a run at 2,000, the slope was 1.43 times the floor's, which misses 1.2. I did not
-separate the two causes. The README quotes this less flattering run.
+separate the two causes.
 
 The baseline's own command, at 5,000 subscribers by TCP, held all at a wait p99 of 26 ms and 0.233 core. That was on an idle machine, so it does not compare with the baseline's first run.
+
+## Against 119cb81
+
+The patched baseline and 119cb81 were run alternately on an idle 32-core EPYC, on the whole standard workload with 18,000 subscribers by datagram and no warm-up
+run. These are all the runs, in order. Each held everyone, checked all of its 3.43 million results and broke no promise.
+
+| Run | Relay cores | Kernel's part | MiB | Bytes a second for each | Wait p50, p99, max | Worst class p99 | First result p99 | Exchange cores |
+|---|---|---|---|---|---|---|---|---|
+| Baseline | 0.664 | 0.435 | 635 | 3,341 | 30, 63, 112 | 65 | 144 | 1.25 |
+| 119cb81 | 0.533 | 0.371 | 780 | 2,940 | 26, 46, 60 | 51 | 127 | 1.03 |
+| Baseline | 0.653 | 0.428 | 637 | 3,343 | 29, 54, 79 | 56 | 143 | 1.18 |
+| 119cb81 | 0.564 | 0.397 | 782 | 2,940 | 27, 47, 59 | 50 | 133 | 1.08 |
+| Baseline | 0.701 | 0.456 | 633 | 3,338 | 31, 58, 96 | 59 | 145 | 1.28 |
+| 119cb81 | 0.545 | 0.384 | 769 | 2,940 | 27, 47, 80 | 51 | 130 | 1.05 |
+
+The relay takes 18% less CPU and sends 12% fewer bytes, for 23% more memory. Each side ran its own harness, and the newer swarm is cheaper, which may spare the relay some
+contention. That was not measured apart. The gain also leans on loopback's long datagrams: against `dfd18f8`, three alternating runs of `b1ae413` gave 17% less by default, 11% less at an
+MTU of 1,500, and 5% less by TCP alone.
+
+| Round | Subscribers | Relay | Floor | Valkey | NATS | Slope against the floor |
+|---|---|---|---|---|---|---|
+| 1 | 18,000 | 0.533 | 0.464 | 0.789 | 1.413 | 1.02 |
+| | 2,000 | 0.115 | 0.056 | 0.084 | 0.158 | |
+| 2 | 18,000 | 0.564 | 0.423 | 0.774 | 1.543 | **1.23** |
+| | 2,000 | 0.109 | 0.053 | 0.085 | 0.153 | |
+| 3 | 18,000 | 0.545 | 0.470 | 0.755 | 1.529 | 1.06 |
+| | 2,000 | 0.109 | 0.059 | 0.095 | 0.169 | |
+
+In the round that missed, the relay's dearest run met the floor's cheapest. They run a minute apart, and the floor alone moves by a tenth. The earlier slope of 1.43 was from
+another machine, where the floor was cheaper, so the step from it to 1.06 overstates the gain.
+
+**Where the time goes.** A profile at `ee30cbd`, in thousandths of a core out of 486:
+
+| Datagrams | Proving and the loop | Following the feed | TCP writes | First windows | The rest |
+|---|---|---|---|---|---|
+| 285 | 112 | 47 | 13 | 9 | 20 |
+
+Datagrams alone are over half, and on loopback about half of that is the receiver's side of the kernel. Half of Valkey's slope is 0.34 core, and the relay's kernel time alone grows by as much. So
+the goals need [fewer packets](linger.md), and not the faster code that [was tried](relay-io.md).
