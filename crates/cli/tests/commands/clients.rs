@@ -79,7 +79,7 @@ fn files_that_hold_something_else_are_refused_and_kept() {
         || ["place", "proofs", "feed.toml"].map(|name| fs::read(network.dir().join(name)).unwrap());
     let before = contents();
     watch(&network, &["--cursor", "place", "SELECT vwap FROM trades WINDOW 1s"]).refuses("other queries");
-    watch(&network, &["--cursor", "feed.toml", COUNT]).refuses("it is no cursor");
+    watch(&network, &["--cursor", "feed.toml", COUNT]).refuses("it is no cursor file");
     watch(&network, &["--cursor", "absent/place", COUNT]).refuses("--cursor absent/place");
     watch(&network, &["--record", "proofs", COUNT]).refuses("exists");
     watch(&network, &["--cursor", "place", "--record", "feed.toml", COUNT]).refuses("exists");
