@@ -12,7 +12,7 @@ from pathlib import Path
 from audit.check.history import History
 from audit.check.judge import judge
 from audit.faults import sandbox
-from audit.faults.cluster import local_cluster
+from audit.faults.cluster import CERTIFICATE, local_cluster
 from audit.faults.schedule import Schedule
 from audit.folder import MILLISECOND
 from audit.processes import AuditError, Children
@@ -50,6 +50,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--subscribers", type=_positive, default=24, help="how many stay for the whole run")
     add("--exchange", type=int, choices=[3, 5], default=3, help="run: the exchange's nodes")
     add("--plain", action="store_true", help="without partitions, full disks and wrong clocks")
+    add("--python", type=Path, help="also subscribe with this Python, which has the package")
+    add("--js", type=Path, help="also subscribe with the JavaScript package built in this folder")
+    add("--tls-ca", type=Path, help="record: also subscribe over TLS, and trust this file")
     add("--cluster", type=Path, help="record: where feed.toml, publisher.toml, operator.toml are")
     add("--liar", action="append", default=[], help="record: a relay that lies; repeatable")
     add("--clock-error-ms", type=int, default=0, help="record: this clock's most error")
@@ -68,6 +71,9 @@ def _plan(args: argparse.Namespace, folder: Path, cluster: Path, liars: list[str
         liars,
         args.clock_error_ms * MILLISECOND,
         false_clocks=not args.plain,
+        tls_ca=args.tls_ca if args.command == "record" else folder / CERTIFICATE,
+        python=args.python,
+        js=args.js,
     )
 
 

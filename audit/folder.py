@@ -18,7 +18,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any, Self
 
-VERSION = 2
+VERSION = 3
 SECOND = 10**9
 MILLISECOND = 10**6
 CENSUS = "census"

@@ -63,7 +63,11 @@ def check_signed_first(history: History, verdict: Verdict) -> None:
     # Whoever acknowledged has signed, so if all members answer, one of them has that epoch. A
     # member that has just restarted may not have signed it again, so the probe before counts too.
     newest = list(accumulate((epoch for _, epoch in acks), max))
+    # Until `replace` ends, `status` may not ask the new member, which may lead.
+    changes = [fault for fault in history.events["fault"] if fault["what"] == "replace member"]
     for before, probe in pairwise(history.events["probe"]):
+        if any(one["started"] < probe["at"] and probe["started"] < one["at"] for one in changes):
+            continue
         epochs = [
             node["epoch"] for node in probe["nodes"] + before["nodes"] if node["role"] == "exchange"
         ]

@@ -1,8 +1,9 @@
-"""What lasts beyond a subscription: recordings, retired keys and the nodes' stored history."""
+"""What lasts beyond a subscription: recordings, withdrawn credentials and stored history."""
 
 import json
 from itertools import zip_longest
 
+from audit import wire
 from audit.check.history import History, Subscriber
 from audit.check.verdict import Promise, Verdict
 from audit.folder import Json
@@ -34,6 +35,17 @@ def check_retired(subscriber: Subscriber, history: History, verdict: Verdict) ->
     for event, _, _ in subscriber.runs[0].lines:
         if event["event"] == "result" and event["relay"] in barred:
             verdict.broken(Promise.RETIRED, f"{subscriber.name} accepted {event}")
+
+
+def check_shut_out(history: History, verdict: Verdict) -> None:
+    for event in history.events["revoked"]:
+        if event["exit_code"] == 0:
+            verdict.broken(Promise.SHUT_OUT, f"{event['name']} had a row acknowledged")
+    replaced = {e["member"]: history.settings.epoch_at(e["at"]) for e in history.events["replaced"]}
+    for event in history.events["head"]:
+        epoch = wire.varint(bytes.fromhex(event["head"]))[0]
+        if epoch > replaced.get(event["member"], epoch):
+            verdict.broken(Promise.SHUT_OUT, f"{event['member']} went on to sign epoch {epoch}")
 
 
 def check_stored(history: History, verdict: Verdict) -> None:

@@ -42,6 +42,7 @@ class Subscriber:
     queries: list[Query]
     first_epoch: int | None
     place: Place
+    client: str
     runs: list[Run]
     pauses: list[tuple[int, int]]
 
@@ -91,6 +92,7 @@ class History:
             [Query.from_json(fields) for fields in start["queries"]],
             start["first_epoch"],
             Place(start["place"]),
+            start["client"],
             [self._run(stop, following) for stop, following in zip_longest(stops, stops[1:])],
             [(a["at"], b["at"]) for a, b in zip(events("pause"), events("wake"), strict=True)],
         )

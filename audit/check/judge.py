@@ -4,7 +4,7 @@ import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
 
-from audit.check import acknowledged, evidence, exact, freshness, heads, order
+from audit.check import acknowledged, evidence, exact, freshness, heads, leaving, order
 from audit.check.history import History
 from audit.check.tape import Tape
 from audit.check.verdict import Promise, Verdict
@@ -12,6 +12,14 @@ from audit.folder import CENSUS
 
 MAX_WORKERS = 5
 """Each ends up with its own copy of much of the tape."""
+OCCASIONS = {
+    Promise.RETIRED: ["barred"],
+    Promise.SHUT_OUT: ["replaced", "revoked"],
+    Promise.LEAVES: ["departure"],
+    Promise.RECORDED: ["verify"],
+    Promise.MENDED: ["stored"],
+}
+"""The events without which a promise was not put to the test."""
 _inherited: tuple[History, Tape]
 
 
@@ -23,6 +31,8 @@ def judge(history: History) -> Verdict:
     acknowledged.check_signed_first(history, verdict)
     heads.check(history, verdict)
     evidence.check_stored(history, verdict)
+    evidence.check_shut_out(history, verdict)
+    leaving.check(history, verdict)
     _check_subscribers(history, tape, verdict)
     for event in history.events["stuck"]:
         epoch = history.settings.epoch_at(event["at"])
@@ -31,8 +41,11 @@ def judge(history: History) -> Verdict:
         if fault["what"] == "terminate" and fault["exit_code"] is None:
             verdict.broken(Promise.PROGRESS, f"{fault['name']} did not stop on SIGTERM")
     _check_tested(history, verdict)
-    occasions = {Promise.RETIRED: "barred", Promise.RECORDED: "verify", Promise.MENDED: "stored"}
-    verdict.unchecked = {promise for promise, kind in occasions.items() if not history.events[kind]}
+    verdict.unchecked = {
+        promise
+        for promise, kinds in OCCASIONS.items()
+        if not any(history.events[kind] for kind in kinds)
+    }
     return verdict
 
 
@@ -66,6 +79,8 @@ def _check_subscriber(name: str) -> tuple[Verdict, exact.Opinions]:
     if not subscriber.place.piped:  # its reader's delay would count against it
         freshness.check_fresh(subscriber, history.settings, verdict)
         freshness.check_stale(subscriber, history.settings, verdict)
+    results = (one for query in range(len(subscriber.queries)) for one in subscriber.results(query))
+    verdict.counts[f"results through: {subscriber.client}"] = sum(1 for _ in results)
     return verdict, exact.check(subscriber, tape, history.settings, verdict)
 
 
@@ -94,6 +109,8 @@ def _check_tested(history: History, verdict: Verdict) -> None:
         "no heads were compared": verdict.counts[heads.COMPARED],
         "no result was checked": verdict.counts[exact.IN_FULL],
     }
+    for client in {event["client"] for event in history.events["subscriber"]}:
+        needs[f"no result came through {client}"] = verdict.counts[f"results through: {client}"]
     for complaint, count in needs.items():
         if not count:
             verdict.broken(Promise.TESTED, complaint)

@@ -18,6 +18,8 @@ class Promise(Enum):
     STALE = "staleness is marked in time"
     HONEST = "no honest relay is rejected"
     RETIRED = "a retired key proves nothing"
+    SHUT_OUT = "a replaced member or a revoked publisher is shut out"
+    LEAVES = "subscribers leave a useless relay, and a draining one waits"
     RECORDED = "a recording proves what was printed"
     MENDED = "damaged history is mended"
     PROGRESS = "a healed cluster catches up"

@@ -2,13 +2,16 @@
 
 import json
 import os
+import random
 import shutil
 import signal
+import socket
+import subprocess
 import threading
 import time
 import tomllib
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from audit import processes
@@ -29,12 +32,23 @@ LIAR = RELAYS - 1
 RETENTION_S = 120
 """Room for the longest window of single trades, a start in the past and an outage."""
 START_TIMEOUT_S = 120
+CERTIFICATE = "relays.pem"
+"""It lies beside the cluster's folder."""
 
 
 class Node:
     def __init__(self, entry: Json, feed_address: str, group: int, children: Children) -> None:
-        self.name: str = entry["name"]
         self.role: str = entry["role"]
+        self.can_fill = False
+        self.busy = threading.Lock()
+        """Held while a fault has this node."""
+        self._sandboxed = False
+        self._env = dict(os.environ)
+        self._children = children
+        self._become(entry, feed_address, group)
+
+    def _become(self, entry: Json, feed_address: str, group: int) -> None:
+        self.name: str = entry["name"]
         self.feed_address = feed_address
         addresses = {entry["address"], feed_address}
         self.host = sandbox.Host(group, tuple(int(a.rpartition(":")[2]) for a in addresses))
@@ -44,18 +58,22 @@ class Node:
         self.backup = self.disk / "backup"
         self.clock = self.home / "clock"
         self.argv: list[str] = entry["argv"] + FLAGS.get(self.name, [])
-        self.can_fill = False
-        self.busy = threading.Lock()
-        """Held while a fault has this node."""
-        self._sandboxed = False
-        self._env = dict(os.environ)
-        self._children = children
+
+    def succeed(self, home: str, address: str, feed_address: str) -> None:
+        """Starts a prepared member, and stands for it from now on. The old one runs on."""
+        data = Path(home, "data")
+        data.mkdir()
+        argv = [*self.argv[:-1], f"{home}/node.toml"]
+        entry = {"name": data.parent.name, "address": address, "data_dir": data, "argv": argv}
+        self._become(entry, feed_address, self.host.group)
+        self.move_in(self._sandboxed, self.can_fill, self._cleanup)
+        self.start()
 
     def move_in(self, sandboxed: bool, in_memory: bool, cleanup: ExitStack) -> None:
         """Puts its data on a disk of its own, and gives it a clock of its own."""
         self.disk.mkdir()
         cleanup.callback(shutil.rmtree, self.disk, ignore_errors=True)
-        self._sandboxed = sandboxed
+        self._sandboxed, self._cleanup = sandboxed, cleanup
         self.can_fill = sandboxed and in_memory
         if self.can_fill:
             sandbox.mount_disk(self.disk)
@@ -64,7 +82,7 @@ class Node:
         (self.home / "data").symlink_to(self.data)
         if sandboxed and self.role == "exchange":
             processes.replace_text(self.clock, "+0")
-            self._env |= processes.false_clock(self.clock)
+            self._env = self._env | processes.false_clock(self.clock)
 
     def start(self) -> None:
         group = self.host.group if self._sandboxed else None
@@ -83,7 +101,7 @@ def local_cluster(
     _create(program, folder, members, children)
     upstreams = tomllib.loads((folder / "feed.toml").read_text())["upstreams"]
     nodes: list[Node] = []
-    with ExitStack() as cleanup:
+    with ExitStack() as cleanup, ExitStack() as running:
         for number, entry in enumerate(json.loads((folder / "nodes.json").read_text())):
             address = upstreams[number] if entry["role"] == "exchange" else entry["address"]
             nodes.append(Node(entry, address, sandbox.GROUPS[number], children))
@@ -91,15 +109,38 @@ def local_cluster(
         processes.replace_text(nodes[-1].home / "orders", "honest")
         for node in nodes:
             node.start()
-            cleanup.callback(node.kill)
+            running.callback(node.kill)
         yield nodes
+
+
+def free_addresses(nodes: list[Node], count: int) -> list[str]:
+    """Their ports are no node's, even a dead one's, and below those of outgoing connections."""
+    taken = {port for node in nodes for port in node.host.ports}
+    addresses: list[str] = []
+    while len(addresses) < count:
+        if (port := random.randrange(10_000, 30_000)) not in taken:
+            taken.add(port)
+            with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+                addresses.append(f"127.0.0.1:{port}")
+    return addresses
+
+
+def _certify(certificate: Path) -> list[str]:
+    """The flags with which a relay serves TLS."""
+    key = certificate.with_suffix(".key")
+    words = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=audit"
+    words += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE"
+    argv = [*words.split(), "-keyout", str(key), "-out", str(certificate)]
+    subprocess.run(argv, capture_output=True, check=True)
+    return ["--tls-cert", str(certificate), "--tls-key", str(key)]
 
 
 def _create(program: Path, folder: Path, members: int, children: Children) -> None:
     log = folder.with_name("up.log")
     argv = [str(program), "up", "--dir", str(folder), "--exchange", str(members)]
     argv += ["--relays", str(RELAYS), "--lie", f"{LIAR}=any", "--retention-s", str(RETENTION_S)]
-    up = children.start([*argv, "--", "--keep-trades", f"{RETENTION_S}s"], log)
+    argv += ["--", "--keep-trades", f"{RETENTION_S}s", *_certify(folder.with_name(CERTIFICATE))]
+    up = children.start(argv, log)
     deadline = time.monotonic() + START_TIMEOUT_S
     while "\nready" not in log.read_text():
         if up.poll() is not None or time.monotonic() > deadline:

@@ -21,6 +21,8 @@ class Blow:
     """The exchange's other nodes."""
     rng: random.Random
     lasts_s: float
+    spared: list[Node]
+    """Others that no fault may hit meanwhile."""
 
 
 def _while_down(blow: Blow, change: Callable[[], object]) -> None:

@@ -1,9 +1,10 @@
 """Faults of a relay that bring their own subscribers."""
 
-import subprocess
+import signal
 import time
 
 from audit.faults import disks, sandbox
+from audit.faults.changes import Changes
 from audit.faults.cluster import Node
 from audit.faults.kinds import Blow
 from audit.folder import Json
@@ -16,17 +17,11 @@ CROWD_PER_SUBSCRIBER = 4
 
 
 class Scenes:
-    def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder) -> None:
+    def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder, changes: Changes) -> None:
         self._plan = plan
         self._nodes = nodes
         self._recorder = recorder
-
-    def rotate(self, *flags: str) -> bool:
-        """Changes the signing key. It may fail for want of a leader."""
-        plan = self._plan
-        argv = [str(plan.program), "keys", "rotate", "--operator", f"{plan.cluster}/operator.toml"]
-        self._recorder.log.add("rotation")
-        return subprocess.run([*argv, *flags], capture_output=True, check=False).returncode == 0
+        self._changes = changes
 
     def behind_a_key(self, blow: Blow) -> Json:
         """Retires the only key that a relay knows, and asks it for results that it could prove."""
@@ -38,7 +33,7 @@ class Scenes:
             disks.restore(node.data, node.backup)
             node.start()
         refusals = 0
-        if self.rotate("--retire"):
+        if self._changes.rotate("--retire"):
             first = max(0, recorder.settings.epoch_at(time.time_ns()) - 100)
             guest = recorder.guest([questions.BAIT], [node.feed_address], first)
             recorder.log.add("barred", name=guest.name, relay=node.feed_address)
@@ -96,6 +91,36 @@ class Scenes:
         time.sleep(2)  # for what was held back
         refusals = _dismiss(crowd, "congested")
         return {"hit": refusals > 0, "rate": rate, "packets": dropped, "refusals": refusals}
+
+    def starve(self, blow: Blow) -> Json:
+        """Lets a relay run a small share of the time, under a crowd that keeps growing.
+
+        Half of the crowd cannot leave. It has hit if that half got late results, the other
+        moved, or the relay refused as busy.
+        """
+        node, rng, recorder = blow.node, blow.rng, self._recorder
+        others = [n.feed_address for n in self._nodes if n.role == "relay" and n is not node]
+        share, period_s = rng.choice([0.01, 0.03, 0.1]), rng.choice([0.3, 1, 2.5])
+
+        def join(number: int) -> Watcher:
+            queries = [questions.BAIT, *[rng.choice(questions.MARKET_QUERIES)] * (number % 4 == 0)]
+            return recorder.guest(queries, [node.feed_address, *others * (number % 2)])
+
+        crowd = [join(number) for number in range(2 * self._plan.subscribers)]
+        time.sleep(1.5)
+        deadline = time.monotonic() + 6 + blow.lasts_s
+        while time.monotonic() < deadline:
+            node.process.send_signal(signal.SIGSTOP)
+            crowd.append(join(len(crowd)))
+            time.sleep(period_s * (1 - share))
+            node.process.send_signal(signal.SIGCONT)
+            time.sleep(period_s * share)
+        moved = sum(any(map(guest.has_used, others)) for guest in crowd[1::2])
+        recorder.wait_until_fresh(crowd)
+        refusals = _dismiss(crowd, "busy")
+        late = sum(event.get("fresh") is False for one in crowd[::2] for event in one.events())
+        outcome = {"late": late, "moved": moved, "refusals": refusals}
+        return {"hit": any(outcome.values()), "share": share, "period_s": period_s} | outcome
 
 
 def _dismiss(guests: list[Watcher], refusal: str) -> int:

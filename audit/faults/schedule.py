@@ -12,7 +12,9 @@ from typing import TypeVar
 
 from audit import processes
 from audit.faults import kinds
+from audit.faults.changes import Changes
 from audit.faults.cluster import ONE_THREAD, SMALL_RELAY, Node
+from audit.faults.departures import Departures
 from audit.faults.kinds import Blow, Kind
 from audit.faults.scenes import Scenes
 from audit.faults.scrub import scrub
@@ -34,7 +36,9 @@ class Schedule:
         self._members = [node for node in nodes if node.role == "exchange"]
         *self._relays, self._liar = [node for node in nodes if node.role == "relay"]
         self._nodes = nodes
-        self._scenes = Scenes(plan, nodes, recorder)
+        self._changes = Changes(plan, nodes, recorder)
+        self._scenes = Scenes(plan, nodes, recorder, self._changes)
+        self._departures = Departures(nodes, recorder, self._changes)
         self._recorder = recorder
         self._sandboxed = sandboxed
 
@@ -45,6 +49,10 @@ class Schedule:
         )
         severe = mild + kinds.LOSING_DATA + [kinds.full_disk] * self._sandboxed
         special = [kinds.step_clock, kinds.forget_a_commit] * self._sandboxed
+        special += [self._changes.replace_member, self._changes.revoke_publisher]
+        go = self._departures
+        departures: list[Kind] = [go.unlist, go.drain, go.fall_silent]
+        departures += [go.fall_behind] * self._sandboxed
         of_relays = [*severe, kinds.rot]
         scenes: list[Kind] = [self._scenes.behind_a_key, self._scenes.spoil_datagrams]
         roomy = [node for node in self._relays if node.name != SMALL_RELAY]
@@ -59,6 +67,8 @@ class Schedule:
             lambda: self._lane("exchange again", self._members, mild, (8, 25)),
             lambda: self._lane("relays", self._relays, of_relays, (0.5, 3)),
             lambda: self._lane("relays again", self._relays, of_relays, (0.5, 3)),
+            lambda: self._lane("departures", roomy, departures, (5, 25), spare=1),
+            lambda: self._lane("starved", roomy, [self._scenes.starve], (10, 60)),
             self._blackouts,
             self._lies,
             self._rotations,
@@ -77,7 +87,12 @@ class Schedule:
         return random.Random(f"{self._recorder.settings.seed} {lane}")
 
     def _lane(
-        self, name: str, nodes: list[Node], choices: list[Kind], gap_s: tuple[float, float]
+        self,
+        name: str,
+        nodes: list[Node],
+        choices: list[Kind],
+        gap_s: tuple[float, float],
+        spare: int = 0,
     ) -> None:
         recorder, rng = self._recorder, self._rng(name)
         for kind in _deal(rng, choices):
@@ -86,6 +101,8 @@ class Schedule:
             own_rng = random.Random(rng.random())  # keeps later draws independent of the outcome
             leader = recorder.prober.leader()
             able = [node for node in nodes if node.can_fill or kind is not kinds.full_disk]
+            if replaces := kind == self._changes.replace_member:
+                able = able[1:]  # `publisher.toml` is not rewritten, and must name some member
             own_rng.shuffle(able)
             if own_rng.random() < 0.4:
                 able.sort(key=lambda node: node.name != leader)
@@ -93,14 +110,17 @@ class Schedule:
             role = "leader" if node.name == leader else node.role.replace("exchange", "follower")
             peers = [member for member in self._members if member is not node]
             forgets = kind is kinds.forget_a_commit
-            with self._holding(self._members if forgets else [node]):
+            spared = peers if forgets else [other for other in able if other is not node][:spare]
+            with self._holding([node, *spared]):
                 started = time.time_ns()
-                outcome = kind(Blow(node, peers, own_rng, own_rng.uniform(0.1, 3.5)))
+                outcome = kind(Blow(node, peers, own_rng, own_rng.uniform(0.1, 3.5), spared))
             what = kind.__name__.replace("_", " ")
             recorder.log.add(
                 "fault", what=what, role=role, name=node.name, started=started, **outcome
             )
-            lost_data = forgets or (node.role == "exchange" and kind in kinds.LOSING_DATA)
+            lost_data = (
+                forgets or replaces or (node.role == "exchange" and kind in kinds.LOSING_DATA)
+            )
             if lost_data and not self._recovers(node):
                 return
 
@@ -108,7 +128,7 @@ class Schedule:
     def _holding(self, nodes: list[Node]) -> Iterator[None]:
         """Keeps other lanes off these nodes. Every lane takes them in the same order."""
         with ExitStack() as held:
-            for node in nodes:
+            for node in sorted(nodes, key=self._nodes.index):
                 held.enter_context(node.busy)
                 self._note_crash(node)
             yield
@@ -159,7 +179,7 @@ class Schedule:
     def _rotations(self) -> None:
         rng = self._rng("rotations")
         while not self._recorder.over.wait(rng.uniform(15, 90)):
-            self._scenes.rotate()
+            self._changes.rotate()
 
     def _told(self) -> int:
         path = self._liar.home / "orders.told"

@@ -3,11 +3,14 @@
 import signal
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from audit import processes
 from audit.folder import EventLog
 from audit.processes import Children
 from audit.record.growth import Growth
+
+ADAPTERS = Path(__file__).parent.parent / "adapters"
 
 
 @dataclass(frozen=True)
@@ -22,6 +25,29 @@ class Desk:
     children: Children
     log: EventLog
     growth: Growth
+
+    @property
+    def watch(self) -> "Client":
+        return Client("watch", [str(self.program), "watch", "--json"])
+
+
+class Client(NamedTuple):
+    """A way to subscribe: a command that takes `watch`'s flags and prints as it does."""
+
+    name: str
+    argv: list[str]
+
+
+def libraries(python: Path | None, js: Path | None, tls_ca: Path | None) -> list[Client]:
+    clients = []
+    if python:
+        clients.append(Client("python", [str(python), str(ADAPTERS / "watch.py")]))
+    if js:
+        trust = ["env", f"NODE_EXTRA_CA_CERTS={tls_ca}"] if tls_ca else []
+        clients.append(
+            Client("js", [*trust, "node", str(ADAPTERS / "watch.mjs"), str(js.resolve())])
+        )
+    return clients
 
 
 class Publisher:

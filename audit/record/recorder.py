@@ -18,7 +18,7 @@ from audit.folder import CENSUS, EXCERPT, EventLog, Place, Settings, market_argu
 from audit.processes import Children
 from audit.query import Query
 from audit.record import awkward, questions
-from audit.record.clients import Desk, Publisher
+from audit.record.clients import Client, Desk, Publisher, libraries
 from audit.record.growth import Growth
 from audit.record.probes import Prober
 from audit.record.watcher import Watcher
@@ -44,6 +44,13 @@ class Plan:
     liars: list[str]
     clock_error_ns: int
     false_clocks: bool
+    tls_ca: Path | None
+    python: Path | None
+    js: Path | None
+
+
+def _relay_flags(relays: list[str]) -> list[str]:
+    return [word for relay in relays for word in ("--relay", relay)]
 
 
 class Recorder:
@@ -60,6 +67,7 @@ class Recorder:
         self._watchers: list[Watcher] = []
         self._guests: list[str] = []
         self._publishers: list[Publisher] = []
+        self._observers: list[threading.Thread] = []
         self.settings = Settings(
             plan.seed,
             plan.seconds,
@@ -95,15 +103,12 @@ class Recorder:
         `last` runs when every client has left.
         """
         plan, children = self._plan, self._children
-        observers = [
+        self._observers += [
             children.thread(lambda: self._desk.growth.run(self._quiet)),
             children.thread(lambda: self.prober.run(self._quiet)),
         ]
         for member in self._feed["upstreams"]:
-            listen = partial(
-                witness, member, bytes.fromhex(self._feed["id"]), self.log, self._quiet
-            )
-            observers.append(children.thread(listen))
+            self.listen(member)
         if not self.wait_for(lambda: self.prober.whole(0), "the cluster to be ready"):
             raise processes.AuditError(f"the cluster is not ready: {self.prober.latest}")
         self._start_subscribers()
@@ -128,7 +133,7 @@ class Recorder:
         if last:
             last()
         self._quiet.set()
-        for observer in observers:
+        for observer in self._observers:
             observer.join()
         children.raise_failures()
         if excerpt.wait():
@@ -136,6 +141,21 @@ class Recorder:
                 f"the market was not repeated: see {plan.folder}/excerpt.err"
             )
         self.log.add("end")
+
+    def listen(self, member: str) -> None:
+        """Writes down the heads that come from that feed address."""
+        work = partial(witness, member, bytes.fromhex(self._feed["id"]), self.log, self._quiet)
+        self._observers.append(self._children.thread(work))
+
+    def wait_until_fresh(self, watchers: list[Watcher], epoch: int | None = None) -> None:
+        """Waits until each has a fresh result of that epoch, or the present one, or a later."""
+        due = self.settings.epoch_at(time.time_ns()) if epoch is None else epoch
+        for watcher in watchers:
+            watcher.skip_output()
+        self.wait_for(
+            lambda: all(watcher.has_reached(due) for watcher in watchers),
+            f"{len(watchers)} subscribers, from {watchers[0].name} on, to be fresh",
+        )
 
     def wait_for(self, done: Callable[[], bool], what: str) -> bool:
         """Waits for something that the cluster owes, and records it if it never comes."""
@@ -161,8 +181,8 @@ class Recorder:
         return self.guest(queries, relays, first)
 
     def guest(self, queries: list[Query], relays: list[str], first: int | None = None) -> Watcher:
-        """Starts a subscriber that uses only those relays, and that the caller stops."""
-        flags = [word for relay in relays for word in ("--relay", relay)]
+        """Starts a subscriber of those relays, or with none of the list. The caller stops it."""
+        flags = _relay_flags(relays)
         name = f"visitor-{next(self._numbers)}"
         self._guests.append(name)
         return Watcher(self._desk, name, queries, flags, first_epoch=first, recording=True)
@@ -199,6 +219,32 @@ class Recorder:
             for place in Place
             if place is not Place.NONE
         ]
+        others = libraries(plan.python, plan.js, plan.tls_ca)
+        for client in others:
+            self._start_library(client, rng)
+        for client in [desk.watch, *others] if plan.tls_ca else []:
+            relays = rng.sample(self._feed["relays"], len(self._feed["relays"]))
+            flags = ["--tls-ca", str(plan.tls_ca), *_relay_flags([f"tls://{r}" for r in relays])]
+            self._start_client("resident", client._replace(name=f"{client.name}-tls"), rng, flags)
+
+    def _start_library(self, client: Client, rng: random.Random) -> None:
+        self._start_client("resident", client, rng, [])
+        self._start_client("restarter", client, rng, [], Place.PIPE)
+        if liars := self._plan.liars:
+            self._start_client("captive", client, rng, _relay_flags(liars))
+
+    def _start_client(
+        self,
+        role: str,
+        client: Client,
+        rng: random.Random,
+        flags: list[str],
+        place: Place = Place.NONE,
+    ) -> None:
+        name, queries = f"{role}-{client.name}", list(questions.RESTART_QUERIES)
+        if place is Place.NONE:
+            queries += self._draw(rng, brief=False)
+        self._watchers.append(Watcher(self._desk, name, queries, flags, place=place, client=client))
 
     def _start_publishers(self) -> None:
         for name, rate in PUBLISHER_RATES.items():
@@ -270,11 +316,6 @@ class Recorder:
             self.log.add("stuck", what=f"the generator did not finish: exit code {code}")
         last = self.settings.epoch_at(time.time_ns() + self._plan.clock_error_ns) + 1
         self.log.add("last epoch", epoch=last)
-        for watcher in self._watchers:
-            watcher.skip_output()
-        self.wait_for(
-            lambda: all(watcher.has_reached(last) for watcher in self._watchers),
-            "every subscriber to be fresh",
-        )
+        self.wait_until_fresh(self._watchers, last)
         for watcher in self._watchers:
             watcher.stop(final=True)

@@ -12,7 +12,7 @@ from dataclasses import asdict
 from audit import processes
 from audit.folder import Json, Place
 from audit.query import Query
-from audit.record.clients import Desk
+from audit.record.clients import Client, Desk
 
 PIPE_BYTES = 65_536
 """What a reader that dies can leave unread."""
@@ -32,7 +32,9 @@ class Watcher:
         place: Place = Place.NONE,
         recording: bool = False,
         clock_offset_s: int = 0,
+        client: Client | None = None,
     ) -> None:
+        client = client or desk.watch
         self.name = name
         self.place = place
         self._desk = desk
@@ -46,7 +48,7 @@ class Watcher:
         """Each query's last epoch, as a reader that passes `--after` knows it."""
         self._read_to = 0
         self._reached = [-1] * len(queries)
-        self._argv = [str(desk.program), "watch", "--feed", str(desk.feed), "--json", *flags]
+        self._argv = [*client.argv, "--feed", str(desk.feed), *flags]
         if first_epoch is not None:
             self._argv += ["--from", str(first_epoch)]
         if place is not Place.NONE:
@@ -65,6 +67,7 @@ class Watcher:
             queries=[asdict(query) for query in queries],
             first_epoch=first_epoch,
             place=place,
+            client=client.name,
             argv=self._argv,
         )
         self.start()
@@ -151,6 +154,9 @@ class Watcher:
     def has_printed(self) -> bool:
         return self._out.stat().st_size > self._start
 
+    def has_used(self, relay: str) -> bool:
+        return any("epoch" in event and event["relay"] == relay for event in self.events())
+
     @contextmanager
     def paused(self) -> Iterator[None]:
         self._desk.log.add("pause", name=self.name)
@@ -171,6 +177,6 @@ class Watcher:
                 if not line.endswith(b"\n"):
                     break
                 self._read_to += len(line)
-                if line.startswith(b'{"event"') and (event := json.loads(line)).get("fresh"):
+                if line.startswith(b'{"') and (event := json.loads(line)).get("fresh"):
                     self._reached[event["query"]] = event["epoch"]
         return min(self._reached) >= epoch

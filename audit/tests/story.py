@@ -16,7 +16,7 @@ from pathlib import Path
 from audit.check.history import History
 from audit.check.judge import judge
 from audit.check.verdict import Verdict
-from audit.folder import CENSUS, EXCERPT, MILLISECOND, Json, Place, Settings
+from audit.folder import CENSUS, EXCERPT, MILLISECOND, SECOND, Json, Place, Settings
 from audit.query import Query
 from audit.record.excerpt import excerpt
 
@@ -29,6 +29,7 @@ QUERIES = {
         Query(("vwap", "high"), 2, grouped=True),
         Query((), 2, 2, aligned=True, symbols=("COPPER",)),
     ],
+    "latecomer": [Query(("count",), 1)],
 }
 HEAD = b"\x01 and the rest of a head"
 PROBES = [(190, 0), (260, 1), (360, 2)]  # when each starts, in ms, and the epoch that it finds
@@ -103,6 +104,16 @@ def _events() -> list[Json]:
         {"kind": "end"},
         {"kind": "verify", "name": CENSUS, "exit_code": 0},
         {"kind": "barred", "name": "desk", "relay": "cut off"},
+        {"kind": "replaced", "member": "two", "at": 150 * MILLISECOND},
+        {"kind": "revoked", "name": "gone", "exit_code": 1},
+        {"kind": "departure", "at": 0, "movers": ["desk"], "control": CENSUS, "refuge": "honest"},
+        {
+            "kind": "drained",
+            "started": 0,
+            "at": 10 * SECOND,
+            "exit_code": 0,
+            "latecomer": "latecomer",
+        },
     ]
 
 
@@ -141,6 +152,10 @@ class Story:
     proven: list[Json] = field(default_factory=_proven)
     stored: Json = field(default_factory=_stored)
     restart: Restart | None = None
+    clients: dict[str, str] = field(default_factory=lambda: dict.fromkeys(QUERIES, "watch"))
+
+    def event(self, kind: str) -> Json:
+        return next(event for event in self.events if event["kind"] == kind)
 
     def judge(self, folder: Path) -> Verdict:
         SETTINGS.save(folder)
@@ -174,12 +189,13 @@ class Story:
 
         write("ours.acks", "ours.acks", self.acks)
         run(CENSUS, CENSUS, self.census, self.stop_ms)
+        run("latecomer", "latecomer", [], self.stop_ms, final=False)
         places, desk = dict.fromkeys(QUERIES, Place.NONE), self.desk
         if restart := self.restart:
             places["desk"] = restart.place
             early = [line for line in desk if line[0] < 350]
             desk = [line for line in desk if line[0] >= 350]
-            how = {"killed": restart.killed, "final": False, "lost_bytes": restart.lost_bytes}
+            how: Json = {"killed": restart.killed, "final": False, "lost_bytes": restart.lost_bytes}
             run("desk", "first", early, restart.at_ms, **how)
             with (folder / "desk").open("a") as file:
                 file.write(restart.torn)
@@ -187,7 +203,8 @@ class Story:
         run("desk", "desk", desk, self.stop_ms)
         for name, queries in QUERIES.items():
             asked = {"queries": [asdict(query) for query in queries], "first_epoch": None}
-            events.append({"kind": "subscriber", "name": name, "place": places[name]} | asked)
+            how = {"place": places[name], "client": self.clients[name]}
+            events.append({"kind": "subscriber", "name": name} | how | asked)
         (folder / "events.jsonl").write_text("\n".join(map(json.dumps, events)))
         (folder / "growth.jsonl").write_text("\n".join(map(json.dumps, growth)))
         (folder / EXCERPT).write_bytes(b"".join(excerpt([self.market], SETTINGS)))

@@ -7,7 +7,7 @@ from pathlib import Path
 from unittest import mock
 
 from audit.check.verdict import Promise, Verdict
-from audit.folder import Place, Settings
+from audit.folder import MILLISECOND, SECOND, Place, Settings
 from audit.tests.story import Restart, Story, result
 
 Plant = Callable[[Story], object]
@@ -50,6 +50,19 @@ def restarted(restart: Restart, repeat: int | None = None, reset: bool = True) -
 def skip_at_restart(story: Story) -> None:
     restarted(Restart(Place.PIPE))(story)
     story.desk.pop(2)
+
+
+def stay(story: Story, feed_ms: int = 20) -> None:
+    """The desk ignores a refuge, whose results come so long after their windows' ends."""
+    story.event("departure").update(refuge="refuge")
+    for epoch in range(5, 60):
+        ms, fields = result(0, epoch, rows=[{"count": 0}])
+        story.census.append((ms - 20 + feed_ms, fields))
+
+
+def move_late(story: Story) -> None:
+    stay(story)
+    story.desk[3] = (5100, story.desk[3][1] | {"relay": "refuge"})
 
 
 SOUND_RESTARTS: dict[str, Plant] = {
@@ -103,6 +116,20 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     "resumed without its window": (Promise.IN_ORDER, restarted(Restart(), reset=False)),
     "silent before a kill": (Promise.STALE, restarted(Restart(at_ms=9000))),
     "a retired key accepted": (Promise.RETIRED, lambda s: s.desk[1][1].update(relay="cut off")),
+    "a replaced member signs": (Promise.SHUT_OUT, lambda s: s.event("replaced").update(at=0)),
+    "a revoked publisher served": (
+        Promise.SHUT_OUT,
+        lambda s: s.event("revoked").update(exit_code=0),
+    ),
+    "no move": (Promise.LEAVES, stay),
+    "a late move": (Promise.LEAVES, move_late),
+    "a drain cut short": (Promise.LEAVES, lambda s: s.event("drained").update(at=9 * SECOND)),
+    "a drain drawn out": (Promise.LEAVES, lambda s: s.event("drained").update(at=16 * SECOND)),
+    "a drain that fails": (Promise.LEAVES, lambda s: s.event("drained").update(exit_code=1)),
+    "a new query in a drain": (
+        Promise.LEAVES,
+        lambda s: s.event("drained").update(latecomer="desk"),
+    ),
     "a recording that proves less": (Promise.RECORDED, lambda s: s.proven.pop()),
     "a recording that proves another": (Promise.RECORDED, lambda s: s.proven[0].update(rows=[])),
     "a recording called fresh": (Promise.RECORDED, lambda s: s.proven[0].update(fresh=True)),
@@ -134,6 +161,7 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     ),
     "no lie": (Promise.TESTED, lambda s: s.desk.pop(6)),
     "no fault": (Promise.TESTED, lambda s: s.events.pop(4)),
+    "a library with no result": (Promise.TESTED, lambda s: s.clients.update(latecomer="js")),
     "one witness": (Promise.TESTED, lambda s: s.events.pop(5)),
 }
 
@@ -152,8 +180,10 @@ class Planted(unittest.TestCase):
         self.assertEqual(verdict.counts["results checked in full"], 16)
 
     def test_a_promise_that_was_not_put_to_the_test_has_not_passed(self) -> None:
-        self.assertIn("13 passed, 0 failed", judged(lambda _: None).report())
-        self.assertIn("12 passed, 0 failed", judged(lambda s: s.events.pop()).report())
+        self.assertIn("15 passed, 0 failed", judged(lambda _: None).report())
+        self.assertIn(
+            "14 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
+        )
 
     def test_sound_restarts_pass(self) -> None:
         for name, plant in SOUND_RESTARTS.items():
@@ -174,6 +204,22 @@ class Planted(unittest.TestCase):
             story.desk[3] = (2400, result(0, 4, rows=story.desk[3][1]["rows"], fresh=False)[1])
 
         self.assertFalse(judged(late).violations)
+
+    def test_no_move_is_owed_while_the_refuge_is_late_too(self) -> None:
+        verdict = judged(lambda s: stay(s, feed_ms=1100))
+        self.assertNotIn(Promise.LEAVES, verdict.violations)
+
+    def test_only_probes_amid_a_replacement_may_miss_the_leader(self) -> None:
+        def replaced_until(ms: int) -> Verdict:
+            def plant(story: Story) -> None:
+                story.events[3]["nodes"][0].update(epoch=1)
+                fault = {"kind": "fault", "what": "replace member", "role": "leader", "hit": True}
+                story.events.append(fault | {"started": 0, "at": ms * MILLISECOND})
+
+            return judged(plant)
+
+        self.assertFalse(replaced_until(400).violations)
+        self.assertIn(Promise.SIGNED_FIRST, replaced_until(300).violations)
 
     def test_known_symbols_are_checked_where_the_market_is_not_read_whole(self) -> None:
         with mock.patch.object(Settings, "whole_spans", return_value=[]):

@@ -1,0 +1,104 @@
+"""What an operator changes in a running network: keys, members, publishers and the relay list."""
+
+import copy
+import itertools
+import re
+import subprocess
+import threading
+import time
+import tomllib
+
+from audit.faults import disks
+from audit.faults.cluster import Node, free_addresses
+from audit.faults.kinds import Blow
+from audit.folder import Json
+from audit.processes import AuditError
+from audit.record.recorder import Plan, Recorder
+
+ATTEMPT_S = 20
+SHUT_OUT_S = 3
+"""How long a replaced member is left running."""
+
+
+class Changes:
+    def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder) -> None:
+        self._plan = plan
+        self._nodes = nodes
+        self._recorder = recorder
+        self._numbers = itertools.count()
+        self._turn = threading.Lock()
+        """There is one operator, whose commands rewrite the same files."""
+
+    def _command(self, *words: str, timeout_s: float = ATTEMPT_S) -> str | None:
+        """What it printed, or None if it failed, as it may for want of a leader, or was killed."""
+        argv = [str(self._plan.program), *words, f"--operator={self._plan.cluster}/operator.toml"]
+        with self._turn, (self._plan.folder / "operator.err").open("a") as errors:
+            print(time.time_ns(), *words, file=errors, flush=True)
+            try:
+                return subprocess.check_output(argv, stderr=errors, timeout=timeout_s, text=True)
+            except subprocess.SubprocessError:
+                return None
+
+    def _succeeds(self, *words: str, timeout_s: float = ATTEMPT_S) -> bool:
+        return self._command(*words, timeout_s=timeout_s) is not None
+
+    def rotate(self, *flags: str) -> bool:
+        self._recorder.log.add("rotation")
+        return self._succeeds("keys", "rotate", *flags)
+
+    def relist(self, relays: list[Node]) -> None:
+        """Makes these the signed list."""
+        wanted = [relay.feed_address for relay in relays]
+
+        def attempt() -> bool:
+            if not self._succeeds("relays", "add", *wanted):
+                return False
+            listed = tomllib.loads((self._plan.cluster / "feed.toml").read_text())["relays"]
+            extra = [address for address in listed if address not in wanted]
+            return not extra or self._succeeds("relays", "remove", *extra)
+
+        self._recorder.wait_for(attempt, "the relay list to change")
+
+    def replace_member(self, blow: Blow) -> Json:
+        """The old member runs or is dead, and the first attempt may be cut short."""
+        node, rng, recorder = blow.node, blow.rng, self._recorder
+        dead, interrupted = rng.random() < 0.5, rng.random() < 0.5
+        old = copy.copy(node)
+        address, feed = free_addresses(self._nodes, 2)
+        said = self._command("members", "prepare", "--address", address, "--feed", feed)
+        if not (config := re.search(r"(\S+)/node\.toml", said or "")):
+            raise AuditError(f"no member was prepared: see {self._plan.folder}/operator.err")
+        if dead:
+            old.kill()
+        node.succeed(config[1], address, feed)
+        recorder.listen(feed)
+        words = "members", "replace", old.name, node.name
+        at_once = self._succeeds(*words, timeout_s=blow.lasts_s if interrupted else ATTEMPT_S)
+        if interrupted and not at_once:
+            node.kill()
+            node.start()
+        if dead:  # until it is replaced, another member's restart may wait for it
+            old.start()
+        if done := at_once or recorder.wait_for(lambda: self._succeeds(*words), " ".join(words)):
+            recorder.log.add("replaced", member=old.feed_address)
+            time.sleep(SHUT_OUT_S)
+        old.kill()
+        disks.wipe(old.data)
+        return {"hit": done, "old": old.name, "dead": dead, "repeated": not at_once}
+
+    def revoke_publisher(self, blow: Blow) -> Json:
+        """A new publisher opens its stream, is revoked, and then sends a row."""
+        name = f"revoked-{next(self._numbers)}"
+        file = str(self._plan.cluster / f"{name}.toml")
+        if not self._succeeds("publishers", "add", name, "--out", file):
+            return {"hit": False}
+        argv, pipe = [str(self._plan.program), "publish", "--to", file, "-"], subprocess.PIPE
+        with subprocess.Popen(argv, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as publish:
+            print("symbol,price,qty", file=publish.stdin, flush=True)
+            time.sleep(blow.lasts_s)
+            if not self._succeeds("publishers", "revoke", name):
+                publish.kill()
+                return {"hit": False}
+            _, said = publish.communicate("REVOKED,1,1\n")
+        self._recorder.log.add("revoked", name=name, exit_code=publish.returncode)
+        return {"hit": "revoked" in said}

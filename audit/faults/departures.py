@@ -1,0 +1,92 @@
+"""Reasons to leave a relay, given while another relay, the refuge, is kept free of faults."""
+
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from audit import processes
+from audit.faults import sandbox
+from audit.faults.changes import Changes
+from audit.faults.cluster import Node
+from audit.faults.kinds import Blow
+from audit.folder import Json
+from audit.record import questions
+from audit.record.recorder import Recorder
+from audit.record.watcher import Watcher
+
+MOVERS = 4
+
+
+class Departures:
+    def __init__(self, nodes: list[Node], recorder: Recorder, changes: Changes) -> None:
+        self._nodes = nodes
+        self._recorder = recorder
+        self._changes = changes
+
+    def unlist(self, blow: Blow) -> Json:
+        """Every subscriber of the list must move. The new ones have never heard of the refuge."""
+        self._changes.relist([blow.node])
+        with self._movers(blow, []) as moved:
+            self._changes.relist(blow.spared)
+            outcome = moved()
+        self._changes.relist([node for node in self._nodes if node.role == "relay"])
+        return outcome
+
+    def drain(self, blow: Blow) -> Json:
+        """One subscriber cannot leave, and so must be served to the end. Another comes too late."""
+        node, recorder = blow.node, self._recorder
+        captive = recorder.guest([questions.BAIT], [node.feed_address])
+        with self._movers(blow, [node, *blow.spared], captive) as moved:
+            started = time.time_ns()
+            node.process.terminate()
+            outcome = moved()
+        latecomer = recorder.guest([questions.BAIT], [node.feed_address])
+        code = processes.wait(node.process)
+        recorder.log.add(
+            "drained", name=node.name, started=started, exit_code=code, latecomer=latecomer.name
+        )
+        captive.stop()
+        latecomer.stop()
+        node.start()
+        return outcome
+
+    def fall_silent(self, blow: Blow) -> Json:
+        with self._movers(blow, [blow.node, *blow.spared]) as moved:
+            blow.node.process.send_signal(signal.SIGSTOP)
+            outcome = moved()
+            blow.node.process.send_signal(signal.SIGCONT)
+        return outcome
+
+    def fall_behind(self, blow: Blow) -> Json:
+        """The relay still answers its subscribers, and hears no node."""
+        node, name = blow.node, f"cut{blow.node.host.group}"
+        others = [other.host for other in self._nodes if other is not node]
+        with self._movers(blow, [node, *blow.spared]) as moved:
+            sandbox.cut(name, node.host, others, "both")
+            outcome = moved()
+            sandbox.mend(name)
+        return outcome
+
+    @contextmanager
+    def _movers(
+        self, blow: Blow, relays: list[Node], *others: Watcher
+    ) -> Iterator[Callable[[], Json]]:
+        """Starts subscribers, and yields what to call once they have been given the reason."""
+        recorder, refuge = self._recorder, blow.spared[0].feed_address
+        addresses = [relay.feed_address for relay in relays]
+        movers = [recorder.guest([questions.BAIT], addresses) for _ in range(MOVERS)]
+        control = recorder.guest([questions.BAIT], [refuge])
+        recorder.wait_until_fresh([*movers, control, *others])
+
+        def moved() -> Json:
+            names = [one.name for one in movers if not one.has_used(refuge)]
+            recorder.log.add("departure", movers=names, control=control.name, refuge=refuge)
+            recorder.wait_for(
+                lambda: all(one.has_used(refuge) for one in movers), f"{names} to move to {refuge}"
+            )
+            return {"hit": bool(names)}
+
+        yield moved
+        for guest in (*movers, control):
+            guest.stop()
