@@ -34,7 +34,7 @@ member's feed port. It worked at the first try from `docs/feed.md`.
 
 ## Does it catch anything?
 
-The tests plant 46 violations in a history of five trades. For a real one, all members were started with a false
+The tests plant 55 violations in a history of five trades. For a real one, all members were started with a false
 `--vouch`, and then a bare majority committed trades and forgot them. The manual says that this loses trades and signs
 an epoch twice. The audit reported 3,939 violations of "kept", 324 wrong results, 3 epochs with two heads, 50
 rejections of honest relays, and 25 queries that never finished. The same fault without `--vouch` is in every long run, and loses nothing.
@@ -55,6 +55,25 @@ the fault now counts only when it does. Spoiling the datagrams of whoever happen
 The narrow link then went blunt as relays grew slower to refuse: it hit 10 times of 11 in seed 22, 2 of 11 in seed 28 and 0 of 13 in seed 30, each time dropping
 packets. `delay_seconds` showed why. With 24 subscribers the relay did slow down, by 20 to 90 ms, short of the 110 ms at which it refuses; with 100 it reached 230 to 300 ms.
 The crowd is now 96, and seed 32 hit 3 times of 3, with 565 such refusals.
+
+## Judging a move
+
+The promise that a subscriber *switches* was checked only by whether anyone ever did. A deadline for a move is not enough: while the
+exchange is down no relay is better, and the manual lets probes back off to 32 s.
+
+| Option | Verdict |
+|---|---|
+| Stop all other faults meanwhile | Not built. Moves amid elections are the ones worth seeing |
+| Require only that it moves in the end | Not built. Two minutes on a dead relay would pass |
+| Keep one other relay free of faults, with a subscriber that uses only it | Chosen. The deadline holds whenever that subscriber was served promptly |
+
+The deadline of 5 s was set before the first run. To test `relays add`, the list first shrinks to the relay that is to be left, so new
+subscribers can know the other only from a signed list.
+
+## The libraries as subscribers
+
+Each has an adapter of about 50 lines that prints as `watch --json` does, so every check applies unchanged. Making the text of a large
+window takes long enough to turn a fresh result stale. A line is dated by its first byte, so an adapter writes `{` as soon as it has the event.
 
 ## Runs
 
@@ -91,6 +110,8 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | 8ce0e27, nine machines | 31 | 240 | 400,000 | 39 | 134,028 | Passed |
 | 8ce0e27, a larger crowd on the narrow link | 32 | 170 | 50,000 | 177 | 135,528 | Passed |
 | 8ce0e27, on 2 cores | 1 | 30 | 5,000 | 30 | 10,334 | Passed |
+| 58cbdcf, on 4 cores from here on, with TLS and both libraries | 40 | 110 | 20,000 | 113 | 90,974 | **Failed**, below |
+| 58cbdcf | 41 | 50 | 400,000 | | 48,403 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
@@ -112,6 +133,10 @@ The first idea was that a relay shows no head until it has heard from an upstrea
 or just one epoch late, when the key changes would do the same. Only the subscriber knows which keys it has retired, so its hello now says, and a
 relay that has not got there refuses. A key that is retired after the hello is nobody's fault. What is left, a head below the hello's serial, is now
 a lie like any other, and the simulation's judge has lost its exception for it. With the fix, seed 12 met a relay behind the key 29 times, and each was a refusal.
+
+In seed 40, the Python subscriber tore a line at a SIGTERM, and resumed after it. The fault was the adapter's. The signal cut a write to a pipe short
+at 131,072 bytes, and with `PYTHONUNBUFFERED` set, `sys.stdout` drops the rest; three lines of Python do the same with no product involved. The adapter now
+writes until all is out. No check was changed.
 
 ## What it found
 
