@@ -90,13 +90,13 @@ impl Dialer {
     }
 
     /// An address to dial now, and whether it is an anchor.
-    pub fn next(&mut self, sources: &Sources, parent: &Parent, now: Instant) -> Option<(Arc<str>, bool)> {
+    pub fn next(&mut self, sources: &Sources, now: Instant) -> Option<(Arc<str>, bool)> {
         self.resting.retain(|_, until| *until > now);
         if let Some(anchor) = self.anchors.iter().find(|anchor| self.is_free(anchor, sources)) {
             return Some((anchor.clone(), true));
         }
         let peers = sources.links.values().filter(|source| !source.anchor).count();
-        if peers >= PEERS || now < self.started_at + HEAD_START || !needs_peers(sources, parent) {
+        if peers >= PEERS || now < self.started_at + HEAD_START {
             return None;
         }
         let peer = (self.named(sources, true, now).choose(&mut rand::rng()))
@@ -119,13 +119,13 @@ impl Dialer {
         let useless = |(id, source): &(LinkId, &Source)| {
             let grace = if source.depth() < ADRIFT { CATCH_UP_TIME } else { GREETING_TIME };
             let mute = !sources.is_current(source) && now >= source.opened_at + grace;
-            let idle = mute || sources.is_shunned(&source.address, now) || !needs_peers(sources, parent);
+            let idle = mute || sources.is_shunned(&source.address, now);
             !self.listed.contains(&source.address) || idle && !parent.involves(*id)
         };
         if let Some((id, _)) = peers().find(useless) {
             return Some(id);
         }
-        let depth = parent.source(sources).map(Source::depth);
+        let depth = parent.trusted(sources, now).map(|(_, parent)| parent.depth());
         if now < self.swapped_at + if depth.is_some() { IMPROVE_EVERY } else { SEARCH_EVERY } {
             return None;
         }
@@ -166,10 +166,4 @@ impl Dialer {
         let linked = sources.links.values().any(|source| source.address == *address);
         !linked && !self.resting.contains_key(address) && !self.own.contains(address)
     }
-}
-
-/// A relay that one anchor feeds, and that has another to fall back on, has no use for peers.
-fn needs_peers(sources: &Sources, parent: &Parent) -> bool {
-    let anchors = sources.links.values().filter(|source| source.anchor && sources.is_current(source)).count();
-    anchors < 2 || !parent.source(sources).is_some_and(|parent| parent.anchor)
 }

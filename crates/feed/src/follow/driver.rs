@@ -12,6 +12,7 @@ use tickproof_forest::{PAGE_EPOCHS, View};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::clock::Clock;
 use super::dial::Dialer;
 use super::intake::Intake;
 use super::link::{Link, LinkId};
@@ -28,15 +29,17 @@ use crate::wire::{Refusal, Reply, Request, Time};
 /// How often links, parents and stalls are looked after. Pulls and nonces have exact timers.
 const TICK: Duration = Duration::from_millis(25);
 /// A relay this far behind starts over from a checkpoint, and fetches the gap as files.
-const JUMP_BEYOND_EPOCHS: u64 = 4 * PAGE_EPOCHS;
+const JUMP_BEYOND_EPOCHS: u64 = 20 * PAGE_EPOCHS;
+/// The same for one that holds nothing, and so has no subscribers whose windows the gap would break.
+const NEW_JUMP_BEYOND_EPOCHS: u64 = 4 * PAGE_EPOCHS;
 /// So does one that is behind and gets no epoch for this long, because its anchors lack the next one.
 const JUMP_AFTER: Duration = Duration::from_millis(500);
-/// Or for this long, for any reason.
-const JUMP_AT_LATEST: Duration = Duration::from_secs(5);
 /// The pause between searches for a checkpoint.
 const JUMP_PAUSE: Duration = Duration::from_millis(500);
 /// How long after an epoch was due the feed counts as stalled.
 const STALLED_AFTER: Duration = Duration::from_millis(125);
+/// How long a relay that was late offers no slot. Its followers stay until they find a better parent.
+const UNFIT_FOR: Duration = Duration::from_secs(2);
 
 pub(super) enum Input {
     Frame(LinkId, Bytes),
@@ -49,6 +52,8 @@ pub(super) enum Input {
 
 pub(super) struct Driver {
     context: Context,
+    /// Every time in the driver and its parts is by this.
+    clock: Clock,
     jobs: std::sync::mpsc::Sender<Job>,
     /// Checks announcements and time proofs, which are about the newest epochs.
     keyring: Keyring,
@@ -59,6 +64,8 @@ pub(super) struct Driver {
     puller: Puller,
     upward: Upward,
     intake: Intake,
+    /// When an epoch last came.
+    took_at: Option<Instant>,
     /// When the relay was last level with its sources, or came closer.
     progressed_at: Instant,
     /// From when a checkpoint may be sought. `None` while one is.
@@ -77,6 +84,7 @@ impl Driver {
     ) -> Self {
         let mut driver = Self {
             context,
+            clock: Clock::default(),
             jobs,
             intake: Intake::new(keyring.clone(), view.end()),
             keyring,
@@ -86,6 +94,7 @@ impl Driver {
             parent: Parent::default(),
             puller: Puller::new(),
             upward: Upward::default(),
+            took_at: None,
             progressed_at: Instant::now(),
             may_jump_at: Some(Instant::now()),
             stuck: false,
@@ -101,22 +110,26 @@ impl Driver {
         lists.mark_changed();
         let (mut tick_at, mut wake_at) = (Instant::now(), Instant::now());
         loop {
-            tokio::select! {
+            let input = tokio::select! {
                 biased;
                 Ok(()) = lists.changed() => {
                     self.dialer.set_listed(shared.roster.relays());
                     shared.roster.signed().into_iter().map(Event::Relays).for_each(&*self.context.on_event);
+                    None
                 }
-                Some(input) = inbox.recv() => self.handle(input, Instant::now()),
-                () = shared.nonces.stirred.notified() => {}
-                () = sleep_until(wake_at) => {}
+                Some(input) = inbox.recv() => Some(input),
+                () = shared.nonces.stirred.notified() => None,
+                () = sleep_until(self.clock.real(wake_at)) => None,
+            };
+            let now = self.clock.read(wake_at);
+            if let Some(input) = input {
+                self.handle(input, now);
             }
-            let now = Instant::now();
             if now >= tick_at {
                 self.tick(now);
                 tick_at = now + TICK;
             }
-            wake_at = self.step(now).into_iter().flatten().fold(tick_at, Instant::min);
+            wake_at = self.step(now).into_iter().flatten().fold(tick_at, Instant::min).max(now);
         }
     }
 
@@ -128,7 +141,8 @@ impl Driver {
         if end <= next {
             self.progressed_at = now;
         }
-        let far_behind = end.0 > next.0 + JUMP_BEYOND_EPOCHS;
+        let far_behind =
+            end.0 > if next == Epoch(0) { NEW_JUMP_BEYOND_EPOCHS } else { next.0 + JUMP_BEYOND_EPOCHS };
         let mut pull_at = None;
         // Replaying from far behind is the way only while no checkpoint is to be had.
         if !far_behind || self.may_jump_at.is_some_and(|at| at > now) {
@@ -145,13 +159,15 @@ impl Driver {
         if !far_behind {
             self.parent.seek(&self.sources, shared, self.puller.unfed_since, now);
         }
-        let depth = self.parent.source(&self.sources).map(|parent| parent.depth() + 1);
-        shared.set_depth(depth.filter(|depth| *depth < ADRIFT));
-        let nonces_at = self.upward.step(shared, &self.sources, self.parent.link, now);
+        let parent = self.parent.trusted(&self.sources, now);
+        let depth = parent.map(|(_, parent)| parent.depth() + 1).filter(|depth| *depth < ADRIFT);
+        let late_at = self.clock.hiccup_at.max(self.parent.struck_at());
+        shared.set_standing(depth, late_at.is_some_and(|at| now < at + UNFIT_FOR));
+        let nonces_at = self.upward.step(shared, &self.sources, parent.map(|(link, _)| link), now);
         let lacks =
             |(_, source): (LinkId, &Source)| source.anchor && source.declined_at > Some(self.progressed_at);
-        let patience = if self.sources.iter().any(lacks) { JUMP_AFTER } else { JUMP_AT_LATEST };
-        if far_behind || self.stuck || now >= self.progressed_at + patience {
+        let lacking = self.sources.iter().any(lacks) && now >= self.progressed_at + JUMP_AFTER;
+        if far_behind || lacking || self.stuck {
             self.seek_checkpoint(end, now);
         }
         [pull_at, nonces_at]
@@ -161,7 +177,7 @@ impl Driver {
         while let Some(link) = self.dialer.spare(&self.sources, &self.parent, self.puller.pending(), now) {
             self.close(link, false, now);
         }
-        while let Some((address, anchor)) = self.dialer.next(&self.sources, &self.parent, now) {
+        while let Some((address, anchor)) = self.dialer.next(&self.sources, now) {
             self.last_link += 1;
             let link =
                 Link::open(self.last_link, address.clone(), self.context.hello, self.context.inputs.clone());
@@ -180,14 +196,15 @@ impl Driver {
         }
     }
 
-    /// A relay that is cut off is not stalled: its subscribers would do better elsewhere.
+    /// A relay that is cut off is not stalled: its subscribers would do better elsewhere. A live peer with nothing
+    /// newer is witness enough, since the whole exchange may be silent.
     fn is_stalled(&self, now: Instant) -> bool {
         let epoch_time = self.context.shared.epoch_time();
-        let quiet = self.context.progress.took_at.lock().filter(|at| now >= *at + epoch_time + STALLED_AFTER);
+        let quiet = self.took_at.filter(|at| now >= *at + epoch_time + STALLED_AFTER);
         let Some(took_at) = quiet.filter(|_| self.sources.end() <= self.intake.next()) else { return false };
         let lately =
             |at: Instant| at > took_at + epoch_time / 2 && now < at + 3 * (epoch_time + STALLED_AFTER);
-        self.sources.iter().any(|(_, source)| source.anchor && source.heard_at.is_some_and(lately))
+        self.sources.iter().any(|(_, source)| source.heard_at.is_some_and(lately))
     }
 
     /// Tells the filler whom to ask: peers before anchors, to spare the exchange.
@@ -343,8 +360,8 @@ impl Driver {
         while let Some((signed, frame)) = self.intake.take() {
             self.context.shared.pass_on(&signed, frame);
             let _ = self.jobs.send(Job::Follow(signed));
-            self.progressed_at = now;
-            *self.context.progress.took_at.lock() = Some(now);
+            (self.progressed_at, self.took_at) = (now, Some(now));
+            *self.context.progress.took_at.lock() = Some(Instant::now());
         }
     }
 

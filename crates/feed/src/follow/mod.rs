@@ -4,6 +4,7 @@
 //! from the relay list. One of these [`sources`] is its [`parent`] and pushes whole epochs. The others only
 //! announce them, and when an announced epoch is late the relay [`pull`]s it. The [`driver`] joins these up.
 
+mod clock;
 mod dial;
 mod driver;
 mod intake;
@@ -68,7 +69,7 @@ pub enum Event {
     /// An epoch has been rebuilt to its signed head. Each view ends later than the last: by one epoch, or by
     /// more after a checkpoint.
     View(Arc<View>),
-    /// Whether the next epoch is overdue although upstreams are alive and have nothing newer.
+    /// Whether the next epoch is overdue although a source is alive and none has anything newer.
     Stalled(bool),
     /// The operator's newest list: the stored one at the start, and then each newer one.
     Relays(Arc<RelayList>),

@@ -34,8 +34,19 @@ pub(super) struct Parent {
 }
 
 impl Parent {
-    pub fn source<'a>(&self, sources: &'a Sources) -> Option<&'a Source> {
+    fn source<'a>(&self, sources: &'a Sources) -> Option<&'a Source> {
         sources.links.get(&self.link?)
+    }
+
+    /// The parent, unless it is shunned. Such a one is kept only until another gives a slot: when every source is
+    /// late, or the fault is this relay's own, its pushes still spare the exchange.
+    pub fn trusted<'a>(&self, sources: &'a Sources, now: Instant) -> Option<(LinkId, &'a Source)> {
+        self.link.zip(self.source(sources)).filter(|(_, parent)| !sources.is_shunned(&parent.address, now))
+    }
+
+    /// When another source was last first with an epoch that this parent owed.
+    pub fn struck_at(&self) -> Option<Instant> {
+        self.strikes.back().copied()
     }
 
     /// Whether the parent should have pushed `epoch`. One that is far past it may have, in a burst that found no room.
@@ -49,12 +60,8 @@ impl Parent {
         self.link == Some(link) || self.asked.is_some_and(|(asked, _)| asked == link)
     }
 
-    /// Leaves a shunned parent, and asks a better source than the parent for a slot, if there is one.
+    /// Asks a better source than the parent for a slot, if there is one.
     pub fn seek(&mut self, sources: &Sources, shared: &Shared, unfed_since: Option<Instant>, now: Instant) {
-        if let Some(parent) = self.source(sources).filter(|parent| sources.is_shunned(&parent.address, now)) {
-            tracing::warn!(parent = &*parent.address, "leaving a parent that is late with epochs");
-            self.leave(sources);
-        }
         if let Some((link, at)) = self.asked {
             if now < at + ASK_PATIENCE && sources.links.contains_key(&link) {
                 return;
@@ -65,7 +72,7 @@ impl Parent {
         self.refused.retain(|(_, at)| now < *at + ASK_PAUSE);
         let long_ago = |at: Instant| now >= at + URGENT_AFTER;
         let urgent = unfed_since.is_some_and(long_ago) && self.urged_at.is_none_or(long_ago);
-        let to_beat = self.source(sources).map_or(u8::MAX, Source::depth);
+        let to_beat = self.trusted(sources, now).map_or(u8::MAX, |(_, parent)| parent.depth());
         let suits = |(id, source): &(LinkId, &Source)| {
             (source.has_free_slot() || urgent && source.anchor)
                 && source.depth() < to_beat
@@ -92,7 +99,7 @@ impl Parent {
             self.refused.extend(asked.then_some((link, now)));
         } else if asked {
             // The old parent is kept until here, so that no epoch falls between the two.
-            self.leave(sources);
+            self.leave(sources, now);
             self.link = Some(link);
             self.owes_from = self.source(sources).map_or(Epoch(0), Source::end);
         } else if self.link != Some(link) {
@@ -113,7 +120,10 @@ impl Parent {
         }
     }
 
-    fn leave(&mut self, sources: &Sources) {
+    fn leave(&mut self, sources: &Sources, now: Instant) {
+        if let Some(parent) = self.source(sources).filter(|parent| sources.is_shunned(&parent.address, now)) {
+            tracing::warn!(parent = &*parent.address, "leaving a parent that is late with epochs");
+        }
         self.strikes.clear();
         if let Some(link) = self.link.take() {
             sources.send(link, Request::Unfollow);

@@ -14,9 +14,9 @@ use super::link::LinkId;
 use super::sources::{ADRIFT, Source, Sources};
 use crate::wire::Request;
 
-/// How long a parent may trail a peer, beside the time that the epoch's bytes take.
+/// How long a parent may trail its like, a relay a peer or an anchor another, beside the time that the epoch's bytes take.
 const PEER_PATIENCE: Duration = Duration::from_millis(25);
-/// How long it may trail an anchor: two hops more, and the exchange's egress is dearer.
+/// How long a relay may trail an anchor: two hops more, and the exchange's egress is dearer.
 const ANCHOR_PATIENCE: Duration = Duration::from_millis(50);
 /// Each relay adds its own part of this, so that the first to pull can feed the others.
 const ANCHOR_JITTER: Duration = Duration::from_millis(30);
@@ -201,6 +201,7 @@ impl Puller {
         let source = &sources.links[&link];
         let most = if source.anchor && Some(link) != parent { self.window } else { MAX_PULL_EPOCHS };
         let to = gap.to.min(source.end()).min(Epoch(gap.from.0 + most));
+        tracing::trace!(source = &*source.address, from = gap.from.0, to = to.0, "pulling");
         source.link.send(Request::Want { from: gap.from, to });
         let slack = if source.anchor { self.slack(now) } else { Duration::ZERO };
         let timely = now..now + PULL_PATIENCE + source.round_trip + bytes_time;
@@ -227,27 +228,67 @@ impl Puller {
         now: Instant,
     ) -> Option<Instant> {
         let announced_at = source.announced(epoch)?.at;
-        if !source.anchor && sources.is_shunned(&source.address, now) {
+        let shunned = sources.is_shunned(&source.address, now);
+        if shunned && !source.anchor {
             return None;
         }
-        // A parent sends in order, so one that is past the epoch will not push it.
-        let parent = parent.and_then(|id| sources.links.get(&id));
-        let push_coming = parent.is_some_and(|parent| parent.end() <= epoch);
-        let will_have_it = |(_, peer): (LinkId, &Source)| {
+        let will_have_it = |(id, peer): (LinkId, &Source)| {
             let fed = peer.standing.is_none() || peer.depth() < ADRIFT;
-            !peer.anchor && fed && peer.end() <= epoch && !sources.is_shunned(&peer.address, now)
+            let likely = Some(id) == parent || fed && !sources.is_shunned(&peer.address, now);
+            !peer.anchor && likely && peer.end() <= epoch
         };
-        let patience = match source.anchor {
-            _ if parent.is_some_and(|parent| parent.address == source.address) => Duration::ZERO,
-            true if push_coming || sources.iter().any(will_have_it) => {
-                ANCHOR_PATIENCE + self.jitter + bytes_time + self.slack(now)
+        let parent = parent.and_then(|id| sources.links.get(&id));
+        let slack = if source.anchor { self.slack(now) } else { Duration::ZERO };
+        let patience = match parent {
+            Some(parent) if parent.address == source.address && !shunned => Duration::ZERO,
+            _ if source.anchor && sources.iter().any(will_have_it) => {
+                ANCHOR_PATIENCE + self.jitter + bytes_time + slack
             }
-            false if push_coming => PEER_PATIENCE + bytes_time,
-            _ => Duration::ZERO,
+            // A parent sends in order. One that is past the epoch will not push it, and one that still owes
+            // the epoch before has been waited for once.
+            Some(parent) if parent.end() == epoch => PEER_PATIENCE + bytes_time + slack,
+            Some(_) => slack,
+            None => Duration::ZERO,
         };
         // While many catch up at once, each old epoch gives the peers their chance anew.
         let catching_up = source.anchor && source.end().0 > epoch.0 + LIVE_EPOCHS;
         let from = if catching_up { announced_at.max(self.took_at) } else { announced_at };
         Some(source.declined_at.map_or(from, |at| at + DECLINE_PAUSE).max(from + patience))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tickproof_core::Digest;
+
+    use super::super::link::Link;
+    use super::super::sources::Announcement;
+    use super::*;
+    use crate::wire::Hello;
+
+    /// How long a relay waits for epoch 7, which another source has, from a parent that has sent those before `sent`.
+    fn wait(anchors: [bool; 2], sent: u64) -> Duration {
+        let (mut sources, now) = (Sources::default(), Instant::now());
+        for (id, anchor, end) in [(0, anchors[0], sent), (1, anchors[1], 8)] {
+            // Nothing is dialled, since the test never yields to the link's task.
+            let hello = Hello { feed: Digest::default(), node: 1, port: 0, link: true };
+            let link = Link::open(id, "".into(), hello, tokio::sync::mpsc::channel(1).0);
+            let mut source = Source::new(id.to_string().into(), anchor, link, now);
+            source.announce(Announcement { end: Epoch(end), at: now, bytes: 0 });
+            sources.links.insert(id, source);
+        }
+        match Puller::new().step(&sources, Some(0), Gap { from: Epoch(7), to: Epoch(9) }, now) {
+            Step::WaitUntil(at) => at - now,
+            Step::Pulled(_) => Duration::ZERO,
+            Step::Idle => panic!("the epoch is not sought"),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_silent_parent_is_waited_for_once_and_only_its_like_is_asked_at_once() {
+        for alike in [[false; 2], [true; 2]] {
+            assert_eq!([7, 6].map(|sent| wait(alike, sent)), [PEER_PATIENCE, Duration::ZERO]);
+        }
+        assert!([7, 6].iter().all(|sent| wait([false, true], *sent) >= ANCHOR_PATIENCE));
     }
 }

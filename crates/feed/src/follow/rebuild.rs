@@ -96,6 +96,7 @@ impl Worker {
         self.context.progress.rebuilt.store(view.end().0, Relaxed);
         if view.end() > self.shown {
             self.shown = view.end();
+            tracing::trace!(epoch = view.end().0 - 1, "rebuilt");
             (self.context.on_event)(Event::View(view.clone()));
             self.context.shared.set_view(view);
         }

@@ -81,7 +81,7 @@ impl Server {
         on_root: impl Fn(Nonce) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let server = Self::new(file, dir, limits)?;
-        server.shared.set_depth(Some(0));
+        server.shared.set_standing(Some(0), false);
         let shared = server.shared.clone();
         server.live.handle().spawn(async move {
             loop {
@@ -228,8 +228,11 @@ impl Shared {
         self.changed.send_replace(());
     }
 
-    pub fn set_depth(&self, depth: Option<u8>) {
-        if std::mem::replace(&mut self.slots.lock().depth, depth) != depth {
+    /// Sets what links are told: the hops from the exchange, and whether the node is too late to offer a slot.
+    pub fn set_standing(&self, depth: Option<u8>, late: bool) {
+        let slots = &mut *self.slots.lock();
+        if (slots.depth, slots.late) != (depth, late) {
+            (slots.depth, slots.late) = (depth, late);
             self.changed.send_replace(());
         }
     }
@@ -283,7 +286,7 @@ async fn greet(
     early: Vec<u8>,
     ticket: gate::Ticket,
 ) -> io::Result<()> {
-    socket.set_nodelay(true)?;
+    wire::hasten(&socket)?;
     let mut early = Cursor::new(early);
     let mut reader = (&mut early).chain(&mut socket);
     let mut preamble = [0; 4];

@@ -19,11 +19,13 @@ pub(super) struct Slots {
     displaced_at: Option<Instant>,
     /// This node's hops from the exchange.
     pub depth: Option<u8>,
+    /// Whether it has lately been late with an epoch.
+    pub late: bool,
 }
 
 impl Slots {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, holders: Vec::new(), displaced_at: None, depth: None }
+        Self { capacity, holders: Vec::new(), displaced_at: None, depth: None, late: false }
     }
 
     pub fn taken(&self) -> usize {
@@ -38,9 +40,9 @@ impl Slots {
         self.holders.iter().filter_map(|holder| holder.1.as_deref())
     }
 
-    /// Whether a request would be granted. A stranger holds a slot only while no listed relay wants it.
+    /// Whether to offer a slot. A stranger holds a slot only while no listed relay wants it.
     pub fn free(&self, listed: bool) -> bool {
-        (if listed { self.names().count() } else { self.taken() }) < self.capacity
+        !self.late && (if listed { self.names().count() } else { self.taken() }) < self.capacity
     }
 
     /// Gives `link` a slot, if it may have one.

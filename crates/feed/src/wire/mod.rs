@@ -11,6 +11,7 @@ use tickproof_core::{Delegation, Digest, Epoch, Nonce, RelayList, SignedHead, Ti
 use tickproof_forest::{FileId, SignedEpoch};
 
 use crate::Report;
+pub(crate) use socket::hasten;
 pub use socket::{SILENCE, connect, endpoint, invalid, read_frame, write_frame};
 
 /// A follower's first bytes, which end in the protocol's version.

@@ -28,9 +28,23 @@ pub fn endpoint(address: &str) -> &str {
 /// Opens a connection and says hello.
 pub async fn connect(address: &str, hello: Hello) -> io::Result<TcpStream> {
     let mut socket = timeout(CONNECT_TIME, TcpStream::connect(endpoint(address))).await??;
-    socket.set_nodelay(true)?;
+    hasten(&socket)?;
     write_frame(&mut socket, &[&PREAMBLE[..], &Request::Hello(hello).frame()].concat()).await?;
     Ok(socket)
+}
+
+/// Has a socket send at once, and send a lost packet again after about 25 ms rather than 200.
+pub(crate) fn hasten(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "no safe library sets TCP_RTO_MIN_US")]
+    {
+        const TCP_RTO_MIN_US: libc::c_int = 45;
+        let (fd, micros): (_, libc::c_int) = (std::os::fd::AsRawFd::as_raw_fd(socket), 25_000);
+        let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+        // SAFETY: the kernel reads `length` bytes of `value`. One older than 6.15 refuses, and keeps its default.
+        unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
+    }
+    socket.set_nodelay(true)
 }
 
 /// The next frame, its length included, unless that is over `limit`. Not cancel-safe.

@@ -54,7 +54,7 @@ fn a_restarted_relay_replays_a_short_gap_and_jumps_a_long_one() {
     exchange.run(false);
     exchange.advance(PAGE_EPOCHS);
     relay.passes(&exchange, 0);
-    for (gap, jumps) in [(2 * PAGE_EPOCHS + 9, 0), (6 * PAGE_EPOCHS, 1)] {
+    for (gap, jumps) in [(2 * PAGE_EPOCHS + 9, 0), (18 * PAGE_EPOCHS, 0), (22 * PAGE_EPOCHS, 1)] {
         let dir = relay.stop();
         exchange.advance(gap);
         relay = Relay::in_folder(&exchange, &[], dir);

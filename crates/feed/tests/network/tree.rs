@@ -71,6 +71,20 @@ fn a_hiccup_does_not_leave_every_relay_pulling_through_the_exchanges_narrow_line
 }
 
 #[test]
+fn every_relay_tells_of_a_stall_when_the_whole_exchange_is_silent() {
+    let mut network = network(8);
+    let lines = network.front_exchange(Fault::None);
+    (0..8).for_each(|index| network.start(index, None));
+    settles(&network);
+    lines.iter().for_each(|line| line.set(Fault::Freeze));
+    eventually("the anchors are long gone, and all are stalled", || {
+        network.relays().all(|relay| relay.metric("depth") < 0.0 && relay.seen.lock().stalled)
+    });
+    lines.iter().for_each(|line| line.set(Fault::None));
+    settles(&network);
+}
+
+#[test]
 fn an_unlisted_relay_finds_a_parent_when_the_exchange_has_no_slot() {
     let mut network = network(5);
     (0..5).for_each(|index| network.start(index, None));

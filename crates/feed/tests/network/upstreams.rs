@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tickproof_core::Epoch;
+use tempfile::TempDir;
+use tickproof_core::{Digest, Epoch};
 
-use crate::rig::{Exchange, Fault, Proxy, Relay, eventually};
+use crate::rig::{Exchange, Fault, Proxy, Relay, eventually, listener};
 
 #[test]
 fn a_chain_of_relays_rebuilds_every_epoch_in_order() {
@@ -78,6 +79,34 @@ fn a_parent_that_announces_epochs_and_never_sends_them_is_left() {
 }
 
 #[test]
+fn a_late_parent_is_kept_while_there_is_no_other_and_its_follower_offers_no_slot() {
+    let exchange = Exchange::small(1);
+    let parent = Proxy::new(&exchange.file.upstreams[0], Fault::None);
+    let full =
+        Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |config| config.limits.slots = 0);
+    let relay = Relay::of(&exchange, &[&parent.address, &full.address]);
+    eventually("it has a parent", || relay.metric("depth") == 1.0 && relay.offers_a_slot(&exchange));
+    parent.set(Fault::Delay(Duration::from_millis(400)));
+    eventually("it distrusts its parent", || relay.metric("depth") < 0.0);
+    relay.passes(&exchange, 5);
+    assert_eq!(exchange.total("followers"), 2.0);
+    eventually("it offers no slot", || !relay.offers_a_slot(&exchange));
+    parent.set(Fault::None);
+    eventually("all is as it was", || relay.metric("depth") == 1.0 && relay.offers_a_slot(&exchange));
+}
+
+#[test]
+fn a_relay_that_was_paused_offers_no_slot_for_a_while() {
+    let exchange = Exchange::small(1);
+    let relay = Relay::of(&exchange, &[]);
+    eventually("it offers a slot", || relay.offers_a_slot(&exchange));
+    let pause_the_feeds_thread = |_| std::thread::sleep(Duration::from_millis(200));
+    relay.follower.prove(vec![Digest::default()], pause_the_feeds_thread).unwrap();
+    eventually("it offers none", || !relay.offers_a_slot(&exchange));
+    eventually("it offers one again", || relay.offers_a_slot(&exchange));
+}
+
+#[test]
 fn an_altered_epoch_is_never_passed_on() {
     let exchange = Exchange::small(1);
     let liar = Proxy::new(&exchange.file.upstreams[0], Fault::Alter);
@@ -127,7 +156,7 @@ fn a_paused_exchange_is_a_stall_and_being_cut_off_is_not() {
 fn two_relays_that_follow_each_other_find_the_way_back_to_the_exchange() {
     let exchange = Exchange::small(1);
     let way_in = Proxy::new(&exchange.file.upstreams[0], Fault::None);
-    let (listener, loop_back) = crate::rig::listener();
+    let (listener, loop_back) = listener();
     let first = Relay::of(&exchange, &[&way_in.address, &loop_back]);
     let second = Relay::of(&exchange, &[&first.address]);
     let _loop = Proxy::on(listener, &second.address, Fault::None);

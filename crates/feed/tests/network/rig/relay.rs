@@ -7,6 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tickproof_core::{Epoch, FeedFile};
+use tickproof_feed::wire::{self, Hello, Reply};
 use tickproof_feed::{Config, Event, Follower};
 use tickproof_forest::View;
 use tickproof_ops::Registry;
@@ -69,6 +70,20 @@ impl Relay {
 
     pub fn metric(&self, name: &str) -> f64 {
         super::metric(&self.registry, name)
+    }
+
+    /// What it tells a new link.
+    pub fn offers_a_slot(&self, exchange: &Exchange) -> bool {
+        let hello = Hello { feed: exchange.file.feed.id, node: 0, port: 0, link: true };
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let mut socket = wire::connect(&self.address, hello).await.unwrap();
+            loop {
+                let frame = wire::read_frame(&mut socket, usize::MAX).await.unwrap();
+                if let Reply::Standing(standing) = Reply::decode(&frame).unwrap() {
+                    return standing.free;
+                }
+            }
+        })
     }
 
     pub fn view(&self) -> Arc<View> {
