@@ -199,7 +199,7 @@ impl Run {
         }
         let now = Duration::from_millis(self.now_ms);
         if by_datagram {
-            self.subscriber.handle_datagram(id, &[&link.tag?, &out[..]].concat(), now);
+            self.subscriber.handle_datagram(&[&link.tag?, &out[..]].concat(), now);
         } else {
             self.subscriber.handle_bytes(id, &[grant, out].concat(), now);
         }

@@ -1,13 +1,12 @@
-//! The sockets of one link.
+//! The connection of one link.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tickproof_core::subscriber::{LinkId, Subscriber};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::UdpSocket;
 
 use crate::clock;
 use crate::dial::{Dialed, Dialing};
@@ -19,8 +18,6 @@ pub(crate) struct Connection {
     pub link: LinkId,
     state: State,
     unsent: Vec<u8>,
-    /// The second handle sends at once, where Tokio's would first wait to be polled.
-    datagrams: Option<(UdpSocket, std::net::UdpSocket)>,
 }
 
 enum State {
@@ -30,21 +27,17 @@ enum State {
 
 impl Connection {
     pub fn new(link: LinkId, dialing: Dialing) -> Self {
-        Self { link, state: State::Dialing(dialing), unsent: Vec::new(), datagrams: None }
+        Self { link, state: State::Dialing(dialing), unsent: Vec::new() }
     }
 
     pub fn send(&mut self, bytes: &[u8]) {
         self.unsent.extend_from_slice(bytes);
     }
 
-    /// A knock that fails only leaves the updates on the connection.
-    pub fn knock(&mut self, bytes: &[u8]) {
-        if let (State::Open(Dialed { peer: Some(peer), .. }), None) = (&self.state, &self.datagrams) {
-            self.datagrams = datagram_socket(*peer).ok();
-        }
-        if let Some((_, sender)) = &self.datagrams {
-            let _ = sender.send(bytes);
-        }
+    /// Where to knock for datagrams.
+    pub fn peer(&self) -> Option<SocketAddr> {
+        let State::Open(Dialed { peer, .. }) = &self.state else { return None };
+        *peer
     }
 
     /// Writes what the socket takes. A failure shows when reading, after the relay's last words.
@@ -76,27 +69,11 @@ impl Connection {
             }
         };
         let mut buffer = ReadBuf::new(buffer);
-        if Pin::new(pipe).poll_read(context, &mut buffer)?.is_ready() {
-            if buffer.filled().is_empty() {
-                return Poll::Ready(Err(io::Error::other("it closed the connection")));
-            }
-            subscriber.handle_bytes(self.link, buffer.filled(), clock::now());
-        } else {
-            let Some((socket, _)) = &self.datagrams else { return Poll::Pending };
-            // An error here is the network's answer to an earlier knock.
-            if ready!(socket.poll_recv(context, &mut buffer)).is_ok() {
-                subscriber.handle_datagram(self.link, buffer.filled(), clock::now());
-            }
+        ready!(Pin::new(pipe).poll_read(context, &mut buffer))?;
+        if buffer.filled().is_empty() {
+            return Poll::Ready(Err(io::Error::other("it closed the connection")));
         }
+        subscriber.handle_bytes(self.link, buffer.filled(), clock::now());
         Poll::Ready(Ok(()))
     }
-}
-
-fn datagram_socket(peer: SocketAddr) -> io::Result<(UdpSocket, std::net::UdpSocket)> {
-    let any: SocketAddr =
-        if peer.is_ipv4() { (Ipv4Addr::UNSPECIFIED, 0).into() } else { (Ipv6Addr::UNSPECIFIED, 0).into() };
-    let socket = std::net::UdpSocket::bind(any)?;
-    socket.connect(peer)?;
-    socket.set_nonblocking(true)?;
-    Ok((UdpSocket::from_std(socket.try_clone()?)?, socket))
 }

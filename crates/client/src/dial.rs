@@ -14,6 +14,9 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
+/// Starts the address of a relay that is reached by TLS.
+pub(crate) const TLS: &str = "tls://";
+
 pub(crate) trait Pipe: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Pipe for T {}
@@ -48,7 +51,7 @@ impl Dialer {
     }
 
     pub fn dial(&mut self, relay: Arc<str>) -> Dialing {
-        let Some(address) = relay.strip_prefix("tls://").map(str::to_owned) else {
+        let Some(address) = relay.strip_prefix(TLS).map(str::to_owned) else {
             return Box::pin(async move {
                 let stream = connect(&relay).await?;
                 Ok(Dialed { peer: Some(stream.peer_addr()?), pipe: Box::new(stream) })

@@ -21,6 +21,7 @@ mod clock;
 mod connection;
 mod cursor;
 mod cursor_file;
+mod datagrams;
 mod dial;
 mod feed_file;
 mod first;
@@ -46,6 +47,7 @@ pub use tickproof_core::{
 use tokio::time::{Instant, Sleep};
 
 use crate::connection::Connection;
+use crate::datagrams::Datagrams;
 use crate::dial::Dialer;
 
 /// How much is read from a connection at once.
@@ -61,6 +63,7 @@ pub struct Client {
     subscriber: Subscriber,
     dialer: Dialer,
     connections: Vec<Connection>,
+    datagrams: Datagrams,
     timer: Option<Pin<Box<Sleep>>>,
     buffer: Box<[u8]>,
 }
@@ -77,6 +80,7 @@ impl Client {
             subscriber: Subscriber::new(options, rand::random()),
             dialer: Dialer::default(),
             connections: Vec::new(),
+            datagrams: Datagrams::default(),
             timer: None,
             buffer: vec![0; READ_BYTES].into(),
         }
@@ -152,15 +156,18 @@ impl Client {
                     connection(link).into_iter().for_each(|index| self.connections[index].send(&bytes));
                 }
                 Action::Knock { link, bytes } => {
-                    connection(link).into_iter().for_each(|index| self.connections[index].knock(&bytes));
+                    let peer = connection(link).and_then(|index| self.connections[index].peer());
+                    peer.into_iter().for_each(|peer| self.datagrams.send(peer, &bytes));
                 }
+                Action::Ping { relay, bytes } => self.datagrams.ping(relay, bytes),
                 Action::Close { link } => self.connections.retain(|connection| connection.link != link),
             }
         }
         self.connections.iter_mut().for_each(|connection| connection.flush(context));
+        self.datagrams.flush(context);
     }
 
-    /// Passes on one read from each connection, and returns whether anything happened.
+    /// Passes on one read from each connection, or else one datagram, and returns whether anything happened.
     fn receive(&mut self, context: &mut Context<'_>) -> bool {
         let mut happened = false;
         self.connections.retain_mut(|connection| {
@@ -170,6 +177,10 @@ impl Client {
             self.subscriber.handle_closed(connection.link, &error.to_string(), clock::now());
             false
         });
+        if !happened && let Poll::Ready(datagram) = self.datagrams.poll_receive(context, &mut self.buffer) {
+            self.subscriber.handle_datagram(datagram, clock::now());
+            return true;
+        }
         happened
     }
 

@@ -22,6 +22,7 @@ pub const MAX_DATAGRAM_BYTES: usize = 8900;
 /// How often a subscriber repeats its [`knock`]: within the 30 s that NATs commonly remember a port.
 pub const KNOCK_EVERY: Duration = Duration::from_secs(20);
 const KNOCK_PREAMBLE: [u8; 4] = *b"TPU1";
+const PING_PREAMBLE: [u8; 4] = *b"TPP1";
 /// Makes a knock longer than its answer, so that a forged one amplifies nothing.
 const KNOCK_PADDING: [u8; 12] = [0; 12];
 
@@ -38,6 +39,49 @@ pub fn knock(ticket: &Ticket) -> Vec<u8> {
 /// The ticket in a [`knock`].
 pub fn read_knock(datagram: &[u8]) -> Option<Ticket> {
     datagram.strip_prefix(&KNOCK_PREAMBLE)?.strip_suffix(&KNOCK_PADDING)?.try_into().ok()
+}
+
+/// A datagram that asks a relay whether to connect. Its answer is shorter, and is unproven advice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ping {
+    /// Starts the answer.
+    pub tag: DatagramTag,
+    /// Whether the subscriber is new. A relay keeps more room for those who resume.
+    pub joins: bool,
+    /// An epoch that the relay must have. With none, its feed must be moving.
+    pub needed: Option<Epoch>,
+}
+
+impl Ping {
+    /// The datagram.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = [&PING_PREAMBLE[..], &self.tag, &[self.joins.into()]].concat();
+        self.needed.inspect(|epoch| epoch.encode(&mut out));
+        out
+    }
+
+    /// Reads a datagram.
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        let reader = &mut Reader::new(datagram.strip_prefix(&PING_PREAMBLE)?);
+        let (tag, joins) = (reader.array().ok()?, flag(reader.byte().ok()?)?);
+        let needed = if reader.rest().is_empty() { None } else { Some(Epoch::decode(reader).ok()?) };
+        reader.finish().ok().map(|()| Self { tag, joins, needed })
+    }
+
+    /// The datagram that answers it.
+    pub fn answer(&self, yes: bool) -> Vec<u8> {
+        [&self.tag[..], &[yes.into()]].concat()
+    }
+
+    /// The tag and the verdict of an [`Self::answer`].
+    pub fn read_answer(datagram: &[u8]) -> Option<(DatagramTag, bool)> {
+        let (yes, tag) = datagram.split_last()?;
+        Some((tag.try_into().ok()?, flag(*yes)?))
+    }
+}
+
+fn flag(byte: u8) -> Option<bool> {
+    bool::try_from(byte).ok()
 }
 
 /// The first frame of `bytes`, without its length, and how many bytes it took. `None` asks for more bytes.
@@ -150,7 +194,7 @@ pub enum Refusal {
     Invalid,
     /// It is about to stop, and goes on serving until the subscriber has moved.
     Draining,
-    /// Its link is full, and each try adds to that. Much later may do.
+    /// Its link or processor is full, and each try adds to that. Much later may do.
     Congested,
 }
 

@@ -1,8 +1,9 @@
 //! Who gets in. Those already served come first, then those who resume, then new subscribers.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tickproof_core::Cursor;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::wire::Refusal;
@@ -19,10 +20,12 @@ const SOCKETS_PER_SPARE: usize = 100;
 const SEATS_PER_RESERVED: usize = 25;
 /// How much more load admits a resume than a join.
 const RESUME_HEADROOM: f64 = 1.5;
+/// The delay of live updates at which new subscribers are refused.
+pub(crate) const JOIN_DELAY: Duration = Duration::from_millis(110);
+/// The same for those who resume.
+const RESUME_DELAY: Duration = Duration::from_millis(150);
 /// A query counts once more for each this many symbols that it names.
 const SYMBOLS_PER_QUERY: usize = 16;
-/// How long [`Load`] remembers: long enough that a burst of trades or an aligned epoch refuses nobody.
-const LOAD_MEMORY: Duration = Duration::from_secs(2);
 
 /// Why work is wanted, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,9 +52,23 @@ impl Declined {
         Self(Refusal::Busy, reason.to_owned())
     }
 
+    /// Subscribers wait long after this, since each try adds to the load.
+    pub fn congested() -> Self {
+        Self(Refusal::Congested, "this relay's link or processor is full".into())
+    }
+
     pub fn invalid(reason: impl ToString) -> Self {
         Self(Refusal::Invalid, reason.to_string())
     }
+}
+
+/// How hard pressed a worker is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pressure {
+    /// The share that it uses of whatever is scarcest.
+    pub load: f64,
+    /// How long its live updates wait.
+    pub delay: Duration,
 }
 
 pub(crate) struct Admission {
@@ -64,6 +81,8 @@ pub(crate) struct Admission {
     pub max_sockets: usize,
     pub max_seats: usize,
     max_joined_seats: usize,
+    /// By worker.
+    pressures: Mutex<Vec<Pressure>>,
 }
 
 impl Admission {
@@ -82,7 +101,23 @@ impl Admission {
             max_sockets,
             max_seats: limits.subscribers.min(seats),
             max_joined_seats: limits.subscribers.min(seats - seats / SEATS_PER_RESERVED),
+            pressures: Mutex::default(),
         }
+    }
+
+    pub fn report(&self, worker: usize, pressure: Pressure) {
+        let mut pressures = self.pressures.lock();
+        let workers = pressures.len().max(worker + 1);
+        pressures.resize(workers, Pressure::default());
+        pressures[worker] = pressure;
+    }
+
+    /// The worst that any worker has reported, since a new connection may be dealt to any.
+    pub fn highest_pressure(&self) -> Pressure {
+        self.pressures.lock().iter().fold(Pressure::default(), |worst, one| Pressure {
+            load: worst.load.max(one.load),
+            delay: worst.delay.max(one.delay),
+        })
     }
 
     /// Whether connections without a query should make room.
@@ -96,75 +131,58 @@ impl Admission {
         self.buffered.used() / times > self.limits.buffered_bytes
     }
 
-    /// Declines a new connection at once if no query of its could be admitted.
-    pub fn greet(&self, load: f64) -> Result<(), Declined> {
-        self.bear(Class::Resume, load)?;
-        if self.seats.used() < self.max_seats { Ok(()) } else { Err(self.full(self.max_seats)) }
+    /// Declines a connection early if no query of this class could be admitted.
+    pub fn greet(&self, class: Class, pressure: Pressure) -> Result<(), Declined> {
+        self.bear(class, pressure)?;
+        let limit = self.seats_for(class);
+        if self.seats.used() < limit { Ok(()) } else { Err(self.full(limit)) }
     }
 
     /// A seat, for a connection's first query.
     pub fn seat(&self, class: Class) -> Result<Claim, Declined> {
-        let limit = if class == Class::Join { self.max_joined_seats } else { self.max_seats };
+        let limit = self.seats_for(class);
         self.seats.try_claim(1, limit).ok_or_else(|| self.full(limit))
     }
 
-    /// Room for one more query on a connection that has `held`, at a thread whose load is `load`.
-    pub fn query(&self, plan: &Plan, class: Class, held: usize, load: f64) -> Result<Claim, Declined> {
+    /// Room for one more query on a connection that has `held`, at a worker under `pressure`.
+    pub fn query(
+        &self,
+        plan: &Plan,
+        class: Class,
+        held: usize,
+        pressure: Pressure,
+    ) -> Result<Claim, Declined> {
         if held >= self.limits.queries_per_connection {
             let reason = format!("this relay serves at most {held} queries on one connection");
             return Err(Declined(Refusal::OverLimit, reason));
         }
-        self.bear(class, load)?;
+        self.bear(class, pressure)?;
         let weight = 1 + plan.symbols.as_ref().map_or(0, |symbols| symbols.len() / SYMBOLS_PER_QUERY);
         let claim = self.queries.try_claim(weight, self.limits.queries);
         claim.ok_or_else(|| Declined::busy("this relay holds as many queries as it may"))
     }
 
-    fn bear(&self, class: Class, load: f64) -> Result<(), Declined> {
+    /// Declines more work of this class for a worker under `pressure`.
+    pub fn bear(&self, class: Class, pressure: Pressure) -> Result<(), Declined> {
+        let (load, delay) = match class {
+            Class::Join => (self.limits.load, JOIN_DELAY),
+            _ => (self.limits.load * RESUME_HEADROOM, RESUME_DELAY),
+        };
         if self.draining.load(Relaxed) {
             Err(Declined::busy("this relay is about to stop"))
-        } else if load >= self.limits.load * if class == Class::Join { 1.0 } else { RESUME_HEADROOM } {
-            Err(Declined::busy("this relay is fully loaded"))
+        } else if pressure.load >= load || pressure.delay >= delay {
+            Err(Declined::congested())
         } else {
             Ok(())
         }
     }
 
+    fn seats_for(&self, class: Class) -> usize {
+        if class == Class::Join { self.max_joined_seats } else { self.max_seats }
+    }
+
     fn full(&self, seats: usize) -> Declined {
         Declined(Refusal::Busy, format!("this relay is full, at {seats} subscribers"))
-    }
-}
-
-/// The share of recent time that something was in use.
-#[derive(Clone, Copy)]
-pub(crate) struct Load {
-    share: f64,
-    as_of: Instant,
-}
-
-impl Load {
-    pub fn new(now: Instant) -> Self {
-        Self { share: 0.0, as_of: now }
-    }
-
-    pub fn share(&self, now: Instant) -> f64 {
-        self.share * (-now.saturating_duration_since(self.as_of).div_duration_f64(LOAD_MEMORY)).exp()
-    }
-
-    /// Counts time that was just used.
-    pub fn spend(&mut self, used: Duration, now: Instant) {
-        self.expect(used.div_duration_f64(LOAD_MEMORY), now);
-    }
-
-    /// Counts a share that is about to be used. The guess fades just as fast as measurements replace it,
-    /// so a crowd that arrives at once is not admitted on the load from before it came.
-    pub fn expect(&mut self, share: f64, now: Instant) {
-        (self.share, self.as_of) = ((self.share(now) + share).max(0.0), now.max(self.as_of));
-    }
-
-    /// Takes back what is left of a guess that was expected, since its cause is gone.
-    pub fn retract(&mut self, guess: Self, now: Instant) {
-        self.expect(-guess.share(now), now);
     }
 }
 
@@ -180,28 +198,21 @@ mod tests {
         // The manual gives these figures.
         assert_eq!((joined.len(), joined.len() + resumed.len()), (18_460, 19_229));
         assert!(joined.len() + resumed.len() < admission.max_sockets);
-        assert!(admission.greet(0.0).is_err());
+        assert!(admission.greet(Class::Resume, Pressure::default()).is_err());
         drop(resumed);
-        assert!(admission.greet(0.0).is_ok() && admission.seat(Class::Join).is_err());
+        assert!(
+            admission.greet(Class::Resume, Pressure::default()).is_ok()
+                && admission.seat(Class::Join).is_err()
+        );
     }
 
     #[test]
     fn load_refuses_joins_before_resumes() {
         let admission = Admission::new(Limits::default(), 20_000);
-        let admits = |load| [Class::Join, Class::Resume].map(|class| admission.bear(class, load).is_ok());
+        let admits = |load| {
+            [Class::Join, Class::Resume]
+                .map(|class| admission.bear(class, Pressure { load, delay: Duration::ZERO }).is_ok())
+        };
         assert_eq!([0.5, 0.7, 0.95].map(admits), [[true, true], [false, true], [false, false]]);
-    }
-
-    #[test]
-    fn an_expected_load_hands_over_to_the_measured_one_without_a_dip_or_a_peak() {
-        let start = Instant::now();
-        let mut load = Load::new(start);
-        load.expect(0.4, start);
-        for epoch in 1..100 {
-            let now = start + Duration::from_millis(100 * epoch);
-            load.spend(Duration::from_millis(40), now);
-            assert!((load.share(now) - 0.4).abs() < 0.02);
-        }
-        assert!(load.share(start + Duration::from_secs(20)) < 0.01);
     }
 }

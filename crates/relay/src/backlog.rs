@@ -11,7 +11,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tickproof_core::wire::{MAX_REPLY_BYTES, Refusal};
 use tickproof_forest::{Prover, Stream, Unavailable, View};
 
-use crate::admission::{Class, Declined, Load};
+use crate::admission::{Class, Declined};
+use crate::load::Load;
 use crate::mail::{Key, Mail};
 use crate::quota::Claim;
 use crate::relay::Shared;

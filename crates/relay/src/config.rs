@@ -99,8 +99,18 @@ impl Config {
         }
     }
 
+    pub(crate) fn epoch(&self) -> Duration {
+        Duration::from_nanos(self.feed.feed.epoch_ns)
+    }
+
+    /// How many whole epochs fit in `span`.
+    pub(crate) fn epochs_in(&self, span: Duration) -> u64 {
+        (span.as_nanos() / self.epoch().as_nanos()) as u64
+    }
+
     pub(crate) fn retention(&self) -> Retention {
-        let epochs = |span: Duration| span.as_nanos().div_ceil(self.feed.feed.epoch_ns.into()) as u64;
+        let epochs =
+            |span: Duration| self.epochs_in(span.saturating_add(self.epoch() - Duration::from_nanos(1)));
         Retention {
             trades_epochs: epochs(self.keep_trades),
             pages_epochs: epochs(self.keep_summaries.max(self.keep_trades)),

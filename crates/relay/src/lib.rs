@@ -14,6 +14,7 @@ mod datagram;
 mod disk;
 mod door;
 mod link;
+mod load;
 mod mail;
 mod metrics;
 mod pace;

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
@@ -28,8 +29,10 @@ pub(crate) struct Key {
 
 /// Each kind is bounded where it starts: by open sockets, by one job or a few nonces a connection, or by the feed.
 pub(crate) enum Mail {
-    View(Arc<View>),
-    Stalled(bool),
+    /// With when it was ready.
+    View(Arc<View>, Instant),
+    /// The feed has stalled, or moves again.
+    Stalled,
     Relays(Arc<RelayList>),
     Socket(TcpStream, Claim),
     Piece(Box<Piece>),

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use tickproof_ops::Registry;
 
@@ -19,10 +18,11 @@ pub(crate) enum Count {
     Pieces,
     Delayed,
     Evicted,
+    Pings,
 }
 
 /// The name and help of each [`Count`].
-const COUNTS: [(&str, &str); 8] = [
+const COUNTS: [(&str, &str); 9] = [
     ("writes", "Writes to subscribers' connections"),
     ("datagrams", "Datagrams of updates"),
     ("datagrams_refused", "Datagrams that the kernel did not take"),
@@ -31,6 +31,7 @@ const COUNTS: [(&str, &str); 8] = [
     ("pieces", "Pieces of first windows, catch-ups and costly steps"),
     ("delayed", "Times that a query was held back by its byte budget"),
     ("evicted", "Connections closed for being silent, idle, too slow or congested"),
+    ("pings", "Datagrams that asked whether to connect"),
 ];
 /// The name of each `Refusal`.
 const REFUSALS: [&str; 6] = ["busy", "over_limit", "history_gone", "invalid", "draining", "congested"];
@@ -46,32 +47,21 @@ impl Tally {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Metrics {
     counts: [AtomicU64; COUNTS.len()],
     pub refused: [AtomicU64; REFUSALS.len()],
-    /// The bits of each worker's load, and of its link's delay in seconds.
-    readings: Vec<[AtomicU64; 2]>,
 }
 
 impl Metrics {
-    pub fn new(workers: usize) -> Self {
-        let readings = (0..workers).map(|_| Default::default()).collect();
-        Self { counts: Default::default(), refused: Default::default(), readings }
+    pub fn add(&self, count: Count, amount: u64) {
+        self.counts[count as usize].fetch_add(amount, Relaxed);
     }
 
-    pub fn report(&self, worker: usize, tally: Tally, load: f64, delay: Duration) {
+    pub fn report(&self, tally: Tally) {
         for (total, amount) in self.counts.iter().zip(tally.0) {
             total.fetch_add(amount, Relaxed);
         }
-        for (place, reading) in self.readings[worker].iter().zip([load, delay.as_secs_f64()]) {
-            place.store(reading.to_bits(), Relaxed);
-        }
-    }
-
-    /// The highest load and delay of any worker.
-    fn highest(&self) -> [f64; 2] {
-        let read = |index: usize| self.readings.iter().map(move |worker| worker[index].load(Relaxed));
-        [0, 1].map(|index| read(index).map(f64::from_bits).fold(0.0, f64::max))
     }
 }
 
@@ -87,12 +77,14 @@ pub(crate) fn register(shared: &Arc<Shared>, registry: &mut Registry) {
     gauge("queries", "Queries, weighted by their symbols", |shared| shared.admission.queries.used() as f64);
     gauge("buffered_bytes", "Proofs waiting for a socket", |shared| shared.admission.buffered.used() as f64);
     gauge("backlog", "Jobs waiting to be proven", |shared| shared.backlog.waiting() as f64);
-    gauge("load", "The busiest thread's share of time or bytes for live updates", |shared| {
-        shared.metrics.highest()[0]
+    gauge("load", "The busiest thread's share of time or bytes in use", |shared| {
+        shared.admission.highest_pressure().load
     });
-    gauge("delay_seconds", "How long live updates wait because the link is full", |shared| {
-        shared.metrics.highest()[1]
-    });
+    gauge(
+        "delay_seconds",
+        "How long live updates wait because the link or the processor is full",
+        |shared| shared.admission.highest_pressure().delay.as_secs_f64(),
+    );
     for (index, (name, help)) in COUNTS.into_iter().enumerate() {
         let shared = shared.clone();
         tickproof_ops::counter(registry, name, help, move || shared.metrics.counts[index].load(Relaxed));

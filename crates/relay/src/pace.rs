@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use crate::Config;
-use crate::admission::Load;
+use crate::load::Load;
 
 /// Live updates that a worker sends back to back. All workers' together fit a usual transmit queue of 1,000.
 const BURST: usize = 200;
@@ -48,7 +48,7 @@ impl Pacer {
         Self {
             usual_gap: gap,
             gap,
-            epoch: Duration::from_nanos(config.feed.feed.epoch_ns),
+            epoch: config.epoch(),
             usual_updates: 0.0,
             next_burst: now,
             seconds_per_byte: config.limits.bytes_per_second.map_or(0.0, share),

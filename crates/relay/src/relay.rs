@@ -2,8 +2,9 @@
 
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use mio::{Poll, Waker};
@@ -29,7 +30,8 @@ pub struct Relay {
     address: SocketAddr,
     shared: Arc<Shared>,
     follower: Arc<Follower>,
-    close_door: Waker,
+    /// They end the threads that read no mail.
+    closers: [Waker; 2],
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -43,6 +45,7 @@ pub(crate) struct Shared {
     /// One for each worker, or none.
     pub udp: Vec<UdpSocket>,
     pub metrics: Metrics,
+    stalled: AtomicBool,
 }
 
 impl Relay {
@@ -55,8 +58,10 @@ impl Relay {
         let shared = Arc::new(Shared::new(config, address, &polls)?);
         let (door, close_door) =
             Door::new(listener, shared.admission.max_sockets).context("cannot set up the listener")?;
+        let (inbox, close_inbox) = datagram::Inbox::new(&shared.udp)?;
+        let closers = [close_door, close_inbox];
         let follower = Arc::new(follow(&shared, address.port())?);
-        let mut relay = Self { address, shared, follower, close_door, threads: Vec::new() };
+        let mut relay = Self { address, shared, follower, closers, threads: Vec::new() };
         for (index, poll) in polls.into_iter().enumerate() {
             let follower = relay.follower.clone();
             relay
@@ -66,6 +71,7 @@ impl Relay {
             relay.spawn("relay-backlog", backlog::run)?;
         }
         relay.spawn("relay-door", |shared| door.run(shared))?;
+        relay.spawn("relay-inbox", |shared| inbox.run(shared))?;
         Ok(relay)
     }
 
@@ -113,7 +119,7 @@ impl Relay {
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        let _ = self.close_door.wake();
+        self.closers.iter().for_each(|closer| drop(closer.wake()));
         self.shared.tell_workers(|| Mail::Stop);
         self.shared.backlog.stop();
         for thread in self.threads.drain(..) {
@@ -140,9 +146,15 @@ impl Shared {
                 .map(|poll| Mailbox::new(poll.registry()).map(Arc::new))
                 .collect::<Result<_, _>>()?,
             udp: config.datagrams.then(bind).flatten().unwrap_or_default(),
-            metrics: Metrics::new(config.threads),
+            metrics: Metrics::default(),
+            stalled: AtomicBool::new(false),
             config,
         })
+    }
+
+    /// Whether the exchange has gone quiet.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled.load(Relaxed)
     }
 
     fn tell_workers(&self, mail: impl Fn() -> Mail) {
@@ -162,11 +174,14 @@ fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
     let shared = shared.clone();
     let handle = move |event| match event {
         Event::View(view) => {
-            shared.tell_workers(|| Mail::View(view.clone()));
+            shared.tell_workers(|| Mail::View(view.clone(), Instant::now()));
             shared.backlog.set_view(view.clone());
             disk.iter().for_each(|disk| disk.lock().enforce(&view));
         }
-        Event::Stalled(stalled) => shared.tell_workers(|| Mail::Stalled(stalled)),
+        Event::Stalled(stalled) => {
+            shared.stalled.store(stalled, Relaxed);
+            shared.tell_workers(|| Mail::Stalled);
+        }
         Event::Relays(list) => shared.tell_workers(|| Mail::Relays(list.clone())),
         // A query that lacks a file tries again at every tick.
         Event::Filled => {}

@@ -160,7 +160,7 @@ pub extern "C" fn poll_action() -> bool {
         Action::Connect { link, relay } => (0, link, relay.as_bytes()),
         Action::Send { link, bytes } => (1, link, bytes),
         Action::Close { link } => (2, link, &[]),
-        Action::Knock { .. } => unreachable!("datagrams are off"),
+        Action::Knock { .. } | Action::Ping { .. } => unreachable!("datagrams are off"),
     };
     attempt(|_, output| Ok(output.write_all(&[&[kind], &link.to_le_bytes()[..], rest].concat())?))
 }

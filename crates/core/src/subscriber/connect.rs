@@ -62,8 +62,11 @@ impl Subscriber {
         let link = match best_probe {
             Some(link) => link,
             None if self.is_due(self.connect_at.max(self.restraint.until), now) => {
-                let relay = self.relays.pick(|_| false, now, &mut self.random);
-                let relay = relay.inspect_err(|at| self.wake_at = self.wake_at.min(*at)).ok()?;
+                let relay = if self.was_refused && self.survey.works {
+                    self.survey(None, false, now)?.relay
+                } else {
+                    self.pick(&[], false, now).inspect_err(|at| self.wake_at = self.wake_at.min(*at)).ok()?
+                };
                 self.attempts = self.attempts.saturating_add(1);
                 self.open(relay, now)
             }
@@ -72,7 +75,24 @@ impl Subscriber {
         Some(self.make_current(link, now))
     }
 
+    /// The best relay that has no link and is not one to `skip`, or when one will have rested. As a last resort it
+    /// `may_redial` the current one, since it may be the connection that is dead and not the relay.
+    pub(super) fn pick(
+        &mut self,
+        skip: &[Arc<str>],
+        may_redial: bool,
+        now: Nanos,
+    ) -> Result<Arc<str>, Nanos> {
+        let mut pick = |redial: bool| {
+            let holds = |link: &Link, relay: &_| link.relay == *relay && !(redial && link.current);
+            let taken = |relay: &_| skip.contains(relay) || self.links.iter().any(|link| holds(link, relay));
+            self.relays.pick(taken, now, &mut self.random)
+        };
+        pick(false).or_else(|at| if may_redial { pick(true) } else { Err(at) })
+    }
+
     pub(super) fn open(&mut self, relay: Arc<str>, now: Nanos) -> usize {
+        self.ping_beside(&relay, now);
         self.restraint.opened(self.is_joining(), now, &mut self.random);
         let link = LinkId(self.next_link);
         self.next_link = self.next_link.wrapping_add(1);
@@ -108,7 +128,8 @@ impl Subscriber {
         // With a tight bound, neither a new nonce nor datagrams are urgent, and the relay may be taking in a crowd.
         let settled_at = now + self.clock.present(now).map_or(0, |_| self.random.about(SETTLE));
         self.clock.renew_at = self.clock.renew_at.min(settled_at);
-        self.probing.start_over(now);
+        self.probing.hurry(now);
+        self.survey.moved_to(&self.links[0].relay);
         self.leave_if_unlisted(0, now);
         if let Some(serial) = self.relays.serial() {
             self.send(0, &Request::Relays(serial));
@@ -139,6 +160,7 @@ impl Subscriber {
         if self.links[link].current {
             self.left.get_or_insert_with(|| Box::new((relay, reason.to_owned())));
             self.connect_at = now + self.reconnect_delay(now);
+            self.was_refused = fault == Fault::Refused;
         }
         self.close_links(|link| link.id == id);
     }

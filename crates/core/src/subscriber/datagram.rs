@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Subscriber;
-use super::event::{Action, LinkId};
+use super::event::Action;
 use super::link::{Link, Proven, Stream};
 use super::timing::{KNOCK_BACKOFF, NEVER, Nanos, REPAIR_AFTER, nanos};
 use crate::Rejection;
@@ -35,11 +35,11 @@ impl Link {
 }
 
 impl Subscriber {
-    /// Takes a datagram from the socket that a link knocks with. Pass on the link's waiting bytes first, since
-    /// an update that overtakes them has to be sent again.
-    pub fn handle_datagram(&mut self, link: LinkId, datagram: &[u8], now: Duration) {
+    /// Takes a datagram from the socket that knocks and pings, whoever sent it. Pass on the connections' waiting
+    /// bytes first, since an update that overtakes them has to be sent again.
+    pub fn handle_datagram(&mut self, datagram: &[u8], now: Duration) {
         let now = nanos(now);
-        if let Some(link) = self.find(link).filter(|_| self.wants_bytes())
+        if let Some(link) = self.current().filter(|_| self.wants_bytes())
             && let Some(datagrams) = &self.links[link].datagrams
             && let Some(frames) = datagram.strip_prefix(&datagrams.tag)
         {
@@ -47,6 +47,8 @@ impl Subscriber {
             self.links[link].waste.frame(datagram.len(), now);
             self.read_datagram(link, frames, now);
             self.leave_if_wasteful(id, now);
+        } else {
+            self.read_answer(datagram, now);
         }
         if now >= self.wake_at || self.links.len() > 1 {
             self.tick(now);
@@ -72,10 +74,12 @@ impl Subscriber {
                     }
                 }
                 Reply::Late(millis) if head.is_some() => self.read_late(link, millis, now),
+                Reply::Stalled => self.links[link].stalled_until = NEVER,
                 Reply::Ticket(ticket) => {
                     let datagrams = self.links[link].datagrams.as_mut().filter(|state| state.knocks > 0)?;
                     (datagrams.knocks, datagrams.confirmed) = (0, true);
                     datagrams.knock_at = now + self.random.about(nanos(KNOCK_EVERY));
+                    self.survey.works = true;
                     self.send(link, &Request::Confirm(ticket));
                     self.tick_soon();
                 }

@@ -100,11 +100,18 @@ pub enum Action {
         /// The bytes.
         bytes: Vec<u8>,
     },
-    /// Send a datagram to the connection's remote address and port, and pass on those that come back. Every
-    /// knock of a link goes from the same socket.
+    /// Send a datagram to the connection's remote address and port. Knocks and pings go from one socket, and
+    /// whatever comes to it is passed on.
     Knock {
         /// The connection.
         link: LinkId,
+        /// The datagram.
+        bytes: Vec<u8>,
+    },
+    /// Send a datagram to a relay, which may have no connection.
+    Ping {
+        /// Where to.
+        relay: Arc<str>,
         /// The datagram.
         bytes: Vec<u8>,
     },

@@ -2,7 +2,7 @@
 //!
 //! Asking again and probing both add packets, so on a full network they make everyone later still.
 
-use super::timing::{LEEWAY_LASTS, MAX_LEEWAY, NEXT_DATAGRAM, Nanos, REPAIR_AFTER};
+use super::timing::{CONGESTED_LATENESS, LEEWAY_LASTS, MAX_LEEWAY, NEXT_DATAGRAM, Nanos, REPAIR_AFTER};
 
 /// How much later than usual a link's updates are expected.
 #[derive(Debug, Default)]
@@ -18,6 +18,10 @@ pub(super) struct Leeway {
 impl Leeway {
     pub fn at(&self, now: Nanos) -> Nanos {
         if now < self.until { self.span } else { 0 }
+    }
+
+    pub fn is_congested(&self, now: Nanos) -> bool {
+        self.at(now) >= CONGESTED_LATENESS
     }
 
     /// A span shorter than the one in force does not prolong it.

@@ -27,6 +27,7 @@ mod refusal;
 mod relays;
 mod restraint;
 mod slot;
+mod survey;
 mod timing;
 mod waste;
 
@@ -44,7 +45,7 @@ use self::probe::Probing;
 use self::random::Random;
 use self::relays::Relays;
 use self::slot::Slot;
-use self::timing::{NEVER, Nanos, nanos};
+use self::timing::{JITTER, NEVER, Nanos, nanos};
 use crate::recording::Recorder;
 
 use crate::{Epoch, FeedFile, Keyring, Query, QueryError};
@@ -60,7 +61,8 @@ pub struct Options {
     pub follow_list: bool,
     /// How to choose among them.
     pub choice: Choice,
-    /// Whether to ask for small updates by datagram. The driver must then carry out [`Action::Knock`].
+    /// Whether to ask for small updates by datagram. The driver must then carry out [`Action::Knock`] and
+    /// [`Action::Ping`].
     pub datagrams: bool,
     /// Whether to keep evidence for [`Subscriber::take_recording`].
     pub record: bool,
@@ -102,12 +104,15 @@ pub struct Subscriber {
     links: Vec<Link>,
     probing: Probing,
     restraint: restraint::Restraint,
+    survey: survey::Survey,
     /// The relay that was left and why, until another has shown a signed head.
     left: Option<Box<(Arc<str>, String)>>,
     /// With no current link, when to open one.
     connect_at: Nanos,
     /// Links opened since one last brought an update.
     attempts: u8,
+    /// Whether the last current link was turned away.
+    was_refused: bool,
     /// When the next timer is due. Each result puts it off, so that a healthy subscriber never wakes for one.
     wake_at: Nanos,
     events: Events,
@@ -130,9 +135,11 @@ impl Subscriber {
             links: Vec::new(),
             probing: Probing::new(&mut random),
             restraint: Default::default(),
+            survey: Default::default(),
             left: None,
             connect_at: 0,
             attempts: 0,
+            was_refused: false,
             wake_at: NEVER,
             events: Events::default(),
             actions: VecDeque::new(),
@@ -278,7 +285,9 @@ impl Subscriber {
             let stale = self.is_due(self.slots[slot].stale_at(&self.clock, now), now);
             if stale && !self.slots[slot].stale {
                 self.events.push(Event::Stale { query: self.slots[slot].id });
-                self.probing.hurry(now, &mut self.random);
+                let soon = now + self.random.below(JITTER);
+                self.probing.hurry(soon);
+                self.survey.hurry(soon);
             }
             self.slots[slot].stale = stale;
         }

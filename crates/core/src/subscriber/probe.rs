@@ -2,7 +2,7 @@
 //!
 //! A probe asks for a head. If that is too old to hold the overdue result, the exchange is the likelier cause,
 //! and the probe is closed. Otherwise it is put on trial with the overdue query, and takes over if it delivers.
-//! After a sudden silence it sends that query at once, which saves a round trip.
+//! After a sudden silence, or a yes to a ping, it sends that query at once, which saves a round trip.
 //! The current link stays open meanwhile, so a probe can lose nothing.
 
 use super::Subscriber;
@@ -23,6 +23,8 @@ const MAX_PROBES: usize = 3;
 const FREE_PROBES: u8 = 3;
 /// A link's leeway counts this many times before a probe: for an update, its repair, and TCP's repair of that.
 const LEEWAYS: Nanos = 4;
+/// A ping adds little, and a relay that is as full says no.
+const LEEWAYS_BEFORE_PING: Nanos = 2;
 
 #[derive(Debug)]
 pub(super) struct Probing {
@@ -59,14 +61,9 @@ impl Probing {
         }
     }
 
-    /// For a new current link, which may need leaving at once.
-    pub fn start_over(&mut self, now: Nanos) {
-        self.next_at = self.next_at.min(now);
-    }
-
-    /// For a query that has just turned stale.
-    pub fn hurry(&mut self, now: Nanos, random: &mut Random) {
-        self.next_at = self.next_at.min(now + random.below(JITTER));
+    /// Brings the next probe forward to `at`, for a new current link or a query that has just turned stale.
+    pub fn hurry(&mut self, at: Nanos) {
+        self.next_at = self.next_at.min(at);
     }
 
     /// For a verified update, whose first result came `on_time` or not.
@@ -144,20 +141,25 @@ impl Subscriber {
         if !self.is_due(self.probing.allowed_at(stale).max(self.restraint.probes_at(stale, now)), now) {
             return;
         }
-        // As a last resort, it may be the connection that is dead and not the relay.
         let may_redial = now >= nonce_overdue_at || stale;
-        let lag = self.links[current].lag;
+        let found = if self.survey.works {
+            let refused = self.slots.iter().any(|slot| matches!(slot.standing, Standing::Refused { .. }));
+            let only_late = !refused && now < nonce_overdue_at && !self.is_leaving(now);
+            let needed = self.slots.iter().filter_map(Slot::due).min().filter(|_| only_late);
+            let Some(found) = self.survey(needed, may_redial, now) else {
+                return self.close_silent_probes(now);
+            };
+            Some(found)
+        } else {
+            None
+        };
+        let (lag, willing) = (self.links[current].lag, found.as_ref().is_some_and(|found| found.willing));
         if self.links.len() > MAX_PROBES {
             let probes = (0..self.links.len()).filter(|link| *link != current);
             let quietest = probes.min_by_key(|link| self.links[*link].heard_at).expect("there are probes");
             self.give_up(quietest, Fault::Failed, "", now);
         }
-        let mut pick = |redial: bool| {
-            let taken =
-                |relay: &_| self.links.iter().any(|link| link.relay == *relay && !(redial && link.current));
-            self.relays.pick(taken, now, &mut self.random)
-        };
-        match pick(false).or_else(|at| if may_redial { pick(true) } else { Err(at) }) {
+        match found.map_or_else(|| self.pick(&[], may_redial, now), |found| Ok(found.relay)) {
             Ok(relay) => {
                 let probe = self.open(relay, now);
                 self.send(probe, &Request::Probe);
@@ -166,28 +168,36 @@ impl Subscriber {
                     self.send_nonce(probe, now);
                 }
                 self.probing.started(lag, now, &mut self.random);
-                if let Some(slot) = self.cut_off(now) {
+                if let Some(slot) = self.early_trial(willing, now) {
                     self.ask(probe, slot);
                 }
+                if willing {
+                    self.probing.answered(now, &mut self.random);
+                }
             }
-            // Every other relay rests or has a silent probe, which gets another chance on a new connection.
+            // Every other relay rests or has a silent probe.
             Err(rested_at) => {
                 self.probing.back_off(now, &mut self.random);
                 self.probing.next_at = self.probing.next_at.min(rested_at);
-                let silent = |link: &Link| !link.current && now - link.heard_at > PROBE_BACKOFF.longest;
-                self.close_links(silent);
+                self.close_silent_probes(now);
             }
         }
         self.is_due(self.probing.allowed_at(stale), now);
     }
 
-    /// The most overdue query, if the current link was prompt until it fell silent and nothing says that others are slow.
-    fn cut_off(&self, now: Nanos) -> Option<usize> {
+    /// Gives their relays another chance, on a new connection.
+    fn close_silent_probes(&mut self, now: Nanos) {
+        self.close_links(|link| !link.current && now - link.heard_at > PROBE_BACKOFF.longest);
+    }
+
+    /// The most overdue query, if a new probe's relay is `willing`, or if the current link was prompt until it fell
+    /// silent and nothing says that others are slow.
+    fn early_trial(&self, willing: bool, now: Nanos) -> Option<usize> {
         let current = &self.links[self.current()?];
         let sudden = current.has_served && current.stalled_until < now && self.probing.has_no_doubts();
         let overdue =
             |slot: &Slot| slot.standing == Standing::Asked && now >= self.overdue_at(slot, current, now);
-        self.most_overdue(current, overdue, now).filter(|_| sudden)
+        self.most_overdue(current, overdue, now).filter(|_| willing || sudden)
     }
 
     fn most_overdue(&self, current: &Link, among: impl Fn(&Slot) -> bool, now: Nanos) -> Option<usize> {
@@ -198,6 +208,7 @@ impl Subscriber {
 
     /// The current link has delivered after all.
     fn call_off_probes(&mut self, now: Nanos) {
+        self.survey.call_off(now);
         if self.links.len() > 1 {
             let unanswered = |link: &Link| !link.current && !link.has_answered;
             let slow = |link: &Link| unanswered(link) && now - link.heard_at > RESUME_GRACE;
@@ -219,7 +230,8 @@ impl Subscriber {
             return usual;
         }
         // A relay that is slow but delivering is probably overloaded, and probes would spread the overload.
-        let slow = usual + current.lag.min(TOLERATED_LAG).max(LEEWAYS * current.leeway.at(now));
+        let leeways = if self.survey.works { LEEWAYS_BEFORE_PING } else { LEEWAYS };
+        let slow = usual + current.lag.min(TOLERATED_LAG).max(leeways * current.leeway.at(now));
         let stalled = (usual + STALLED_PATIENCE + 2 * jitter).min(current.stalled_until);
         // Either is in a relay's power to feign, so they must leave time to move before the query is stale.
         let last_chance = slot.stale_at(&self.clock, now) - LAST_CHANCE - jitter / 4;

@@ -68,6 +68,11 @@ pub(super) const SLOW_OR_DEAD: Nanos = 3 * SECOND;
 /// Subscribers leave a draining relay at a random time within this.
 pub(super) const DRAIN_SPREAD: Nanos = 2 * SECOND;
 
+/// Between pings, from the first gap to the longest.
+pub(super) const NEXT_PING: Backoff = Backoff { first: 80 * MS, longest: 4 * SECOND };
+/// How long pings may bring nothing before a relay that is silent is dialled all the same.
+pub(super) const UNANSWERED_PINGS: Nanos = SECOND;
+
 // Reconnecting.
 
 /// A displaced subscriber waits for half to all of its spare time, up to this, so that those due go first.

@@ -13,7 +13,7 @@ use crate::bench::meter::{Metered, Role};
 use crate::bench::run::Run;
 use crate::cluster::lifeline;
 
-/// Files that a subscriber may hold at once, on average: a connection and a datagram socket, twice while it probes.
+/// Files that a subscriber may hold at once, on average: a connection, a datagram socket and two probes.
 const FILES_PER_SEAT: u64 = 4;
 
 /// Running swarm processes, which end with this process.

@@ -1,19 +1,21 @@
 //! A place in the swarm, filled by one subscriber after another.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use mio::{Registry, Token};
+use anyhow::{Context, Result};
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
 use tickproof_core::{Epoch, Query};
 
 use super::Scene;
-use super::link::Link;
+use super::link::{DATAGRAM, Link, bind_datagrams};
 use super::record::{Arrival, Stint, Track, Visit};
-use crate::bench::run::SECOND;
+use crate::bench::run::{Clock, SECOND};
 use crate::market::Random;
 use crate::oracle::Seen;
 
@@ -56,6 +58,7 @@ pub struct Seat {
 struct Guest {
     subscriber: Subscriber,
     links: Vec<(LinkId, Link)>,
+    datagrams: Option<UdpSocket>,
     relay: Option<Arc<str>>,
     visit: Visit,
     /// Queries that have had no result yet.
@@ -96,8 +99,18 @@ impl Seat {
         Some(guest.subscriber.poll_timeout().map_or(leave_ns, |at| leave_ns.min(at.as_nanos() as u64)))
     }
 
-    pub fn links(&mut self) -> impl Iterator<Item = &mut Link> {
-        self.guest.iter_mut().flat_map(|guest| &mut guest.links).map(|(_, link)| link)
+    /// Has `registry` report its connections under `token`, and its datagrams with [`DATAGRAM`] added.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        let Some(guest) = &mut self.guest else { return Ok(()) };
+        guest.datagrams.iter_mut().try_for_each(|socket| watch_datagrams(socket, registry, token))?;
+        guest.links.iter_mut().try_for_each(|(_, link)| link.register(registry, token))
+    }
+
+    /// Undoes [`Self::register`].
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        let Some(guest) = &mut self.guest else { return Ok(()) };
+        guest.datagrams.iter_mut().try_for_each(|socket| registry.deregister(socket))?;
+        guest.links.iter_mut().try_for_each(|(_, link)| link.deregister(registry))
     }
 
     /// Joins, reads a buffer from each socket that is `ready`, and leaves, as each is due. Says whether more may be waiting.
@@ -148,6 +161,7 @@ impl Seat {
         Ok(Guest {
             subscriber,
             links: Vec::with_capacity(1),
+            datagrams: None,
             relay: None,
             visit: Visit { seat, group: self.group, joined_ns: now_ns, until_ns, tracks, ..Visit::default() },
             unanswered,
@@ -156,6 +170,10 @@ impl Seat {
             nap_ns: next_nap(random, now_ns, if group.slow_reader { until_ns } else { 0 }),
         })
     }
+}
+
+fn watch_datagrams(socket: &mut UdpSocket, registry: &Registry, token: Token) -> io::Result<()> {
+    registry.register(socket, Token(token.0 | DATAGRAM), Interest::READABLE)
 }
 
 /// A spell of not reading that ends before `until_ns`, or else one that never comes.
@@ -168,32 +186,35 @@ fn next_nap(random: &mut Random, now_ns: u64, until_ns: u64) -> std::ops::Range<
 impl Guest {
     fn read(&mut self, turn: &mut Turn<'_>, ready: Ready) -> Result<bool> {
         let (clock, mut more) = (turn.scene.clock, false);
-        for place in (0..self.links.len()).rev() {
+        for place in (0..self.links.len()).rev().filter(|_| ready.streams) {
             let (id, link) = &mut self.links[place];
             let id = *id;
-            let mut hand_over = |handle: fn(&mut Subscriber, LinkId, &[u8], Duration), bytes: &[u8]| {
-                let before_ns = clock.now_ns();
-                handle(&mut self.subscriber, id, bytes, Duration::from_nanos(before_ns));
-                self.verify_ns += clock.now_ns() - before_ns;
-                self.bytes += bytes.len() as u64;
-            };
-            match if ready.streams { link.send(&[]).and_then(|()| link.receive(turn.buffer)) } else { Ok(0) }
-            {
+            match link.send(&[]).and_then(|()| link.receive(turn.buffer)) {
+                Ok(0) => {}
                 Ok(count) => {
-                    if count > 0 {
-                        hand_over(Subscriber::handle_bytes, &turn.buffer[..count]);
-                    }
+                    self.hand_over(Some(id), &turn.buffer[..count], clock);
                     more |= count == turn.buffer.len();
-                    while ready.datagrams
-                        && let Some(count) = link.receive_datagram(turn.buffer)
-                    {
-                        hand_over(Subscriber::handle_datagram, &turn.buffer[..count]);
-                    }
                 }
                 Err(error) => self.lose(id, &error, clock.now_ns())?,
             }
         }
+        while ready.datagrams
+            && let Some(count) = self.datagrams.as_ref().and_then(|socket| socket.recv(turn.buffer).ok())
+        {
+            self.hand_over(None, &turn.buffer[..count], clock);
+        }
         Ok(more)
+    }
+
+    /// Passes on the bytes of a `link`, or else a datagram.
+    fn hand_over(&mut self, link: Option<LinkId>, bytes: &[u8], clock: Clock) {
+        let before_ns = clock.now_ns();
+        match link {
+            Some(link) => self.subscriber.handle_bytes(link, bytes, Duration::from_nanos(before_ns)),
+            None => self.subscriber.handle_datagram(bytes, Duration::from_nanos(before_ns)),
+        }
+        self.verify_ns += clock.now_ns() - before_ns;
+        self.bytes += bytes.len() as u64;
     }
 
     /// Records every event and carries out every action.
@@ -215,10 +236,16 @@ impl Guest {
                 Some(Action::Send { link, bytes }) => {
                     (link, self.link(link).map_or(Ok(()), |link| link.send(&bytes)))
                 }
-                Some(Action::Knock { link, bytes }) => (
-                    link,
-                    self.link(link).map_or(Ok(()), |link| link.knock(&bytes, turn.registry, turn.token)),
-                ),
+                Some(Action::Knock { link, bytes }) => {
+                    self.link(link)
+                        .and_then(|link| link.peer().ok())
+                        .map_or(Ok(()), |to| self.send(to, &bytes, turn))?;
+                    continue;
+                }
+                Some(Action::Ping { relay, bytes }) => {
+                    turn.scene.relays.get(&relay).map_or(Ok(()), |(_, to)| self.send(*to, &bytes, turn))?;
+                    continue;
+                }
                 Some(Action::Close { link }) => {
                     self.links.retain(|(id, _)| *id != link);
                     continue;
@@ -226,6 +253,17 @@ impl Guest {
             };
             outcome.or_else(|error| self.lose(id, &error, now_ns))?;
         }
+    }
+
+    /// A datagram that the kernel does not take is one that was lost.
+    fn send(&mut self, to: SocketAddr, bytes: &[u8], turn: &Turn<'_>) -> Result<()> {
+        if self.datagrams.is_none() {
+            let socket =
+                bind_datagrams(to, self.visit.seat).context("a swarm process ran out of files or ports")?;
+            watch_datagrams(self.datagrams.insert(socket), turn.registry, turn.token)?;
+        }
+        self.datagrams.iter().for_each(|socket| drop(socket.send_to(bytes, to)));
+        Ok(())
     }
 
     fn link(&mut self, id: LinkId) -> Option<&mut Link> {

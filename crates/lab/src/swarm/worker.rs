@@ -83,7 +83,7 @@ impl Worker {
             while let Ok(mut seat) = self.inbox.try_recv() {
                 let entry = self.places.vacant_entry();
                 let key = entry.key();
-                seat.links().try_for_each(|link| link.register(self.poll.registry(), Token(key)))?;
+                seat.register(self.poll.registry(), Token(key))?;
                 entry.insert(Place {
                     seat,
                     armed_ns: u64::MAX,
@@ -159,7 +159,7 @@ impl Worker {
                 self.unfinished.fetch_sub(1, Ordering::Relaxed);
             }
             Some(_) if place.seat.is_live() != self.keeps_live => {
-                place.seat.links().try_for_each(|link| link.deregister(registry))?;
+                place.seat.deregister(registry)?;
                 self.partner
                     .0
                     .send(self.places.remove(key).seat)

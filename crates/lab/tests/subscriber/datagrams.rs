@@ -1,7 +1,5 @@
 //! Updates by datagram keep every promise, whatever the network does to them.
 
-use tickproof_core::subscriber::LinkId;
-
 use crate::network::{Conduct, Network, TABLE, TRADES, VWAP, ms};
 
 /// One subscriber for each of a few small queries, all taking datagrams from relay 0.
@@ -61,7 +59,7 @@ fn a_strangers_datagrams_change_nothing() {
     let mut network = by_datagram();
     for length in 0..200 {
         let now = network.users[0].clock(network.now());
-        network.users[0].subscriber.handle_datagram(LinkId(0), &vec![length as u8; length], now);
+        network.users[0].subscriber.handle_datagram(&vec![length as u8; length], now);
         network.run(10);
     }
     assert_undisturbed(&network, 50);

@@ -2,24 +2,24 @@
 //!
 //! Updates that wait in the relay cost less than updates that wait in the network: those of one connection merge
 //! into one packet, and none is lost or sent twice. So a full link lowers the rate of updates, even below the rate
-//! at which they fall due. How long they then wait decides who is refused, and who is sent away.
+//! at which they fall due. How long they wait, for that or for the processor, decides who is refused and who is sent away.
 
 mod gauge;
 mod lateness;
 mod path;
+mod sojourn;
 pub(crate) mod tcp;
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
-
-use tickproof_core::wire::Refusal;
 
 pub(crate) use gauge::Gauge;
 pub(crate) use lateness::Lateness;
 pub(crate) use path::Path;
 
 use self::gauge::Reading;
-use crate::admission::{Class, Declined};
+use self::sojourn::Sojourn;
+use crate::admission::JOIN_DELAY;
 
 /// What a reading of a full link multiplies the rate by, after moving it halfway to the rate in use.
 const CUT: f64 = 0.88;
@@ -47,10 +47,14 @@ const MAX_DELAY: Duration = Duration::from_millis(300);
 const MAX_DOUBTFUL_DELAY: Duration = Duration::from_millis(90);
 /// The cut for such a moment, where the delay is a little longer already.
 const DOUBTFUL_CUT: f64 = 0.93;
-/// The delay at which new subscribers are refused.
-const JOIN_DELAY: Duration = Duration::from_millis(110);
-/// The same for those who resume.
-const RESUME_DELAY: Duration = Duration::from_millis(150);
+/// An epoch that comes this much late starts a catch-up, in which most subscribers may be due at once.
+const LATE_EPOCH: Duration = Duration::from_millis(100);
+/// For this long, updates then leave no faster than those of the busiest usual epoch may.
+const CATCH_UP: Duration = Duration::from_millis(600);
+/// But at least this many a second.
+const LEAST_CATCH_UP_RATE: f64 = 2000.0;
+/// A wait for the processor that subscribers need not hear of. A busy worker has this much in every epoch.
+const USUAL_SOJOURN: Duration = Duration::from_millis(80);
 /// A delay above this leaves too little of a quarter second for the exchange and the network.
 const SHED_DELAY: Duration = Duration::from_millis(180);
 /// If it lasts this long with nobody admitted and pieces held back, the relay has too many subscribers.
@@ -77,13 +81,20 @@ pub(crate) struct Congestion {
     sent: usize,
     /// How many updates were waiting as each recent epoch began.
     queues: VecDeque<(Instant, usize)>,
+    /// How long the rate makes the last of a busy epoch's updates wait.
     delay: Duration,
+    sojourn: Sojourn,
+    epoch: Duration,
+    last_epoch_at: Instant,
+    catching_up_until: Instant,
+    /// How long the updates of a catch-up will take.
+    backlog: Duration,
     /// When the delay passed [`SHED_DELAY`], and the worker's connections then.
     over_since: Option<(Instant, usize)>,
 }
 
 impl Congestion {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(epoch: Duration, now: Instant) -> Self {
         Self {
             gauge: Gauge::new(now),
             rate: f64::INFINITY,
@@ -94,6 +105,11 @@ impl Congestion {
             sent: 0,
             queues: VecDeque::new(),
             delay: Duration::ZERO,
+            sojourn: Sojourn::default(),
+            epoch,
+            last_epoch_at: now,
+            catching_up_until: now,
+            backlog: Duration::ZERO,
             over_since: None,
         }
     }
@@ -101,9 +117,21 @@ impl Congestion {
     /// Notes that `updates` wait as an epoch begins, and returns the least time from one to the next.
     pub fn begin_epoch(&mut self, updates: usize, now: Instant) -> Duration {
         self.gauge.begin_epoch(updates);
+        if now - std::mem::replace(&mut self.last_epoch_at, now) > self.epoch + LATE_EPOCH {
+            self.catching_up_until = now + CATCH_UP;
+        }
+        if now < self.catching_up_until {
+            let rate =
+                self.rate.min((self.peak() / MAX_DOUBTFUL_DELAY.as_secs_f64()).max(LEAST_CATCH_UP_RATE));
+            self.backlog = Duration::from_secs_f64(updates as f64 / rate);
+            self.sojourn.begin_epoch(updates, now + self.backlog);
+            return Duration::from_secs_f64(1.0 / rate);
+        }
+        self.backlog = Duration::ZERO;
+        self.sojourn.begin_epoch(updates, now);
         while self.queues.pop_front_if(|(at, _)| now - *at > PEAK_MEMORY).is_some() {}
         self.queues.push_back((now, updates));
-        let peak = self.queues.iter().map(|(_, updates)| *updates).fold(1, usize::max) as f64;
+        let peak = self.peak();
         let longest = if self.confirmed { MAX_DELAY } else { MAX_DOUBTFUL_DELAY };
         self.rate = self.rate.max(peak / longest.as_secs_f64());
         self.delay = Duration::from_secs_f64(peak / self.rate);
@@ -113,8 +141,13 @@ impl Congestion {
         Duration::from_secs_f64(1.0 / self.rate)
     }
 
-    pub fn sent_burst(&mut self, updates: usize) {
+    fn peak(&self) -> f64 {
+        self.queues.iter().map(|(_, updates)| *updates).fold(1, usize::max) as f64
+    }
+
+    pub fn sent_burst(&mut self, updates: usize, now: Instant) {
         self.sent += updates;
+        self.sojourn.sent(updates, now);
     }
 
     /// Reads the gauge if it is time, and says how many of the worker's `connections` to send away.
@@ -147,7 +180,7 @@ impl Congestion {
         }
 
         // A rate that is recovering will shorten the delay by itself.
-        let over = self.delay > SHED_DELAY && (full || self.rate >= self.safe_rate);
+        let over = self.delay() > SHED_DELAY && (full || self.rate >= self.safe_rate);
         self.over_since = over.then(|| self.over_since.unwrap_or((now, connections)));
         let Some((_, before)) = self.over_since.filter(|(since, _)| now - *since >= SHED_AFTER) else {
             return 0;
@@ -156,23 +189,20 @@ impl Congestion {
         most.min((connections as f64 * SHED_PER_SECOND * passed.as_secs_f64()).ceil() as usize)
     }
 
-    /// How long the rate makes the last of a busy epoch's updates wait.
-    #[inline]
+    /// How long the last of a busy epoch's updates waits.
     pub fn delay(&self) -> Duration {
-        self.delay
+        self.delay.max(self.backlog).max(self.sojourn.usual)
     }
 
-    /// Declines a new query of this class if the link has no room for it.
-    pub fn admit(&self, class: Class) -> Result<(), Declined> {
-        let room = match class {
-            Class::Join => self.delay < JOIN_DELAY,
-            _ => self.delay < RESUME_DELAY,
-        };
-        if room { Ok(()) } else { Err(Self::refusal()) }
+    /// The part of that which subscribers should allow for.
+    #[inline]
+    pub fn announced_delay(&self) -> Duration {
+        if self.sojourn.usual > USUAL_SOJOURN { self.delay() } else { self.delay.max(self.backlog) }
     }
 
-    pub fn refusal() -> Declined {
-        Declined(Refusal::Congested, "this relay's link is full".into())
+    /// Whether the link sets the pace.
+    pub fn is_paced(&self) -> bool {
+        !self.delay.is_zero()
     }
 
     /// Whether pieces should leave more of the link to live updates.
@@ -184,6 +214,8 @@ impl Congestion {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Limits;
+    use crate::admission::{Admission, Class, Pressure};
 
     const EPOCH: Duration = Duration::from_millis(100);
 
@@ -197,7 +229,7 @@ mod tests {
     impl World {
         fn new(subscribers: usize) -> Self {
             let now = Instant::now();
-            Self { link: Congestion::new(now), now, subscribers }
+            Self { link: Congestion::new(EPOCH, now), now, subscribers }
         }
 
         /// Runs with `capacity` packets a second and some `loss` besides. Returns the share that was lost.
@@ -208,7 +240,7 @@ mod tests {
                 let gap = self.link.begin_epoch(self.subscribers, self.now);
                 let sent = EPOCH.div_duration_f64(gap).min(self.subscribers as f64);
                 let lost = (sent - capacity * EPOCH.as_secs_f64()).max(sent * loss);
-                self.link.sent_burst(sent as usize);
+                self.link.sent_burst(sent as usize, self.now);
                 self.link.gauge.add_packets(sent as u32, lost as u32);
                 self.subscribers -= self.link.adapt(self.subscribers, self.now);
                 (all_sent, all_lost) = (all_sent + sent, all_lost + lost);
@@ -217,7 +249,9 @@ mod tests {
         }
 
         fn admits(&self) -> [bool; 2] {
-            [Class::Join, Class::Resume].map(|class| self.link.admit(class).is_ok())
+            let (admission, delay) = (Admission::new(Limits::default(), 20_000), self.link.delay());
+            [Class::Join, Class::Resume]
+                .map(|class| admission.bear(class, Pressure { load: 0.0, delay }).is_ok())
         }
     }
 

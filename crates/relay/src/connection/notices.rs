@@ -20,7 +20,7 @@ impl Connection {
         if self.cold.stage != Stage::Greeted || self.link.is_blocked() {
             return Ok(());
         }
-        if cx.stalled {
+        if cx.shared.is_stalled() {
             Reply::Stalled.encode(&mut cx.out);
         }
         Self::put_lateness(Duration::ZERO, cx);
@@ -28,6 +28,18 @@ impl Connection {
         if cx.shared.admission.draining.load(Relaxed) {
             refuse(None, &Declined(Refusal::Draining, "this relay is about to stop".into()), cx);
         }
+        Ok(())
+    }
+
+    /// Passes on that the feed has stalled. A datagram will do, since losing it costs only a request to resend.
+    pub fn warn(&mut self, cx: &mut Context) -> Result<(), End> {
+        let Some((address, tag)) = self.route.as_ref().and_then(|route| Some((route.open()?, &route.tag)))
+        else {
+            return self.inform(cx);
+        };
+        let mut frame = Vec::new();
+        Reply::Stalled.encode(&mut frame);
+        cx.datagrams.push(address, tag, &frame);
         Ok(())
     }
 
@@ -62,7 +74,7 @@ impl Connection {
     /// and its path's `own`.
     #[inline]
     pub(super) fn put_lateness(own: Duration, cx: &mut Context) {
-        let late = cx.link.delay() + own;
+        let late = cx.link.announced_delay() + own;
         if late > UNANNOUNCED_DELAY {
             Reply::Late(late.as_millis() as u32).encode(&mut cx.out);
         }

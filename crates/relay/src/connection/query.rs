@@ -7,8 +7,9 @@ use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Epoch};
 use tickproof_forest::Stream;
 
-use crate::admission::{Class, Declined, Load};
+use crate::admission::{Class, Declined};
 use crate::budget::{Budget, Spending};
+use crate::load::Load;
 use crate::quota::Claim;
 
 /// A worker proves updates that reach back at most this far, since older epochs may be on disk.

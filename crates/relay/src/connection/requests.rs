@@ -10,8 +10,9 @@ use tickproof_core::{Cursor, Epoch, Query};
 
 use super::query::Served;
 use super::{Connection, End, Stage, refuse};
-use crate::admission::{Class, Declined, Load};
+use crate::admission::{Class, Declined};
 use crate::datagram::Route;
+use crate::load::Load;
 use crate::metrics::Count;
 use crate::worker::Context;
 
@@ -71,8 +72,7 @@ impl Connection {
                 if cx.serial() < lowest_serial {
                     return Err(Declined::busy("this relay has not caught up with a change of key").into());
                 }
-                cx.link.admit(Class::Resume)?;
-                cx.shared.admission.greet(cx.load())?;
+                cx.shared.admission.greet(Class::Resume, cx.pressure())?;
                 self.cold.stage = Stage::Greeted;
                 self.inform(cx)?;
             }
@@ -90,7 +90,7 @@ impl Connection {
             Request::Nonce(nonce) => {
                 // A joiner starts with a nonce. Refusing it now spares a full link the proof and the query.
                 if !self.is_seated() {
-                    cx.link.admit(Class::Join)?;
+                    cx.shared.admission.bear(Class::Join, cx.pressure())?;
                 }
                 self.cold.nonces += 1;
                 cx.nonces.push((self.key, nonce));
@@ -139,8 +139,7 @@ impl Connection {
         let plan =
             text.parse::<Query>().and_then(|query| Plan::new(feed, &query)).map_err(Declined::invalid)?;
         let (class, step_ns) = (Class::of_arrival(&plan, cursor), plan.step * feed.epoch_ns);
-        cx.link.admit(class)?;
-        let claim = admission.query(&plan, class, self.queries.len(), cx.load())?;
+        let claim = admission.query(&plan, class, self.queries.len(), cx.pressure())?;
         let cost = if self.is_seated() { GUESSED_SHARED_RESULT_COST } else { GUESSED_RESULT_COST };
         let mut guess = Load::new(cx.now);
         guess.expect(cost.div_duration_f64(Duration::from_nanos(step_ns)), cx.now);

@@ -61,7 +61,7 @@ impl Connection {
         if next < Epoch::MAX {
             let mut linger = cx.linger_epochs;
             if self.path.is_resting() {
-                linger = linger.max(self.path.rest().as_nanos() as u64 / cx.shared.config.feed.feed.epoch_ns);
+                linger = linger.max(cx.shared.config.epochs_in(self.path.rest()));
             }
             if step <= linger {
                 // Connections take turns by slot, so that each epoch has an equal share of the packets.

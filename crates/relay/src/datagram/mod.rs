@@ -1,5 +1,6 @@
 //! Small live updates by UDP, which costs the kernel less than a TCP write.
 
+mod inbox;
 mod route;
 
 use std::io::{self, IoSlice};
@@ -11,6 +12,7 @@ use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny};
 use socket2::{Domain, Socket, Type};
 use tickproof_core::wire::DatagramTag;
 
+pub(crate) use inbox::Inbox;
 pub(crate) use route::{Route, addressee};
 
 /// Asked of the kernel for each direction: an epoch's datagrams, or the knocks of a mass join.

@@ -103,6 +103,11 @@ impl Route {
         self.confirmed.take_if(|_| now - self.proof.knocked > LEASE);
     }
 
+    /// Where datagrams go, unless updates take the connection for now.
+    pub fn open(&self) -> Option<SocketAddr> {
+        self.confirmed.filter(|_| self.detour == 0)
+    }
+
     /// Where the next small update goes, unless it takes the connection.
     #[inline]
     pub fn take(&mut self) -> Option<SocketAddr> {

@@ -11,9 +11,10 @@ use tickproof_feed::Follower;
 use tickproof_forest::{Prover, View};
 
 use super::wheel::Wheel;
-use crate::admission::Load;
+use crate::admission::Pressure;
 use crate::congestion::Congestion;
 use crate::datagram::Batch;
+use crate::load::Load;
 use crate::mail::Key;
 use crate::metrics::{Count, Tally};
 use crate::pace::Pacer;
@@ -21,6 +22,8 @@ use crate::relay::Shared;
 
 /// The most that one connection's requests are read before the next has its turn.
 const READ_BYTES: usize = 4096;
+/// The load of a worker that never rests. By default that refuses joins, and not a crowd that is resuming.
+const AWAKE_WEIGHT: f64 = 0.75;
 
 pub(crate) struct Context<'a> {
     pub shared: &'a Shared,
@@ -28,7 +31,7 @@ pub(crate) struct Context<'a> {
     /// When the work in hand began.
     pub now: Instant,
     pub newest: Option<Newest>,
-    pub stalled: bool,
+    worker: usize,
     pub relays: Option<Arc<RelayList>>,
     pub prover: Prover,
     pub wheel: Wheel,
@@ -49,6 +52,8 @@ pub(crate) struct Context<'a> {
     pub link: Congestion,
     /// Time spent on live updates.
     pub busy: Load,
+    /// Time spent on anything.
+    pub awake: Load,
     /// The backlog's load, as of the last tick.
     pub backlog_load: f64,
     pub tally: Tally,
@@ -71,7 +76,7 @@ impl<'a> Context<'a> {
             follower,
             now,
             newest: None,
-            stalled: false,
+            worker: index.into(),
             relays: None,
             prover: Prover::default(),
             wheel: Wheel::new(),
@@ -82,17 +87,18 @@ impl<'a> Context<'a> {
             scratch: Box::new([0; READ_BYTES]),
             udp: shared.udp.get(usize::from(index)),
             datagrams: Batch::default(),
-            linger_epochs: shared.config.linger.as_nanos() as u64 / shared.config.feed.feed.epoch_ns,
+            linger_epochs: shared.config.epochs_in(shared.config.linger),
             pacer: Pacer::new(&shared.config, now),
-            link: Congestion::new(now),
+            link: Congestion::new(shared.config.epoch(), now),
             busy: Load::new(now),
+            awake: Load::new(now),
             backlog_load: 0.0,
             tally: Tally::default(),
         }
     }
 
-    /// Moves on to `view`. A worker that is behind skips views, and one update then brings several results.
-    pub fn advance(&mut self, view: Arc<View>) {
+    /// Moves on to a `view` that `came` then. A worker that is behind skips views, and one update then brings several results.
+    pub fn advance(&mut self, view: Arc<View>, came: Instant) {
         // A disk can be older than the feed's file.
         let Some(latest) = view.latest().filter(|latest| latest.delegation.serial >= self.serial()) else {
             return;
@@ -102,9 +108,10 @@ impl<'a> Context<'a> {
         let number = |old: &Newest| old.delegation_number + u32::from(old.delegation != delegation);
         let delegation_number = self.newest.as_ref().map_or(1, number);
         self.wheel.turn(view.end(), &mut self.due);
-        let least_gap = self.link.begin_epoch(self.due.len(), self.now);
+        let least_gap = self.link.begin_epoch(self.due.len(), came);
         self.pacer.begin_epoch(self.due.len(), least_gap);
         self.newest = Some(Newest { view, head, delegation, delegation_number });
+        self.report_pressure();
     }
 
     /// The first epoch that this worker has no view of.
@@ -123,9 +130,16 @@ impl<'a> Context<'a> {
         self.newest.as_ref().is_some_and(|newest| newest.delegation == *delegation)
     }
 
-    /// The share that live updates take of whatever is scarcest.
-    pub fn load(&self) -> f64 {
-        self.busy.share(self.now).max(self.pacer.load(self.now)).max(self.backlog_load)
+    pub fn pressure(&self) -> Pressure {
+        let time = self.busy.share(self.now).max(AWAKE_WEIGHT * self.awake.share(self.now));
+        Pressure {
+            load: time.max(self.pacer.load(self.now)).max(self.backlog_load),
+            delay: self.link.delay(),
+        }
+    }
+
+    pub fn report_pressure(&self) {
+        self.shared.admission.report(self.worker, self.pressure());
     }
 
     pub fn send_datagrams(&mut self) {

@@ -21,6 +21,7 @@ pub(crate) use context::Context;
 use crate::admission::Class;
 use crate::backlog::Piece;
 use crate::connection::{Connection, End};
+use crate::datagram::addressee;
 use crate::mail::{Key, MAIL, Mail};
 use crate::quota::Claim;
 use crate::relay::Shared;
@@ -33,6 +34,8 @@ const SLICE_WHILE_DUE: Duration = Duration::from_micros(500);
 const MAX_BURST_TIME: Duration = Duration::from_millis(3);
 /// Datagrams go out after this many connections, while their bytes are still in the nearest cache.
 const DATAGRAM_BATCH: usize = 50;
+/// More than a new connection needs, so that a crowd waits at the door and not ahead of subscribers' requests.
+const EXCHANGES_PER_ARRIVAL: usize = 3;
 /// Connections whose memory is fetched together, ahead of their turns.
 const WARM_AHEAD: usize = 25;
 
@@ -73,7 +76,7 @@ impl<'a> Worker<'a> {
             uninformed: Vec::new(),
             unwarned: Vec::new(),
             retries: Vec::new(),
-            upkeep: upkeep::Upkeep::new(Duration::from_nanos(shared.config.feed.feed.epoch_ns), cx.now),
+            upkeep: upkeep::Upkeep::new(shared.config.epoch(), cx.now),
             cx,
         }
     }
@@ -85,7 +88,8 @@ impl<'a> Worker<'a> {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled.expect("a valid epoll can be waited on"),
             }
-            self.cx.now = Instant::now();
+            let woke = Instant::now();
+            self.cx.now = woke;
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 let slot = event.token().0;
                 if self.connections.get_mut(slot).is_some_and(|connection| connection.notice(event)) {
@@ -100,6 +104,7 @@ impl<'a> Worker<'a> {
             self.ask_time();
             self.keep_up();
             self.cx.send_datagrams();
+            self.cx.awake.spend(self.cx.now - woke, self.cx.now);
             pause = if unfinished || !self.retries.is_empty() { Duration::ZERO } else { self.pause() };
         }
     }
@@ -108,15 +113,15 @@ impl<'a> Worker<'a> {
     fn read_mail(&mut self) -> bool {
         for mail in self.cx.shared.mailboxes[usize::from(self.index)].take() {
             match mail {
-                Mail::View(view) => self.cx.advance(view),
+                Mail::View(view, came) => self.cx.advance(view, came),
                 Mail::Socket(socket, claim) => self.arrivals.push_back((socket, claim)),
                 Mail::Piece(piece) => self.pieces[piece.job.class as usize].push_back(piece),
                 Mail::Time(askers, proofs) => self.times.push_back(time::Answers::new(askers, proofs)),
-                Mail::Knock(ticket, from) => self.knock(&ticket, from),
-                Mail::Stalled(stalled) => {
-                    self.cx.stalled = stalled;
-                    self.unwarned = if stalled { self.plan_warnings() } else { Vec::new() };
+                Mail::Knock(ticket, from) => {
+                    self.visit(addressee(&ticket).1, |connection, cx| connection.knock(&ticket, from, cx));
                 }
+                Mail::Stalled if self.cx.shared.is_stalled() => self.unwarned = self.plan_warnings(),
+                Mail::Stalled => self.unwarned = Vec::new(),
                 Mail::Relays(list) => {
                     self.cx.relays = Some(list);
                     self.uninformed = self.slots();
@@ -151,7 +156,7 @@ impl<'a> Worker<'a> {
         self.cx.send_datagrams();
         self.cx.now = Instant::now();
         self.cx.pacer.sent_burst(sent, start);
-        self.cx.link.sent_burst(sent);
+        self.cx.link.sent_burst(sent, self.cx.now);
         self.cx.busy.spend(self.cx.now - start, self.cx.now);
     }
 
@@ -161,14 +166,16 @@ impl<'a> Worker<'a> {
         let end = self.cx.now + if live_waits { SLICE_WHILE_DUE } else { SLICE };
         while self.cx.now < end {
             let arrived = self.arrivals.pop_front().map(|(socket, claim)| self.open(socket, claim)).is_some();
-            let exchanged = self.ready.pop_front().map(|slot| self.exchange(slot)).is_some();
-            let now = self.cx.now;
-            let warned = || self.unwarned.pop_if(|(at, _)| *at <= now).map(|(_, slot)| slot);
-            let informed = self.uninformed.pop().or_else(warned);
-            let informed = informed.map(|slot| self.visit(slot, Connection::inform)).is_some();
+            let exchanged = !self.ready.is_empty();
+            for _ in 0..EXCHANGES_PER_ARRIVAL {
+                self.ready.pop_front().map(|slot| self.exchange(slot));
+            }
+            let informed = self.uninformed.pop().map(|slot| self.visit(slot, Connection::inform)).is_some();
+            let warning = self.unwarned.pop_if(|(at, _)| *at <= self.cx.now);
+            let warned = warning.map(|(_, slot)| self.visit(slot, Connection::warn)).is_some();
             let retried = self.retries.pop().map(|slot| self.visit(slot, Connection::retry)).is_some();
             let timed = self.answer_time();
-            if !(self.send_piece() || arrived || exchanged || informed || retried || timed) {
+            if !(self.send_piece() || arrived || exchanged || informed || warned || retried || timed) {
                 return false;
             }
         }
@@ -223,10 +230,10 @@ impl<'a> Worker<'a> {
     /// Tells each connection of a stall as its own next result becomes as late as the feed is now. All at once they
     /// would overflow the link's queue, and most stalls end before most connections are due.
     fn plan_warnings(&self) -> Vec<(Instant, u32)> {
-        let (end, epoch_ns) = (self.cx.end(), self.cx.shared.config.feed.feed.epoch_ns);
+        let (end, epoch) = (self.cx.end(), self.cx.shared.config.epoch());
         let plan = |(slot, connection): (usize, &Connection)| {
             let ahead = connection.next_visit().map_or(0, |epoch| epoch.0.saturating_sub(end.0));
-            (self.cx.now + Duration::from_nanos(ahead * epoch_ns), slot as u32)
+            (self.cx.now + epoch * ahead as u32, slot as u32)
         };
         let mut warnings: Vec<_> = self.connections.iter().map(plan).collect();
         warnings.sort_unstable_by_key(|(at, _)| std::cmp::Reverse(*at));

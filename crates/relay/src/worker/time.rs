@@ -1,5 +1,7 @@
 //! Passes nonces upstream, and their proofs back with advice on spreading.
 
+use std::time::Duration;
+
 use tickproof_core::Nonce;
 use tickproof_feed::Proofs;
 
@@ -8,7 +10,6 @@ use crate::mail::{Key, Mail};
 
 /// New subscribers that may share an epoch before the relay asks them to spread over one more.
 const JOINS_PER_PHASE: usize = 100;
-const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// Proofs whose subscribers have not all been told.
 pub(super) struct Answers {
@@ -67,7 +68,7 @@ impl Worker<'_> {
         };
         let joining =
             self.times.iter().chain([first]).flat_map(|answers| &answers.askers).filter(joins).count();
-        let most = (NANOS_PER_SECOND / config.feed.feed.epoch_ns).clamp(1, u8::MAX.into());
+        let most = config.epochs_in(Duration::from_secs(1)).clamp(1, u8::MAX.into());
         let spread = (1 + joining * config.threads / JOINS_PER_PHASE).min(most as usize) as u8;
         self.times.iter_mut().for_each(|answers| answers.spread = Some(spread));
         spread

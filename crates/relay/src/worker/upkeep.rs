@@ -1,23 +1,17 @@
-//! A worker's chores: knocks, retries, time limits and metrics.
+//! A worker's chores: retries, time limits and metrics.
 
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use tickproof_core::wire::{self, Ticket};
-
 use super::Worker;
-use crate::congestion::{Congestion, Lateness};
+use crate::admission::Declined;
+use crate::congestion::Lateness;
 use crate::connection::Connection;
-use crate::datagram::addressee;
-use crate::mail::Mail;
 use crate::metrics::Count;
 
 /// The longest time between chores. They are done early if the worker is awake, so they rarely wake it.
 const TICK: Duration = Duration::from_millis(120);
 /// How long it takes to review every connection, a share at each tick.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
-/// Datagrams that one tick reads, so that a flood of them costs live updates a millisecond at most.
-const KNOCKS_PER_TICK: usize = 1000;
 
 pub(super) struct Upkeep {
     last_tick: Instant,
@@ -45,7 +39,6 @@ impl Worker<'_> {
             return;
         }
         self.upkeep.last_tick = now;
-        self.read_knocks();
         if self.retries.is_empty() {
             self.retries.extend(self.cx.lacking.drain());
         }
@@ -58,17 +51,13 @@ impl Worker<'_> {
             self.upkeep.unreviewed.0.pop().map(|slot| self.visit(slot, Connection::review));
         }
         // Once the link sets the pace, it is the link that makes the worker late.
-        if late && self.cx.link.delay().is_zero() {
+        if late && !self.cx.link.is_paced() {
             self.cx.link.gauge.forget();
         }
         self.watch_link(passed);
         self.cx.backlog_load = shared.backlog.load(now);
-        shared.metrics.report(
-            self.index.into(),
-            std::mem::take(&mut self.cx.tally),
-            self.cx.load(),
-            self.cx.link.delay(),
-        );
+        shared.metrics.report(std::mem::take(&mut self.cx.tally));
+        self.cx.report_pressure();
     }
 
     fn watch_link(&mut self, passed: Duration) {
@@ -84,26 +73,8 @@ impl Worker<'_> {
             keys.sort_unstable_by_key(|key| self.generation.wrapping_sub(key.generation));
             for key in keys.into_iter().take(excess) {
                 self.cx.tally.add(Count::Evicted, 1);
-                self.visit_key(key, |_, _| Err(Congestion::refusal().into()));
+                self.visit_key(key, |_, _| Err(Declined::congested().into()));
             }
         }
-    }
-
-    /// Whichever worker reads a knock leaves it for the one whose connection it names.
-    fn read_knocks(&mut self) {
-        let shared = self.cx.shared;
-        let Some(socket) = self.cx.udp else { return };
-        for _ in 0..KNOCKS_PER_TICK {
-            let Ok((length, from)) = socket.recv_from(&mut self.cx.scratch[..]) else { return };
-            if let Some(ticket) = wire::read_knock(&self.cx.scratch[..length])
-                && let Some(mailbox) = shared.mailboxes.get(addressee(&ticket).0)
-            {
-                mailbox.leave(Mail::Knock(ticket, from));
-            }
-        }
-    }
-
-    pub(super) fn knock(&mut self, ticket: &Ticket, from: SocketAddr) {
-        self.visit(addressee(ticket).1, |connection, cx| connection.knock(ticket, from, cx));
     }
 }

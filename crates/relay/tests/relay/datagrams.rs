@@ -160,7 +160,7 @@ impl Mistreated {
                 self.datagrams += 1;
                 // The handshake's answer always arrives, or there would be nothing to test.
                 if datagram.len() < 32 || !random.random_bool(self.chance) {
-                    self.subscriber.handle_datagram(*link, &datagram, now);
+                    self.subscriber.handle_datagram(&datagram, now);
                 }
                 if self.chance < 1.0 && random.random_bool(self.chance) {
                     self.late.push((now + Duration::from_millis(random.random_range(0..400)), datagram));
@@ -168,7 +168,7 @@ impl Mistreated {
                 }
             }
             for (_, datagram) in self.late.extract_if(.., |(at, _)| *at <= now) {
-                self.subscriber.handle_datagram(*link, &datagram, now);
+                self.subscriber.handle_datagram(&datagram, now);
             }
         }
         self.subscriber.handle_timeout(now);

@@ -33,6 +33,8 @@ pub struct Conduct {
     pub spare_heads: usize,
     /// It says with its updates that they may be this many milliseconds late.
     pub announces_ms: Option<u32>,
+    /// What it says to every ping, whatever is true. `Some(None)` is nothing.
+    pub answers_pings: Option<Option<bool>>,
     pub draining: bool,
     pub lie: Option<Mode>,
     pub spread: u8,

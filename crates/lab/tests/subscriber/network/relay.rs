@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::prelude::*;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::wire::{
-    DatagramTag, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Refusal, Reply, Request,
-    Ticket, read_knock, split_frame,
+    DatagramTag, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Ping, Refusal, Reply,
+    Request, Ticket, read_knock, split_frame,
 };
 use tickproof_core::{Cursor, Delegation, Digest, Epoch, Nonce};
 use tickproof_forest::{Prover, Stream, View};
@@ -31,6 +31,7 @@ pub struct Counts {
     pub nonces: usize,
     pub resends: usize,
     pub datagrams: usize,
+    pub pings: usize,
     pub lies: usize,
 }
 
@@ -124,6 +125,16 @@ impl Relay {
                 let mut answer = tag.to_vec();
                 Reply::Ticket(CONFIRM_TICKET).encode(&mut answer);
                 self.send_datagram(peer, answer, transit);
+            }
+            (ToRelay::Ping(bytes), _) if !self.dead && !self.conduct.frozen => {
+                self.counts.pings += 1;
+                let ping = Ping::decode(&bytes).unwrap();
+                let current = ping.needed.map_or(!self.stalled, |needed| needed.0 < self.epochs as u64);
+                let full = matches!(self.conduct.refuses, Some(("", Refusal::Busy | Refusal::Congested)));
+                let honest = Some(current && !full && !self.conduct.draining);
+                if let Some(yes) = self.conduct.answers_pings.unwrap_or(honest) {
+                    self.transmit(peer, ping.answer(yes), transit);
+                }
             }
             (ToRelay::Close, _) => _ = self.connections.remove(&peer),
             _ => {}
@@ -331,8 +342,12 @@ impl Relay {
         }
     }
 
-    fn send_datagram(&mut self, peer: Peer, mut bytes: Vec<u8>, transit: &mut Transit) {
+    fn send_datagram(&mut self, peer: Peer, bytes: Vec<u8>, transit: &mut Transit) {
         self.counts.datagrams += 1;
+        self.transmit(peer, bytes, transit);
+    }
+
+    fn transmit(&self, peer: Peer, mut bytes: Vec<u8>, transit: &mut Transit) {
         let Conduct { loss, repeats, damage, jitter, .. } = self.conduct;
         if transit.rng.random_bool(damage) {
             *bytes.choose_mut(&mut transit.rng).unwrap() ^= transit.rng.random_range(1..=255);

@@ -13,6 +13,7 @@ pub enum ToRelay {
     Connect,
     Bytes(Vec<u8>),
     Knock(Vec<u8>),
+    Ping(Vec<u8>),
     Close,
 }
 

@@ -107,7 +107,7 @@ impl User {
             }
             match self.socket.pop_front_if(|_| self.subscriber.wants_bytes()) {
                 Some((link, ToUser::Bytes(bytes))) => self.subscriber.handle_bytes(link, &bytes, now),
-                Some((link, ToUser::Datagram(bytes))) => self.subscriber.handle_datagram(link, &bytes, now),
+                Some((_, ToUser::Datagram(bytes))) => self.subscriber.handle_datagram(&bytes, now),
                 Some((link, ToUser::Closed(reason))) => self.subscriber.handle_closed(link, reason, now),
                 None if self.subscriber.poll_timeout().is_some_and(|at| at <= now) => {
                     self.subscriber.handle_timeout(now);
@@ -134,6 +134,11 @@ impl User {
             }
             Action::Send { link, bytes } => (link, ToRelay::Bytes(bytes)),
             Action::Knock { link, bytes } => (link, ToRelay::Knock(bytes)),
+            Action::Ping { relay, bytes } => {
+                let (relay, peer) = (number(&relay), (self.number, LinkId(u32::MAX)));
+                let ping = Message::Relay(relay, peer, ToRelay::Ping(bytes));
+                return transit.post(transit.now + relays[relay].latency(), ping);
+            }
             Action::Close { link } => (link, ToRelay::Close),
         };
         assert!(self.links.len() <= 4);

@@ -1,0 +1,164 @@
+//! Asks relays by datagram whether a connection is worth opening.
+//!
+//! A connection takes a dozen packets, and TCP repeats those that are lost. When every relay is late, because the
+//! exchange has paused or the network is full, a crowd's connections would keep them late. A ping takes two.
+//!
+//! An answer is unproven. A false yes costs one probe, and a false no only keeps the subscriber from the liar.
+
+use std::sync::Arc;
+
+use super::Subscriber;
+use super::event::Action;
+use super::random::Random;
+use super::timing::{CALM, FUTILE_BACKOFF, NEVER, NEXT_PING, Nanos, UNANSWERED_PINGS};
+use crate::Epoch;
+use crate::wire::{DatagramTag, Ping};
+
+/// The gap between pings grows by a third with each step. A ping that gets no answer is one step, and a no is this many.
+const STEPS_PER_NO: u8 = 3;
+/// Steps count this many times if the current relay has warned of a stall or of lateness, since two then agree.
+const AGREEMENT: u8 = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct Survey {
+    /// Whether datagrams are known to get through. Until then pings go beside connections, and not before them.
+    pub works: bool,
+    /// The relays asked in this round, each once.
+    asked: Vec<Asked>,
+    /// One that has said yes, and has not been dialled.
+    willing: Option<Arc<str>>,
+    steps: u8,
+    next_at: Nanos,
+    /// When a relay that has not answered may be dialled, since it may take no datagrams. 0 before any ping.
+    blind_at: Nanos,
+    /// How often that has been put off.
+    blind_waits: u8,
+}
+
+#[derive(Debug)]
+struct Asked {
+    relay: Arc<str>,
+    /// Until it answers.
+    tag: Option<DatagramTag>,
+    dialled: bool,
+}
+
+/// A relay to dial.
+pub(super) struct Found {
+    pub relay: Arc<str>,
+    /// Whether it has said yes.
+    pub willing: bool,
+}
+
+impl Survey {
+    /// Brings the next ping forward to `at`.
+    pub fn hurry(&mut self, at: Nanos) {
+        self.next_at = self.next_at.min(at);
+    }
+
+    /// For a time at which no other relay is wanted.
+    pub fn call_off(&mut self, now: Nanos) {
+        self.willing = None;
+        if now > self.next_at + CALM {
+            *self = Self { works: self.works, ..Self::default() };
+        }
+    }
+
+    /// For a move to `relay`. If it never answered, silence is no guide on this network.
+    pub fn moved_to(&mut self, relay: &Arc<str>) {
+        self.works &=
+            !self.asked.iter().any(|asked| asked.relay == *relay && asked.dialled && asked.tag.is_some());
+    }
+
+    fn slow_down(&mut self, steps: u8, now: Nanos, random: &mut Random) {
+        self.steps = self.steps.saturating_add(steps);
+        let grow = |gap: Nanos, _| (gap + gap / 3).min(NEXT_PING.longest);
+        self.next_at = now + random.about((1..self.steps).fold(NEXT_PING.first, grow));
+    }
+
+    fn put_off_blind(&mut self, now: Nanos, random: &mut Random) {
+        self.blind_at = now + random.wait(FUTILE_BACKOFF, self.blind_waits);
+        self.blind_waits = self.blind_waits.saturating_add(1);
+    }
+}
+
+impl Subscriber {
+    /// Pings relays in turn until one has room and the epoch that is `needed`.
+    pub(super) fn survey(&mut self, needed: Option<Epoch>, may_redial: bool, now: Nanos) -> Option<Found> {
+        if let Some(relay) = self.survey.willing.take() {
+            return Some(Found { relay, willing: true });
+        }
+        let weight = self.weight(now);
+        if self.survey.blind_at == 0 {
+            self.survey.blind_at = now + UNANSWERED_PINGS;
+            if weight > 1 {
+                self.survey.put_off_blind(now, &mut self.random);
+            }
+        }
+        if !self.is_due(self.survey.next_at, now) {
+            return None;
+        }
+        let silent = self.survey.asked.iter().position(|asked| asked.tag.is_some() && !asked.dialled);
+        if let Some(silent) = silent.filter(|_| now >= self.survey.blind_at) {
+            self.survey.put_off_blind(now, &mut self.random);
+            self.survey.asked[silent].dialled = true;
+            return Some(Found { relay: self.survey.asked[silent].relay.clone(), willing: false });
+        }
+        let asked: Vec<_> = self.survey.asked.iter().map(|asked| asked.relay.clone()).collect();
+        let picked = self.pick(&asked, may_redial, now).or_else(|_| {
+            self.survey.asked.clear();
+            self.pick(&[], may_redial, now)
+        });
+        match picked {
+            Ok(relay) => {
+                self.ping(relay, needed, false);
+                self.survey.slow_down(weight, now, &mut self.random);
+            }
+            Err(rested_at) => self.survey.next_at = rested_at.min(now + NEXT_PING.longest),
+        }
+        self.is_due(self.survey.next_at, now);
+        None
+    }
+
+    /// For a new connection. Finds out whether pings work.
+    pub(super) fn ping_beside(&mut self, relay: &Arc<str>, now: Nanos) {
+        if self.datagrams && !self.survey.works {
+            self.survey.next_at = now;
+            self.survey.asked.retain(|asked| asked.relay != *relay);
+            self.ping(relay.clone(), None, true);
+        }
+    }
+
+    fn ping(&mut self, relay: Arc<str>, needed: Option<Epoch>, dialled: bool) {
+        let ping = Ping { tag: self.random.bytes(), joins: self.is_joining(), needed };
+        self.survey.asked.push(Asked { relay: relay.clone(), tag: Some(ping.tag), dialled });
+        self.actions.push_back(Action::Ping { relay, bytes: ping.encode() });
+    }
+
+    /// Ignores a datagram that answers no ping.
+    pub(super) fn read_answer(&mut self, datagram: &[u8], now: Nanos) {
+        let Some((tag, yes)) = Ping::read_answer(datagram) else { return };
+        let weight = self.weight(now);
+        let survey = &mut self.survey;
+        let Some(asked) = survey.asked.iter_mut().find(|asked| asked.tag == Some(tag)) else { return };
+        (asked.tag, survey.works) = (None, true);
+        if asked.dialled {
+            return;
+        }
+        if yes {
+            (survey.willing, survey.steps) = (Some(asked.relay.clone()), 0);
+        } else {
+            survey.slow_down((STEPS_PER_NO - 1) * weight, now, &mut self.random);
+            if survey.blind_waits == 0 {
+                survey.put_off_blind(now, &mut self.random);
+            }
+        }
+        self.tick_soon();
+    }
+
+    fn weight(&self, now: Nanos) -> u8 {
+        let current = self.current().map(|link| &self.links[link]);
+        let warned = current.is_some_and(|link| link.stalled_until == NEVER || link.leeway.is_congested(now));
+        if warned { AGREEMENT } else { 1 }
+    }
+}
