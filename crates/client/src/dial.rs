@@ -70,6 +70,8 @@ impl Dialer {
 async fn connect(address: &str) -> io::Result<TcpStream> {
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
+    // Nothing unsent matters once a link is dropped, and the kernel would go on repeating it into a full network.
+    stream.set_zero_linger()?;
     Ok(stream)
 }
 

@@ -3,7 +3,7 @@
 //! A connection opens with [`PREAMBLE`]. Then each frame is a varint length, a kind byte and a payload.
 //!
 //! A subscriber may also ask for small updates by datagram. Nothing acknowledges those: one that is lost
-//! shows as a gap or a late result, and [`Request::Resend`] repairs it over the connection.
+//! shows as a gap or a late result, and a [`Repair`] or a [`Request::Resend`] asks for it again.
 
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ pub const MAX_DATAGRAM_BYTES: usize = 8900;
 /// How often a subscriber repeats its [`knock`]: within the 30 s that NATs commonly remember a port.
 pub const KNOCK_EVERY: Duration = Duration::from_secs(20);
 const KNOCK_PREAMBLE: [u8; 4] = *b"TPU1";
+const REPAIR_PREAMBLE: [u8; 4] = *b"TPR1";
 const PING_PREAMBLE: [u8; 4] = *b"TPP1";
 /// Makes a knock longer than its answer, so that a forged one amplifies nothing.
 const KNOCK_PADDING: [u8; 12] = [0; 12];
@@ -39,6 +40,35 @@ pub fn knock(ticket: &Ticket) -> Vec<u8> {
 /// The ticket in a [`knock`].
 pub fn read_knock(datagram: &[u8]) -> Option<Ticket> {
     datagram.strip_prefix(&KNOCK_PREAMBLE)?.strip_suffix(&KNOCK_PADDING)?.try_into().ok()
+}
+
+/// [`Request::Resend`] as a datagram, which is answered by datagram: with the update, or with [`Reply::Late`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Repair {
+    /// What the connection knocks with.
+    pub ticket: Ticket,
+    /// The query.
+    pub id: u32,
+    /// Its [`Cursor::known`].
+    pub known: Epoch,
+}
+
+impl Repair {
+    /// The datagram.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = [&REPAIR_PREAMBLE[..], &self.ticket].concat();
+        out.put_varint(self.id.into());
+        self.known.encode(&mut out);
+        out
+    }
+
+    /// Reads a datagram.
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        let reader = &mut Reader::new(datagram.strip_prefix(&REPAIR_PREAMBLE)?);
+        let (ticket, id, known) =
+            (reader.array().ok()?, reader.varint32().ok()?, Epoch::decode(reader).ok()?);
+        reader.finish().ok().map(|()| Self { ticket, id, known })
+    }
 }
 
 /// A datagram that asks a relay whether to connect. Its answer is shorter, and is unproven advice.

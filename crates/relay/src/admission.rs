@@ -170,7 +170,9 @@ impl Admission {
         };
         if self.draining.load(Relaxed) {
             Err(Declined::busy("this relay is about to stop"))
-        } else if pressure.load >= load || pressure.delay >= delay {
+        } else if pressure.load >= load {
+            Err(Declined(Refusal::Congested, "this relay is fully loaded".into()))
+        } else if pressure.delay >= delay {
             Err(Declined::congested())
         } else {
             Ok(())

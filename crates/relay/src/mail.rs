@@ -8,7 +8,7 @@ use std::time::Instant;
 use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
-use tickproof_core::wire::Ticket;
+use tickproof_core::wire::{Repair, Ticket};
 use tickproof_core::{Nonce, RelayList};
 use tickproof_feed::Proofs;
 use tickproof_forest::View;
@@ -27,7 +27,8 @@ pub(crate) struct Key {
     pub generation: u32,
 }
 
-/// Each kind is bounded where it starts: by open sockets, by one job or a few nonces a connection, or by the feed.
+/// Each kind is bounded where it starts: by open sockets, by one job or a few nonces a connection, by the feed, or by
+/// the pace at which datagrams are read.
 pub(crate) enum Mail {
     /// With when it was ready.
     View(Arc<View>, Instant),
@@ -38,6 +39,7 @@ pub(crate) enum Mail {
     Piece(Box<Piece>),
     Time(Vec<(Key, Nonce)>, Proofs),
     Knock(Ticket, SocketAddr),
+    Repair(Repair, SocketAddr),
     Drain,
     Stop,
 }

@@ -8,7 +8,8 @@ use super::event::{Action, Event, LinkId, QueryId};
 use super::link::{Link, Question};
 use super::slot::{Slot, Standing};
 use super::timing::{
-    CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, SETTLE, nanos,
+    CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, SETTLE,
+    SETTLE_RESULTS, nanos,
 };
 use crate::Digest;
 use crate::wire::{PREAMBLE, Request};
@@ -120,7 +121,7 @@ impl Subscriber {
         for slot in &mut self.slots {
             let asked = link.streams().iter().any(|stream| stream.query == slot.id);
             slot.standing = if asked { Standing::Asked } else { Standing::Unasked };
-            slot.asked_again = false;
+            slot.repairs = Default::default();
             if slot.subscription.is_some() {
                 slot.grant_grace(now);
             }
@@ -134,7 +135,9 @@ impl Subscriber {
         if let Some(serial) = self.relays.serial() {
             self.send(0, &Request::Relays(serial));
         }
-        self.plan_datagrams(0, settled_at);
+        let step = self.slots.iter().map(|slot| slot.step).min().unwrap_or(0);
+        let worth_it_at = now + self.random.about(self.clock.span(step.saturating_mul(SETTLE_RESULTS)));
+        self.plan_datagrams(0, settled_at.min(worth_it_at));
         self.announce_switch(0);
         0
     }

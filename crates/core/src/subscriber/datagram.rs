@@ -1,14 +1,14 @@
 //! Small updates by datagram, with the connection to fall back on.
 //!
 //! A datagram may be lost, repeated, overtaken or forged. So one that does not fit or verify is dropped without
-//! blame, and the update is asked for again over the connection, where a relay answers for what it sends.
+//! blame, and the update is asked for again, in the end over the connection, where a relay answers for what it sends.
 
 use std::time::Duration;
 
 use super::Subscriber;
 use super::event::Action;
 use super::link::{Link, Proven, Stream};
-use super::timing::{KNOCK_BACKOFF, NEVER, Nanos, REPAIR_AFTER, nanos};
+use super::timing::{KNOCK_BACKOFF, NEVER, Nanos, nanos};
 use crate::Rejection;
 use crate::wire::{
     DatagramTag, KNOCK_EVERY, MAX_DATAGRAM_BYTES, Method, Reply, Request, Ticket, Update, knock, split_frame,
@@ -18,14 +18,14 @@ use crate::wire::{
 pub(super) struct Datagrams {
     tag: DatagramTag,
     /// What to knock with.
-    ticket: Option<Ticket>,
+    pub ticket: Option<Ticket>,
     /// When to knock, or with no ticket, to ask for one.
     knock_at: Nanos,
     /// Knocks since the last answer.
     knocks: u8,
     confirmed: bool,
     /// Whether the relay has been asked to rewind, so that two tellings of the same epochs may be on their way.
-    rewound: bool,
+    pub rewound: bool,
 }
 
 impl Link {
@@ -69,11 +69,11 @@ impl Subscriber {
                     if let Some(stream) = self.links[link].stream(update.id) {
                         self.note_lateness(link, stream, &update, now);
                         if self.apply_unordered(link, stream, &head?, &update, length, now).is_err() {
-                            self.ask_again(link, stream);
+                            self.ask_again(link, stream, now);
                         }
                     }
                 }
-                Reply::Late(millis) if head.is_some() => self.read_late(link, millis, now),
+                Reply::Late(millis) => self.read_late(link, millis, now),
                 Reply::Stalled => self.links[link].stalled_until = NEVER,
                 Reply::Ticket(ticket) => {
                     let datagrams = self.links[link].datagrams.as_mut().filter(|state| state.knocks > 0)?;
@@ -94,7 +94,7 @@ impl Subscriber {
         if update.from == known
             && let Some(arrival) = slot.due().and_then(|due| self.clock.arrival(due, now))
         {
-            self.links[link].leeway.note_datagram(now - arrival, slot.asked_again, now);
+            self.links[link].leeway.note_datagram(now - arrival, slot.repairs.has_asked(), now);
         }
     }
 
@@ -114,25 +114,14 @@ impl Subscriber {
         }
         let rewound = self.links[link].datagrams.as_ref().is_some_and(|datagrams| datagrams.rewound);
         match self.apply(link, slot, head, update, length, now) {
-            Err(Rejection::OutOfPlace { .. }) => self.ask_again(link, stream),
+            Err(Rejection::OutOfPlace { .. }) => self.ask_again(link, stream, now),
             // It builds on running totals that came with the other telling.
             Err(Rejection::Shape(_)) if rewound && update.method == Method::Totals => {
-                self.ask_again(link, stream)
+                self.ask_again(link, stream, now)
             }
             outcome => return outcome,
         }
         Ok(())
-    }
-
-    /// The answer comes over the connection, so once for each place is enough.
-    fn ask_again(&mut self, link: usize, stream: Stream) {
-        let (slot, known) = self.place(stream);
-        if let Some(datagrams) = &mut self.links[link].datagrams
-            && !std::mem::replace(&mut self.slots[slot].asked_again, true)
-        {
-            datagrams.rewound = true;
-            self.send(link, &Request::Resend { id: stream.id, known });
-        }
     }
 
     pub(super) fn plan_datagrams(&mut self, link: usize, knock_at: Nanos) {
@@ -170,21 +159,8 @@ impl Subscriber {
         }
         self.wake_at = self.wake_at.min(*at);
 
-        if !self.links[link].takes_datagrams() {
-            return;
-        }
-        // Asking would only double an update that is arriving, or trouble a relay that has said it has none.
-        let Link { inbox, heard_at, stalled_until, leeway, .. } = &self.links[link];
-        let not_before = if inbox.is_empty() { *stalled_until } else { heard_at + REPAIR_AFTER };
-        let (not_before, leeway) = (not_before.max(leeway.drained_at), leeway.at(now));
-        for stream in 0..self.links[link].streams().len() {
-            let stream = self.links[link].streams()[stream];
-            let slot = &self.slots[self.slot(stream.query)];
-            if !slot.asked_again
-                && self.is_due((slot.repair_at(&self.clock, now) + leeway).max(not_before), now)
-            {
-                self.ask_again(link, stream);
-            }
+        if self.links[link].takes_datagrams() {
+            self.repair_late_updates(link, now);
         }
     }
 }

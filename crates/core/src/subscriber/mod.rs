@@ -25,6 +25,7 @@ mod random;
 mod receive;
 mod refusal;
 mod relays;
+mod repair;
 mod restraint;
 mod slot;
 mod survey;
@@ -285,9 +286,7 @@ impl Subscriber {
             let stale = self.is_due(self.slots[slot].stale_at(&self.clock, now), now);
             if stale && !self.slots[slot].stale {
                 self.events.push(Event::Stale { query: self.slots[slot].id });
-                let soon = now + self.random.below(JITTER);
-                self.probing.hurry(soon);
-                self.survey.hurry(soon);
+                self.probing.hurry(now + self.random.below(JITTER));
             }
             self.slots[slot].stale = stale;
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::clock::Clock;
 use super::event::QueryId;
+use super::repair::Repairs;
 use super::timing::{
     CATCH_UP_PACE, FIRST_WINDOW_PACE, FRESH_FOR, JOIN_GRACE, NEVER, Nanos, REPAIR_AFTER, RESUME_GRACE,
     STALE_PAST_STEP,
@@ -22,8 +23,8 @@ pub(super) struct Slot {
     pub standing: Standing,
     /// Whether the application has been told that it is stale.
     pub stale: bool,
-    /// Whether a resend has been asked for since the last update.
-    pub asked_again: bool,
+    /// Since the last update.
+    pub repairs: Repairs,
     /// The bytes of its updates since its last result.
     pub bytes: u32,
     /// Refusals since the last update.
@@ -61,7 +62,7 @@ impl Slot {
             subscription: None,
             standing: Standing::Unasked,
             stale: false,
-            asked_again: false,
+            repairs: Repairs::default(),
             bytes: 0,
             refusals: 0,
             refused_for_good: Vec::new(),
@@ -112,7 +113,7 @@ impl Slot {
     pub fn advanced(&mut self, span: Nanos, now: Nanos) {
         let pace = if self.is_joining() { FIRST_WINDOW_PACE } else { CATCH_UP_PACE };
         self.grace = (self.grace.max(now - JOIN_GRACE) + span / pace).min(now + self.longest_grace());
-        (self.asked_again, self.refusals) = (false, 0);
+        (self.repairs, self.refusals) = (Repairs::default(), 0);
         self.refused_for_good = Vec::new();
     }
 

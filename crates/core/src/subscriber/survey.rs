@@ -51,11 +51,6 @@ pub(super) struct Found {
 }
 
 impl Survey {
-    /// Brings the next ping forward to `at`.
-    pub fn hurry(&mut self, at: Nanos) {
-        self.next_at = self.next_at.min(at);
-    }
-
     /// For a time at which no other relay is wanted.
     pub fn call_off(&mut self, now: Nanos) {
         self.willing = None;

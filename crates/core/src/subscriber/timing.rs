@@ -81,6 +81,8 @@ pub(super) const RECONNECT_SPREAD: Nanos = SECOND;
 pub(super) const RECONNECT_LEAD: Nanos = 100 * MS;
 /// After a switch, the new nonce and the datagram handshake wait for half to all of this.
 pub(super) const SETTLE: Nanos = 8 * SECOND;
+/// The handshake comes sooner if a query has this many results meanwhile, whose acknowledgements cost as much.
+pub(super) const SETTLE_RESULTS: u64 = 8;
 /// Between connections, once the first few have failed.
 pub(super) const CONNECT_BACKOFF: Backoff = Backoff { first: 20 * MS, longest: 400 * MS };
 /// Between connections of any kind, while relays say that their links are full.
@@ -104,6 +106,10 @@ pub(super) const GRUDGE: Nanos = 60 * SECOND;
 
 /// How much later than the relay's best a result may be before its datagram counts as lost.
 pub(super) const REPAIR_AFTER: Nanos = 150 * MS;
+/// How long a request by datagram may go unanswered on a link that is not known to be late.
+pub(super) const REPAIR_TAKES: Nanos = 70 * MS;
+/// Between further requests for one update.
+pub(super) const REPAIR_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 2 * SECOND };
 /// How long after one datagram another may be waiting in the socket, as after the application has paused.
 pub(super) const NEXT_DATAGRAM: Nanos = 10 * MS;
 /// The most that is added to `REPAIR_AFTER` while updates are late and not lost. Asking for those would make them later.

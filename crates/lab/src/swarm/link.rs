@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
 
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
@@ -21,6 +22,7 @@ impl Link {
     pub fn open(address: SocketAddr, seat: u64) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
+        socket.set_linger(Some(Duration::ZERO))?;
         if let Some(source) = source(address, seat) {
             socket.bind(&source.into())?;
         }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use gauge::Gauge;
 pub(crate) use lateness::Lateness;
-pub(crate) use path::Path;
+pub(crate) use path::{LATENESS, Path};
 
 use self::gauge::Reading;
 use self::sojourn::Sojourn;
@@ -198,6 +198,11 @@ impl Congestion {
     #[inline]
     pub fn announced_delay(&self) -> Duration {
         if self.sojourn.usual > USUAL_SOJOURN { self.delay() } else { self.delay.max(self.backlog) }
+    }
+
+    /// How long no epoch has come.
+    pub fn quiet_for(&self, now: Instant) -> Duration {
+        now - self.last_epoch_at
     }
 
     /// Whether the link sets the pace.

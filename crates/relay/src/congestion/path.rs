@@ -8,7 +8,7 @@ const SOUND_RUN: u8 = 10;
 /// meanwhile. A path that loses one packet in a hundred hardly ever rests.
 const RESTS_MS: [u64; 8] = [0, 0, 0, 100, 200, 200, 400, 400];
 /// What a subscriber is told to allow while its path rests, or after it has asked for an update that was not lost.
-const LATENESS: Duration = Duration::from_millis(200);
+pub(crate) const LATENESS: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Path {

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// The weight of each epoch in the average. One pause of the machine thus refuses nobody.
-const WEIGHT: f64 = 0.2;
+/// How many epochs are averaged, so that one pause of the machine refuses nobody.
+const EPOCHS: u32 = 5;
 /// A longer wait counts as this, so that it is soon forgotten.
 const LONGEST: Duration = Duration::from_millis(400);
 /// Fewer updates than this are not what made a worker late, and refusing more would not help.
@@ -37,6 +37,6 @@ impl Sojourn {
     }
 
     fn add(&mut self, wait: Duration) {
-        self.usual = self.usual.mul_f64(1.0 - WEIGHT) + wait.min(LONGEST).mul_f64(WEIGHT);
+        self.usual = (self.usual * (EPOCHS - 1) + wait.min(LONGEST)) / EPOCHS;
     }
 }

@@ -4,6 +4,7 @@
 
 mod notices;
 mod query;
+mod repairs;
 mod requests;
 mod updates;
 

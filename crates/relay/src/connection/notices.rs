@@ -33,14 +33,13 @@ impl Connection {
 
     /// Passes on that the feed has stalled. A datagram will do, since losing it costs only a request to resend.
     pub fn warn(&mut self, cx: &mut Context) -> Result<(), End> {
-        let Some((address, tag)) = self.route.as_ref().and_then(|route| Some((route.open()?, &route.tag)))
-        else {
-            return self.inform(cx);
-        };
-        let mut frame = Vec::new();
-        Reply::Stalled.encode(&mut frame);
-        cx.datagrams.push(address, tag, &frame);
-        Ok(())
+        if self.send_notice(&Reply::Stalled, cx) { Ok(()) } else { self.inform(cx) }
+    }
+
+    /// Sends one frame as a datagram, and says whether the connection takes those.
+    pub(super) fn send_notice(&self, notice: &Reply<'_>, cx: &mut Context) -> bool {
+        let route = self.route.as_ref().and_then(|route| Some((route.open()?, &route.tag)));
+        route.inspect(|(address, tag)| cx.datagrams.push_frame(*address, tag, notice)).is_some()
     }
 
     pub fn tell_time(&mut self, proof: TimeProof, spread: u8, cx: &mut Context) -> Result<(), End> {
@@ -54,9 +53,7 @@ impl Connection {
         if let Some(route) = &mut self.route
             && let Some(challenge) = route.knock(ticket, from, cx.now)
         {
-            let mut frame = Vec::new();
-            Reply::Ticket(challenge).encode(&mut frame);
-            cx.datagrams.push(from, &route.tag, &frame);
+            cx.datagrams.push_frame(from, &route.tag, &Reply::Ticket(challenge));
         }
         Ok(())
     }

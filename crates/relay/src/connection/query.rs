@@ -133,10 +133,9 @@ impl Served {
         self.not_before >= end
     }
 
-    /// Makes sure that the update from `known` comes over the connection. If a datagram was missed, returns
-    /// how many steps had been sent since.
-    pub fn resend(&mut self, known: Epoch) -> Result<Option<u64>, Declined> {
-        self.reliable = true;
+    /// Makes sure that the update from `known` comes. If a datagram was missed, returns how many steps had been
+    /// sent since.
+    pub fn rewind(&mut self, known: Epoch) -> Result<Option<u64>, Declined> {
         let sent = self.stream.cursor().known;
         let missed = known < self.unconfirmed && known != sent;
         if missed {

@@ -6,14 +6,13 @@ use std::time::Duration;
 use socket2::SockRef;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::wire::{self, MAX_REQUEST_BYTES, Refusal, Reply, Request};
-use tickproof_core::{Cursor, Epoch, Query};
+use tickproof_core::{Cursor, Query};
 
 use super::query::Served;
 use super::{Connection, End, Stage, refuse};
 use crate::admission::{Class, Declined};
 use crate::datagram::Route;
 use crate::load::Load;
-use crate::metrics::Count;
 use crate::worker::Context;
 
 /// Requests a second, beyond four for each query allowed: enough to subscribe, repair and end them all.
@@ -44,12 +43,7 @@ impl Connection {
         let (bytes, mut probed) = (std::mem::take(&mut self.cold.partial), false);
         while let Some((frame, length)) = wire::split_frame(&bytes[used..], MAX_REQUEST_BYTES)? {
             used += length;
-            self.cold.requests += 1;
-            if self.cold.requests as usize
-                > 4 * cx.shared.config.limits.queries_per_connection + SPARE_REQUESTS
-            {
-                return Err(Declined(Refusal::OverLimit, "too many requests in a second".into()).into());
-            }
+            self.count_request(cx)?;
             match Request::decode(frame)? {
                 // One head answers all the probes of a read.
                 Request::Probe if std::mem::replace(&mut probed, true) => {}
@@ -58,6 +52,14 @@ impl Connection {
         }
         self.cold.partial = bytes[used..].to_vec();
         Ok(more)
+    }
+
+    pub(super) fn count_request(&mut self, cx: &Context) -> Result<(), Declined> {
+        self.cold.requests += 1;
+        if self.cold.requests as usize > 4 * cx.shared.config.limits.queries_per_connection + SPARE_REQUESTS {
+            return Err(Declined(Refusal::OverLimit, "too many requests in a second".into()));
+        }
+        Ok(())
     }
 
     fn handle(&mut self, request: Request<'_>, cx: &mut Context) -> Result<(), End> {
@@ -111,20 +113,6 @@ impl Connection {
             Request::Datagrams(_) => {}
             Request::Confirm(ticket) => self.route.iter_mut().for_each(|route| route.confirm(&ticket)),
             Request::Resend { id, known } => self.resend(id, known, cx)?,
-        }
-        Ok(())
-    }
-
-    fn resend(&mut self, id: u32, known: Epoch, cx: &mut Context) -> Result<(), Declined> {
-        let Some(query) = self.queries.iter_mut().find(|query| query.id == id) else { return Ok(()) };
-        let missed = query.resend(known)?;
-        cx.tally.add(Count::Resends, missed.is_some().into());
-        match missed {
-            Some(updates) if self.route.as_mut().is_some_and(|route| route.lost(updates)) => {
-                cx.link.gauge.add_packets(0, self.path.lose(1).into());
-            }
-            Some(_) => {}
-            None => self.path.asked_needlessly(),
         }
         Ok(())
     }

@@ -177,15 +177,20 @@ impl Connection {
                 (Ok(update), _) if update.is_empty() => Ok(()),
                 (Ok(update), Some(latest)) => {
                     let before = std::mem::replace(&mut query.stream, job.stream).cursor();
-                    query.reliable = false;
+                    let reliable = std::mem::take(&mut query.reliable) || before.known <= before.first;
+                    query.just_proven = true;
                     let delayed = query.account(before, update.len(), cost, &cx.shared.budget, cx.end());
                     cx.tally.add(Count::Delayed, delayed.into());
                     cx.tally.add(Count::Pieces, 1);
                     cx.pacer.sent_bytes(update.len(), job.class == Class::Live, cx.now);
                     self.put_delegation(cx);
+                    let reliable = reliable || !cx.out.is_empty();
                     Reply::Head(latest.head).encode(&mut cx.out);
                     cx.out.extend_from_slice(&update);
-                    self.route.iter_mut().for_each(|route| route.follow_large_update());
+                    self.choose_route(reliable, cx);
+                    if !cx.out.is_empty() {
+                        self.route.iter_mut().for_each(|route| route.follow_large_update());
+                    }
                     self.write(cx)?;
                     Ok(())
                 }

@@ -1,4 +1,4 @@
-//! Reads what comes by datagram, on a thread of its own: it answers pings, and hands knocks to the workers.
+//! Reads what comes by datagram, on a thread of its own: it answers pings, and hands the rest to the workers.
 
 use std::io;
 use std::net::UdpSocket;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
-use tickproof_core::wire::{self, Ping};
+use tickproof_core::wire::{self, Ping, Repair};
 
 use super::addressee;
 use crate::admission::Class;
@@ -60,6 +60,10 @@ fn read(socket: &UdpSocket, shared: &Shared) -> io::Result<()> {
         && let Some(mailbox) = shared.mailboxes.get(addressee(&ticket).0)
     {
         mailbox.leave(Mail::Knock(ticket, from));
+    } else if let Some(repair) = Repair::decode(&buffer[..length])
+        && let Some(mailbox) = shared.mailboxes.get(addressee(&repair.ticket).0)
+    {
+        mailbox.post(Mail::Repair(repair, from));
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use rustix::net::addr::SocketAddrArg;
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny};
 use socket2::{Domain, Socket, Type};
-use tickproof_core::wire::DatagramTag;
+use tickproof_core::wire::{DatagramTag, Reply};
 
 pub(crate) use inbox::Inbox;
 pub(crate) use route::{Route, addressee};
@@ -46,6 +46,12 @@ impl Batch {
     pub fn push(&mut self, to: SocketAddr, tag: &DatagramTag, frames: &[u8]) {
         self.bytes.extend_from_slice(tag);
         self.bytes.extend_from_slice(frames);
+        self.datagrams.push((to.as_any(), self.bytes.len()));
+    }
+
+    pub fn push_frame(&mut self, to: SocketAddr, tag: &DatagramTag, frame: &Reply<'_>) {
+        self.bytes.extend_from_slice(tag);
+        frame.encode(&mut self.bytes);
         self.datagrams.push((to.as_any(), self.bytes.len()));
     }
 

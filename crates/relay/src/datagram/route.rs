@@ -32,6 +32,7 @@ pub(crate) struct Route {
     detour: u32,
     /// Datagrams since the last loss.
     run: u32,
+    sent: bool,
     next_detour: u32,
     /// Losses since a datagram last arrived.
     silent_losses: u8,
@@ -71,6 +72,7 @@ impl Route {
                 confirmed: None,
                 detour: 0,
                 run: 0,
+                sent: false,
                 next_detour: FIRST_DETOUR,
                 silent_losses: 0,
                 proof,
@@ -90,6 +92,11 @@ impl Route {
         }
         self.proof.challenge.take_if(|(address, _)| *address != from);
         Some(self.proof.challenge.get_or_insert_with(|| (from, rand::random())).1)
+    }
+
+    /// Whether a datagram with this ticket is the subscriber's.
+    pub fn is_from_peer(&self, ticket: &Ticket, from: SocketAddr) -> bool {
+        *ticket == self.proof.ticket && self.confirmed == Some(from)
     }
 
     pub fn confirm(&mut self, ticket: &Ticket) {
@@ -115,7 +122,7 @@ impl Route {
             self.detour -= 1;
             return None;
         }
-        self.run = self.run.saturating_add(1);
+        (self.run, self.sent) = (self.run.saturating_add(1), true);
         self.confirmed
     }
 
@@ -123,12 +130,21 @@ impl Route {
         self.detour = self.detour.max(LARGE_DETOUR);
     }
 
-    /// Notes that the subscriber lacks the last `updates`. Says whether that is news, since one datagram may
-    /// carry several queries.
-    pub fn lost(&mut self, updates: u64) -> bool {
+    /// Whether a datagram has left since this was last asked. One may carry several queries, and is lost only once.
+    pub fn is_new_loss(&mut self) -> bool {
+        std::mem::take(&mut self.sent)
+    }
+
+    /// Notes that the last `updates` are to be sent again as one datagram, which is no sign that any has arrived.
+    pub fn retell(&mut self, updates: u64) {
+        self.run = u64::from(self.run).saturating_sub(updates) as u32;
+    }
+
+    /// Notes that the subscriber has had to ask over the connection for the last `updates`.
+    pub fn lost(&mut self, updates: u64) {
         let run = std::mem::take(&mut self.run);
         if run == 0 {
-            return false;
+            return;
         }
         if u64::from(run) > updates {
             (self.silent_losses, self.next_detour) = (0, FIRST_DETOUR);
@@ -138,7 +154,6 @@ impl Route {
             self.detour = self.next_detour;
             self.next_detour = (self.next_detour * 2).min(MAX_DETOUR);
         }
-        true
     }
 }
 
@@ -174,7 +189,7 @@ mod tests {
         let (mut route, ticket) = route(peer, now);
         let challenge = route.knock(&ticket, peer, now).unwrap();
         route.confirm(&challenge);
-        let lost = (0..10_000).filter(|_| route.take().inspect(|_| _ = route.lost(1)).is_some()).count();
+        let lost = (0..10_000).filter(|_| route.take().inspect(|_| route.lost(1)).is_some()).count();
         assert_eq!(lost, 14);
     }
 }

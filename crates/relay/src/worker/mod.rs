@@ -120,6 +120,11 @@ impl<'a> Worker<'a> {
                 Mail::Knock(ticket, from) => {
                     self.visit(addressee(&ticket).1, |connection, cx| connection.knock(&ticket, from, cx));
                 }
+                Mail::Repair(repair, from) => {
+                    self.visit(addressee(&repair.ticket).1, |connection, cx| {
+                        connection.repair(&repair, from, cx)
+                    });
+                }
                 Mail::Stalled if self.cx.shared.is_stalled() => self.unwarned = self.plan_warnings(),
                 Mail::Stalled => self.unwarned = Vec::new(),
                 Mail::Relays(list) => {

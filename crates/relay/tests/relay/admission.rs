@@ -6,26 +6,26 @@ use tickproof_core::{Cursor, Digest, Epoch, Price, Qty, Side, Submission};
 use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
 use crate::source::{Source, TestRelay, wait_until};
 
-/// Those of `peers` that got their results. The others must have been refused as busy.
-fn admitted(source: &Source, peers: impl Iterator<Item = Peer>) -> Vec<Peer> {
+/// Those of `peers` that got their results. The others must have been refused in this way.
+fn admitted(source: &Source, peers: impl Iterator<Item = Peer>, refusal: Refusal) -> Vec<Peer> {
     let keep = |mut peer: Peer| match peer.try_follow(source) {
         Ok(()) => Some(peer),
-        Err(Note::Refused(None, Refusal::Busy, _)) => None,
+        Err(Note::Refused(None, kind, _)) if kind == refusal => None,
         Err(note) => panic!("{note:?}"),
     };
     peers.filter_map(keep).collect()
 }
 
-fn crowd(source: &Source, relay: &TestRelay, count: usize) -> Vec<Peer> {
+fn crowd(source: &Source, relay: &TestRelay, count: usize, refusal: Refusal) -> Vec<Peer> {
     let peers: Vec<_> = (0..count).map(|_| Peer::join(source, relay, VWAP)).collect();
-    admitted(source, peers.into_iter())
+    admitted(source, peers.into_iter(), refusal)
 }
 
 #[test]
 fn three_times_too_many_subscribers_leave_the_admitted_held() {
     let mut source = Source::new(10);
     let relay = source.relay(|config| config.limits.subscribers = 30);
-    let mut peers = crowd(&source, &relay, 90);
+    let mut peers = crowd(&source, &relay, 90, Refusal::Busy);
     assert_eq!(peers.len(), 30);
     hold(&mut source, &mut peers, 10);
     Peer::join(&source, &relay, VWAP).expect_refusal(None, Refusal::Busy, "full, at 30 subscribers");
@@ -39,15 +39,15 @@ fn a_dead_site_lands_on_two_nearly_full_survivors_without_a_cascade() {
     let mut source = Source::new(10);
     let survivors = [(); 2].map(|()| source.relay(|config| config.limits.files = 100));
     let dying = source.relay(|_| {});
-    let displaced = crowd(&source, &dying, 20);
-    let join = |relay| admitted(&source, (0..90).map(|_| Peer::join(&source, relay, VWAP)));
+    let displaced = crowd(&source, &dying, 20, Refusal::Busy);
+    let join = |relay| admitted(&source, (0..90).map(|_| Peer::join(&source, relay, VWAP)), Refusal::Busy);
     let mut own: Vec<_> = survivors.iter().flat_map(join).collect();
     drop(dying);
     hold(&mut source, &mut own, 2);
 
     // New subscribers have taken all that they may, and seats are still kept for those who resume.
     let resume = |(index, peer): (usize, Peer)| peer.resume(&source, &survivors[index % 2]);
-    let resumed = admitted(&source, displaced.into_iter().enumerate().map(resume));
+    let resumed = admitted(&source, displaced.into_iter().enumerate().map(resume), Refusal::Busy);
     assert_eq!((own.len(), resumed.len()), (2 * 72, 2 * 2));
     own.extend(resumed);
     hold(&mut source, &mut own, 10);
@@ -73,7 +73,7 @@ fn silent_connections_give_way_when_files_run_out() {
 fn a_crowd_that_would_use_up_the_processor_is_refused_before_it_has() {
     let mut source = Source::new(10);
     let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 0.002));
-    let mut peers = crowd(&source, &relay, 300);
+    let mut peers = crowd(&source, &relay, 300, Refusal::Congested);
     // The guesses alone admit about 25. Load is by the clock, so a busy machine may admit fewer.
     assert!((1..150).contains(&peers.len()), "{} were admitted", peers.len());
     hold(&mut source, &mut peers, 10);

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use socket2::{Domain, Socket, Type};
 use tickproof_core::Answer;
 use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
-use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Request};
+use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Reply, Request};
 
 use crate::peer::{Note, Peer, VWAP, dial, hold};
 use crate::source::{PATIENCE, Source, TestRelay, wait_until};
@@ -36,10 +36,17 @@ fn receive(socket: &UdpSocket) -> Option<Vec<u8>> {
     Some(buffer[..length].to_vec())
 }
 
+/// The next datagram that is not a notice of a stall, as which any pause between steps counts.
+fn receive_news(socket: &UdpSocket) -> Option<Vec<u8>> {
+    let mut stalled = TAG.to_vec();
+    Reply::Stalled.encode(&mut stalled);
+    std::iter::from_fn(|| receive(socket)).find(|datagram| *datagram != stalled)
+}
+
 /// Waits for a datagram, gives its frames to `peer`, and returns its length.
 fn take_datagram(peer: &mut Peer, socket: &UdpSocket) -> usize {
     let mut datagram = Vec::new();
-    wait_until("a datagram came", || receive(socket).map(|bytes| datagram = bytes).is_some());
+    wait_until("a datagram came", || receive_news(socket).map(|bytes| datagram = bytes).is_some());
     let mut frames = datagram.strip_prefix(&TAG).unwrap();
     while let Some((frame, length)) = wire::split_frame(frames, MAX_DATAGRAM_BYTES).unwrap() {
         peer.take(frame);
@@ -81,7 +88,7 @@ fn updates_go_only_to_an_address_that_proved_that_it_asked() {
     peer.subscribe("SELECT * FROM trades WINDOW 100ms", source.newest());
     peer.follow(&source);
     hold(&mut source, &mut [peer], 5);
-    assert_eq!([stranger, guesser, own].each_ref().map(receive), [None, None, None]);
+    assert_eq!([receive(&stranger), receive(&guesser), receive_news(&own)], [None, None, None]);
 }
 
 #[test]
@@ -111,7 +118,7 @@ fn a_datagram_is_never_longer_than_a_packet_of_its_connection() {
         narrow.follow(&source);
         assert!((1200..8000).contains(&take_datagram(wide, wide_udp)));
     }
-    assert_eq!(receive(narrow_udp), None);
+    assert_eq!(receive_news(narrow_udp), None);
     [narrow, wide].iter().for_each(|peer| peer.assert_exact(&source));
 }
 

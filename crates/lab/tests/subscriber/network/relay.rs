@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::prelude::*;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::wire::{
-    DatagramTag, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Ping, Refusal, Reply,
-    Request, Ticket, read_knock, split_frame,
+    DatagramTag, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Ping, Refusal, Repair,
+    Reply, Request, Ticket, read_knock, split_frame,
 };
 use tickproof_core::{Cursor, Delegation, Digest, Epoch, Nonce};
 use tickproof_forest::{Prover, Stream, View};
@@ -119,6 +119,20 @@ impl Relay {
             (ToRelay::Bytes(bytes), Some(connection)) => {
                 connection.inbox.extend(bytes);
                 self.serve(peer, false, exchange, transit);
+            }
+            (ToRelay::Knock(bytes), Some(connection))
+                if !self.conduct.frozen
+                    && let Some(repair) = Repair::decode(&bytes) =>
+            {
+                assert_eq!(repair.ticket, KNOCK_TICKET);
+                self.counts.resends += 1;
+                if connection.rewind(repair.id, repair.known) {
+                    self.serve(peer, false, exchange, transit);
+                } else {
+                    let mut answer = connection.tag.unwrap().to_vec();
+                    Reply::Late(200).encode(&mut answer);
+                    self.transmit(peer, answer, transit);
+                }
             }
             (ToRelay::Knock(bytes), Some(Connection { tag: Some(tag), .. })) if !self.conduct.frozen => {
                 assert_eq!(read_knock(&bytes), Some(KNOCK_TICKET));
@@ -248,12 +262,7 @@ impl Relay {
                 Request::Resend { id, known } => {
                     self.counts.resends += 1;
                     connection.resent.push(id);
-                    if let Some((stream, _)) =
-                        connection.streams.get_mut(&id).filter(|(at, _)| known < at.cursor().known)
-                    {
-                        *stream =
-                            Stream::new(stream.plan().clone(), Cursor { known, ..stream.cursor() }).unwrap();
-                    }
+                    connection.rewind(id, known);
                 }
             }
         }
@@ -378,6 +387,15 @@ impl Connection {
             liar,
             arrives_at: Duration::ZERO,
         }
+    }
+
+    /// Says whether anything had been sent past `known`.
+    fn rewind(&mut self, id: u32, known: Epoch) -> bool {
+        let ahead = self.streams.get_mut(&id).filter(|(stream, _)| known < stream.cursor().known);
+        let back = |(stream, _): &mut (Stream, String)| {
+            *stream = Stream::new(stream.plan().clone(), Cursor { known, ..stream.cursor() }).unwrap();
+        };
+        ahead.map(back).is_some()
     }
 
     /// Sends the delegation for a view's head, once.
