@@ -69,6 +69,8 @@ pub(crate) struct Pressure {
     pub load: f64,
     /// How long its live updates wait.
     pub delay: Duration,
+    /// Whether its link is full, or is known to have little room.
+    pub tight: bool,
 }
 
 pub(crate) struct Admission {
@@ -117,6 +119,7 @@ impl Admission {
         self.pressures.lock().iter().fold(Pressure::default(), |worst, one| Pressure {
             load: worst.load.max(one.load),
             delay: worst.delay.max(one.delay),
+            tight: worst.tight || one.tight,
         })
     }
 
@@ -213,7 +216,7 @@ mod tests {
         let admission = Admission::new(Limits::default(), 20_000);
         let admits = |load| {
             [Class::Join, Class::Resume]
-                .map(|class| admission.bear(class, Pressure { load, delay: Duration::ZERO }).is_ok())
+                .map(|class| admission.bear(class, Pressure { load, ..Pressure::default() }).is_ok())
         };
         assert_eq!([0.5, 0.7, 0.95].map(admits), [[true, true], [false, true], [false, false]]);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Subscriber;
 use super::event::Action;
 use super::link::{Link, Proven, Stream};
-use super::timing::{KNOCK_BACKOFF, NEVER, Nanos, nanos};
+use super::timing::{KNOCK_BACKOFF, LOSSY_FOR, NEVER, Nanos, nanos};
 use crate::Rejection;
 use crate::wire::{
     DatagramTag, KNOCK_EVERY, MAX_DATAGRAM_BYTES, Method, Reply, Request, Ticket, Update, knock, split_frame,
@@ -26,9 +26,18 @@ pub(super) struct Datagrams {
     confirmed: bool,
     /// Whether the relay has been asked to rewind, so that two tellings of the same epochs may be on their way.
     pub rewound: bool,
+    /// Whether none has come since the connection was needed for a repair.
+    pub silent: bool,
+    /// Until when the last gap between them counts.
+    pub lossy_until: Nanos,
 }
 
 impl Link {
+    /// Whether some of its datagrams arrive and others do not.
+    pub(super) fn is_lossy(&self, now: Nanos) -> bool {
+        self.datagrams.as_ref().is_some_and(|datagrams| now < datagrams.lossy_until)
+    }
+
     pub(super) fn takes_datagrams(&self) -> bool {
         self.datagrams.as_ref().is_some_and(|datagrams| datagrams.confirmed)
     }
@@ -40,9 +49,10 @@ impl Subscriber {
     pub fn handle_datagram(&mut self, datagram: &[u8], now: Duration) {
         let now = nanos(now);
         if let Some(link) = self.current().filter(|_| self.wants_bytes())
-            && let Some(datagrams) = &self.links[link].datagrams
+            && let Some(datagrams) = &mut self.links[link].datagrams
             && let Some(frames) = datagram.strip_prefix(&datagrams.tag)
         {
+            datagrams.silent = false;
             let id = self.links[link].id;
             self.links[link].waste.frame(datagram.len(), now);
             self.read_datagram(link, frames, now);
@@ -69,7 +79,7 @@ impl Subscriber {
                     if let Some(stream) = self.links[link].stream(update.id) {
                         self.note_lateness(link, stream, &update, now);
                         if self.apply_unordered(link, stream, &head?, &update, length, now).is_err() {
-                            self.ask_again(link, stream, now);
+                            self.ask_again(link, stream, &head?, now);
                         }
                     }
                 }
@@ -91,10 +101,12 @@ impl Subscriber {
     fn note_lateness(&mut self, link: usize, stream: Stream, update: &Update<'_>, now: Nanos) {
         let (slot, known) = self.place(stream);
         let slot = &self.slots[slot];
-        if update.from == known
+        if update.from > known {
+            self.links[link].datagrams.iter_mut().for_each(|state| state.lossy_until = now + LOSSY_FOR);
+        } else if update.from == known
             && let Some(arrival) = slot.due().and_then(|due| self.clock.arrival(due, now))
         {
-            self.links[link].leeway.note_datagram(now - arrival, slot.repairs.has_asked(), now);
+            self.links[link].leeway.note_datagram(now - arrival, slot.repairs.used_connection, now);
         }
     }
 
@@ -114,10 +126,10 @@ impl Subscriber {
         }
         let rewound = self.links[link].datagrams.as_ref().is_some_and(|datagrams| datagrams.rewound);
         match self.apply(link, slot, head, update, length, now) {
-            Err(Rejection::OutOfPlace { .. }) => self.ask_again(link, stream, now),
+            Err(Rejection::OutOfPlace { .. }) => self.ask_again(link, stream, head, now),
             // It builds on running totals that came with the other telling.
             Err(Rejection::Shape(_)) if rewound && update.method == Method::Totals => {
-                self.ask_again(link, stream, now)
+                self.ask_again(link, stream, head, now)
             }
             outcome => return outcome,
         }
@@ -127,8 +139,16 @@ impl Subscriber {
     pub(super) fn plan_datagrams(&mut self, link: usize, knock_at: Nanos) {
         if self.datagrams {
             let tag = self.random.bytes();
-            let state =
-                Datagrams { tag, ticket: None, knock_at, knocks: 0, confirmed: false, rewound: false };
+            let state = Datagrams {
+                tag,
+                ticket: None,
+                knock_at,
+                knocks: 0,
+                confirmed: false,
+                rewound: false,
+                silent: false,
+                lossy_until: 0,
+            };
             self.links[link].datagrams = Some(Box::new(state));
         }
     }

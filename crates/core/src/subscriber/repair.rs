@@ -5,11 +5,12 @@
 
 use super::Subscriber;
 use super::event::Action;
-use super::link::{Link, Stream};
+use super::link::{Link, Proven, Stream};
 use super::timing::{Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
 use crate::wire::{Repair, Request};
 
-/// Requests by datagram before the one over the connection, on a link that is known to be late. Otherwise one.
+/// Requests by datagram before the one over the connection, on a link that is known to be late. Otherwise there is
+/// one. A late link that loses some datagrams and brings others is full, and gets no request over the connection.
 const TRIES_WHEN_LATE: u8 = 4;
 
 /// The requests for one update.
@@ -20,23 +21,29 @@ pub(super) struct Repairs {
     /// The pause after the last, unless that was the first on a link that is not late.
     pause: Nanos,
     /// TCP will get that one through, so it is made once.
-    used_connection: bool,
+    pub used_connection: bool,
 }
 
 impl Repairs {
-    pub fn has_asked(&self) -> bool {
+    fn has_asked(&self) -> bool {
         self.count > 0
     }
 
     fn next_at(&self, leeway: Nanos) -> Nanos {
-        self.last_at + if (self.count, leeway) == (1, 0) { REPAIR_TAKES } else { self.pause.max(leeway) }
+        self.last_at
+            + if (self.count, leeway, self.used_connection) == (1, 0, false) {
+                REPAIR_TAKES
+            } else {
+                self.pause.max(leeway)
+            }
     }
 }
 
 impl Subscriber {
-    /// For an update that shows a gap. Later requests for the same place go by the clock.
-    pub(super) fn ask_again(&mut self, link: usize, stream: Stream, now: Nanos) {
-        if !self.slots[self.slot(stream.query)].repairs.has_asked() {
+    /// For an update that does not fit, if its `head` shows that a result is missing. Any other request goes by the clock.
+    pub(super) fn ask_again(&mut self, link: usize, stream: Stream, head: &Proven, now: Nanos) {
+        let slot = &self.slots[self.slot(stream.query)];
+        if !slot.repairs.has_asked() && slot.due() <= Some(head.head.epoch()) {
             self.repair(link, stream, now);
             self.tick_soon();
         }
@@ -68,8 +75,14 @@ impl Subscriber {
         let Some(ticket) = datagrams.ticket else { return };
         datagrams.rewound = true;
         let repairs = &mut self.slots[slot].repairs;
-        let tries = if leeway.at(now) > 0 { TRIES_WHEN_LATE } else { 1 };
+        let tries = match leeway.at(now) {
+            _ if datagrams.silent => 0,
+            0 => 1,
+            _ if now < datagrams.lossy_until => u8::MAX,
+            _ => TRIES_WHEN_LATE,
+        };
         let by_connection = repairs.count >= tries && !std::mem::replace(&mut repairs.used_connection, true);
+        datagrams.silent |= by_connection;
         (repairs.last_at, repairs.pause) = (now, self.random.wait(REPAIR_BACKOFF, repairs.count));
         repairs.count = repairs.count.saturating_add(1);
         if by_connection {

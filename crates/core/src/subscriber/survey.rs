@@ -16,8 +16,10 @@ use crate::wire::{DatagramTag, Ping};
 
 /// The gap between pings grows by a third with each step. A ping that gets no answer is one step, and a no is this many.
 const STEPS_PER_NO: u8 = 3;
-/// Steps count this many times if the current relay has warned of a stall or of lateness, since two then agree.
+/// Steps count this many times if the current relay has warned of a stall or of lateness, or loses datagrams.
 const AGREEMENT: u8 = 3;
+/// On a path that loses datagrams, silence says little of a relay, and the waits to dial one start this far on.
+const LOSSY_BLIND_WAITS: u8 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Survey {
@@ -86,9 +88,13 @@ impl Subscriber {
         let weight = self.weight(now);
         if self.survey.blind_at == 0 {
             self.survey.blind_at = now + UNANSWERED_PINGS;
-            if weight > 1 {
+            if weight > 1 || self.current().is_some_and(|link| self.links[link].leeway.at(now) > 0) {
                 self.survey.put_off_blind(now, &mut self.random);
             }
+        }
+        if self.survey.blind_waits <= LOSSY_BLIND_WAITS && self.is_lossy(now) {
+            self.survey.blind_waits = LOSSY_BLIND_WAITS;
+            self.survey.put_off_blind(now, &mut self.random);
         }
         if !self.is_due(self.survey.next_at, now) {
             return None;
@@ -133,7 +139,7 @@ impl Subscriber {
     /// Ignores a datagram that answers no ping.
     pub(super) fn read_answer(&mut self, datagram: &[u8], now: Nanos) {
         let Some((tag, yes)) = Ping::read_answer(datagram) else { return };
-        let weight = self.weight(now);
+        let (weight, lossy) = (self.weight(now), self.is_lossy(now));
         let survey = &mut self.survey;
         let Some(asked) = survey.asked.iter_mut().find(|asked| asked.tag == Some(tag)) else { return };
         (asked.tag, survey.works) = (None, true);
@@ -141,7 +147,11 @@ impl Subscriber {
             return;
         }
         if yes {
-            (survey.willing, survey.steps) = (Some(asked.relay.clone()), 0);
+            // If it is the subscriber's own link that is full, every relay says yes and none does better.
+            (survey.willing, survey.steps) = (
+                Some(asked.relay.clone()),
+                if lossy { survey.steps.saturating_add(STEPS_PER_NO) } else { 0 },
+            );
         } else {
             survey.slow_down((STEPS_PER_NO - 1) * weight, now, &mut self.random);
             if survey.blind_waits == 0 {
@@ -154,6 +164,10 @@ impl Subscriber {
     fn weight(&self, now: Nanos) -> u8 {
         let current = self.current().map(|link| &self.links[link]);
         let warned = current.is_some_and(|link| link.stalled_until == NEVER || link.leeway.is_congested(now));
-        if warned { AGREEMENT } else { 1 }
+        if warned || self.is_lossy(now) { AGREEMENT } else { 1 }
+    }
+
+    fn is_lossy(&self, now: Nanos) -> bool {
+        self.current().is_some_and(|link| self.links[link].is_lossy(now))
     }
 }

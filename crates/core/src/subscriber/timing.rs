@@ -107,7 +107,7 @@ pub(super) const GRUDGE: Nanos = 60 * SECOND;
 /// How much later than the relay's best a result may be before its datagram counts as lost.
 pub(super) const REPAIR_AFTER: Nanos = 150 * MS;
 /// How long a request by datagram may go unanswered on a link that is not known to be late.
-pub(super) const REPAIR_TAKES: Nanos = 70 * MS;
+pub(super) const REPAIR_TAKES: Nanos = 60 * MS;
 /// Between further requests for one update.
 pub(super) const REPAIR_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 2 * SECOND };
 /// How long after one datagram another may be waiting in the socket, as after the application has paused.
@@ -116,6 +116,8 @@ pub(super) const NEXT_DATAGRAM: Nanos = 10 * MS;
 pub(super) const MAX_LEEWAY: Nanos = SECOND;
 /// How long a sign that they are late counts.
 pub(super) const LEEWAY_LASTS: Nanos = 5 * SECOND;
+/// How long a gap among datagrams that do arrive counts as a sign of a lossy path.
+pub(super) const LOSSY_FOR: Nanos = 3 * SECOND;
 /// Between knocks that get no answer.
 pub(super) const KNOCK_BACKOFF: Backoff = Backoff { first: 500 * MS, longest: 60 * SECOND };
 

@@ -205,6 +205,11 @@ impl Congestion {
         now - self.last_epoch_at
     }
 
+    /// Whether the link is full, or has been since the rate was last unlimited.
+    pub fn is_tight(&self) -> bool {
+        self.full_since.is_some() || (self.confirmed && self.delay > USUAL_SOJOURN)
+    }
+
     /// Whether the link sets the pace.
     pub fn is_paced(&self) -> bool {
         !self.delay.is_zero()
@@ -256,7 +261,7 @@ mod tests {
         fn admits(&self) -> [bool; 2] {
             let (admission, delay) = (Admission::new(Limits::default(), 20_000), self.link.delay());
             [Class::Join, Class::Resume]
-                .map(|class| admission.bear(class, Pressure { load: 0.0, delay }).is_ok())
+                .map(|class| admission.bear(class, Pressure { delay, ..Pressure::default() }).is_ok())
         }
     }
 

@@ -10,7 +10,7 @@ use mio::{Events, Interest, Poll, Token, Waker};
 use tickproof_core::wire::{self, Ping, Repair};
 
 use super::addressee;
-use crate::admission::Class;
+use super::usher::Usher;
 use crate::mail::{MAIL, Mail};
 use crate::metrics::Count;
 use crate::relay::Shared;
@@ -35,6 +35,7 @@ impl Inbox {
 
     pub fn run(mut self, shared: &Shared) {
         let (mut events, mut drained) = (Events::with_capacity(shared.udp.len() + 1), true);
+        let mut usher = Usher::new();
         loop {
             let polled = self.0.poll(&mut events, (!drained).then_some(Duration::ZERO));
             if polled.is_ok() && events.iter().any(|event| event.token() == MAIL) {
@@ -42,20 +43,21 @@ impl Inbox {
             }
             drained = true;
             for socket in &shared.udp {
-                drained &= (0..ROUND.div_ceil(shared.udp.len())).any(|_| read(socket, shared).is_err());
+                drained &=
+                    (0..ROUND.div_ceil(shared.udp.len())).any(|_| read(socket, &mut usher, shared).is_err());
             }
             std::thread::sleep(PAUSE);
         }
     }
 }
 
-fn read(socket: &UdpSocket, shared: &Shared) -> io::Result<()> {
+fn read(socket: &UdpSocket, usher: &mut Usher, shared: &Shared) -> io::Result<()> {
     let mut buffer = [0; 64];
     let (length, from) = socket.recv_from(&mut buffer)?;
     if let Some(ping) = Ping::decode(&buffer[..length]) {
         shared.metrics.add(Count::Pings, 1);
         // An answer that the kernel does not take is one that was lost.
-        let _ = socket.send_to(&ping.answer(would_serve(&ping, shared)), from);
+        let _ = socket.send_to(&ping.answer(usher.invites(&ping, shared)), from);
     } else if let Some(ticket) = wire::read_knock(&buffer[..length])
         && let Some(mailbox) = shared.mailboxes.get(addressee(&ticket).0)
     {
@@ -66,11 +68,4 @@ fn read(socket: &UdpSocket, shared: &Shared) -> io::Result<()> {
         mailbox.post(Mail::Repair(repair, from));
     }
     Ok(())
-}
-
-fn would_serve(ping: &Ping, shared: &Shared) -> bool {
-    let current = |end| ping.needed.map_or(!shared.is_stalled(), |needed| needed < end);
-    let class = if ping.joins { Class::Join } else { Class::Resume };
-    shared.backlog.view().is_some_and(|view| current(view.end()))
-        && shared.admission.greet(class, shared.admission.highest_pressure()).is_ok()
 }

@@ -2,6 +2,7 @@
 
 mod inbox;
 mod route;
+mod usher;
 
 use std::io::{self, IoSlice};
 use std::net::{SocketAddr, UdpSocket};

@@ -135,6 +135,7 @@ impl<'a> Context<'a> {
         Pressure {
             load: time.max(self.pacer.load(self.now)).max(self.backlog_load),
             delay: self.link.delay(),
+            tight: self.link.is_tight(),
         }
     }
 

@@ -1,0 +1,66 @@
+//! Decides the answer to a ping.
+//!
+//! A relay with little room says yes to few at a time. Otherwise all who wait would come at once, and fill it
+//! with the cost of their coming.
+
+use std::time::{Duration, Instant};
+
+use tickproof_core::wire::Ping;
+
+use crate::admission::Class;
+use crate::relay::Shared;
+
+/// Yeses a second to new subscribers while room is short: this share of those it has, and at least this many.
+const JOINS: (f64, f64) = (0.005, 10.0);
+/// Those who resume get this many times as many, and are rationed only for the link's sake.
+const RESUMES_PER_JOIN: f64 = 10.0;
+/// The share of the load limit from which room is short.
+const NEARLY_LOADED: f64 = 0.75;
+/// How much of the ration may be saved up.
+const SAVINGS: Duration = Duration::from_millis(500);
+
+pub(super) struct Usher {
+    /// When the yeses so far will have been earned.
+    earned_at: Instant,
+}
+
+impl Usher {
+    pub fn new() -> Self {
+        Self { earned_at: Instant::now() }
+    }
+
+    pub fn invites(&mut self, ping: &Ping, shared: &Shared) -> bool {
+        let (admission, pressure) = (&shared.admission, shared.admission.highest_pressure());
+        let current = |end| ping.needed.map_or(!shared.is_stalled(), |needed| needed < end);
+        let class = if ping.joins { Class::Join } else { Class::Resume };
+        let able = shared.backlog.view().is_some_and(|view| current(view.end()))
+            && admission.greet(class, pressure).is_ok();
+        let short = pressure.tight || (ping.joins && pressure.load >= NEARLY_LOADED * admission.limits.load);
+        let joins = (JOINS.0 * admission.seats.used() as f64).max(JOINS.1);
+        able && (!short
+            || self.ration(if ping.joins { joins } else { RESUMES_PER_JOIN * joins }, Instant::now()))
+    }
+
+    fn ration(&mut self, per_second: f64, now: Instant) -> bool {
+        let granted = self.earned_at < now + SAVINGS;
+        if granted {
+            self.earned_at = self.earned_at.max(now) + Duration::from_secs_f64(1.0 / per_second);
+        }
+        granted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_gets_the_savings_at_once_and_then_the_rate() {
+        let mut usher = Usher::new();
+        let start = usher.earned_at + Duration::from_secs(60);
+        let mut granted = |millis: std::ops::Range<u64>| {
+            millis.filter(|at| usher.ration(10.0, start + Duration::from_millis(*at))).count()
+        };
+        assert_eq!((granted(0..50), granted(50..10_050)), (6, 100));
+    }
+}
