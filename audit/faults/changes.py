@@ -3,6 +3,7 @@
 import copy
 import itertools
 import re
+import socket
 import subprocess
 import threading
 import time
@@ -18,6 +19,12 @@ from audit.record.recorder import Plan, Recorder
 ATTEMPT_S = 20
 SHUT_OUT_S = 3
 """How long a replaced member is left running."""
+
+
+def _listens(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    with socket.socket() as caller:
+        return caller.connect_ex((host, int(port))) == 0
 
 
 class Changes:
@@ -72,6 +79,7 @@ class Changes:
             old.kill()
         node.succeed(config[1], address, feed)
         recorder.listen(feed)
+        recorder.wait_for(lambda: _listens(address), f"{node.name} to listen")
         words = "members", "replace", old.name, node.name
         at_once = self._succeeds(*words, timeout_s=blow.lasts_s if interrupted else ATTEMPT_S)
         if interrupted and not at_once:
