@@ -2,7 +2,7 @@
 #![no_main]
 
 use tickproof_core::recording::{self, Replay};
-use tickproof_core::wire::{Reply, Request, split_frame};
+use tickproof_core::wire::{Ping, Repair, Reply, Request, split_frame};
 use tickproof_core::{FeedFile, Keyring};
 use tickproof_feed::wire as feed;
 use tickproof_fuzz::random;
@@ -24,6 +24,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(reply) = Reply::decode(bytes) {
         assert_canonical(bytes, |out| reply.encode(out));
     }
+    Ping::decode(bytes).inspect(|ping| assert_eq!(ping.encode(), bytes));
+    Repair::decode(bytes).inspect(|repair| assert_eq!(repair.encode(), bytes));
     _ = feed::Request::decode(bytes).map(|request| request.frame());
     _ = feed::Reply::decode(&bytes::Bytes::copy_from_slice(bytes)).map(|reply| reply.frame());
     _ = str::from_utf8(bytes).map(str::parse::<FeedFile>);

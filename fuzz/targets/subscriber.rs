@@ -10,7 +10,7 @@ use arbitrary::Arbitrary;
 use tickproof_core::merkle::Path;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::subscriber::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
-use tickproof_core::wire::{DatagramTag, PREAMBLE, Refusal, Reply, Request, split_frame};
+use tickproof_core::wire::{DatagramTag, PREAMBLE, Ping, Refusal, Reply, Request, Verdict, split_frame};
 use tickproof_core::{Answer, Cursor, Details, Epoch, Head, Keyring, Nonce, TimeProof};
 use tickproof_forest::{Prover, Stream};
 use tickproof_fuzz::{EPOCHS, Edit, SCENE, edited, world::signer};
@@ -26,6 +26,11 @@ enum Step {
     },
     Unsubscribe(u8),
     Wait(u8),
+    /// Answers a recent ping, perhaps again.
+    Answer {
+        ping: u8,
+        verdict: u8,
+    },
     /// A link's relay reads the requests that have reached it, and then acts.
     Relay {
         link: u8,
@@ -105,6 +110,7 @@ struct Run {
     links: BTreeMap<LinkId, Link>,
     /// By id.
     queries: Vec<(&'static str, Vec<Answer>)>,
+    pings: Vec<Ping>,
     now_ms: u64,
 }
 
@@ -128,6 +134,12 @@ impl Run {
             Step::Wait(time) => {
                 self.now_ms += u64::from(time) * 8;
                 self.subscriber.handle_timeout(self.now());
+            }
+            Step::Answer { ping, verdict } => {
+                let verdict = [Verdict::Yes, Verdict::No, Verdict::Elsewhere][usize::from(verdict % 3)];
+                if let Some(ping) = self.pings.iter().nth_back(ping.into()) {
+                    self.subscriber.handle_datagram(&ping.answer(verdict), self.now());
+                }
             }
             Step::Relay { link, reads, behind, act } => {
                 if let Some(id) = self.links.keys().nth(usize::from(link) % self.links.len().max(1)).copied()
@@ -225,6 +237,7 @@ impl Run {
                 }
                 Action::Close { link } => _ = self.links.remove(&link),
                 Action::Knock { .. } => {}
+                Action::Ping { bytes, .. } => self.pings.push(Ping::decode(&bytes).unwrap()),
             }
         }
         assert!(self.links.len() <= 4);
@@ -245,6 +258,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Step>)| {
         subscriber: Subscriber::new(options, [0; 32]),
         links: BTreeMap::new(),
         queries: Vec::new(),
+        pings: Vec::new(),
         now_ms: 0,
     };
     for step in steps {

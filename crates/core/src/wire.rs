@@ -93,25 +93,35 @@ impl Ping {
     /// Reads a datagram.
     pub fn decode(datagram: &[u8]) -> Option<Self> {
         let reader = &mut Reader::new(datagram.strip_prefix(&PING_PREAMBLE)?);
-        let (tag, joins) = (reader.array().ok()?, flag(reader.byte().ok()?)?);
+        let (tag, joins) = (reader.array().ok()?, reader.byte().ok()?.try_into().ok()?);
         let needed = if reader.rest().is_empty() { None } else { Some(Epoch::decode(reader).ok()?) };
         reader.finish().ok().map(|()| Self { tag, joins, needed })
     }
 
     /// The datagram that answers it.
-    pub fn answer(&self, yes: bool) -> Vec<u8> {
-        [&self.tag[..], &[yes.into()]].concat()
+    pub fn answer(&self, verdict: Verdict) -> Vec<u8> {
+        [&self.tag[..], &[verdict as u8]].concat()
     }
 
     /// The tag and the verdict of an [`Self::answer`].
-    pub fn read_answer(datagram: &[u8]) -> Option<(DatagramTag, bool)> {
-        let (yes, tag) = datagram.split_last()?;
-        Some((tag.try_into().ok()?, flag(*yes)?))
+    pub fn read_answer(datagram: &[u8]) -> Option<(DatagramTag, Verdict)> {
+        let (verdict, tag) = datagram.split_last()?;
+        Some((
+            tag.try_into().ok()?,
+            *[Verdict::Yes, Verdict::No, Verdict::Elsewhere].get(usize::from(*verdict))?,
+        ))
     }
 }
 
-fn flag(byte: u8) -> Option<bool> {
-    bool::try_from(byte).ok()
+/// What a relay says to a [`Ping`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It has the epoch, and room.
+    Yes,
+    /// It lacks the epoch, or its link or processor is full. Others may well be the same.
+    No,
+    /// It has no seat, or is about to stop. That says nothing of others.
+    Elsewhere,
 }
 
 /// The first frame of `bytes`, without its length, and how many bytes it took. `None` asks for more bytes.

@@ -16,8 +16,6 @@ const MAX_OWN_FILES: usize =
     tickproof_forest::MAX_OPEN_FILES + tickproof_feed::Limits::RELAY.connections + 64;
 /// One socket in this many is kept for connections that have no query yet, so that a full relay can say so.
 const SOCKETS_PER_SPARE: usize = 100;
-/// One seat in this many of those that open files allow is kept for subscribers who resume.
-const SEATS_PER_RESERVED: usize = 25;
 /// How much more load admits a resume than a join.
 const RESUME_HEADROOM: f64 = 1.5;
 /// The delay of live updates at which new subscribers are refused.
@@ -102,7 +100,9 @@ impl Admission {
             draining: AtomicBool::new(false),
             max_sockets,
             max_seats: limits.subscribers.min(seats),
-            max_joined_seats: limits.subscribers.min(seats - seats / SEATS_PER_RESERVED),
+            max_joined_seats: limits
+                .subscribers
+                .min(seats - (seats as f64 * limits.reserve.clamp(0.0, 1.0)) as usize),
             pressures: Mutex::default(),
         }
     }

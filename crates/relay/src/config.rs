@@ -45,6 +45,8 @@ pub struct Config {
 pub struct Limits {
     /// Connections with a query. The limit on open files lowers this.
     pub subscribers: usize,
+    /// The share of the seats that open files allow which is kept for subscribers who resume.
+    pub reserve: f64,
     /// Open files, if fewer than the process may have.
     pub files: usize,
     /// Queries in all, where a long list of symbols counts as several. Each takes under a kilobyte.
@@ -68,6 +70,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             subscribers: usize::MAX,
+            reserve: 0.04,
             files: usize::MAX,
             queries: 250_000,
             queries_per_connection: 1024,

@@ -48,6 +48,9 @@ pub struct Args {
     /// Refuse new subscribers while live updates take more of a thread than this [default: 60]
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
     max_load: Option<u8>,
+    /// Keep this share of the seats that open files allow for subscribers whose relay has failed [default: 4]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=50))]
+    reserve: Option<u8>,
     /// How long to keep single trades [default: 75m]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     keep_trades: Option<Duration>,
@@ -96,6 +99,7 @@ impl Args {
         limits.subscribers = self.max_subscribers.unwrap_or(limits.subscribers);
         limits.query_bytes_per_second = self.max_query_bytes.unwrap_or(limits.query_bytes_per_second);
         limits.load = self.max_load.map_or(limits.load, |percent| f64::from(percent) / 100.0);
+        limits.reserve = self.reserve.map_or(limits.reserve, |percent| f64::from(percent) / 100.0);
         (limits.bytes_per_second, limits.disk_bytes) = (self.max_bytes, self.max_disk);
         Ok(config)
     }

@@ -12,9 +12,9 @@ use super::event::Action;
 use super::random::Random;
 use super::timing::{CALM, FUTILE_BACKOFF, NEVER, NEXT_PING, Nanos, UNANSWERED_PINGS};
 use crate::Epoch;
-use crate::wire::{DatagramTag, Ping};
+use crate::wire::{DatagramTag, Ping, Verdict};
 
-/// The gap between pings grows by a third with each step. A ping that gets no answer is one step, and a no is this many.
+/// The gap between pings grows by a third with each step. A ping is one step, or this many if it gets a no.
 const STEPS_PER_NO: u8 = 3;
 /// Steps count this many times if the current relay has warned of a stall or of lateness, or loses datagrams.
 const AGREEMENT: u8 = 3;
@@ -138,7 +138,7 @@ impl Subscriber {
 
     /// Ignores a datagram that answers no ping.
     pub(super) fn read_answer(&mut self, datagram: &[u8], now: Nanos) {
-        let Some((tag, yes)) = Ping::read_answer(datagram) else { return };
+        let Some((tag, verdict)) = Ping::read_answer(datagram) else { return };
         let (weight, lossy) = (self.weight(now), self.is_lossy(now));
         let survey = &mut self.survey;
         let Some(asked) = survey.asked.iter_mut().find(|asked| asked.tag == Some(tag)) else { return };
@@ -146,17 +146,17 @@ impl Subscriber {
         if asked.dialled {
             return;
         }
-        if yes {
-            // If it is the subscriber's own link that is full, every relay says yes and none does better.
-            (survey.willing, survey.steps) = (
-                Some(asked.relay.clone()),
-                if lossy { survey.steps.saturating_add(STEPS_PER_NO) } else { 0 },
-            );
-        } else {
-            survey.slow_down((STEPS_PER_NO - 1) * weight, now, &mut self.random);
-            if survey.blind_waits == 0 {
-                survey.put_off_blind(now, &mut self.random);
+        match verdict {
+            Verdict::Yes => {
+                survey.willing = Some(asked.relay.clone());
+                // If it is the subscriber's own link that is full, every relay says yes and none does better.
+                survey.steps = if lossy { survey.steps.saturating_add(STEPS_PER_NO) } else { 0 };
             }
+            Verdict::No => survey.slow_down((STEPS_PER_NO - 1) * weight, now, &mut self.random),
+            Verdict::Elsewhere => {}
+        }
+        if verdict != Verdict::Yes && survey.blind_waits == 0 {
+            survey.put_off_blind(now, &mut self.random);
         }
         self.tick_soon();
     }

@@ -6,6 +6,7 @@ mod failover;
 mod freshness;
 mod network;
 mod order;
+mod pings;
 mod recording;
 mod refusals;
 mod simulation;

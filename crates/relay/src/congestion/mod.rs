@@ -309,6 +309,28 @@ mod tests {
     }
 
     #[test]
+    fn a_worker_short_of_processor_says_so_and_refuses_but_not_after_one_pause() {
+        let mut world = World::new(1000);
+        let serve = |world: &mut World, takes| {
+            world.now += EPOCH;
+            world.link.begin_epoch(1000, world.now);
+            world.link.sent_burst(1000, world.now + Duration::from_millis(takes));
+        };
+        [40, 40, 40, 300, 40].into_iter().for_each(|takes| serve(&mut world, takes));
+        assert_eq!(world.admits(), [true, true]);
+        (0..20).for_each(|_| serve(&mut world, 200));
+        assert_eq!((world.admits(), world.link.announced_delay().as_millis() / 10), ([false, false], 19));
+    }
+
+    #[test]
+    fn after_a_stall_everyone_is_served_no_faster_than_a_usual_epoch_was() {
+        let mut world = World::new(900);
+        world.run(2, 1e6, 0.0);
+        let gap = world.link.begin_epoch(3000, world.now + 5 * EPOCH);
+        assert_eq!((gap.as_micros(), world.link.announced_delay().as_millis()), (100, 300));
+    }
+
+    #[test]
     fn scouts_that_queue_show_a_full_link_unless_they_are_few() {
         for (one_in, full) in [(4, false), (2, true)] {
             let mut world = World::new(1000);

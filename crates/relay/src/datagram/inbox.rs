@@ -57,7 +57,7 @@ fn read(socket: &UdpSocket, usher: &mut Usher, shared: &Shared) -> io::Result<()
     if let Some(ping) = Ping::decode(&buffer[..length]) {
         shared.metrics.add(Count::Pings, 1);
         // An answer that the kernel does not take is one that was lost.
-        let _ = socket.send_to(&ping.answer(usher.invites(&ping, shared)), from);
+        let _ = socket.send_to(&ping.answer(usher.judge(&ping, shared)), from);
     } else if let Some(ticket) = wire::read_knock(&buffer[..length])
         && let Some(mailbox) = shared.mailboxes.get(addressee(&ticket).0)
     {

@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use tickproof_core::wire::Ping;
+use tickproof_core::wire::{Ping, Refusal, Verdict};
 
-use crate::admission::Class;
+use crate::admission::{Class, Declined};
 use crate::relay::Shared;
 
 /// Yeses a second to new subscribers while room is short: this share of those it has, and at least this many.
@@ -29,16 +29,20 @@ impl Usher {
         Self { earned_at: Instant::now() }
     }
 
-    pub fn invites(&mut self, ping: &Ping, shared: &Shared) -> bool {
+    pub fn judge(&mut self, ping: &Ping, shared: &Shared) -> Verdict {
         let (admission, pressure) = (&shared.admission, shared.admission.highest_pressure());
         let current = |end| ping.needed.map_or(!shared.is_stalled(), |needed| needed < end);
-        let class = if ping.joins { Class::Join } else { Class::Resume };
-        let able = shared.backlog.view().is_some_and(|view| current(view.end()))
-            && admission.greet(class, pressure).is_ok();
+        if !shared.backlog.view().is_some_and(|view| current(view.end())) {
+            return Verdict::No;
+        }
+        let (class, times) = if ping.joins { (Class::Join, 1.0) } else { (Class::Resume, RESUMES_PER_JOIN) };
         let short = pressure.tight || (ping.joins && pressure.load >= NEARLY_LOADED * admission.limits.load);
-        let joins = (JOINS.0 * admission.seats.used() as f64).max(JOINS.1);
-        able && (!short
-            || self.ration(if ping.joins { joins } else { RESUMES_PER_JOIN * joins }, Instant::now()))
+        let per_second = times * (JOINS.0 * admission.seats.used() as f64).max(JOINS.1);
+        match admission.greet(class, pressure) {
+            Ok(()) if !short || self.ration(per_second, Instant::now()) => Verdict::Yes,
+            Err(Declined(Refusal::Busy, _)) => Verdict::Elsewhere,
+            _ => Verdict::No,
+        }
     }
 
     fn ration(&mut self, per_second: f64, now: Instant) -> bool {

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use socket2::{Domain, Socket, Type};
 use tickproof_core::Answer;
 use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
-use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Reply, Request};
+use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Ping, Repair, Reply, Request, Verdict};
 
 use crate::peer::{Note, Peer, VWAP, dial, hold};
 use crate::source::{PATIENCE, Source, TestRelay, wait_until};
@@ -120,6 +120,57 @@ fn a_datagram_is_never_longer_than_a_packet_of_its_connection() {
     }
     assert_eq!(receive_news(narrow_udp), None);
     [narrow, wide].iter().for_each(|peer| peer.assert_exact(&source));
+}
+
+#[test]
+fn a_repair_by_datagram_is_answered_by_datagram_and_only_for_its_own_subscriber() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|_| {});
+    let mut peer = Peer::held(&source, &relay, VWAP);
+    let [own, other] = [(); 2].map(|()| socket("127.0.0.1", &relay));
+    peer.send(&Request::Datagrams(TAG));
+    let Note::Ticket(ticket) = peer.note() else { panic!("no ticket") };
+    own.send(&wire::knock(&ticket)).unwrap();
+    take_datagram(&mut peer, &own);
+    let Note::Ticket(challenge) = peer.note() else { panic!("no challenge") };
+    peer.send(&Request::Confirm(challenge));
+    peer.probe();
+
+    source.step(1);
+    wait_until("a datagram was lost", || receive_news(&own).is_some());
+    let repair = Repair { ticket, id: 0, known: source.newest() };
+    other.send(&repair.encode()).unwrap();
+    own.send(&Repair { ticket: challenge, ..repair }.encode()).unwrap();
+    own.send(&repair.encode()).unwrap();
+    take_datagram(&mut peer, &own);
+    peer.follow(&source);
+    peer.assert_exact(&source);
+
+    own.send(&Repair { known: source.newest().next(), ..repair }.encode()).unwrap();
+    let late =
+        |datagram: Vec<u8>| matches!(Reply::decode(&datagram[TAG.len() + 1..]), Ok(Reply::Late(200..)));
+    wait_until("an early request was told to wait", || receive_news(&own).is_some_and(late));
+    wait_until("one repair was counted", || relay.metric("resends_total") == 1.0);
+    assert_eq!(receive(&other), None);
+}
+
+#[test]
+fn a_ping_is_told_whether_the_relay_has_the_epoch_and_a_seat_in_fewer_bytes() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|config| config.limits.subscribers = 1);
+    source.step(1);
+    relay.catch_up(&source);
+    let udp = socket("127.0.0.1", &relay);
+    let ask = |needed| {
+        let (ping, mut answer) = (Ping { tag: TAG, joins: false, needed: Some(needed) }.encode(), Vec::new());
+        udp.send(&ping).unwrap();
+        wait_until("an answer came", || receive(&udp).map(|bytes| answer = bytes).is_some());
+        assert!(answer.len() < ping.len());
+        Ping::read_answer(&answer).unwrap()
+    };
+    assert_eq!([source.newest(), source.newest().next()].map(ask), [(TAG, Verdict::Yes), (TAG, Verdict::No)]);
+    let _seated = Peer::held(&source, &relay, VWAP);
+    assert_eq!(ask(source.newest()), (TAG, Verdict::Elsewhere));
 }
 
 /// The real subscriber, behind a network that mistreats its datagrams.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tickproof_core::RelayList;
-use tickproof_core::wire::Refusal;
+use tickproof_core::wire::{Refusal, Verdict};
 use tickproof_lab::liar::Mode;
 
 /// How a relay behaves. The default is honest and quick.
@@ -34,7 +34,7 @@ pub struct Conduct {
     /// It says with its updates that they may be this many milliseconds late.
     pub announces_ms: Option<u32>,
     /// What it says to every ping, whatever is true. `Some(None)` is nothing.
-    pub answers_pings: Option<Option<bool>>,
+    pub answers_pings: Option<Option<Verdict>>,
     pub draining: bool,
     pub lie: Option<Mode>,
     pub spread: u8,

@@ -13,6 +13,7 @@ use std::time::Duration;
 pub use conduct::Conduct;
 pub use exchange::end_of;
 use rand::Rng;
+pub use relay::Counts;
 use tickproof_core::subscriber::{Choice, Options, QueryId, Start, Subscriber};
 use tickproof_core::{Keyring, SignatureCache};
 pub use user::{Taken, User};

@@ -8,7 +8,7 @@ use rand::prelude::*;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::wire::{
     DatagramTag, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Ping, Refusal, Repair,
-    Reply, Request, Ticket, read_knock, split_frame,
+    Reply, Request, Ticket, Verdict, read_knock, split_frame,
 };
 use tickproof_core::{Cursor, Delegation, Digest, Epoch, Nonce};
 use tickproof_forest::{Prover, Stream, View};
@@ -30,6 +30,7 @@ pub struct Counts {
     pub subscribes: usize,
     pub nonces: usize,
     pub resends: usize,
+    pub resends_by_connection: usize,
     pub datagrams: usize,
     pub pings: usize,
     pub lies: usize,
@@ -144,10 +145,15 @@ impl Relay {
                 self.counts.pings += 1;
                 let ping = Ping::decode(&bytes).unwrap();
                 let current = ping.needed.map_or(!self.stalled, |needed| needed.0 < self.epochs as u64);
-                let full = matches!(self.conduct.refuses, Some(("", Refusal::Busy | Refusal::Congested)));
-                let honest = Some(current && !full && !self.conduct.draining);
-                if let Some(yes) = self.conduct.answers_pings.unwrap_or(honest) {
-                    self.transmit(peer, ping.answer(yes), transit);
+                let honest = match self.conduct.refuses {
+                    _ if !current => Verdict::No,
+                    Some(("", Refusal::Congested)) => Verdict::No,
+                    Some(("", Refusal::Busy)) => Verdict::Elsewhere,
+                    _ if self.conduct.draining => Verdict::Elsewhere,
+                    _ => Verdict::Yes,
+                };
+                if let Some(verdict) = self.conduct.answers_pings.unwrap_or(Some(honest)) {
+                    self.transmit(peer, ping.answer(verdict), transit);
                 }
             }
             (ToRelay::Close, _) => _ = self.connections.remove(&peer),
@@ -261,6 +267,7 @@ impl Relay {
                 Request::Confirm(ticket) => connection.confirmed = ticket == CONFIRM_TICKET,
                 Request::Resend { id, known } => {
                     self.counts.resends += 1;
+                    self.counts.resends_by_connection += 1;
                     connection.resent.push(id);
                     connection.rewind(id, known);
                 }

@@ -1,0 +1,156 @@
+//! Subscribers that take datagrams ask before they connect, and no answer, true or false, keeps them from a good relay.
+
+use tickproof_core::subscriber::Choice;
+use tickproof_core::wire::{Refusal, Verdict};
+
+use crate::network::{Conduct, Counts, Network, VWAP, ms};
+
+const EVERY_SECOND: &str = "SELECT vwap FROM trades WHERE symbol = 'GOLD' WINDOW 2s EVERY 1s";
+const USERS: usize = 40;
+
+fn crowd(relays: usize, choice: Choice) -> Network {
+    let mut network = Network::new(relays);
+    (network.options.datagrams, network.options.choice) = (true, choice);
+    (0..USERS).for_each(|user| _ = network.join(&[if user % 2 == 0 { VWAP } else { EVERY_SECOND }]));
+    network.run(2500);
+    network
+}
+
+fn sum(network: &Network, count: fn(&Counts) -> usize) -> usize {
+    network.relays.iter().map(|relay| count(&relay.counts)).sum()
+}
+
+/// New connections and pings, for each subscriber, while `trouble` runs.
+fn cost(network: &mut Network, trouble: impl FnOnce(&mut Network)) -> [f64; 2] {
+    let counts =
+        |network: &Network| [sum(network, |counts| counts.connections), sum(network, |counts| counts.pings)];
+    let before = counts(network);
+    trouble(network);
+    [0, 1].map(|kind| (counts(network)[kind] - before[kind]) as f64 / USERS as f64)
+}
+
+fn longest_wait(network: &Network) -> std::time::Duration {
+    network.users.iter().map(|user| user.longest_wait(0)).max().unwrap()
+}
+
+#[test]
+fn an_exchange_outage_costs_a_few_pings_and_no_connection_with_or_without_notice() {
+    for hides_stalls in [false, true] {
+        let mut network = crowd(6, Choice::Spread);
+        (0..6).for_each(|relay| network.conduct(relay).hides_stalls = hides_stalls);
+        let [opened, pings] = cost(&mut network, |network| {
+            network.exchange.down = true;
+            network.run(20_000);
+        });
+        assert!(opened == 0.0 && (3.0..12.0).contains(&pings), "{opened} connections, {pings} pings");
+        network.exchange.down = false;
+        network.run(1500);
+        network.assert_well();
+    }
+}
+
+#[test]
+fn where_every_relay_is_overloaded_nobody_connects() {
+    let mut network = crowd(6, Choice::Spread);
+    let [opened, pings] = cost(&mut network, |network| {
+        let overloaded =
+            Conduct { lag: ms(1500), answers_pings: Some(Some(Verdict::No)), ..Conduct::default() };
+        (0..6).for_each(|relay| *network.conduct(relay) = overloaded.clone());
+        network.run(30_000);
+    });
+    assert!(opened == 0.0 && (3.0..15.0).contains(&pings), "{opened} connections, {pings} pings");
+    network.assert_safe();
+}
+
+/// One goes to the good relay, and one after a second to a relay that is silent.
+#[test]
+fn seven_frozen_or_full_relays_in_a_row_cost_two_connections() {
+    let troubles: [fn(&mut Conduct); 2] =
+        [|conduct| conduct.frozen = true, |conduct| conduct.refuses = Some(("", Refusal::Busy))];
+    for trouble in troubles {
+        let mut network = crowd(9, Choice::InOrder);
+        let [opened, _] = cost(&mut network, |network| {
+            network.conduct(0).frozen = true;
+            (1..8).for_each(|relay| trouble(network.conduct(relay)));
+            network.run(5000);
+        });
+        network.assert_well();
+        assert!(opened <= 2.0 && longest_wait(&network) < ms(2500), "{opened} {:?}", longest_wait(&network));
+    }
+}
+
+#[test]
+fn a_frozen_relay_is_left_within_a_round_trip_of_the_usual_patience() {
+    let mut network = crowd(2, Choice::InOrder);
+    network.conduct(0).frozen = true;
+    network.run(2500);
+    network.assert_well();
+    assert!(longest_wait(&network) < ms(560), "{:?}", longest_wait(&network));
+}
+
+#[test]
+fn the_refused_wait_by_ping_and_come_in_when_there_is_room() {
+    let mut network = Network::new(20);
+    network.options.datagrams = true;
+    (0..20).for_each(|relay| network.conduct(relay).refuses = Some(("", Refusal::Busy)));
+    let [opened, pings] = cost(&mut network, |network| {
+        (0..USERS).for_each(|_| _ = network.join(&[VWAP]));
+        network.run(60_000);
+    });
+    assert!(opened == 1.0 && pings < 40.0, "{opened} connections, {pings} pings");
+    (0..20).for_each(|relay| network.conduct(relay).refuses = None);
+    network.run(4500);
+    network.assert_well();
+}
+
+/// The only good relay takes no datagrams, and the other one says whatever may keep subscribers from it.
+#[test]
+fn a_relay_that_answers_no_ping_is_still_found() {
+    for (says, longest) in [(None, 7000), (Some(Verdict::No), 7000), (Some(Verdict::Yes), 7000)] {
+        let mut network = crowd(3, Choice::InOrder);
+        *network.conduct(1) =
+            Conduct { withholds: Some(""), answers_pings: Some(says), ..Conduct::default() };
+        network.conduct(2).answers_pings = Some(None);
+        network.conduct(0).frozen = true;
+        network.run(30_000);
+        network.assert_well();
+        assert!(longest_wait(&network) < ms(longest), "{says:?}: {:?}", longest_wait(&network));
+    }
+}
+
+#[test]
+fn where_no_datagram_gets_through_failover_is_as_quick_as_without_them() {
+    let mut network = Network::new(4);
+    network.options.datagrams = true;
+    (0..4).for_each(|relay| network.conduct(relay).loss = 1.0);
+    (0..USERS).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(2500);
+    (0..3).for_each(|relay| network.conduct(relay).frozen = true);
+    network.run(2500);
+    network.assert_well();
+    assert!(longest_wait(&network) < ms(900), "{:?}", longest_wait(&network));
+}
+
+#[test]
+fn a_late_and_lossy_network_is_repaired_by_datagram_with_hardly_a_connection() {
+    let mut network = crowd(6, Choice::Spread);
+    let full = Conduct {
+        loss: 0.4,
+        announces_ms: Some(200),
+        answers_pings: Some(Some(Verdict::No)),
+        ..Conduct::default()
+    };
+    let [opened, _] = cost(&mut network, |network| {
+        (0..6).for_each(|relay| *network.conduct(relay) = full.clone());
+        network.run(30_000);
+    });
+    let resends = sum(&network, |counts| counts.resends);
+    let by_connection = sum(&network, |counts| counts.resends_by_connection);
+    assert!(
+        opened < 0.5 && resends > 1000 && by_connection < resends / 20,
+        "{opened}, {by_connection} of {resends}"
+    );
+    (0..6).for_each(|relay| *network.conduct(relay) = Conduct::default());
+    network.run(3000);
+    network.assert_well();
+}
