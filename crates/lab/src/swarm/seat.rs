@@ -21,6 +21,8 @@ use crate::oracle::Seen;
 
 /// How long a subscriber that is due to leave waits for the results that it is owed.
 const PATIENCE_NS: u64 = 15 * SECOND;
+/// How long one that joins just before the end keeps trying after a refusal, as any other would.
+const LEAST_STAY_NS: u64 = 2 * SECOND;
 /// The shortest and longest spell for which a slow reader stops, and for which it then reads.
 const SPELL_NS: (u64, u64) = (2 * SECOND, 6 * SECOND);
 /// Complaints kept for each subscriber: enough to show why it was not served.
@@ -328,7 +330,7 @@ impl Guest {
         let (feed, until_ns) = (&scene.run.feed.feed, self.visit.until_ns);
         let paid = |track: &Track| match track.seen.last() {
             Some(last) => feed.end_ns(Epoch(last.epoch.0 + track.step)) >= until_ns,
-            None => !self.visit.refusals_ns.is_empty(),
+            None => !self.visit.refusals_ns.is_empty() && now_ns >= self.visit.joined_ns + LEAST_STAY_NS,
         };
         now_ns >= until_ns && (now_ns >= until_ns + PATIENCE_NS || self.visit.tracks.iter().all(paid))
     }

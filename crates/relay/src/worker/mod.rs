@@ -173,7 +173,8 @@ impl<'a> Worker<'a> {
             let arrived = self.arrivals.pop_front().map(|(socket, claim)| self.open(socket, claim)).is_some();
             let exchanged = !self.ready.is_empty();
             for _ in 0..EXCHANGES_PER_ARRIVAL {
-                self.ready.pop_front().map(|slot| self.exchange(slot));
+                let Some(slot) = self.ready.pop_front() else { break };
+                self.exchange(slot);
             }
             let informed = self.uninformed.pop().map(|slot| self.visit(slot, Connection::inform)).is_some();
             let warning = self.unwarned.pop_if(|(at, _)| *at <= self.cx.now);
