@@ -42,8 +42,6 @@ pub struct Plan {
     pub grouped: bool,
     /// Whether bars are enough: an aggregate with no filter.
     pub uses_bars: bool,
-    /// Whether running totals are enough: it also selects no single price.
-    pub uses_totals: bool,
     /// How many of a finished page's columns it reads, if bars are enough.
     pub columns: usize,
     /// The symbols allowed, sorted. `None` allows all. Conditions that contradict each other allow none.
@@ -97,7 +95,6 @@ impl Plan {
             lists_trades,
             grouped: query.grouped,
             uses_bars,
-            uses_totals: uses_bars && !reads_prices,
             columns: if reads_seqs { 3 } else { 1 + usize::from(reads_prices) },
             symbols: if query.filter.sides == [false; 3] {
                 Some(Arc::default())
@@ -126,9 +123,14 @@ impl Plan {
         (MAX_ROWS_PER_UPDATE / rows).clamp(1, MAX_RESULTS_PER_UPDATE)
     }
 
+    /// Whether running totals are enough: bars are, and it selects no single price.
+    pub fn uses_totals(&self) -> bool {
+        self.uses_bars && self.columns == 1
+    }
+
     /// Whether every update is a table of all symbols' totals.
     pub fn uses_table(&self) -> bool {
-        self.uses_totals && self.grouped && self.symbols.is_none()
+        self.uses_totals() && self.grouped && self.symbols.is_none()
     }
 
     /// The lanes for epochs in the first window, or for later ones.

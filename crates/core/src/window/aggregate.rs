@@ -52,7 +52,7 @@ impl AggregateWindow {
         reader.finish()?;
 
         // All is verified, and nothing below fails.
-        if advance.plan.uses_totals && reaches_head {
+        if advance.plan.uses_totals() && reaches_head {
             self.totals_at = Some(advance.to);
             for (name, totals) in totals {
                 let sums = totals.minus(&std::mem::replace(&mut self.lane(name).totals, totals));

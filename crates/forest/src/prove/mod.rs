@@ -71,7 +71,7 @@ impl Prover {
         Reply::Update(Update { id, method, from: Epoch(from), to: Epoch(to), proof: &self.proof })
             .encode(out);
         stream.known = to;
-        stream.has_totals = stream.plan.uses_totals && to == end;
+        stream.has_totals = stream.plan.uses_totals() && to == end;
         Ok(true)
     }
 
