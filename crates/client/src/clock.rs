@@ -4,16 +4,16 @@
 
 use std::time::Duration;
 
+/// Read through the C library, where a test can shift the clocks of one process.
 #[cfg(unix)]
 pub(crate) fn now() -> Duration {
-    use rustix::time::{ClockId, clock_gettime};
+    use nix::time::ClockId;
     #[cfg(any(target_os = "linux", target_os = "android"))]
-    const CLOCK: ClockId = ClockId::Boottime;
+    const CLOCK: ClockId = ClockId::CLOCK_BOOTTIME;
     #[cfg(not(any(target_os = "linux", target_os = "android")))]
-    const CLOCK: ClockId = ClockId::Monotonic;
+    const CLOCK: ClockId = ClockId::CLOCK_MONOTONIC;
 
-    let time = clock_gettime(CLOCK);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    CLOCK.now().expect("the kernel has this clock").into()
 }
 
 /// Windows' performance counter includes sleep.

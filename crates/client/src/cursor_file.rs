@@ -1,12 +1,13 @@
 //! A [`Cursor`], kept in a file across restarts.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use tickproof_core::{Epoch, Feed};
+use tickproof_disk::{Readers, RealDisk, draft, replace};
 
 use crate::{Cursor, CursorError};
 
@@ -90,18 +91,9 @@ impl CursorFile {
     /// Replaces the file durably, with a note on the caller's own `output`. A crash leaves the old file or the new.
     pub fn save(&mut self, output: Option<serde_json::Value>) -> io::Result<()> {
         (self.cursor.output, self.saved) = (output, None);
-        let ((text, offsets), draft) = (self.cursor.lay_out(), draft(&self.path));
-        let mut file = File::create(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_data()?;
-        fs::rename(&draft, &self.path)?;
-        File::open(std::path::absolute(&self.path)?.parent().unwrap_or(&self.path))?.sync_all()?;
+        let (text, offsets) = self.cursor.lay_out();
+        let file = replace(&RealDisk, &self.path, text.as_bytes(), Readers::All)?;
         (self.saved, self.synced_at) = (Some((file, offsets)), Instant::now());
         Ok(())
     }
-}
-
-/// Where the next contents are written first.
-fn draft(path: &Path) -> PathBuf {
-    path.with_added_extension("next")
 }

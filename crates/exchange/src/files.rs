@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Feed, FeedFile};
+use tickproof_disk::{Readers, RealDisk};
 use tickproof_forest::Retention;
 use tickproof_publisher::PublisherFile;
 use tickproof_publisher::tls::{Credentials, Identity};
@@ -143,31 +142,32 @@ pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Writes a new file that only its owner can read. It never overwrites one.
 pub(crate) fn create_secret(path: &Path, contents: &impl Serialize) -> Result<()> {
-    create(path, &toml::to_string(contents)?, 0o600)
+    tickproof_disk::create(&RealDisk, path, toml::to_string(contents)?.as_bytes(), Readers::Owner)
+        .with_context(|| format!("cannot create {}", path.display()))
 }
 
-pub(crate) fn replace_secret(path: &Path, contents: &impl Serialize) -> Result<()> {
-    replace(path, &toml::to_string(contents)?, 0o600)
+/// The sole right to change the files in the operator's folder, so that two commands do not mix their changes.
+pub(crate) struct FolderLock {
+    _held: File,
 }
 
-pub(crate) fn replace_feed_file(dir: &Path, feed: &FeedFile) -> Result<()> {
-    replace(&dir.join(FEED_FILE), &feed.to_string(), 0o644)
+impl FolderLock {
+    /// Waits for it.
+    pub(crate) fn take(dir: &Path) -> Result<Self> {
+        let locked = File::open(dir.join(".")).and_then(|folder| folder.lock().map(|()| folder));
+        Ok(Self { _held: locked.with_context(|| format!("cannot lock {}", dir.display()))? })
+    }
+
+    pub(crate) fn replace_secret(&self, path: &Path, contents: &impl Serialize) -> Result<()> {
+        replace(path, &toml::to_string(contents)?, Readers::Owner)
+    }
+
+    pub(crate) fn replace_feed_file(&self, dir: &Path, feed: &FeedFile) -> Result<()> {
+        replace(&dir.join(FEED_FILE), &feed.to_string(), Readers::All)
+    }
 }
 
-fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let write = || {
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        File::open(path.with_file_name("."))?.sync_all()
-    };
-    write().with_context(|| format!("cannot create {}", path.display()))
-}
-
-fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let draft = path.with_extension(format!("{:08x}", rand::random::<u32>()));
-    create(&draft, text, mode)?;
-    fs::rename(&draft, path)
-        .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
-        .with_context(|| format!("cannot replace {}", path.display()))
+fn replace(path: &Path, text: &str, readers: Readers) -> Result<()> {
+    let written = tickproof_disk::replace(&RealDisk, path, text.as_bytes(), readers);
+    written.map(drop).with_context(|| format!("cannot replace {}", path.display()))
 }

@@ -1,12 +1,10 @@
 //! The parts of a machine that can fail under a node: its clock, its network and its disk.
 
-use std::fs::File;
-use std::io::{self, Write};
-use std::path::Path;
+use std::io;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures_util::future::BoxFuture;
-use tickproof_forest::Disk;
+use tickproof_disk::Disk;
 use tickproof_publisher::link::{Socket, connect_tcp};
 
 /// Everything that a node's safety depends on passes through here, so a test can make it fail.
@@ -20,11 +18,6 @@ pub trait Host: Disk {
     /// Connects to another member.
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
         Box::pin(connect_tcp(address))
-    }
-
-    /// Appends to one of the replicated log's files.
-    fn write(&self, _path: &Path, mut file: &File, bytes: &[u8]) -> io::Result<()> {
-        file.write_all(bytes)
     }
 }
 

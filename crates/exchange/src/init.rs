@@ -113,7 +113,7 @@ pub fn init_with_history(
 
     files::create_secret(&operator_path, &operator)?;
     // Written last, so that its presence means that all the rest is there.
-    files::replace_feed_file(dir, &feed_file)?;
+    files::FolderLock::take(dir)?.replace_feed_file(dir, &feed_file)?;
     Ok(nodes)
 }
 

@@ -11,7 +11,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::{NodeStatus, Order};
-use crate::files::{self, FEED_FILE, NodeFile, NodeFiles, OperatorFile};
+use crate::files::{self, FEED_FILE, FolderLock, NodeFile, NodeFiles, OperatorFile};
 use crate::peer::NodeId;
 use crate::topology::NodeAddresses;
 
@@ -132,7 +132,7 @@ impl Operator {
         self.send(&leader, &Order::ReplaceMember { old, new }, ORDER_TIME).await?;
         self.wait_until_settled(old, &address).await?;
         self.file.members.remove(&old);
-        files::replace_secret(&self.path, &self.file)?;
+        FolderLock::take(&self.dir())?.replace_secret(&self.path, &self.file)?;
         self.edit_feed_file(|feed| {
             feed.upstreams = self.file.members.values().map(|member| member.feed.clone()).collect()
         })
@@ -187,16 +187,19 @@ impl Operator {
 
     /// Changes that file, all at once or not at all.
     pub fn edit_feed_file(&self, edit: impl FnOnce(&mut FeedFile)) -> Result<()> {
+        let lock = FolderLock::take(&self.dir())?;
         let mut feed = self.feed_file()?;
         edit(&mut feed);
-        files::replace_feed_file(&self.dir(), &feed)
+        lock.replace_feed_file(&self.dir(), &feed)
     }
 
-    /// The node with the latest claim to lead.
+    /// The member with the latest claim to lead. A leader that was replaced may never hear of its successor.
     async fn elected(&self) -> Option<(String, NodeStatus)> {
         let answers =
             self.status().await.into_iter().filter_map(|(address, status)| Some((address, status.ok()?)));
-        answers.filter(|(_, status)| status.leading && status.serving).max_by_key(|(_, status)| status.term)
+        let leads =
+            |status: &NodeStatus| status.leading && status.serving && status.members.contains_key(&status.id);
+        answers.filter(|(_, status)| leads(status)).max_by_key(|(_, status)| status.term)
     }
 
     async fn wait_for_leader(&self) -> Result<(String, NodeStatus)> {

@@ -1,7 +1,7 @@
 //! The current relay list, and which listed node a connection comes from.
 
 use std::collections::HashMap;
-use std::io::{self, Write};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Feed, FeedFile, Rejection, RelayList};
+use tickproof_disk::{Readers, RealDisk, replace};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -153,10 +154,6 @@ impl Roster {
     }
 
     fn store(&self, list: &RelayList) -> io::Result<()> {
-        let partial = self.path.with_extension("partial");
-        let mut file = std::fs::File::create(&partial)?;
-        file.write_all(&[MAGIC, &list.to_bytes()].concat())?;
-        file.sync_all()?;
-        std::fs::rename(partial, &self.path)
+        replace(&RealDisk, &self.path, &[MAGIC, &list.to_bytes()].concat(), Readers::All).map(drop)
     }
 }

@@ -1,6 +1,6 @@
 //! The `raft` folder of a node's data, and its small files that are replaced whole.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tickproof_disk::Readers;
 
 use crate::host::Host;
 
@@ -36,15 +37,9 @@ impl Folder {
     pub(super) fn replace(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let mut bytes = postcard::to_extend(value, [FORMAT, self.feed_id.as_slice()].concat())?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        let (path, draft) = (self.path.join(name), self.path.join(format!("{name}.new")));
-        let write = || {
-            let file = File::create(&draft)?;
-            self.host.write(&draft, &file, &bytes)?;
-            self.host.sync(&draft, &file)?;
-            fs::rename(&draft, &path)?;
-            self.sync()
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        let path = self.path.join(name);
+        let written = tickproof_disk::replace(&*self.host, &path, &bytes, Readers::All);
+        written.map(drop).with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Reads a replaced file; `None` if it is missing or damaged. An intact file of another version or

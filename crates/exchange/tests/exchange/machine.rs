@@ -32,7 +32,12 @@ impl Network {
     }
 
     pub fn heal(&mut self) {
-        self.cuts.clear();
+        self.cut_only(BTreeSet::new());
+    }
+
+    /// Replaces all cuts at one moment.
+    pub fn cut_only(&mut self, cuts: BTreeSet<(String, String)>) {
+        self.cuts = cuts;
         self.blocked.drain(..).for_each(Waker::wake);
     }
 
@@ -58,6 +63,9 @@ pub enum Disk {
     HistoryHangs,
 }
 
+/// Sees bytes before they are written to the log or the files beside it, and so before they are confirmed.
+pub type OnWrite = Box<dyn FnMut(&[u8]) + Send>;
+
 pub struct Machine {
     pub address: String,
     pub clock_offset_ns: AtomicI64,
@@ -66,6 +74,7 @@ pub struct Machine {
     pub fuse: Mutex<Option<usize>>,
     /// They also all fail from the next sync of a path with this ending on, or if that one passes, from just after it.
     pub trip: Mutex<Option<(&'static str, bool)>>,
+    pub on_write: Mutex<Option<OnWrite>>,
     platter: Mutex<Platter>,
     network: Arc<Mutex<Network>>,
     /// The durable length of each file of the log.
@@ -74,13 +83,14 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(address: &str, network: Arc<Mutex<Network>>) -> Arc<Self> {
-        let (clock_offset_ns, disk, fuse, trip, platter, synced) = Default::default();
+        let (clock_offset_ns, disk, fuse, trip, on_write, platter, synced) = Default::default();
         Arc::new(Self {
             address: address.into(),
             clock_offset_ns,
             disk,
             fuse,
             trip,
+            on_write,
             platter,
             network,
             synced,
@@ -145,17 +155,18 @@ impl Host for Machine {
             Ok(Box::new(Cable { socket: connect_tcp(address).await?, near, far, network }) as Box<dyn Socket>)
         })
     }
+}
 
+impl tickproof_disk::Disk for Machine {
     fn write(&self, path: &Path, mut file: &File, bytes: &[u8]) -> io::Result<()> {
+        self.on_write.lock().iter_mut().for_each(|on_write| on_write(bytes));
         if *self.disk.lock() == Disk::Full {
             file.write_all(&bytes[..bytes.len() / 2])?;
             return Err(io::ErrorKind::StorageFull.into());
         }
         RealHost.write(path, file, bytes)
     }
-}
 
-impl tickproof_forest::Disk for Machine {
     fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
         self.attempt(path, |platter| platter.synced(file))?;
         self.synced.lock().insert(path.into(), file.metadata()?.len());

@@ -1,0 +1,117 @@
+//! Files that are written whole and survive a loss of power.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+/// Every sync passes through here, so a test can make one hang or fail, and knows what a power cut may undo.
+/// The provided methods are the real thing.
+pub trait Disk: Send + Sync + 'static {
+    /// Appends to a file.
+    fn write(&self, _path: &Path, mut file: &File, bytes: &[u8]) -> io::Result<()> {
+        file.write_all(bytes)
+    }
+
+    /// Makes what was written to a file survive a loss of power.
+    fn sync(&self, _path: &Path, file: &File) -> io::Result<()> {
+        file.sync_data()
+    }
+
+    /// Does the same for the creation, renaming and removal of a folder's files.
+    fn sync_folder(&self, path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
+    }
+}
+
+/// The disk as it is.
+pub struct RealDisk;
+
+impl Disk for RealDisk {}
+
+/// Who may read a new file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readers {
+    /// Its owner alone, from before its first byte.
+    Owner,
+    /// Whoever the umask allows.
+    All,
+}
+
+/// Writes a new file durably. It never overwrites one.
+pub fn create(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
+    write_new(disk, path, bytes, readers)?;
+    disk.sync_folder(&folder(path))
+}
+
+/// Replaces a file durably, and returns it open for writing. A reader or a crash finds the old contents or the new.
+///
+/// A file has one writer at a time, since the [`draft`] that is found is taken for one that a crash left.
+pub fn replace(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> io::Result<File> {
+    let draft = draft(path);
+    // Writing over it would keep its permissions, or follow it if it were a link.
+    fs::remove_file(&draft).ok();
+    let file = write_new(disk, &draft, bytes, readers)?;
+    fs::rename(&draft, path)?;
+    disk.sync_folder(&folder(path))?;
+    Ok(file)
+}
+
+/// Where [`replace`] writes first.
+pub fn draft(path: &Path) -> PathBuf {
+    path.with_added_extension("new")
+}
+
+fn folder(path: &Path) -> PathBuf {
+    path.parent().filter(|parent| *parent != "").unwrap_or(Path::new(".")).into()
+}
+
+fn write_new(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> io::Result<File> {
+    let mut options = File::options();
+    #[cfg(unix)]
+    if readers == Readers::Owner {
+        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    }
+    let file = options.write(true).create_new(true).open(path)?;
+    disk.write(path, &file, bytes)?;
+    disk.sync(path, &file)?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use super::*;
+
+    struct FailingDisk;
+
+    impl Disk for FailingDisk {
+        fn sync(&self, _: &Path, _: &File) -> io::Result<()> {
+            Err(io::Error::other("input/output error"))
+        }
+    }
+
+    #[test]
+    fn contents_that_are_not_durable_replace_nothing_and_their_draft_blocks_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("file");
+        create(&RealDisk, &path, b"old", Readers::All).unwrap();
+        create(&RealDisk, &path, b"again", Readers::All).unwrap_err();
+        replace(&FailingDisk, &path, b"lost, and long", Readers::All).unwrap_err();
+        assert_eq!(fs::read(&path).unwrap(), b"old");
+        replace(&RealDisk, &path, b"new", Readers::All).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_secret_does_not_go_where_an_old_draft_leads() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, public) = (dir.path().join("secret"), dir.path().join("public"));
+        fs::write(&public, "").unwrap();
+        symlink(&public, draft(&path)).unwrap();
+        replace(&RealDisk, &path, b"key", Readers::Owner).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(fs::read(&public).unwrap(), b"");
+    }
+}
