@@ -4,6 +4,7 @@ mod support;
 
 mod bench;
 mod clients;
+mod clocks;
 mod demo;
 mod faults;
 mod generate;

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 
 pub use self::ledger::{Ledger, QUERIES, results};
-pub use self::run::{PROGRAM, Run, tickproof};
+pub use self::run::{PROGRAM, Run, command, tickproof};
 pub use self::scene::Scene;
 
 /// How long anything may take before it counts as hung.
@@ -77,9 +77,13 @@ impl Drop for Network {
 
 /// Starts `watch --json` on [`QUERIES`] in a cluster's folder.
 pub fn watch(dir: &Path, relays: &[String], flags: &[&str]) -> Run {
+    tickproof(dir, &watch_args(relays, flags))
+}
+
+pub fn watch_args<'a>(relays: &'a [String], flags: &[&'a str]) -> Vec<&'a str> {
     let mut args = vec!["watch", "--feed", "feed.toml", "--json"];
     args.extend(relays.iter().flat_map(|relay| ["--relay", relay]));
-    tickproof(dir, &[&args, flags, &QUERIES].concat())
+    [&args, flags, &QUERIES].concat()
 }
 
 #[track_caller]

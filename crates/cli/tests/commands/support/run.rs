@@ -14,9 +14,16 @@ use super::wait_until;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tickproof");
 
-/// Starts `tickproof` in `dir`, which is also where it puts temporary files.
+/// `tickproof` in `dir`, which is also where it puts temporary files.
+pub fn command(dir: &Path, args: &[&str]) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(dir).env("TMPDIR", dir).args(args);
+    command
+}
+
+/// Starts that [`command`].
 pub fn tickproof(dir: &Path, args: &[&str]) -> Run {
-    Run::start(Command::new(PROGRAM).current_dir(dir).env("TMPDIR", dir).args(args))
+    Run::start(&mut command(dir, args))
 }
 
 /// Killed when dropped.
