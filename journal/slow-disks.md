@@ -52,3 +52,14 @@ a long writeback, but that is a guess.
 
 A page must be *readable* before it leaves memory, and only the snapshot needs it *durable*. So syncs moved to a second thread, which may fall 256 MiB
 behind. With that, 1,000 more trades were signed within 14, 36 and 41 ms of the end of the three pauses above.
+
+## A pause of every disk did move the leader
+
+"No election" above was luck. A stuck leader handed over if anything was committed and not applied at that instant, and the pauses of
+a test ended close to its checks, which come once a second. The test failed on a busy machine, and was then run twelve or fifteen at a time on four shared cores.
+
+| A stuck leader hands over if | Runs with an election |
+|---|---|
+| Anything is committed and not applied | 70 of 96, each by a hand-over |
+| It also applies nothing for 250 ms more | 4 of 240, and by a hand-over in the two that were traced. Probably its own disk had stopped one entry before the others |
+| **All that it proposed is committed, and it then applies nothing for 250 ms** | 0 of 300 |

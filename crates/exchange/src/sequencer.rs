@@ -42,6 +42,10 @@ const AHEAD_NS: u64 = 1_000_000_000;
 /// hangs, hands over. Raft alone would keep it for as long as it sends heartbeats.
 const STUCK_TIME: Duration = Duration::from_secs(1);
 
+/// How long it first watches whether the delay is its own. When every disk pauses, they stop and resume at slightly
+/// different moments.
+const BACKLOG_TIME: Duration = Duration::from_millis(250);
+
 /// The pause before a leader that could not sequence tries again.
 const RETRY: Duration = Duration::from_millis(5);
 
@@ -206,7 +210,7 @@ const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a ma
 
 async fn give_way(shared: &Shared) -> Result<Infallible, String> {
     // If it is the commits that are slow, the next leader would wait for the same disks.
-    if shared.consensus.has_backlog() {
+    if shared.consensus.is_stuck_alone(BACKLOG_TIME).await {
         tracing::warn!("handing over the lead, since signing is stuck here");
         shared.consensus.hand_over().await;
     }

@@ -44,6 +44,8 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 /// How long a stopping leader waits for its successor.
 const HAND_OVER_TIME: Duration = Duration::from_millis(500);
 
+const UNFINISHED: &str = "the change of members is unfinished; repeat the command";
+
 fn raft_config() -> Result<Config> {
     let config = Config {
         // A follower campaigns after the leader's lease, which is the maximum, and then a timeout:
@@ -323,9 +325,11 @@ impl Consensus {
             let strays: BTreeSet<_> =
                 addresses.into_keys().filter(|id| !voters.contains(id) && *id != new).collect();
             if !strays.is_empty() {
-                raft.change_membership(ChangeMembers::RemoveNodes(strays), false).await?;
+                raft.change_membership(ChangeMembers::RemoveNodes(strays), false)
+                    .await
+                    .context(UNFINISHED)?;
             }
-            raft.add_learner(new, member, true).await?;
+            raft.add_learner(new, member, true).await.context(UNFINISHED)?;
         }
         Ok(())
     }
@@ -335,16 +339,20 @@ impl Consensus {
         let voters = self.members.borrow().voters.clone();
         ensure!(voters.contains(&old) || voters.contains(&new), "exchange-{old} is not a member");
         let voters: BTreeSet<_> = voters.into_iter().chain([new]).filter(|id| *id != old).collect();
-        self.raft()?.change_membership(voters, false).await?;
+        self.raft()?.change_membership(voters, false).await.context(UNFINISHED)?;
         Ok(())
     }
 
-    /// Whether committed entries are waiting to be applied here.
-    pub(crate) fn has_backlog(&self) -> bool {
-        self.raft().is_ok_and(|raft| {
-            let metrics = raft.metrics().borrow_watched().clone();
-            metrics.cluster_committed > metrics.last_applied
-        })
+    /// Whether the delay is this node's own: the others commit all that it has proposed within `time`, and for as long
+    /// again it applies none of that.
+    pub(crate) async fn is_stuck_alone(&self, time: Duration) -> bool {
+        let (Ok(raft), proposed) = (self.raft(), self.last()) else { return false };
+        let wait = raft.wait(Some(time));
+        let Ok(then) = wait.metrics(|now| now.cluster_committed >= proposed, "all is committed").await else {
+            return false;
+        };
+        then.last_applied < proposed
+            && wait.metrics(|now| now.last_applied > then.last_applied, "more is applied").await.is_err()
     }
 
     /// If this node leads, makes the most advanced follower lead, which spares the feed an election timeout.
