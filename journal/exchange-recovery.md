@@ -58,12 +58,27 @@ then broke the first repair too. The causes below are reasoned, and not read fro
 | Also the learner, and the old member until its removal is committed | Loses one with 1 ballot and 2 restarts. An old leader goes on committing for a moment after its removal |
 | **Also whoever wrote the newest entry** | Holds in 17,235,357 and 29,991,842 states |
 
-The learner's case comes from the argument alone: it needs more ballots and restarts than the model can explore. Neither loss was staged on real nodes.
+The learner's case comes from the argument alone: it needs more ballots and restarts than the model can explore.
 The last rule also failed once, on a trace in which the survey knew of a commit that none of its answers showed. That was the model's mistake, but it fixed a detail of the
 code: the evidence that a removal is committed, a snapshot, must come from the *first* round.
 
 Always asking the old member would be simpler, and useless, since it is usually replaced for being dead. `members replace` now returns only once the
 new node has such a snapshot. The price is that while a replacement is unfinished, a restart of all nodes needs both ends of it, or `--vouch`.
+
+### On real nodes
+
+`replacement.rs` stages the old leader's case. The test cuts links as the nodes log each membership, since no sleep could hit those moments:
+
+1. L is replacing itself with N. B is cut off once it knows of the learner, and N once it has logged L's removal, before it can confirm that.
+2. L sends trades and seals to A alone, which confirms them and is wiped.
+3. A asks B and N, all the voters of the newest membership.
+4. L reaches B, counts A's forgotten copy, commits and signs. A and N reach each other.
+
+With the survey asking only the voters, A and N signed L's epochs a second time in 6 runs of 6. As built, A waits for L. The removal is not yet in a snapshot
+here, so the rule about the newest entry's writer, and the learner's, still rest on the model and a unit test.
+
+The test also showed that a replaced leader may never hear of its successor, and that a repeated `members replace` could then choose it and fail.
+The operator now passes over a leader that is no member.
 
 ## Known losses are counted
 

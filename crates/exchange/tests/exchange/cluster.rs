@@ -187,6 +187,17 @@ impl Cluster {
         self.cut(&others, ids);
     }
 
+    /// From one moment on, only these pairs can talk.
+    pub fn join_only(&self, pairs: &[[NodeId; 2]]) {
+        let all = self.machines.iter().flat_map(|from| self.machines.iter().map(move |to| (from, to)));
+        let cuts = all
+            .filter(|((from, _), (to, _))| {
+                !pairs.contains(&[**from, **to]) && !pairs.contains(&[**to, **from])
+            })
+            .map(|((_, from), (_, to))| (from.address.clone(), to.address.clone()));
+        self.network.lock().cut_only(cuts.collect());
+    }
+
     pub fn heal(&self) {
         self.network.lock().heal();
     }

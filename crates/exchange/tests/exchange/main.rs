@@ -11,5 +11,6 @@ mod operations;
 mod platter;
 mod power;
 mod publishing;
+mod replacement;
 mod slow_disks;
 mod witness;

@@ -1,0 +1,83 @@
+//! A disk is lost in the middle of a member's replacement.
+
+use std::sync::mpsc::{Receiver, channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tickproof_exchange::NodeId;
+
+use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
+
+/// Cuts `id` off from `others` as it logs a membership with `with` and no `without`, which it then cannot confirm.
+/// A membership is known by the addresses in it.
+fn cut_at_membership(
+    cluster: &Cluster,
+    id: NodeId,
+    others: [NodeId; 2],
+    (with, without): (NodeId, Option<NodeId>),
+) -> Receiver<()> {
+    let address = |id| cluster.machines[&id].address.clone();
+    let (own, others, with, without) =
+        (address(id), others.map(address), address(with), without.map(address));
+    let (network, (done, was_cut)) = (cluster.network.clone(), channel());
+    let mut done = Some(done);
+    *cluster.machines[&id].on_write.lock() = Some(Box::new(move |bytes| {
+        let names = |address: &String| bytes.windows(address.len()).any(|part| part == address.as_bytes());
+        if let Some(done) = done.take_if(|_| names(&with) && !without.as_ref().is_some_and(names)) {
+            let mut network = network.lock();
+            for other in &others {
+                network.cut(&own, other);
+                network.cut(other, &own);
+            }
+            done.send(()).ok();
+        }
+    }));
+    was_cut
+}
+
+/// The leader is being replaced. By the newest membership it is no voter, and yet it goes on leading and counts
+/// what a voter has since forgotten.
+#[test]
+fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
+    let mut cluster = Cluster::start(3);
+    let (mut operator, mut stream, new) = (cluster.operator(), cluster.stream("a"), 3);
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(new);
+    let rows = stream.during(|| {
+        let [old, forgetful, late, _] = cluster.roles();
+        // `late` hears no more than that there is a learner. `new` learns that `old` has left, and no more.
+        let cuts = [
+            cut_at_membership(&cluster, late, [old, new], (new, None)),
+            cut_at_membership(&cluster, new, [old, late], (new, Some(old))),
+        ];
+        let replacing = cluster.runtime.spawn(async move { operator.replace_member(old, new).await });
+        cuts.iter().for_each(|cut| cut.recv_timeout(PATIENCE).unwrap());
+        replacing.abort();
+
+        // Trades and seals reach `forgetful` alone, which confirms and loses them.
+        thread::sleep(QUIET);
+        cluster.kill(&[forgetful]);
+        cluster.wipe(forgetful);
+        cluster.join_only(&[[forgetful, late], [forgetful, new]]);
+        cluster.restart(forgetful);
+        // It has time to ask every voter twice. If that satisfies it, `late` must not hear of the election that follows.
+        let (asking, mut reason) = (Instant::now(), String::new());
+        while asking.elapsed() < 2 * QUIET && !reason.starts_with("catching up") {
+            thread::sleep(Duration::from_millis(1));
+            reason = cluster.status(forgetful).waiting.unwrap_or_default();
+        }
+
+        // With `late` they are on two of the three voters, as far as `old` knows. The other two must elect nobody.
+        let signed = cluster.status(old).next_epoch;
+        cluster.join_only(&[[old, late], [forgetful, new]]);
+        eventually("the old leader signs", || (cluster.status(old).next_epoch > signed).then_some(()));
+        thread::sleep(QUIET);
+        cluster.witness.lock().check();
+        assert!(reason.starts_with(&format!("no answer from exchange-{old},")), "{reason}");
+
+        cluster.heal();
+        cluster.runtime.block_on(cluster.operator().replace_member(old, new)).unwrap();
+        cluster.stop(old);
+    });
+    cluster.finish(rows);
+}
