@@ -68,6 +68,7 @@ impl Liar {
         let (feed, address) = (config.feed.feed, listener.local_addr()?);
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         config.limits.files = config.limits.files.min(files / 3);
+        let most = config.limits.files;
         listener.set_nonblocking(true)?;
         let listener = tokio::net::TcpListener::from_std(listener)?;
         let relay = Arc::new(Relay::start(config, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?)?);
@@ -77,7 +78,7 @@ impl Liar {
         let shared =
             Arc::new(Shared { feed, honest: relay.address(), orders: None.into(), told: 0.into(), jobs });
         let mut tasks = JoinSet::new();
-        tasks.spawn(accept(listener, shared.clone()));
+        tasks.spawn(accept(listener, shared.clone(), most));
         Ok(Self { relay, address, shared, tasks })
     }
 
@@ -123,9 +124,13 @@ impl Liar {
     }
 }
 
-async fn accept(listener: tokio::net::TcpListener, shared: Arc<Shared>) {
+/// Holds at most `most` connections, so that a crowd leaves the relay behind it the files for its history.
+async fn accept(listener: tokio::net::TcpListener, shared: Arc<Shared>, most: usize) {
     let mut connections = JoinSet::new();
     loop {
+        if connections.len() >= most {
+            connections.join_next().await;
+        }
         match listener.accept().await {
             Ok((stream, _)) => {
                 let shared = shared.clone();
