@@ -15,6 +15,7 @@ use tickproof_client::{
     Choice, Client, Content, Cursor, CursorError, CursorFile, Epoch, Event, FeedFile, First, LoadError,
     Options, QueryId, Start, load_feed,
 };
+use tickproof_json::refusal_name;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::QueryError;
@@ -245,9 +246,10 @@ impl State {
             Event::Rejected { relay, rejection } => {
                 ("Rejected", (&*relay, rejection.to_string()).into_pyobject(py))
             }
-            Event::Refused { relay, query, reason, .. } => {
-                ("Refused", (&*relay, query.map(|query| query.0), reason).into_pyobject(py))
-            }
+            Event::Refused { relay, query, refusal, reason } => (
+                "Refused",
+                (&*relay, query.map(|query| query.0), reason, refusal_name(refusal)).into_pyobject(py),
+            ),
             Event::Unreachable { relay, reason } => ("Unreachable", (&*relay, reason).into_pyobject(py)),
             Event::Switched { from, to, reason } => ("Switched", (&*from, &*to, reason).into_pyobject(py)),
         };

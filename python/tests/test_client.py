@@ -234,6 +234,8 @@ def test_a_query_that_no_relay_serves_raises(tmp_path: Path) -> None:
                 next(result for result in counts if result.to_pandas()["count"][0] > 20_000)
             with pytest.raises(tickproof.SubscriptionEnded, match="budget"):
                 next(tickproof.subscribe(own.feed, "SELECT * FROM trades WINDOW 1s"))
+            events = Client(own.feed, "SELECT * FROM trades WINDOW 1s")
+            assert {e.refusal for e in events if isinstance(e, tickproof.Refused)} == {"over_limit"}
         finally:
             market.terminate()
 

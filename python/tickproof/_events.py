@@ -138,6 +138,7 @@ class Refused:
     relay: str
     query: int | None
     reason: str
+    refusal: Literal["busy", "over_limit", "history_gone", "invalid", "draining", "congested"]
 
 
 @dataclass(frozen=True)

@@ -86,7 +86,8 @@ pub fn write_result_with(
     out.push(b'}');
 }
 
-fn refusal_name(refusal: Refusal) -> &'static str {
+/// The word for a kind of refusal, in every client.
+pub fn refusal_name(refusal: Refusal) -> &'static str {
     match refusal {
         Refusal::Busy => "busy",
         Refusal::OverLimit => "over_limit",
