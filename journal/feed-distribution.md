@@ -101,3 +101,54 @@ A cap on all pulls at the exchange would also have ended the collapse. It was re
   cycled back to the liar, and nonces took up to 1.28 s with 12 liars. Blaming the link that the root took, and sending it
   again only to the exchange, gave the 395 ms above.
 - An allowance was charged when a request joined its queue, so asking and hanging up ran it into debt for everyone who shared it.
+
+## Bad upstreams, and all relays bad
+
+After the [failed run of a million](scale.md#a-million-twice), the guess was that one starved relay had made all below it late. It was wrong.
+
+Three exchange nodes with two slots each and 48 relays ran as processes on 6 cores, each in a network namespace behind a router that
+dropped packets by nftables. The feed was 100,000 trades/s in packets of 15,000 bytes, so that an epoch took about as many as on the test machines. `SIGSTOP` did the
+starving. There were no subscribers. The tree had 6 relays at depth 1 and 42 at depth 2, at most 10 below any one. Lateness is a relay's rebuild of an
+epoch after the first relay's, from `--log tickproof_feed=trace`. These are single runs, of 58cbdcf and of b106e30 with one more socket option (below). With no fault, p99 was 25 ms and the maximum 82.
+
+| The fault hits | Lateness of the other relays, p99 and max (ms): before | After |
+|---|---|---|
+| A relay with 10 followers, which runs 5% of the time | 32, 43 | 34, 41 |
+| The same, paused for 100 to 200 ms about once a second | 27, 42 | 26, 51 |
+| The same, losing 5% of packets each way | 34, 42 | 35, 46 |
+| The same, losing 30% | 33, 38 | 25, 45 |
+| The same, cut off | 35, 38 | 19, 39 |
+| The same, losing power | 35, 37 | 24, 43 |
+| An exchange follower, losing power | 36, 83 | 34, 45 |
+| The leader, losing power, beside the election's 280 ms | 54, 92 | 42, 55 |
+
+So one bad upstream was already cheap. The full rate adds about 20 ms to each wait, for the epoch's bytes. The trouble was when every relay was bad at once:
+
+| For 10 s, every relay | Lateness p50, p99 (ms): before | After | The exchange's copies, normally 6: before | After |
+|---|---|---|---|---|
+| Runs 5 to 20 ms, then stops for 100 to 500 | 254, 768 | 263, 731 | 16.2 | 5.9 |
+| Is paused for 100 to 200 ms about once a second | 6, 155 | 6, 158 | 6.1 | 6.1 |
+| Loses 5% each way | 7, 100 | 6, 46 | 7.4 | 6.0 |
+| Is cut off a quarter of the time, 50 ms at a go | 23, 806 | 24, 406 | 10.9 | **11.9** |
+| Loses 30% of what it sends | 441, 3,547 | 72, 795 | 24.5 | **28.3** |
+| Loses 20% each way | 1,351, 5,326 | 148, 2,771 | 34.1 | **40.2** |
+
+In both versions p99 was under 30 ms in the 4 s after each. After all were cut off for 20 s, the old version took 48 checkpoints and 102 copies over 5 s, and the
+new one none and 37. It was level later, after about 2 s against 0.6, since 48 relays replayed on 6 cores. One relay replays 30 s of the full rate in 1.3 s.
+
+| Change | Why |
+|---|---|
+| A relay's clock stands still while it does not run | On waking it found its parent late, with the epoch unread in its socket. The exchange answered at once, so the slack never grew |
+| TCP sends again after 25 ms | The last packets of an epoch have nothing behind them to reveal a loss |
+| A parent that still owes an epoch is not waited for again | It cost the same wait three times |
+| A late relay offers no slot, and a late parent is kept until there is another | Nobody should move to a late relay. Without the second, relays that are all late would all be orphans |
+| Replay up to 640 epochs, not 128, and no checkpoint merely for 5 s without progress | A jump leaves a hole in every subscriber's window, and its files come mostly from the exchange, since the peers jumped too |
+| A live peer is witness enough of a stall, and every relay has peers | With all exchange nodes paused, no relay told of a stall and every subscriber probed |
+
+**Egress is not flat under heavy loss.** A link between two lossy relays is worse than one to the exchange, so pulling from there is what keeps them near on time.
+Holding it back would add lateness, which subscribers answer with far more packets. It was left, bounded by about a copy for each relay and by the slack.
+
+The benchmark with 120 relays at 10,000 trades/s still came back to 12 copies within 3 s of a clogged line. With 12 liars in the slots, its longest delay was 270 ms, on 6 cores.
+
+Linear timeouts for thin streams were on in the later run, made no difference that showed against a run without them, and were removed. Reno in place of BBR was
+worse, with a p50 of 998 ms at 20% loss.
