@@ -80,6 +80,12 @@ here, so the rule about the newest entry's writer, and the learner's, still rest
 The test also showed that a replaced leader may never hear of its successor, and that a repeated `members replace` could then choose it and fail.
 The operator now passes over a leader that is no member.
 
+### A member that outlived its configuration
+
+The audit wiped a member after both others in its `node.toml` had been replaced and stopped. It had nobody to ask and waited for ever, while the leader's
+appends, which name no address, were refused. Writing the membership into `node.toml` would not survive a restore of that file. So a leader introduces
+the members to each other once a second.
+
 ## Known losses are counted
 
 The survey assumes that only a minority has lost anything. If two of three disks are empty, the third may simply be

@@ -88,6 +88,8 @@ pub(crate) struct Consensus {
     /// The floor's log position, until the log has reached it.
     floor: Mutex<Option<LogId>>,
     waiting: Mutex<Option<String>>,
+    /// The members, as a leader last named them. It says whom to ask, and is no evidence.
+    introduced: Mutex<BTreeMap<NodeId, Member>>,
     members: watch::Sender<Members>,
     leader: watch::Sender<Option<NodeId>>,
     caught_up: watch::Sender<bool>,
@@ -119,6 +121,7 @@ impl Consensus {
             raft: OnceLock::new(),
             floor: Mutex::default(),
             waiting: Mutex::new(Some("starting".into())),
+            introduced: Mutex::default(),
             members: watch::Sender::new(members),
             leader: watch::Sender::default(),
             caught_up: watch::Sender::default(),
@@ -147,6 +150,7 @@ impl Consensus {
         tokio::try_join!(
             self.catch_up(raft, survey),
             self.follow_roles(raft),
+            recovery::introduce_members(self, raft),
             machine::compact(raft, &self.log, &self.snapshots, page_ends),
         )?;
         Ok(())

@@ -1,5 +1,6 @@
 //! Consensus messages between members: the sending side, and the answering side.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -39,10 +40,12 @@ pub(crate) enum Message {
     Snapshot(Vote, SnapshotMeta, Bytes),
     /// [`TransferLeaderResponse`].
     TakeOver(TransferLeaderRequest<Types>),
-    /// [`Standing`](super::recovery::Standing). The only request that a recovering node answers.
+    /// [`Standing`](super::recovery::Standing). A recovering node answers only this and `Introduce`.
     Standing,
     /// [`LogId`]: where the leader committed this boot id.
     Boot(u64),
+    /// Nothing. Tells a recovering node where the members are.
+    Introduce(BTreeMap<NodeId, Member>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +72,10 @@ impl Consensus {
         }
         match message {
             Message::Standing => encoded(self.standing()),
+            Message::Introduce(members) => {
+                *self.introduced.lock() = members;
+                encoded(())
+            }
             Message::Append(request) => {
                 let has_room = request.entries.is_empty() || self.log.bytes() < 2 * MAX_LOG_BYTES;
                 ensure!(has_room, "this node's log is full until it has applied more of it");

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Consensus;
 use super::network::{Message, ask};
-use super::types::{Ballot, LogId, Members};
+use super::types::{Ballot, LogId, Members, Raft};
 use crate::peer::{Member, NodeId, Peer};
 
 /// How long a member has to answer in one round.
@@ -24,6 +24,9 @@ const RETRY: Duration = Duration::from_millis(50);
 
 /// A node that was vouched for still gives the others this long to answer.
 const VOUCH_GRACE: Duration = Duration::from_secs(3);
+
+/// How often a leader tells the members of each other.
+const INTRODUCE_EVERY: Duration = Duration::from_secs(1);
 
 /// What a member says about itself, even while it recovers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,6 +136,7 @@ impl<'a> Survey<'a> {
 
     /// Runs one more round.
     pub(super) async fn next_round(&mut self) -> Result<Floor, String> {
+        self.meet(&self.consensus.introduced.lock());
         let answers = join_all(self.peers.iter_mut().map(|(&id, peer)| async move {
             ask(peer, Message::Standing, ANSWER_TIME).await.ok().map(|standing| (id, standing))
         }));
@@ -173,6 +177,22 @@ impl<'a> Survey<'a> {
         let message = Message::Boot(self.consensus.boot);
         let entry: LogId = ask(self.peers.get_mut(leader)?, message, ANSWER_TIME).await.ok()?;
         Some(Floor { ballot: Some(entry.leader_id), last: Some(entry) })
+    }
+}
+
+/// While this node leads, tells every member where the others are. One that has lost its disk knows only those in its
+/// configuration, who may all have been replaced. Never returns.
+pub(super) async fn introduce_members(consensus: &Consensus, raft: &Raft) -> Result<()> {
+    let mut survey = Survey::new(consensus, &BTreeMap::new());
+    loop {
+        tokio::time::sleep(INTRODUCE_EVERY).await;
+        if raft.is_leader() {
+            let members = consensus.members.borrow().addresses.clone();
+            survey.peers.retain(|id, _| members.contains_key(id));
+            survey.meet(&members);
+            let introduce = |peer| ask::<()>(peer, Message::Introduce(members.clone()), ANSWER_TIME);
+            join_all(survey.peers.values_mut().map(introduce)).await;
+        }
     }
 }
 

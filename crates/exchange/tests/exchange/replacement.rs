@@ -1,4 +1,4 @@
-//! A disk is lost in the middle of a member's replacement.
+//! A disk is lost during or after a member's replacement.
 
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
@@ -80,4 +80,40 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
         cluster.stop(old);
     });
     cluster.finish(rows);
+}
+
+/// Node 0 has outlived the two others in its `node.toml`.
+#[test]
+fn a_wiped_member_finds_the_successors_of_all_that_it_was_configured_with() {
+    let mut cluster = Cluster::start(3);
+    let (mut operator, mut stream) = (cluster.operator(), cluster.stream("a"));
+    stream.publish(5);
+    for (old, new) in [(1, 3), (2, 4)] {
+        cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+        cluster.restart(new);
+        cluster.runtime.block_on(operator.replace_member(old, new)).unwrap();
+        cluster.stop(old);
+    }
+    let wipe = |cluster: &mut Cluster| {
+        cluster.kill(&[0]);
+        cluster.wipe(0);
+        cluster.restart(0);
+    };
+    wipe(&mut cluster);
+    cluster.wait_until_all_serve();
+    eventually("it has the history", || (cluster.status(0).missing_files == 0).then_some(()));
+
+    // The replaced members come back with their old logs. They are no ground for a floor.
+    cluster.isolate(&[4]);
+    stream.publish(5);
+    cluster.kill(&[3]);
+    wipe(&mut cluster);
+    [1, 2].into_iter().for_each(|id| cluster.restart(id));
+    cluster.heal();
+    cluster.wait_for_reason(0, "no answer from exchange-3");
+    cluster.assert_halted();
+    [1, 2].into_iter().for_each(|id| cluster.stop(id));
+    cluster.restart(3);
+    assert_eq!(stream.publish(5).first_seq, 11);
+    cluster.finish(15);
 }
