@@ -12,8 +12,8 @@ use pyo3::sync::MutexExt;
 use pyo3::types::PyTuple;
 use rustc_hash::FxHashMap;
 use tickproof_client::{
-    Choice, Client, Content, Cursor, CursorError, CursorFile, Epoch, Event, FeedFile, First, LoadError,
-    Options, QueryId, Start, load_feed,
+    Client, Content, Cursor, CursorError, CursorFile, Epoch, Event, FeedFile, First, LoadError, Options,
+    QueryId, Start, choose_relays, load_feed,
 };
 use tickproof_json::refusal_name;
 use tokio::runtime::{Builder, Runtime};
@@ -74,15 +74,9 @@ impl Session {
         })?;
         let (cursor, place) = find_place(resume, &file, &queries)?;
         file.lowest_serial = file.lowest_serial.max(place.lowest_serial());
-        let mut options = Options { datagrams, ..Options::new(&file) };
-        if let Some(relays) = relays {
-            options.relays = relays.into_iter().map(Arc::from).collect();
-            (options.choice, options.follow_list) = (Choice::InOrder, false);
-        }
-        if options.relays.is_empty() {
-            return Err(value_error("there is no relay to connect to; name one in `relays`"));
-        }
-        let mut client = Client::with(options);
+        let options = choose_relays(&file, relays.as_deref())
+            .map_err(|error| value_error(format!("relays: {error}")))?;
+        let mut client = Client::with(Options { datagrams, ..options });
         tls_ca.map(|pem| client.trust(pem)).transpose().map_err(value_error)?;
         let start = parse_start(start, &file)?;
         for (query, resumed) in queries.iter().zip(place.next_epochs()) {

@@ -249,3 +249,5 @@ def test_mistakes_are_named(network: Network) -> None:
         ticks(network, start=datetime(2027, 1, 5))
     with pytest.raises(ValueError, match="no relay"):
         Client(network.feed, TICK, relays=[])
+    with pytest.raises(ValueError, match="HOST:PORT"):
+        Client(network.feed, TICK, relays=["127.0.0.1"])

@@ -18,7 +18,7 @@ impl First {
     pub fn epoch(self, feed: &Feed) -> Epoch {
         match self {
             Self::Epoch(epoch) => epoch,
-            Self::Time(time_ns) => feed.epoch_at(time_ns.saturating_sub(1)).unwrap_or_default(),
+            Self::Time(time_ns) => feed.epoch_ending(time_ns),
         }
     }
 }

@@ -25,6 +25,7 @@ mod datagrams;
 mod dial;
 mod feed_file;
 mod first;
+mod relays;
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -37,6 +38,7 @@ pub use cursor_file::CursorFile;
 pub use dial::TrustError;
 pub use feed_file::{LoadError, load_feed};
 pub use first::First;
+pub use relays::{RelaysError, choose_relays};
 use tickproof_core::subscriber::{Action, Subscriber};
 pub use tickproof_core::subscriber::{Choice, Event, Options, QueryId, Start};
 pub use tickproof_core::wire::Refusal;

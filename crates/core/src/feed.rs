@@ -68,6 +68,11 @@ impl Feed {
         self.start_ns(epoch).saturating_add(self.epoch_ns)
     }
 
+    /// The first epoch that ends at `time_ns` or later. So an epoch's end names that epoch.
+    pub fn epoch_ending(&self, time_ns: u64) -> Epoch {
+        self.epoch_at(time_ns.saturating_sub(1)).unwrap_or_default()
+    }
+
     /// The epoch that holds `time_ns`, unless that is before the genesis.
     pub fn epoch_at(&self, time_ns: u64) -> Option<Epoch> {
         Some(Epoch(time_ns.checked_sub(self.genesis_ns)? / self.epoch_ns))

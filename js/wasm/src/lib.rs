@@ -78,10 +78,10 @@ pub extern "C" fn open(lowest_serial: u32) -> bool {
     })
 }
 
-/// The first epoch that ends at this time or later.
+/// See [`Feed::epoch_ending`].
 #[unsafe(no_mangle)]
 pub extern "C" fn epoch_ending(time_ns: u64) -> f64 {
-    opened(|_, feed| feed.epoch_at(time_ns.saturating_sub(1)).unwrap_or_default().0 as f64)
+    opened(|_, feed| feed.epoch_ending(time_ns).0 as f64)
 }
 
 /// Adds the query in the input, from epoch `first`, or from the present if that is negative. The output is JSON

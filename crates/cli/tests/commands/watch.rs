@@ -44,9 +44,10 @@ fn a_recording_proves_its_results_offline_and_a_changed_one_does_not() {
 }
 
 #[test]
-fn a_bad_query_is_pointed_at() {
+fn a_bad_query_or_relay_is_pointed_at() {
     let network = Network::start(1);
     let watch = |query| network.run(&["watch", "--feed", "feed.toml", query]);
     watch("SELECT average FROM trades WINDOW 1s").refuses("         ^^^^^^^");
     watch("SELECT vwap FROM trades WINDOW 150ms").refuses("^^^^^");
+    network.watch(&[], &["--relay", "127.0.0.1"]).refuses("expected HOST:PORT");
 }

@@ -11,7 +11,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tickproof_client::{Choice, Client, Cursor, Epoch, Event, FeedFile, First, Options, Start, load_feed};
+use tickproof_client::{
+    Client, Cursor, Epoch, Event, FeedFile, First, Options, RelaysError, Start, choose_relays, load_feed,
+};
 use tokio::sync::oneshot;
 
 use self::display::Display;
@@ -33,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     feed: PathBuf,
     /// A relay to use in place of the feed's, as HOST:PORT or tls://HOST:PORT. Several are tried in order
-    #[arg(long = "relay", value_name = "ADDR", value_parser = relay_address)]
+    #[arg(long = "relay", value_name = "ADDR")]
     relays: Vec<String>,
     /// Print one JSON object a line
     #[arg(long)]
@@ -62,15 +64,6 @@ pub struct Args {
     /// The queries, each in quotes
     #[arg(required = true, value_name = "QUERY")]
     queries: Vec<String>,
-}
-
-fn relay_address(text: &str) -> Result<String, &'static str> {
-    match text.strip_prefix("tls://").unwrap_or(text).rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
-            Ok(text.into())
-        }
-        _ => Err("expected HOST:PORT or tls://HOST:PORT"),
-    }
 }
 
 fn kept_result(text: &str) -> Result<(usize, Epoch), &'static str> {
@@ -191,15 +184,15 @@ impl Watch {
 }
 
 fn client(args: &Args, file: &FeedFile) -> Result<Client> {
-    let mut options =
-        Options { datagrams: !args.no_datagrams, record: args.record.is_some(), ..Options::new(file) };
-    if !args.relays.is_empty() {
-        options.relays = args.relays.iter().map(|relay| relay.as_str().into()).collect();
-        (options.choice, options.follow_list) = (Choice::InOrder, false);
-    } else if file.relays.is_empty() {
-        bail!(BadInput(format!("{} lists no relay; name one with --relay HOST:PORT", args.feed.display())));
-    }
-    let mut client = Client::with(options);
+    let named = Some(&args.relays[..]).filter(|named| !named.is_empty());
+    let options = choose_relays(file, named).map_err(|error| match error {
+        RelaysError::None => {
+            BadInput(format!("{} lists no relay; name one with --relay HOST:PORT", args.feed.display()))
+        }
+        RelaysError::Malformed(_) => BadInput(format!("--relay: {error}")),
+    })?;
+    let mut client =
+        Client::with(Options { datagrams: !args.no_datagrams, record: args.record.is_some(), ..options });
     if let Some(path) = &args.tls_ca {
         let trusted = fs::read(path).map_err(bad_input).and_then(|pem| client.trust(&pem).map_err(bad_input));
         trusted.with_context(|| format!("--tls-ca {}", path.display()))?;
