@@ -10,7 +10,7 @@ import time
 import tomllib
 
 from audit.faults import disks
-from audit.faults.cluster import Node, free_addresses
+from audit.faults.cluster import Node
 from audit.faults.kinds import Blow
 from audit.folder import Json
 from audit.processes import AuditError
@@ -28,9 +28,8 @@ def _listens(address: str) -> bool:
 
 
 class Changes:
-    def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder) -> None:
+    def __init__(self, plan: Plan, recorder: Recorder) -> None:
         self._plan = plan
-        self._nodes = nodes
         self._recorder = recorder
         self._numbers = itertools.count()
         self._turn = threading.Lock()
@@ -71,13 +70,13 @@ class Changes:
         node, rng, recorder = blow.node, blow.rng, self._recorder
         dead, interrupted = rng.random() < 0.5, rng.random() < 0.5
         old = copy.copy(node)
-        address, feed = free_addresses(self._nodes, 2)
+        address, feed = node.new_address(), node.new_address()
         said = self._command("members", "prepare", "--address", address, "--feed", feed)
         if not (config := re.search(r"(\S+)/node\.toml", said or "")):
             raise AuditError(f"no member was prepared: see {self._plan.folder}/operator.err")
         if dead:
             old.kill()
-        node.succeed(config[1], address, feed)
+        node.succeed(config[1], feed)
         recorder.listen(feed)
         recorder.wait_for(lambda: _listens(address), f"{node.name} to listen")
         words = "members", "replace", old.name, node.name

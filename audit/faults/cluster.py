@@ -32,6 +32,8 @@ LIAR = RELAYS - 1
 RETENTION_S = 120
 """Room for the longest window of single trades, a start in the past and an outage."""
 START_TIMEOUT_S = 120
+SPARE_PORTS = range(7000, 10_000, 500)
+"""Each seat's block, for new members. `up` takes higher ports."""
 CERTIFICATE = "relays.pem"
 """It lies beside the cluster's folder."""
 
@@ -45,13 +47,16 @@ class Node:
         self._sandboxed = False
         self._env = dict(os.environ)
         self._children = children
-        self._become(entry, feed_address, group)
+        first = SPARE_PORTS.start + (group - sandbox.GROUPS.start) * SPARE_PORTS.step
+        self._spare = list(range(first, first + SPARE_PORTS.step)) * (self.role == "exchange")
+        ports = {int(address.rpartition(":")[2]) for address in (entry["address"], feed_address)}
+        self.host = sandbox.Host(group, (*ports, *self._spare))
+        """It covers every member that ever has this seat, so no replacement leaks through a cut."""
+        self._become(entry, feed_address)
 
-    def _become(self, entry: Json, feed_address: str, group: int) -> None:
+    def _become(self, entry: Json, feed_address: str) -> None:
         self.name: str = entry["name"]
         self.feed_address = feed_address
-        addresses = {entry["address"], feed_address}
-        self.host = sandbox.Host(group, tuple(int(a.rpartition(":")[2]) for a in addresses))
         self.home = Path(entry["data_dir"]).parent
         self.disk = self.home / "disk"
         self.data = self.disk / "data"
@@ -59,13 +64,20 @@ class Node:
         self.clock = self.home / "clock"
         self.argv: list[str] = entry["argv"] + FLAGS.get(self.name, [])
 
-    def succeed(self, home: str, address: str, feed_address: str) -> None:
+    def new_address(self) -> str:
+        while self._spare:
+            port = self._spare.pop(random.randrange(len(self._spare)))
+            with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+                return f"127.0.0.1:{port}"
+        raise AuditError(f"no port is left for a successor of {self.name}")
+
+    def succeed(self, home: str, feed_address: str) -> None:
         """Starts a prepared member, and stands for it from now on. The old one runs on."""
         data = Path(home, "data")
         data.mkdir()
         argv = [*self.argv[:-1], f"{home}/node.toml"]
-        entry = {"name": data.parent.name, "address": address, "data_dir": data, "argv": argv}
-        self._become(entry, feed_address, self.host.group)
+        entry = {"name": data.parent.name, "data_dir": data, "argv": argv}
+        self._become(entry, feed_address)
         self.move_in(self._sandboxed, self.can_fill, self._cleanup)
         self.start()
 
@@ -111,18 +123,6 @@ def local_cluster(
             node.start()
             running.callback(node.kill)
         yield nodes
-
-
-def free_addresses(nodes: list[Node], count: int) -> list[str]:
-    """Their ports are no node's, even a dead one's, and below those of outgoing connections."""
-    taken = {port for node in nodes for port in node.host.ports}
-    addresses: list[str] = []
-    while len(addresses) < count:
-        if (port := random.randrange(10_000, 30_000)) not in taken:
-            taken.add(port)
-            with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-                addresses.append(f"127.0.0.1:{port}")
-    return addresses
 
 
 def _certify(certificate: Path) -> list[str]:

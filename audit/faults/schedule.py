@@ -36,7 +36,7 @@ class Schedule:
         self._members = [node for node in nodes if node.role == "exchange"]
         *self._relays, self._liar = [node for node in nodes if node.role == "relay"]
         self._nodes = nodes
-        self._changes = Changes(plan, nodes, recorder)
+        self._changes = Changes(plan, recorder)
         self._scenes = Scenes(plan, nodes, recorder, self._changes)
         self._departures = Departures(nodes, recorder, self._changes)
         self._recorder = recorder
