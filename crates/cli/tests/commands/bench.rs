@@ -28,20 +28,49 @@ do = "kill"
 target = "relay"
 "#;
 
-#[test]
-fn a_workload_with_a_fault_is_run_checked_and_reported() {
-    let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("small.toml"), WORKLOAD).unwrap();
-    let args = ["bench", "small.toml", "--subscribers", "40", "--relays", "2", "--json"];
-    let output = tickproof(dir.path(), &args).succeeds().stdout();
+/// The report at the end of `output`, which must have checked every result and found no promise broken.
+#[track_caller]
+fn checked_report(output: &str) -> serde_json::Value {
     let report: serde_json::Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
     for broken in ["wrong", "skipped", "repeated", "unmarked_stale", "lost", "signed_twice", "late_signed"] {
         assert_eq!(report[broken], 0, "{broken}");
     }
     assert!(report["results"].as_u64() > Some(0) && report["checked"] == report["results"], "{report}");
+    report
+}
+
+#[test]
+fn a_workload_with_a_fault_is_run_checked_and_reported() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("small.toml"), WORKLOAD).unwrap();
+    let args = ["bench", "small.toml", "--subscribers", "40", "--relays", "2", "--json"];
+    let report = checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
     assert!(report["failover_wait_ms"]["max"].is_number(), "{report}");
     assert_eq!((&report["subscribers"], report["groups"].as_array().unwrap().len()), (&40.into(), 2));
     assert_eq!(dir.path().read_dir().unwrap().count(), 1, "only the workload is left");
+}
+
+#[test]
+fn honest_results_verify_through_bursts_and_prices_that_fall_below_zero() {
+    let (calm, _) = WORKLOAD.split_once("[[fault]]").unwrap();
+    let bursts = r#"
+        [[market.burst]]
+        at = "1s"
+        lasts = "1s"
+        factor = 10
+        symbol_rank = 1
+
+        [[market.burst]]
+        at = "3s"
+        lasts = "1s"
+        factor = 10
+        price_move = -2
+    "#;
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("bursts.toml"), [calm, bursts].concat()).unwrap();
+    let args = ["bench", "bursts.toml", "--subscribers", "40", "--relays", "2", "--json"];
+    let report = checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
+    assert!(report["trades_per_second"].as_u64() > Some(8000) && report["rejections"] == 0, "{report}");
 }
 
 #[test]
