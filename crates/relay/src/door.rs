@@ -4,6 +4,7 @@
 //! the queue full waits a second for TCP to try again.
 
 use std::io::{self, ErrorKind, Write};
+use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tickproof_core::wire::{Refusal, Reply};
 
 use crate::mail::{MAIL, Mail};
+use crate::quota::Claim;
 use crate::relay::Shared;
 
 /// Connections that the kernel may queue. It lowers this to `net.core.somaxconn`.
@@ -24,6 +26,13 @@ const KERNEL_UNSENT_BYTES: u32 = 128 * 1024;
 const DEAD_AFTER: Duration = Duration::from_secs(120);
 /// The pause after `accept` fails, which it does while the machine is out of files or memory.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
+
+/// An accepted connection.
+pub(crate) struct Arrival {
+    pub socket: TcpStream,
+    pub peer: IpAddr,
+    pub claim: Claim,
+}
 
 pub(crate) struct Door {
     listener: TcpListener,
@@ -68,10 +77,14 @@ impl Door {
         Reply::Refused { id: None, refusal: Refusal::Busy, reason }.encode(&mut full);
         loop {
             let pause = match self.listener.accept() {
-                Ok((mut socket, _)) => {
+                Ok((mut socket, from)) => {
                     if let Some(claim) = shared.admission.sockets.try_claim(1, shared.admission.max_sockets) {
                         turn = (turn + 1) % shared.mailboxes.len();
-                        shared.mailboxes[turn].post(Mail::Socket(socket, claim));
+                        shared.mailboxes[turn].post(Mail::Arrival(Arrival {
+                            socket,
+                            peer: from.ip(),
+                            claim,
+                        }));
                     } else {
                         shared.metrics.refused[Refusal::Busy as usize].fetch_add(1, Relaxed);
                         close_in_order(&socket);

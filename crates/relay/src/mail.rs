@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 use tickproof_core::wire::{Repair, Ticket};
@@ -14,7 +13,7 @@ use tickproof_feed::Proofs;
 use tickproof_forest::View;
 
 use crate::backlog::Piece;
-use crate::quota::Claim;
+use crate::door::Arrival;
 
 /// The event that a [`Mailbox`] raises.
 pub(crate) const MAIL: Token = Token(usize::MAX);
@@ -35,7 +34,7 @@ pub(crate) enum Mail {
     /// The feed has stalled, or moves again.
     Stalled,
     Relays(Arc<RelayList>),
-    Socket(TcpStream, Claim),
+    Arrival(Arrival),
     Piece(Box<Piece>),
     Time(Vec<(Key, Nonce)>, Proofs),
     Knock(Ticket, SocketAddr),

@@ -120,29 +120,26 @@ impl Congestion {
         if now - std::mem::replace(&mut self.last_epoch_at, now) > self.epoch + LATE_EPOCH {
             self.catching_up_until = now + CATCH_UP;
         }
-        if now < self.catching_up_until {
-            let rate =
-                self.rate.min((self.peak() / MAX_DOUBTFUL_DELAY.as_secs_f64()).max(LEAST_CATCH_UP_RATE));
-            self.backlog = Duration::from_secs_f64(updates as f64 / rate);
-            self.sojourn.begin_epoch(updates, now + self.backlog);
-            return Duration::from_secs_f64(1.0 / rate);
+        let catching_up = now < self.catching_up_until;
+        if !catching_up {
+            while self.queues.pop_front_if(|(at, _)| now - *at > PEAK_MEMORY).is_some() {}
+            self.queues.push_back((now, updates));
         }
-        self.backlog = Duration::ZERO;
-        self.sojourn.begin_epoch(updates, now);
-        while self.queues.pop_front_if(|(at, _)| now - *at > PEAK_MEMORY).is_some() {}
-        self.queues.push_back((now, updates));
-        let peak = self.peak();
+        let peak = self.queues.iter().map(|(_, updates)| *updates).fold(1, usize::max) as f64;
         let longest = if self.confirmed { MAX_DELAY } else { MAX_DOUBTFUL_DELAY };
         self.rate = self.rate.max(peak / longest.as_secs_f64());
         self.delay = Duration::from_secs_f64(peak / self.rate);
         if self.delay < NEGLIGIBLE_DELAY && self.full_since.is_none() {
             (self.rate, self.confirmed) = (f64::INFINITY, false);
         }
-        Duration::from_secs_f64(1.0 / self.rate)
-    }
-
-    fn peak(&self) -> f64 {
-        self.queues.iter().map(|(_, updates)| *updates).fold(1, usize::max) as f64
+        let mut rate = self.rate;
+        self.backlog = Duration::ZERO;
+        if catching_up {
+            rate = rate.min((peak / MAX_DOUBTFUL_DELAY.as_secs_f64()).max(LEAST_CATCH_UP_RATE));
+            self.backlog = Duration::from_secs_f64(updates as f64 / rate);
+        }
+        self.sojourn.begin_epoch(updates, now + self.backlog);
+        Duration::from_secs_f64(1.0 / rate)
     }
 
     pub fn sent_burst(&mut self, updates: usize, now: Instant) {

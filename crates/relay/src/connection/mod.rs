@@ -9,12 +9,12 @@ mod requests;
 mod updates;
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use mio::Registry;
 use mio::event::Event;
-use mio::net::TcpStream;
 use tickproof_core::Epoch;
 use tickproof_core::codec::Malformed;
 use tickproof_core::wire::{Refusal, Reply};
@@ -23,7 +23,7 @@ use crate::admission::Declined;
 use crate::backlog;
 use crate::congestion::{Path, tcp};
 use crate::datagram::Route;
-use crate::door::close_in_order;
+use crate::door::{Arrival, close_in_order};
 use crate::link::Link;
 use crate::mail::Key;
 use crate::metrics::Count;
@@ -51,6 +51,8 @@ pub(crate) struct Connection {
     written: bool,
     /// This connection's entry in the wheel.
     entered: Option<Epoch>,
+    /// Its address's place in the order of sending, as of its last review.
+    site: u16,
     /// The number of the last delegation sent, or 0.
     delegation_number: u32,
     /// The memory of the bytes that the socket has not taken, and since when some have waited.
@@ -85,6 +87,7 @@ struct Cold {
     packets: tcp::Packets,
     /// When it opened, or was last seen with a query.
     active: Instant,
+    peer: IpAddr,
     seat: Option<Claim>,
     _socket: Claim,
 }
@@ -125,7 +128,8 @@ impl From<Malformed> for End {
 }
 
 impl Connection {
-    pub fn new(key: Key, socket: TcpStream, claim: Claim, now: Instant) -> Self {
+    pub fn new(key: Key, Arrival { socket, peer, claim }: Arrival, cx: &mut Context) -> Self {
+        cx.sites.enter(peer);
         let cold = Cold {
             stage: Stage::Preamble,
             readable: false,
@@ -137,7 +141,8 @@ impl Connection {
             job: None,
             cost: Duration::ZERO,
             packets: tcp::Packets::default(),
-            active: now,
+            active: cx.now,
+            peer,
             seat: None,
             _socket: claim,
         };
@@ -149,6 +154,7 @@ impl Connection {
             path: Path::default(),
             written: false,
             entered: None,
+            site: 0,
             delegation_number: 0,
             blocked: None,
             queued: false,
@@ -219,6 +225,7 @@ impl Connection {
     /// Applies the time limits, about once a second.
     pub fn review(&mut self, cx: &mut Context) -> Result<(), End> {
         self.count_losses(cx);
+        self.site = cx.sites.rank(self.cold.peer);
         let (admission, cold) = (&cx.shared.admission, &mut *self.cold);
         cold.requests = 0;
         cold.cost /= 2;
@@ -261,6 +268,7 @@ impl Connection {
 
     pub fn close(mut self, end: End, registry: &Registry, cx: &mut Context) {
         self.queries.iter().for_each(|query| cx.busy.retract(query.guess, cx.now));
+        cx.sites.leave(self.cold.peer);
         self.cold.job.inspect(|job| cx.shared.backlog.cancel(*job));
         if self.queries.is_empty() || !matches!(end, End::Closed(_)) {
             close_in_order(&self.link.socket);

@@ -104,8 +104,7 @@ impl Connection {
             }
             // Whoever uses TLS wants no update in the clear.
             Request::Datagrams(tag) if cx.udp.is_some() && self.link.is_bare() => {
-                let socket = &self.link.socket;
-                let (peer, segment_bytes) = (socket.peer_addr()?.ip(), SockRef::from(socket).tcp_mss()?);
+                let (peer, segment_bytes) = (self.cold.peer, SockRef::from(&self.link.socket).tcp_mss()?);
                 let (route, ticket) = Route::new(tag, self.key, peer, segment_bytes as usize, cx.now);
                 self.route = Some(route);
                 Reply::Ticket(ticket).encode(&mut cx.out);

@@ -68,7 +68,8 @@ impl Connection {
                 let period = linger + 1;
                 next.0 += period - 1 - (next.0 + u64::from(self.key.slot)) % period;
             }
-            cx.wheel.enter(self.key.slot, self.queries[0].stream.locality(), next, &mut self.entered);
+            let order = u32::from(self.site) << 16 | self.queries[0].stream.locality().min(u16::MAX.into());
+            cx.wheel.enter(self.key.slot, order, next, &mut self.entered);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use tickproof_core::{Delegation, Epoch, Nonce, RelayList};
 use tickproof_feed::Follower;
 use tickproof_forest::{Prover, View};
 
+use super::sites::Sites;
 use super::wheel::Wheel;
 use crate::admission::Pressure;
 use crate::congestion::Congestion;
@@ -35,6 +36,7 @@ pub(crate) struct Context<'a> {
     pub relays: Option<Arc<RelayList>>,
     pub prover: Prover,
     pub wheel: Wheel,
+    pub sites: Sites,
     /// Connections with a live update to send, in order, and whether each continues a turn that ended early.
     pub due: VecDeque<(u32, bool)>,
     /// Connections with a query that lacks a file.
@@ -80,6 +82,7 @@ impl<'a> Context<'a> {
             relays: None,
             prover: Prover::default(),
             wheel: Wheel::new(),
+            sites: Sites::default(),
             due: VecDeque::new(),
             lacking: HashSet::new(),
             nonces: Vec::new(),

@@ -3,6 +3,7 @@
 //! Each turn sends a burst of live updates, and then spends a short slice on everything else.
 
 mod context;
+mod sites;
 mod time;
 mod upkeep;
 mod wheel;
@@ -11,7 +12,6 @@ use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 use tickproof_feed::Follower;
@@ -22,8 +22,8 @@ use crate::admission::Class;
 use crate::backlog::Piece;
 use crate::connection::{Connection, End};
 use crate::datagram::addressee;
+use crate::door::Arrival;
 use crate::mail::{Key, MAIL, Mail};
-use crate::quota::Claim;
 use crate::relay::Shared;
 
 /// A turn's time for all but live updates, which is how long a new epoch can go unnoticed.
@@ -46,7 +46,7 @@ pub(crate) struct Worker<'a> {
     generation: u32,
     cx: Context<'a>,
     /// Sockets not yet registered.
-    arrivals: VecDeque<(TcpStream, Claim)>,
+    arrivals: VecDeque<Arrival>,
     /// Connections with something to read or room to write, each once.
     ready: VecDeque<u32>,
     /// By [`Class`].
@@ -114,7 +114,7 @@ impl<'a> Worker<'a> {
         for mail in self.cx.shared.mailboxes[usize::from(self.index)].take() {
             match mail {
                 Mail::View(view, came) => self.cx.advance(view, came),
-                Mail::Socket(socket, claim) => self.arrivals.push_back((socket, claim)),
+                Mail::Arrival(arrival) => self.arrivals.push_back(arrival),
                 Mail::Piece(piece) => self.pieces[piece.job.class as usize].push_back(piece),
                 Mail::Time(askers, proofs) => self.times.push_back(time::Answers::new(askers, proofs)),
                 Mail::Knock(ticket, from) => {
@@ -170,7 +170,7 @@ impl<'a> Worker<'a> {
         let live_waits = !self.cx.due.is_empty() && self.cx.pacer.live_wait(self.cx.now).is_zero();
         let end = self.cx.now + if live_waits { SLICE_WHILE_DUE } else { SLICE };
         while self.cx.now < end {
-            let arrived = self.arrivals.pop_front().map(|(socket, claim)| self.open(socket, claim)).is_some();
+            let arrived = self.arrivals.pop_front().map(|arrival| self.open(arrival)).is_some();
             let exchanged = !self.ready.is_empty();
             for _ in 0..EXCHANGES_PER_ARRIVAL {
                 let Some(slot) = self.ready.pop_front() else { break };
@@ -197,14 +197,14 @@ impl<'a> Worker<'a> {
         live.into_iter().chain(pieces).chain(warning).fold(self.upkeep.wait(now), Duration::min)
     }
 
-    fn open(&mut self, mut socket: TcpStream, claim: Claim) {
+    fn open(&mut self, mut arrival: Arrival) {
         let entry = self.connections.vacant_entry();
         let interest = Interest::READABLE | Interest::WRITABLE;
-        match self.poll.registry().register(&mut socket, Token(entry.key()), interest) {
+        match self.poll.registry().register(&mut arrival.socket, Token(entry.key()), interest) {
             Ok(()) => {
                 self.generation = self.generation.wrapping_add(1);
                 let key = Key { worker: self.index, slot: entry.key() as u32, generation: self.generation };
-                entry.insert(Connection::new(key, socket, claim, self.cx.now));
+                entry.insert(Connection::new(key, arrival, &mut self.cx));
             }
             Err(error) => tracing::debug!(%error, "cannot watch a connection"),
         }

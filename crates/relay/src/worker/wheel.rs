@@ -11,7 +11,7 @@ const EPOCHS: u64 = 64;
 pub(crate) struct Wheel {
     /// The first epoch that has not come.
     end: u64,
-    /// Each entry's locality and connection.
+    /// Each entry's place in the order of sending, and its connection.
     slots: [Vec<(u32, u32)>; EPOCHS as usize],
 }
 
@@ -23,19 +23,19 @@ impl Wheel {
     /// Makes sure that `connection` comes out by `due`, or with the next epoch if that has passed.
     /// `entered` is the connection's own note of its entry, and starts as `None`.
     #[inline]
-    pub fn enter(&mut self, connection: u32, locality: u32, due: Epoch, entered: &mut Option<Epoch>) {
+    pub fn enter(&mut self, connection: u32, order: u32, due: Epoch, entered: &mut Option<Epoch>) {
         let epoch = due.0.clamp(self.end, self.end + EPOCHS - 1);
         if entered.is_none_or(|entered| !(self.end..=epoch).contains(&entered.0)) {
-            self.slots[(epoch % EPOCHS) as usize].push((locality, connection));
+            self.slots[(epoch % EPOCHS) as usize].push((order, connection));
             *entered = Some(Epoch(epoch));
         }
     }
 
-    /// Moves the connections of every epoch before `end` to `due`, those that read the same trees together.
+    /// Moves the connections of every epoch before `end` to `due`, each epoch's in their order.
     pub fn turn(&mut self, end: Epoch, due: &mut VecDeque<(u32, bool)>) {
         for epoch in (self.end..end.0).take(EPOCHS as usize) {
             let entries = &mut self.slots[(epoch % EPOCHS) as usize];
-            entries.sort_by_key(|(locality, _)| *locality);
+            entries.sort_by_key(|(order, _)| *order);
             due.extend(entries.drain(..).map(|(_, connection)| (connection, false)));
         }
         self.end = self.end.max(end.0);
