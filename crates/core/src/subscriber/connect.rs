@@ -36,6 +36,7 @@ impl Subscriber {
         } else if !has_spoken {
             // A dead relay's port costs two packets.
             self.restraint.until = 0;
+            self.survey.was_cheap(relay, nanos(now));
         }
         if !has_answered && !self.relays.is_troubled(relay) {
             self.events.push(Event::Unreachable { relay: relay.clone(), reason: reason.to_owned() });
@@ -130,7 +131,6 @@ impl Subscriber {
         let settled_at = now + self.clock.present(now).map_or(0, |_| self.random.about(SETTLE));
         self.clock.renew_at = self.clock.renew_at.min(settled_at);
         self.probing.hurry(now);
-        self.survey.moved_to(&self.links[0].relay);
         self.leave_if_unlisted(0, now);
         if let Some(serial) = self.relays.serial() {
             self.send(0, &Request::Relays(serial));

@@ -21,10 +21,8 @@ use crate::wire::Request;
 const MAX_PROBES: usize = 3;
 /// Probes that may bring no result on time before further ones are held back.
 const FREE_PROBES: u8 = 3;
-/// A link's leeway counts this many times before a probe: for an update, its repair, and TCP's repair of that.
+/// A link's leeway counts this many times before a probe: for an update, the wait for a late one, and its repair.
 const LEEWAYS: Nanos = 4;
-/// A ping adds little, and a relay that is as full says no.
-const LEEWAYS_BEFORE_PING: Nanos = 2;
 
 #[derive(Debug)]
 pub(super) struct Probing {
@@ -230,8 +228,7 @@ impl Subscriber {
             return usual;
         }
         // A relay that is slow but delivering is probably overloaded, and probes would spread the overload.
-        let leeways = if self.survey.works { LEEWAYS_BEFORE_PING } else { LEEWAYS };
-        let slow = usual + current.lag.min(TOLERATED_LAG).max(leeways * current.leeway.at(now));
+        let slow = usual + current.lag.min(TOLERATED_LAG).max(LEEWAYS * current.leeway.at(now));
         let stalled = (usual + STALLED_PATIENCE + 2 * jitter).min(current.stalled_until);
         // Either is in a relay's power to feign, so they must leave time to move before the query is stale.
         let last_chance = slot.stale_at(&self.clock, now) - LAST_CHANCE - jitter / 4;

@@ -6,7 +6,7 @@
 use super::Subscriber;
 use super::event::Action;
 use super::link::{Link, Proven, Stream};
-use super::timing::{Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
+use super::timing::{LEEWAY_MARGIN, Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
 use crate::wire::{Repair, Request};
 
 /// Requests by datagram before the one over the connection, on a link that is known to be late. Otherwise there is
@@ -60,7 +60,7 @@ impl Subscriber {
             let slot = &self.slots[index];
             let at = match slot.repairs.has_asked() {
                 true => slot.repairs.next_at(leeway),
-                false => slot.repair_at(&self.clock, now) + leeway,
+                false => slot.repair_at(&self.clock, now) + leeway + LEEWAY_MARGIN.min(2 * leeway),
             };
             if self.is_due(at.max(not_before), now) {
                 self.repair(link, stream, now);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::Subscriber;
 use super::event::Action;
 use super::random::Random;
-use super::timing::{CALM, FUTILE_BACKOFF, NEVER, NEXT_PING, Nanos, UNANSWERED_PINGS};
+use super::timing::{CALM, FUTILE_BACKOFF, LOSSY_PATIENCE, NEVER, NEXT_PING, Nanos, UNANSWERED_PINGS};
 use crate::Epoch;
 use crate::wire::{DatagramTag, Ping, Verdict};
 
@@ -18,22 +18,22 @@ use crate::wire::{DatagramTag, Ping, Verdict};
 const STEPS_PER_NO: u8 = 3;
 /// Steps count this many times if the current relay has warned of a stall or of lateness, or loses datagrams.
 const AGREEMENT: u8 = 3;
-/// On a path that loses datagrams, silence says little of a relay, and the waits to dial one start this far on.
-const LOSSY_BLIND_WAITS: u8 = 2;
+/// Pings that a relay must leave unanswered before it is dialled all the same. On a full network most silence is loss.
+const LAST_PINGS: u8 = 5;
 
 #[derive(Debug, Default)]
 pub(super) struct Survey {
     /// Whether datagrams are known to get through. Until then pings go beside connections, and not before them.
     pub works: bool,
-    /// The relays asked in this round, each once.
+    /// Each relay that has been pinged, the one dialled last at the end.
     asked: Vec<Asked>,
     /// One that has said yes, and has not been dialled.
     willing: Option<Arc<str>>,
     steps: u8,
     next_at: Nanos,
-    /// When a relay that has not answered may be dialled, since it may take no datagrams. 0 before any ping.
-    blind_at: Nanos,
-    /// How often that has been put off.
+    /// When silence stops counting against a relay, since it may take no datagrams.
+    blind_at: Option<Nanos>,
+    /// How often that has been put off since a relay first answered.
     blind_waits: u8,
 }
 
@@ -42,6 +42,10 @@ struct Asked {
     relay: Arc<str>,
     /// Until it answers.
     tag: Option<DatagramTag>,
+    /// Pings that bore this tag.
+    unanswered: u8,
+    this_round: bool,
+    /// Whether it has been dialled since its ping.
     dialled: bool,
 }
 
@@ -61,10 +65,24 @@ impl Survey {
         }
     }
 
-    /// For a move to `relay`. If it never answered, silence is no guide on this network.
-    pub fn moved_to(&mut self, relay: &Arc<str>) {
-        self.works &=
-            !self.asked.iter().any(|asked| asked.relay == *relay && asked.dialled && asked.tag.is_some());
+    /// For a connection that was turned down at the port. If that relay was dialled for its silence, the next may be.
+    pub fn was_cheap(&mut self, relay: &Arc<str>, now: Nanos) {
+        if self.blind_waits > 1 && self.asked.last().is_some_and(|last| last.dialled && last.relay == *relay)
+        {
+            (self.blind_waits, self.blind_at) = (self.blind_waits - 1, Some(0));
+            self.next_at = self.next_at.min(now);
+        }
+    }
+
+    /// Returns the silent relay at `place`, to be dialled. If no relay has answered, pings may no longer get through.
+    fn give_up_on_answer(&mut self, place: usize, now: Nanos, random: &mut Random) -> Arc<str> {
+        let asked = Asked { dialled: true, unanswered: 0, ..self.asked.remove(place) };
+        if self.blind_waits == 0 {
+            (self.works, self.blind_at) = (false, None);
+        } else {
+            self.put_off_blind(now, random);
+        }
+        self.asked.push_mut(asked).relay.clone()
     }
 
     fn slow_down(&mut self, steps: u8, now: Nanos, random: &mut Random) {
@@ -74,7 +92,7 @@ impl Survey {
     }
 
     fn put_off_blind(&mut self, now: Nanos, random: &mut Random) {
-        self.blind_at = now + random.wait(FUTILE_BACKOFF, self.blind_waits);
+        self.blind_at = Some(now + random.wait(FUTILE_BACKOFF, self.blind_waits));
         self.blind_waits = self.blind_waits.saturating_add(1);
     }
 }
@@ -86,54 +104,77 @@ impl Subscriber {
             return Some(Found { relay, willing: true });
         }
         let weight = self.weight(now);
-        if self.survey.blind_at == 0 {
-            self.survey.blind_at = now + UNANSWERED_PINGS;
-            if weight > 1 || self.current().is_some_and(|link| self.links[link].leeway.at(now) > 0) {
-                self.survey.put_off_blind(now, &mut self.random);
-            }
-        }
-        if self.survey.blind_waits <= LOSSY_BLIND_WAITS && self.is_lossy(now) {
-            self.survey.blind_waits = LOSSY_BLIND_WAITS;
-            self.survey.put_off_blind(now, &mut self.random);
+        if self.survey.blind_at.is_none() {
+            let is_late = self.current().is_some_and(|link| self.links[link].leeway.at(now) > 0);
+            let patience =
+                if is_late || weight > 1 { self.random.wait(FUTILE_BACKOFF, 0) } else { UNANSWERED_PINGS };
+            self.survey.blind_at = Some(now + patience);
         }
         if !self.is_due(self.survey.next_at, now) {
             return None;
         }
-        let silent = self.survey.asked.iter().position(|asked| asked.tag.is_some() && !asked.dialled);
-        if let Some(silent) = silent.filter(|_| now >= self.survey.blind_at) {
-            self.survey.put_off_blind(now, &mut self.random);
-            self.survey.asked[silent].dialled = true;
-            return Some(Found { relay: self.survey.asked[silent].relay.clone(), willing: false });
+        let is_free = |relay: &_| self.links.iter().all(|link| link.relay != *relay);
+        let silent = self.survey.asked.iter().position(|asked| asked.tag.is_some() && is_free(&asked.relay));
+        match silent.filter(|_| self.may_dial_blind(now)) {
+            Some(silent) if self.survey.asked[silent].unanswered >= LAST_PINGS => {
+                return Some(Found {
+                    relay: self.survey.give_up_on_answer(silent, now, &mut self.random),
+                    willing: false,
+                });
+            }
+            Some(silent) => {
+                self.ping(self.survey.asked[silent].relay.clone(), needed, false);
+                self.survey.next_at = now + NEXT_PING.first / 2;
+            }
+            None => self.ping_next(needed, may_redial, now),
         }
-        let asked: Vec<_> = self.survey.asked.iter().map(|asked| asked.relay.clone()).collect();
-        let picked = self.pick(&asked, may_redial, now).or_else(|_| {
-            self.survey.asked.clear();
+        self.is_due(self.survey.next_at, now);
+        None
+    }
+
+    fn may_dial_blind(&self, now: Nanos) -> bool {
+        let patience = if self.is_lossy(now) { LOSSY_PATIENCE } else { 0 };
+        self.survey.blind_at.is_some_and(|at| now >= at + patience)
+    }
+
+    fn ping_next(&mut self, needed: Option<Epoch>, may_redial: bool, now: Nanos) {
+        let round = self.survey.asked.iter().filter(|asked| asked.this_round);
+        let round: Vec<_> = round.map(|asked| asked.relay.clone()).collect();
+        let picked = self.pick(&round, may_redial, now).or_else(|_| {
+            self.survey.asked.iter_mut().for_each(|asked| asked.this_round = false);
             self.pick(&[], may_redial, now)
         });
         match picked {
             Ok(relay) => {
                 self.ping(relay, needed, false);
+                let weight = self.weight(now);
                 self.survey.slow_down(weight, now, &mut self.random);
             }
             Err(rested_at) => self.survey.next_at = rested_at.min(now + NEXT_PING.longest),
         }
-        self.is_due(self.survey.next_at, now);
-        None
     }
 
     /// For a new connection. Finds out whether pings work.
     pub(super) fn ping_beside(&mut self, relay: &Arc<str>, now: Nanos) {
         if self.datagrams && !self.survey.works {
             self.survey.next_at = now;
-            self.survey.asked.retain(|asked| asked.relay != *relay);
             self.ping(relay.clone(), None, true);
         }
     }
 
+    /// A relay keeps its tag until it answers, so that a slow answer to an earlier ping still counts.
     fn ping(&mut self, relay: Arc<str>, needed: Option<Epoch>, dialled: bool) {
-        let ping = Ping { tag: self.random.bytes(), joins: self.is_joining(), needed };
-        self.survey.asked.push(Asked { relay: relay.clone(), tag: Some(ping.tag), dialled });
-        self.actions.push_back(Action::Ping { relay, bytes: ping.encode() });
+        let (joins, all) = (self.is_joining(), &mut self.survey.asked);
+        let place = all.iter().position(|asked| asked.relay == relay);
+        let pending =
+            place.and_then(|place| Some((all[place].tag?, all[place].unanswered.saturating_add(1))));
+        let (tag, unanswered) = pending.unwrap_or_else(|| (self.random.bytes(), 1));
+        let asked = Asked { relay: relay.clone(), tag: Some(tag), unanswered, this_round: true, dialled };
+        match place {
+            Some(place) => all[place] = asked,
+            None => all.insert(0, asked),
+        }
+        self.actions.push_back(Action::Ping { relay, bytes: Ping { tag, joins, needed }.encode() });
     }
 
     /// Ignores a datagram that answers no ping.
@@ -155,7 +196,7 @@ impl Subscriber {
             Verdict::No => survey.slow_down((STEPS_PER_NO - 1) * weight, now, &mut self.random),
             Verdict::Elsewhere => {}
         }
-        if verdict != Verdict::Yes && survey.blind_waits == 0 {
+        if survey.blind_waits == 0 {
             survey.put_off_blind(now, &mut self.random);
         }
         self.tick_soon();

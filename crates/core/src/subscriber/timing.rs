@@ -70,8 +70,10 @@ pub(super) const DRAIN_SPREAD: Nanos = 2 * SECOND;
 
 /// Between pings, from the first gap to the longest.
 pub(super) const NEXT_PING: Backoff = Backoff { first: 80 * MS, longest: 4 * SECOND };
-/// How long pings may bring nothing before a relay that is silent is dialled all the same.
-pub(super) const UNANSWERED_PINGS: Nanos = SECOND;
+/// How long pings may bring nothing before relays are dialled all the same: time for eight.
+pub(super) const UNANSWERED_PINGS: Nanos = 1600 * MS;
+/// The longest that is put off while the current relay's datagrams have gaps, since pings are then lost too.
+pub(super) const LOSSY_PATIENCE: Nanos = 15 * SECOND;
 
 // Reconnecting.
 
@@ -114,6 +116,8 @@ pub(super) const REPAIR_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 2
 pub(super) const NEXT_DATAGRAM: Nanos = 10 * MS;
 /// The most that is added to `REPAIR_AFTER` while updates are late and not lost. Asking for those would make them later.
 pub(super) const MAX_LEEWAY: Nanos = SECOND;
+/// The most that is added on top, since a link that is late is also uneven.
+pub(super) const LEEWAY_MARGIN: Nanos = 200 * MS;
 /// How long a sign that they are late counts.
 pub(super) const LEEWAY_LASTS: Nanos = 5 * SECOND;
 /// How long a gap among datagrams that do arrive counts as a sign of a lossy path.

@@ -62,9 +62,8 @@ fn where_every_relay_is_overloaded_nobody_connects() {
     network.assert_safe();
 }
 
-/// One goes to the good relay, and one after a second to a relay that is silent.
 #[test]
-fn seven_frozen_or_full_relays_in_a_row_cost_two_connections() {
+fn seven_frozen_or_full_relays_in_a_row_cost_one_connection() {
     let troubles: [fn(&mut Conduct); 2] =
         [|conduct| conduct.frozen = true, |conduct| conduct.refuses = Some(("", Refusal::Busy))];
     for trouble in troubles {
@@ -75,7 +74,7 @@ fn seven_frozen_or_full_relays_in_a_row_cost_two_connections() {
             network.run(5000);
         });
         network.assert_well();
-        assert!(opened <= 2.0 && longest_wait(&network) < ms(2500), "{opened} {:?}", longest_wait(&network));
+        assert!(opened == 1.0 && longest_wait(&network) < ms(2500), "{opened} {:?}", longest_wait(&network));
     }
 }
 
@@ -131,26 +130,54 @@ fn where_no_datagram_gets_through_failover_is_as_quick_as_without_them() {
     assert!(longest_wait(&network) < ms(900), "{:?}", longest_wait(&network));
 }
 
+/// Where pings are lost too, a relay that seemed silent is dialled once in the half minute.
 #[test]
 fn a_late_and_lossy_network_is_repaired_by_datagram_with_hardly_a_connection() {
-    let mut network = crowd(6, Choice::Spread);
-    let full = Conduct {
-        loss: 0.4,
-        announces_ms: Some(200),
-        answers_pings: Some(Some(Verdict::No)),
-        ..Conduct::default()
-    };
-    let [opened, _] = cost(&mut network, |network| {
-        (0..6).for_each(|relay| *network.conduct(relay) = full.clone());
+    for (request_loss, most_opened) in [(0.0, 0.5), (0.4, 1.0)] {
+        let mut network = crowd(6, Choice::Spread);
+        let answers_pings = Some(Some(Verdict::No));
+        let full =
+            Conduct { loss: 0.4, request_loss, announces_ms: Some(200), answers_pings, ..Conduct::default() };
+        let [opened, _] = cost(&mut network, |network| {
+            (0..6).for_each(|relay| *network.conduct(relay) = full.clone());
+            network.run(30_000);
+        });
+        let resends = sum(&network, |counts| counts.resends);
+        let by_connection = sum(&network, |counts| counts.resends_by_connection);
+        assert!(opened < most_opened, "{opened} connections");
+        assert!(
+            resends as f64 > 1000.0 * (1.0 - request_loss) && by_connection < resends / 20,
+            "{by_connection} of {resends}"
+        );
+        (0..6).for_each(|relay| *network.conduct(relay) = Conduct::default());
+        network.run(3000);
+        network.assert_well();
+    }
+}
+
+/// With a relay that answers among them, and without.
+#[test]
+fn dead_relays_do_not_hide_one_that_answers_no_ping() {
+    for (says, longest) in [(None, 3500), (Some(Verdict::No), 9000)] {
+        let mut network = crowd(8, Choice::InOrder);
+        *network.conduct(1) =
+            Conduct { withholds: Some(""), answers_pings: Some(says), ..Conduct::default() };
+        (2..7).for_each(|relay| network.kill(relay));
+        network.conduct(7).answers_pings = Some(None);
+        network.conduct(0).frozen = true;
         network.run(30_000);
-    });
-    let resends = sum(&network, |counts| counts.resends);
-    let by_connection = sum(&network, |counts| counts.resends_by_connection);
-    assert!(
-        opened < 0.5 && resends > 1000 && by_connection < resends / 20,
-        "{opened}, {by_connection} of {resends}"
-    );
-    (0..6).for_each(|relay| *network.conduct(relay) = Conduct::default());
-    network.run(3000);
-    network.assert_well();
+        network.assert_well();
+        assert!(longest_wait(&network) < ms(longest), "{says:?}: {:?}", longest_wait(&network));
+    }
+}
+
+#[test]
+fn an_answer_that_is_slower_than_the_next_ping_still_counts() {
+    let mut network = crowd(2, Choice::InOrder);
+    network.conduct(1).latency = ms(150);
+    network.conduct(0).frozen = true;
+    network.run(4000);
+    network.assert_safe();
+    // Up to 520 ms to notice, and a round trip each for the ping, the connection and the answer.
+    assert!(longest_wait(&network) < ms(1450), "{:?}", longest_wait(&network));
 }

@@ -8,7 +8,7 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use tickproof_core::Epoch;
 use tickproof_core::subscriber::{Choice, QueryId, Start};
-use tickproof_core::wire::Refusal;
+use tickproof_core::wire::{Refusal, Verdict};
 use tickproof_lab::liar::Mode;
 
 use crate::network::{Network, QUERIES, ms};
@@ -50,6 +50,19 @@ impl Storm {
         let first = Epoch(rng.random_range(0..network.exchange.views.len() as u64 + 20));
         let start = if rng.random() { Start::Now } else { Start::At(first) };
         live.insert((user, network.subscribe(user, query, start).0));
+    }
+
+    /// Makes a relay lie to pings, or lose datagrams both ways.
+    fn strike_datagrams(&mut self) {
+        let Self { network, rng, .. } = self;
+        let conduct = network.conduct(rng.random_range(0..network.relays.len()));
+        let answers = [None, Some(Verdict::Yes), Some(Verdict::No), Some(Verdict::Elsewhere)];
+        match rng.random_range(0..8) {
+            0 | 1 => conduct.answers_pings = answers.choose(rng).copied(),
+            2 => (conduct.announces_ms, conduct.loss) = (Some(rng.random_range(0..2000)), 0.4),
+            3 => conduct.request_loss = rng.random(),
+            _ => {}
+        }
     }
 
     fn strike(&mut self) {
@@ -102,10 +115,13 @@ fn heal(network: &mut Network, relay: usize) {
 }
 
 /// Returns how many lies were caught, how often subscribers moved, and how many results were stale.
-fn run(seed: u64) -> [usize; 3] {
+fn run(seed: u64, strikes_datagrams: bool) -> [usize; 3] {
     let mut storm = Storm::new(seed);
     for _ in 0..60 {
         storm.strike();
+        if strikes_datagrams {
+            storm.strike_datagrams();
+        }
         let pause = *[5, 50, 300, 1500].choose(&mut storm.rng).unwrap();
         storm.network.run(storm.rng.random_range(1..=pause));
     }
@@ -127,11 +143,20 @@ fn run(seed: u64) -> [usize; 3] {
 
 #[test]
 fn storms_break_no_promise_and_all_recover() {
+    run_all(false);
+}
+
+#[test]
+fn so_do_storms_that_also_falsify_pings_and_lose_requests() {
+    run_all(true);
+}
+
+fn run_all(strikes_datagrams: bool) {
     let seeds = std::env::var("TICKPROOF_SEEDS").unwrap_or("0..40".into());
     let (start, end) = seeds.split_once("..").expect("TICKPROOF_SEEDS is START..END");
     let outcomes: Vec<_> = (start.parse::<u64>().unwrap()..end.parse().unwrap())
         .into_par_iter()
-        .map(|seed| std::panic::catch_unwind(|| run(seed)).map_err(|_| seed))
+        .map(|seed| std::panic::catch_unwind(|| run(seed, strikes_datagrams)).map_err(|_| seed))
         .collect();
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "seeds {failed:?} failed");
@@ -142,5 +167,5 @@ fn storms_break_no_promise_and_all_recover() {
 
 #[test]
 fn a_seed_gives_the_same_storm_again() {
-    assert_eq!(run(1), run(1));
+    assert_eq!(run(1, true), run(1, true));
 }

@@ -108,7 +108,7 @@ impl Congestion {
             sojourn: Sojourn::default(),
             epoch,
             last_epoch_at: now,
-            catching_up_until: now,
+            catching_up_until: now - CATCH_UP,
             backlog: Duration::ZERO,
             over_since: None,
         }
@@ -117,7 +117,9 @@ impl Congestion {
     /// Notes that `updates` wait as an epoch begins, and returns the least time from one to the next.
     pub fn begin_epoch(&mut self, updates: usize, now: Instant) -> Duration {
         self.gauge.begin_epoch(updates);
-        if now - std::mem::replace(&mut self.last_epoch_at, now) > self.epoch + LATE_EPOCH {
+        let late = now - std::mem::replace(&mut self.last_epoch_at, now) > self.epoch + LATE_EPOCH;
+        // A feed that always comes in clumps gets spells without, in which its clumps become the usual peak.
+        if late && now > self.catching_up_until + CATCH_UP {
             self.catching_up_until = now + CATCH_UP;
         }
         let catching_up = now < self.catching_up_until;
@@ -188,13 +190,13 @@ impl Congestion {
 
     /// How long the last of a busy epoch's updates waits.
     pub fn delay(&self) -> Duration {
-        self.delay.max(self.backlog).max(self.sojourn.usual)
+        self.delay.max(self.sojourn.usual)
     }
 
-    /// The part of that which subscribers should allow for.
+    /// What subscribers should allow for. A catch-up is the feed's doing, and so counts only here.
     #[inline]
     pub fn announced_delay(&self) -> Duration {
-        if self.sojourn.usual > USUAL_SOJOURN { self.delay() } else { self.delay.max(self.backlog) }
+        self.backlog.max(if self.sojourn.usual > USUAL_SOJOURN { self.delay() } else { self.delay })
     }
 
     /// How long no epoch has come.
@@ -202,9 +204,11 @@ impl Congestion {
         now - self.last_epoch_at
     }
 
-    /// Whether the link is full, or has been since the rate was last unlimited.
+    /// Whether the link is full, is taken by a catch-up, or is known to have little room.
     pub fn is_tight(&self) -> bool {
-        self.full_since.is_some() || (self.confirmed && self.delay > USUAL_SOJOURN)
+        self.full_since.is_some()
+            || self.backlog > JOIN_DELAY
+            || (self.confirmed && self.delay > USUAL_SOJOURN)
     }
 
     /// Whether the link sets the pace.
@@ -325,6 +329,18 @@ mod tests {
         world.run(2, 1e6, 0.0);
         let gap = world.link.begin_epoch(3000, world.now + 5 * EPOCH);
         assert_eq!((gap.as_micros(), world.link.announced_delay().as_millis()), (100, 300));
+    }
+
+    #[test]
+    fn a_feed_that_comes_in_clumps_refuses_and_sheds_nobody() {
+        let mut world = World::new(300);
+        world.run(2, 1e6, 0.0);
+        for _ in 0..50 {
+            world.now += 3 * EPOCH;
+            let gap = world.link.begin_epoch(900, world.now);
+            world.link.sent_burst(900, world.now + gap * 900);
+            assert_eq!((world.link.adapt(900, world.now), world.admits()), (0, [true, true]));
+        }
     }
 
     #[test]

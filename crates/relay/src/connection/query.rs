@@ -1,7 +1,7 @@
 //! One query of a connection: where it stands, and who proves its next update.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Cursor, Epoch};
@@ -16,6 +16,8 @@ use crate::quota::Claim;
 const MAX_LIVE_EPOCHS: u64 = 32;
 /// A step that takes longer than this holds up too many others.
 const COSTLY_STEP: Duration = Duration::from_millis(1);
+/// About a round trip on a busy network.
+const CROSSING: Duration = Duration::from_millis(80);
 /// Costly steps in a row that move a query to the backlog. One alone may be the scheduler's doing.
 const MAX_STRIKES: u8 = 3;
 
@@ -32,6 +34,8 @@ pub(super) struct Served {
     pub unconfirmed: Epoch,
     /// Whether it has an update among the frames about to be sent.
     pub just_proven: bool,
+    /// Where its last write or datagram started, and when that left.
+    told: Option<(Epoch, Instant)>,
     /// Whether the next update must take the connection.
     pub reliable: bool,
     /// Whether it is a join that has yet to be tried against the byte budget.
@@ -64,6 +68,7 @@ impl Served {
             not_before: Epoch(0),
             unconfirmed: Epoch(0),
             just_proven: false,
+            told: None,
             reliable: true,
             unweighed: arrival == Class::Join,
             guess,
@@ -131,6 +136,18 @@ impl Served {
             self.not_before = budget.charge(&mut self.spending, bytes, end);
         }
         self.not_before >= end
+    }
+
+    #[inline]
+    pub fn note_proven(&mut self, before: Cursor, now: Instant) {
+        if !std::mem::replace(&mut self.just_proven, true) {
+            self.told = Some((before.known, now));
+        }
+    }
+
+    /// Whether the update from `known` has only just left, so that a request for it will have crossed it.
+    pub fn has_just_told(&self, known: Epoch, now: Instant) -> bool {
+        self.told.is_some_and(|(from, at)| from == known && now - at < CROSSING)
     }
 
     /// Makes sure that the update from `known` comes. If a datagram was missed, returns how many steps had been

@@ -23,19 +23,26 @@ impl Connection {
         Ok(())
     }
 
-    /// For a request by datagram. Its answer keeps to the pace, at the front of the queue.
+    /// For a request by datagram. Its answer keeps to the pace: at the front of the queue, or in its usual place in
+    /// the next epoch while the link is full.
     pub fn repair(&mut self, repair: &Repair, from: SocketAddr, cx: &mut Context) -> Result<(), End> {
         if !self.route.as_ref().is_some_and(|route| route.is_from_peer(&repair.ticket, from)) {
             return Ok(());
         }
         self.count_request(cx)?;
+        if self.queries.iter().any(|query| query.id == repair.id && query.has_just_told(repair.known, cx.now))
+        {
+            return Ok(());
+        }
         let Some(updates) = self.rewind(repair.id, repair.known, cx)? else {
             let late = cx.link.delay().max(cx.link.quiet_for(cx.now)).max(LATENESS);
             self.send_notice(&Reply::Late(late.as_millis() as u32), cx);
             return Ok(());
         };
         self.route.iter_mut().for_each(|route| route.retell(updates));
-        if !std::mem::replace(&mut self.continues, true) {
+        if cx.link.is_full() {
+            self.enter_wheel(Epoch(0), cx);
+        } else if !std::mem::replace(&mut self.continues, true) {
             cx.due.push_front((self.key.slot, true));
         }
         Ok(())

@@ -10,7 +10,7 @@ use tickproof_core::{Cursor, Query};
 
 use super::query::Served;
 use super::{Connection, End, Stage, refuse};
-use crate::admission::{Class, Declined};
+use crate::admission::{Class, Declined, Pressure};
 use crate::datagram::Route;
 use crate::load::Load;
 use crate::worker::Context;
@@ -91,8 +91,9 @@ impl Connection {
             }
             Request::Nonce(nonce) => {
                 // A joiner starts with a nonce. Refusing it now spares a full link the proof and the query.
+                // Some resumes do too, so the lower limit on load waits for the query.
                 if !self.is_seated() {
-                    cx.shared.admission.bear(Class::Join, cx.pressure())?;
+                    cx.shared.admission.bear(Class::Join, Pressure { load: 0.0, ..cx.pressure() })?;
                 }
                 self.cold.nonces += 1;
                 cx.nonces.push((self.key, nonce));

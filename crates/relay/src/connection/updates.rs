@@ -68,10 +68,15 @@ impl Connection {
                 let period = linger + 1;
                 next.0 += period - 1 - (next.0 + u64::from(self.key.slot)) % period;
             }
-            let order = u32::from(self.site) << 16 | self.queries[0].stream.locality().min(u16::MAX.into());
-            cx.wheel.enter(self.key.slot, order, next, &mut self.entered);
+            self.enter_wheel(next, cx);
         }
         Ok(())
+    }
+
+    #[inline]
+    pub(super) fn enter_wheel(&mut self, next: Epoch, cx: &mut Context) {
+        let order = u32::from(self.site) << 16 | self.queries[0].stream.locality().min(u16::MAX.into());
+        cx.wheel.enter(self.key.slot, order, next, &mut self.entered);
     }
 
     /// Tries the queries that lacked a file again.
@@ -142,7 +147,8 @@ impl Connection {
             cx.tally.add(Count::Bytes, bytes as u64);
             cx.out.clear();
             for query in self.queries.iter_mut().filter(|query| query.just_proven) {
-                query.unconfirmed = query.unconfirmed.max(query.stream.cursor().known);
+                // The next update may overtake this one by the connection, and be dropped for that.
+                query.unconfirmed = query.unconfirmed.max(query.stream.cursor().known.next());
             }
         }
         self.queries.iter_mut().for_each(|query| query.just_proven = false);
@@ -179,7 +185,7 @@ impl Connection {
                 (Ok(update), Some(latest)) => {
                     let before = std::mem::replace(&mut query.stream, job.stream).cursor();
                     let reliable = std::mem::take(&mut query.reliable) || before.known <= before.first;
-                    query.just_proven = true;
+                    query.note_proven(before, cx.now);
                     let delayed = query.account(before, update.len(), cost, &cx.shared.budget, cx.end());
                     cx.tally.add(Count::Delayed, delayed.into());
                     cx.tally.add(Count::Pieces, 1);
@@ -216,7 +222,7 @@ fn prove(query: &mut Served, clock: &mut Instant, cx: &mut Context) -> Result<()
     let start = std::mem::replace(clock, Instant::now());
     let delayed = query.account(before, cx.out.len() - length, *clock - start, &cx.shared.budget, end);
     cx.tally.add(Count::Delayed, delayed.into());
-    query.just_proven = true;
+    query.note_proven(before, cx.now);
     Ok(())
 }
 

@@ -16,7 +16,7 @@ const JOINS: (f64, f64) = (0.005, 10.0);
 const RESUMES_PER_JOIN: f64 = 10.0;
 /// The share of the load limit from which room is short.
 const NEARLY_LOADED: f64 = 0.75;
-/// How much of the ration may be saved up.
+/// How much of the ration may be saved up. Joins may draw on half, so resumes come first.
 const SAVINGS: Duration = Duration::from_millis(500);
 
 pub(super) struct Usher {
@@ -35,18 +35,22 @@ impl Usher {
         if !shared.backlog.view().is_some_and(|view| current(view.end())) {
             return Verdict::No;
         }
-        let (class, times) = if ping.joins { (Class::Join, 1.0) } else { (Class::Resume, RESUMES_PER_JOIN) };
+        let (class, times, savings) = if ping.joins {
+            (Class::Join, 1.0, SAVINGS / 2)
+        } else {
+            (Class::Resume, RESUMES_PER_JOIN, SAVINGS)
+        };
         let short = pressure.tight || (ping.joins && pressure.load >= NEARLY_LOADED * admission.limits.load);
         let per_second = times * (JOINS.0 * admission.seats.used() as f64).max(JOINS.1);
         match admission.greet(class, pressure) {
-            Ok(()) if !short || self.ration(per_second, Instant::now()) => Verdict::Yes,
+            Ok(()) if !short || self.ration(per_second, savings, Instant::now()) => Verdict::Yes,
             Err(Declined(Refusal::Busy, _)) => Verdict::Elsewhere,
             _ => Verdict::No,
         }
     }
 
-    fn ration(&mut self, per_second: f64, now: Instant) -> bool {
-        let granted = self.earned_at < now + SAVINGS;
+    fn ration(&mut self, per_second: f64, savings: Duration, now: Instant) -> bool {
+        let granted = self.earned_at < now + savings;
         if granted {
             self.earned_at = self.earned_at.max(now) + Duration::from_secs_f64(1.0 / per_second);
         }
@@ -63,7 +67,7 @@ mod tests {
         let mut usher = Usher::new();
         let start = usher.earned_at + Duration::from_secs(60);
         let mut granted = |millis: std::ops::Range<u64>| {
-            millis.filter(|at| usher.ration(10.0, start + Duration::from_millis(*at))).count()
+            millis.filter(|at| usher.ration(10.0, SAVINGS, start + Duration::from_millis(*at))).count()
         };
         assert_eq!((granted(0..50), granted(50..10_050)), (6, 100));
     }

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use socket2::{Domain, Socket, Type};
 use tickproof_core::Answer;
 use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
-use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Ping, Repair, Reply, Request, Verdict};
+use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Ping, Repair, Reply, Request, Ticket, Verdict};
 
 use crate::peer::{Note, Peer, VWAP, dial, hold};
 use crate::source::{PATIENCE, Source, TestRelay, wait_until};
@@ -122,25 +122,57 @@ fn a_datagram_is_never_longer_than_a_packet_of_its_connection() {
     [narrow, wide].iter().for_each(|peer| peer.assert_exact(&source));
 }
 
+/// A subscriber that takes datagrams, with its socket and its ticket.
+fn by_datagram(source: &Source, relay: &TestRelay) -> (Peer, UdpSocket, Ticket) {
+    let (mut peer, udp) = (Peer::held(source, relay, VWAP), socket("127.0.0.1", relay));
+    peer.send(&Request::Datagrams(TAG));
+    let Note::Ticket(ticket) = peer.note() else { panic!("no ticket") };
+    udp.send(&wire::knock(&ticket)).unwrap();
+    take_datagram(&mut peer, &udp);
+    let Note::Ticket(challenge) = peer.note() else { panic!("no challenge") };
+    peer.send(&Request::Confirm(challenge));
+    peer.probe();
+    (peer, udp, ticket)
+}
+
+/// Any sooner, the relay would take it that a request had crossed the update.
+fn outlast_a_crossing() {
+    std::thread::sleep(Duration::from_millis(100));
+}
+
+/// One update comes by datagram, and the next by the connection. If that overtakes, the subscriber drops it.
+#[test]
+fn an_update_that_may_have_overtaken_a_datagram_is_told_again() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|_| {});
+    let (mut peer, udp, ticket) = by_datagram(&source, &relay);
+    source.step(1);
+    take_datagram(&mut peer, &udp);
+    let known = source.newest().next();
+    peer.send(&Request::Resend { id: 0, known });
+    peer.probe();
+    source.step(1);
+    peer.follow(&source);
+    outlast_a_crossing();
+    udp.send(&Repair { ticket, id: 0, known }.encode()).unwrap();
+    wait_until("it was told again", || relay.metric("resends_total") == 1.0);
+}
+
 #[test]
 fn a_repair_by_datagram_is_answered_by_datagram_and_only_for_its_own_subscriber() {
     let mut source = Source::new(10);
     let relay = source.relay(|_| {});
-    let mut peer = Peer::held(&source, &relay, VWAP);
-    let [own, other] = [(); 2].map(|()| socket("127.0.0.1", &relay));
-    peer.send(&Request::Datagrams(TAG));
-    let Note::Ticket(ticket) = peer.note() else { panic!("no ticket") };
-    own.send(&wire::knock(&ticket)).unwrap();
-    take_datagram(&mut peer, &own);
-    let Note::Ticket(challenge) = peer.note() else { panic!("no challenge") };
-    peer.send(&Request::Confirm(challenge));
-    peer.probe();
-
+    let ((mut peer, own, ticket), other) = (by_datagram(&source, &relay), socket("127.0.0.1", &relay));
     source.step(1);
     wait_until("a datagram was lost", || receive_news(&own).is_some());
     let repair = Repair { ticket, id: 0, known: source.newest() };
+    outlast_a_crossing();
     other.send(&repair.encode()).unwrap();
-    own.send(&Repair { ticket: challenge, ..repair }.encode()).unwrap();
+    own.send(
+        &Repair { ticket: [ticket[..4].to_vec(), vec![0; 12]].concat().try_into().unwrap(), ..repair }
+            .encode(),
+    )
+    .unwrap();
     own.send(&repair.encode()).unwrap();
     take_datagram(&mut peer, &own);
     peer.follow(&source);

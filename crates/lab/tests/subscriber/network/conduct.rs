@@ -49,6 +49,8 @@ pub struct Conduct {
     pub loss: f64,
     pub repeats: f64,
     pub damage: f64,
+    /// The chance that a knock, a repair or a ping is lost on its way here.
+    pub request_loss: f64,
     /// Each datagram takes up to this much longer.
     pub jitter: Duration,
     /// The time that its one core takes for a new connection, and for a write.

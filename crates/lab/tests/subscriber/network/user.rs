@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use tickproof_core::subscriber::{Action, Event, LinkId, QueryId, Start, Subscriber};
 use tickproof_core::{Answer, Epoch, Rejection};
 
@@ -125,7 +126,13 @@ impl User {
     }
 
     fn act(&mut self, action: Action, relays: &[Relay], transit: &mut Transit) {
+        let mut is_lost = |relay: usize| {
+            let chance = relays[relay].conduct.request_loss;
+            chance > 0.0 && transit.rng.random_bool(chance)
+        };
         let (link, message) = match action {
+            Action::Knock { link, .. } if is_lost(self.links[&link].0) => return,
+            Action::Ping { relay, .. } if is_lost(number(&relay)) => return,
             Action::Connect { link, relay } => {
                 // The handshake takes a round trip.
                 let open_at = transit.now + 3 * relays[number(&relay)].latency();
