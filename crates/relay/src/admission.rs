@@ -69,6 +69,8 @@ pub(crate) struct Pressure {
     pub delay: Duration,
     /// Whether its link is full, or is known to have little room.
     pub tight: bool,
+    /// Whether pieces queue for the link, so that a further first window or catch-up would wait long.
+    pub backed_up: bool,
 }
 
 pub(crate) struct Admission {
@@ -120,6 +122,7 @@ impl Admission {
             load: worst.load.max(one.load),
             delay: worst.delay.max(one.delay),
             tight: worst.tight || one.tight,
+            backed_up: worst.backed_up || one.backed_up,
         })
     }
 

@@ -11,7 +11,9 @@ use crate::wire::{Repair, Request};
 
 /// Requests by datagram before the one over the connection, on a link that is known to be late. Otherwise there is
 /// one. A late link that loses some datagrams and brings others is full, and gets no request over the connection.
-const TRIES_WHEN_LATE: u8 = 4;
+const TRIES_WHEN_LATE: u8 = 3;
+/// Each pause between requests is longer by one more of the link's leeway, up to this many.
+const MAX_LEEWAYS: u8 = 3;
 
 /// The requests for one update.
 #[derive(Debug, Default)]
@@ -34,7 +36,7 @@ impl Repairs {
             + if (self.count, leeway, self.used_connection) == (1, 0, false) {
                 REPAIR_TAKES
             } else {
-                self.pause.max(leeway)
+                self.pause + leeway * Nanos::from(self.count.min(MAX_LEEWAYS))
             }
     }
 }

@@ -19,6 +19,7 @@ use tickproof_core::Epoch;
 use tickproof_core::codec::Malformed;
 use tickproof_core::wire::{Refusal, Reply};
 
+pub(crate) use self::query::MAX_LIVE_EPOCHS;
 use crate::admission::Declined;
 use crate::backlog;
 use crate::congestion::{Path, tcp};

@@ -13,7 +13,7 @@ use crate::load::Load;
 use crate::quota::Claim;
 
 /// A worker proves updates that reach back at most this far, since older epochs may be on disk.
-const MAX_LIVE_EPOCHS: u64 = 32;
+pub(crate) const MAX_LIVE_EPOCHS: u64 = 32;
 /// A step that takes longer than this holds up too many others.
 const COSTLY_STEP: Duration = Duration::from_millis(1);
 /// About a round trip on a busy network.

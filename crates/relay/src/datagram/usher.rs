@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use tickproof_core::wire::{Ping, Refusal, Verdict};
 
 use crate::admission::{Class, Declined};
+use crate::connection::MAX_LIVE_EPOCHS;
 use crate::relay::Shared;
 
 /// Yeses a second to new subscribers while room is short: this share of those it has, and at least this many.
@@ -31,8 +32,11 @@ impl Usher {
 
     pub fn judge(&mut self, ping: &Ping, shared: &Shared) -> Verdict {
         let (admission, pressure) = (&shared.admission, shared.admission.highest_pressure());
-        let current = |end| ping.needed.map_or(!shared.is_stalled(), |needed| needed < end);
-        if !shared.backlog.view().is_some_and(|view| current(view.end())) {
+        let Some(end) = shared.backlog.view().map(|view| view.end()) else { return Verdict::No };
+        let current = ping.needed.map_or(!shared.is_stalled(), |needed| needed < end);
+        let needs_pieces =
+            ping.joins || ping.needed.is_some_and(|needed| end.0.saturating_sub(needed.0) > MAX_LIVE_EPOCHS);
+        if !current || (needs_pieces && pressure.backed_up) {
             return Verdict::No;
         }
         let (class, times, savings) = if ping.joins {

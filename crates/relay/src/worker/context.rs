@@ -23,6 +23,8 @@ use crate::relay::Shared;
 
 /// The most that one connection's requests are read before the next has its turn.
 const READ_BYTES: usize = 4096;
+/// More pieces than this wait only while the link holds them back.
+const BACKED_UP: usize = 50;
 /// The load of a worker that never rests. By default that refuses joins, and not a crowd that is resuming.
 const AWAKE_WEIGHT: f64 = 0.75;
 
@@ -58,6 +60,8 @@ pub(crate) struct Context<'a> {
     pub awake: Load,
     /// The backlog's load, as of the last tick.
     pub backlog_load: f64,
+    /// Pieces that were proven and not sent, as of the last tick.
+    pub waiting_pieces: usize,
     pub tally: Tally,
 }
 
@@ -96,6 +100,7 @@ impl<'a> Context<'a> {
             busy: Load::new(now),
             awake: Load::new(now),
             backlog_load: 0.0,
+            waiting_pieces: 0,
             tally: Tally::default(),
         }
     }
@@ -139,6 +144,7 @@ impl<'a> Context<'a> {
             load: time.max(self.pacer.load(self.now)).max(self.backlog_load),
             delay: self.link.delay(),
             tight: self.link.is_tight(),
+            backed_up: self.waiting_pieces > BACKED_UP,
         }
     }
 

@@ -55,6 +55,7 @@ impl Worker<'_> {
             self.cx.link.gauge.forget();
         }
         self.watch_link(passed);
+        self.cx.waiting_pieces = self.pieces.iter().map(|pieces| pieces.len()).sum();
         self.cx.backlog_load = shared.backlog.load(now);
         shared.metrics.report(std::mem::take(&mut self.cx.tally));
         self.cx.report_pressure();
