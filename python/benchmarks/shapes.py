@@ -22,7 +22,7 @@ from decimal import Decimal
 from fractions import Fraction
 from typing import Any
 
-import duckdb  # type: ignore[import-not-found]
+import duckdb  # type: ignore[import-not-found, unused-ignore]
 
 PROGRAM = os.environ.get("TICKPROOF", "tickproof")
 EPOCHS_A_SECOND = 10
