@@ -112,6 +112,9 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | 8ce0e27, on 2 cores | 1 | 30 | 5,000 | 30 | 10,334 | Passed |
 | 58cbdcf, on 4 cores from here on, with TLS and both libraries | 40 | 110 | 20,000 | 113 | 90,974 | **Failed**, below |
 | 58cbdcf | 41 | 50 | 400,000 | | 48,403 | Passed |
+| 58cbdcf | 42 | 620 | 400,000 | 586 | 1,107,786 | **Failed**, below |
+| 0253c69 | 43 | 620 | 400,000 | 486 | 1,172,346 | **Failed**, below |
+| 0253c69, nine network namespaces | 44 | 210 | 100,000 | 43 | 158,163 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
@@ -138,10 +141,27 @@ In seed 40, the Python subscriber tore a line at a SIGTERM, and resumed after it
 at 131,072 bytes, and with `PYTHONUNBUFFERED` set, `sys.stdout` drops the rest; three lines of Python do the same with no product involved. The adapter now
 writes until all is out. No check was changed.
 
+In seeds 42 and 43, **a wiped member never recovered**. Both other members in its `node.toml` had been replaced, and it asked only them, while a
+live leader counted it as a voter. Two replacements and a wipe repeat it in 25 s. Since 22d3d67 the leader introduces the members. The publishers knew only
+that member, so they could not finish, and one or two committed trades stayed unacknowledged. That shifts the tape, and 1,322 and 786 results were
+called inexact. With its two acknowledgements supplied from the feed, every result of seed 42 was exact. Seed 43 was not judged again.
+
+Seed 42 also blamed four subscribers for staying 6 s on a relay that was cut off. It was not: the cut left out a member that was being replaced, and
+which fed it for 4.7 s more. A cut now covers every port that a seat can have. The deadline is unchanged.
+
+Seed 43 shared its four cores with the second judging of seed 42, and had two more failures. No check was changed for either, so saturated cores can repeat them.
+
+- A Python subscriber said nothing of one query until 650 ms after it turned stale. Its adapter spent that time on the text of two results, of 276 and 101 KB, and
+  the library works only while it is asked.
+- The JavaScript subscriber that is killed within 3 s printed nothing in 161 of 249 lives. One query fell behind the 120 s of history, and ended as the manual says.
+  Empty lives were 34% in seed 42 and 65% here; for Python 17% and 50%, and for `watch` 13% and 21%. Whether the load or the newer build is the cause was not separated.
+
 ## What it found
 
-No run lost a trade, signed an epoch twice, or gave a wrong, skipped, repeated or falsely fresh result to a living subscriber. Besides the retired key:
+No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped, repeated or falsely fresh result to a living subscriber.
+Besides the retired key and the wiped member:
 
+- Relays stop for good once every member in their `feed.toml` has been replaced, until they restart with a new one. The manual now says so.
 - `SELECT symbol, vwap, volume, turnover FROM trades WHERE price < -4 AND qty < 0 GROUP BY symbol WINDOW 25700ms` can match nothing,
   and four times was refused as needing 3.7 MB/s (38be69c, 1,000 symbols). Tried again, 38be69c refuses it and 8424243 serves it.
 - The manual said that a link announces every epoch. In seed 9, 410 of 15,003 closely following announcements skipped some,
