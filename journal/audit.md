@@ -115,6 +115,7 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | 58cbdcf | 42 | 620 | 400,000 | 586 | 1,107,786 | **Failed**, below |
 | 0253c69 | 43 | 620 | 400,000 | 486 | 1,172,346 | **Failed**, below |
 | 0253c69, nine network namespaces | 44 | 210 | 100,000 | 43 | 158,163 | Passed |
+| ad2b1a0, with the libraries of 0253c69 | 42 | 600 | 400,000 | 493 | | **Failed**, below |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
@@ -155,6 +156,9 @@ Seed 43 shared its four cores with the second judging of seed 42, and had two mo
   the library works only while it is asked.
 - The JavaScript subscriber that is killed within 3 s printed nothing in 161 of 249 lives. One query fell behind the 120 s of history, and ended as the manual says.
   Empty lives were 34% in seed 42 and 65% here; for Python 17% and 50%, and for `watch` 13% and 21%. Whether the load or the newer build is the cause was not separated.
+
+Seed 42 on ad2b1a0, also on saturated cores, ended a query of both libraries' dying subscribers in that way. Every node recovered, but the first member was not wiped
+after its peers were replaced, so the run does not test that fix. The short reproduction passes.
 
 ## What it found
 
