@@ -53,6 +53,8 @@ const LATE_EPOCH: Duration = Duration::from_millis(100);
 const CATCH_UP: Duration = Duration::from_millis(600);
 /// But at least this many a second.
 const LEAST_CATCH_UP_RATE: f64 = 2000.0;
+/// A link that has been full counts as tight until the rate has recovered to this delay.
+const TIGHT_DELAY: Duration = Duration::from_millis(40);
 /// A wait for the processor that subscribers need not hear of. A busy worker has this much in every epoch.
 const USUAL_SOJOURN: Duration = Duration::from_millis(80);
 /// A delay above this leaves too little of a quarter second for the exchange and the network.
@@ -206,9 +208,7 @@ impl Congestion {
 
     /// Whether the link is full, is taken by a catch-up, or is known to have little room.
     pub fn is_tight(&self) -> bool {
-        self.full_since.is_some()
-            || self.backlog > JOIN_DELAY
-            || (self.confirmed && self.delay > USUAL_SOJOURN)
+        self.full_since.is_some() || self.backlog > JOIN_DELAY || (self.confirmed && self.delay > TIGHT_DELAY)
     }
 
     /// Whether the link sets the pace.
