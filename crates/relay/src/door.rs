@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -32,6 +32,7 @@ pub(crate) struct Arrival {
     pub socket: TcpStream,
     pub peer: IpAddr,
     pub claim: Claim,
+    pub at: Instant,
 }
 
 pub(crate) struct Door {
@@ -84,6 +85,7 @@ impl Door {
                             socket,
                             peer: from.ip(),
                             claim,
+                            at: Instant::now(),
                         }));
                     } else {
                         shared.metrics.refused[Refusal::Busy as usize].fetch_add(1, Relaxed);

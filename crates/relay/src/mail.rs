@@ -31,7 +31,6 @@ pub(crate) struct Key {
 pub(crate) enum Mail {
     /// With when it was ready.
     View(Arc<View>, Instant),
-    /// The feed has stalled, or moves again.
     Stalled,
     Relays(Arc<RelayList>),
     Arrival(Arrival),

@@ -180,7 +180,9 @@ fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
         }
         Event::Stalled(stalled) => {
             shared.stalled.store(stalled, Relaxed);
-            shared.tell_workers(|| Mail::Stalled);
+            if stalled {
+                shared.tell_workers(|| Mail::Stalled);
+            }
         }
         Event::Relays(list) => shared.tell_workers(|| Mail::Relays(list.clone())),
         // A query that lacks a file tries again at every tick.

@@ -64,7 +64,7 @@ impl Subscriber {
         let link = match best_probe {
             Some(link) => link,
             None if self.is_due(self.connect_at.max(self.restraint.until), now) => {
-                let relay = if self.was_refused && self.survey.works {
+                let relay = if self.was_refused && self.survey.works(now) {
                     self.survey(None, false, now)?.relay
                 } else {
                     self.pick(&[], false, now).inspect_err(|at| self.wake_at = self.wake_at.min(*at)).ok()?

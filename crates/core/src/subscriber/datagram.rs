@@ -53,6 +53,7 @@ impl Subscriber {
             && let Some(frames) = datagram.strip_prefix(&datagrams.tag)
         {
             datagrams.silent = false;
+            self.survey.saw_datagram(now);
             let id = self.links[link].id;
             self.links[link].waste.frame(datagram.len(), now);
             self.read_datagram(link, frames, now);
@@ -89,7 +90,6 @@ impl Subscriber {
                     let datagrams = self.links[link].datagrams.as_mut().filter(|state| state.knocks > 0)?;
                     (datagrams.knocks, datagrams.confirmed) = (0, true);
                     datagrams.knock_at = now + self.random.about(nanos(KNOCK_EVERY));
-                    self.survey.works = true;
                     self.send(link, &Request::Confirm(ticket));
                     self.tick_soon();
                 }

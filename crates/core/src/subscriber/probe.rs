@@ -11,8 +11,8 @@ use super::link::Link;
 use super::random::Random;
 use super::slot::{Slot, Standing};
 use super::timing::{
-    CALM, DRAIN_SPREAD, FIRST_WORD, FUTILE_BACKOFF, JITTER, LAST_CHANCE, NEVER, NEXT_PROBE, Nanos, PATIENCE,
-    PROBE_BACKOFF, RESUME_GRACE, SLOW_OR_DEAD, STALLED_PATIENCE, TOLERATED_LAG,
+    CALM, DRAIN_SPREAD, FIRST_WORD, FUTILE_BACKOFF, JITTER, LAST_CHANCE, LONGEST_ROUND_TRIP, NEVER,
+    NEXT_PROBE, Nanos, PATIENCE, PROBE_BACKOFF, RESUME_GRACE, SLOW_OR_DEAD, STALLED_PATIENCE, TOLERATED_LAG,
 };
 use crate::Epoch;
 use crate::wire::Request;
@@ -23,6 +23,10 @@ const MAX_PROBES: usize = 3;
 const FREE_PROBES: u8 = 3;
 /// A link's leeway counts this many times before a probe: for an update, the wait for a late one, and its repair.
 const LEEWAYS: Nanos = 4;
+/// How many of a ping's round trips a probe gets to connect and be answered, beyond the usual grace.
+const ROUND_TRIPS: Nanos = 3;
+/// Silence after a yes counts as this many probes that did not help.
+const SILENCE_COUNTS: u8 = 2;
 
 #[derive(Debug)]
 pub(super) struct Probing {
@@ -135,12 +139,16 @@ impl Subscriber {
         if !self.is_due(overdue_at.min(nonce_overdue_at).min(link.leave_at), now) {
             return self.call_off_probes(now);
         }
+        if self.survey.works(now) && self.awaits_probe(now) {
+            return;
+        }
+        let Some(current) = self.current() else { return };
         let stale = self.slots.iter().any(|slot| slot.stale);
         if !self.is_due(self.probing.allowed_at(stale).max(self.restraint.probes_at(stale, now)), now) {
             return;
         }
         let may_redial = now >= nonce_overdue_at || stale;
-        let found = if self.survey.works {
+        let found = if self.survey.works(now) {
             let refused = self.slots.iter().any(|slot| matches!(slot.standing, Standing::Refused { .. }));
             let only_late = !refused && now < nonce_overdue_at && !self.is_leaving(now);
             let needed = self.slots.iter().filter_map(Slot::due).min().filter(|_| only_late);
@@ -181,6 +189,25 @@ impl Subscriber {
             }
         }
         self.is_due(self.probing.allowed_at(stale), now);
+    }
+
+    /// With pings, one probe at a time may be unanswered, and not for long. If its relay has just said yes, its
+    /// silence tells of a full network, into which the kernel would go on repeating it.
+    fn awaits_probe(&mut self, now: Nanos) -> bool {
+        let Some(probe) = self.links.iter().position(|link| !link.current && !link.has_answered) else {
+            return false;
+        };
+        let round_trip = self.survey.round_trip;
+        let patience = RESUME_GRACE + ROUND_TRIPS * round_trip.unwrap_or(LONGEST_ROUND_TRIP);
+        if !self.is_due(self.links[probe].heard_at + patience, now) {
+            return true;
+        }
+        if round_trip.is_some() {
+            self.probing.slow_at = now;
+            (0..SILENCE_COUNTS).for_each(|_| self.probing.found_slow(true, now, &mut self.random));
+        }
+        self.give_up(probe, Fault::Failed, "", now);
+        self.awaits_probe(now)
     }
 
     /// Gives their relays another chance, on a new connection.

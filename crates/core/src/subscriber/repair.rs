@@ -6,12 +6,13 @@
 use super::Subscriber;
 use super::event::Action;
 use super::link::{Link, Proven, Stream};
-use super::timing::{LEEWAY_MARGIN, Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
+use super::timing::{FULL_LEEWAY, LEEWAY_MARGIN, Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
 use crate::wire::{Repair, Request};
 
-/// Requests by datagram before the one over the connection, on a link that is known to be late. Otherwise there is
-/// one. A late link that loses some datagrams and brings others is full, and gets no request over the connection.
-const TRIES_WHEN_LATE: u8 = 3;
+/// Requests by datagram before the one over the connection, on a link that is full. Otherwise there is
+/// one, so that a machine that has restarted soon resets the connection. A late link that loses some datagrams and
+/// brings others gets no request over the connection.
+const TRIES_WHEN_FULL: u8 = 3;
 /// Each pause between requests is longer by one more of the link's leeway, up to this many.
 const MAX_LEEWAYS: u8 = 3;
 
@@ -20,7 +21,7 @@ const MAX_LEEWAYS: u8 = 3;
 pub(super) struct Repairs {
     count: u8,
     last_at: Nanos,
-    /// The pause after the last, unless that was the first on a link that is not late.
+    /// The pause after the last, unless that was the first on a link that is not full.
     pause: Nanos,
     /// TCP will get that one through, so it is made once.
     pub used_connection: bool,
@@ -32,12 +33,10 @@ impl Repairs {
     }
 
     fn next_at(&self, leeway: Nanos) -> Nanos {
-        self.last_at
-            + if (self.count, leeway, self.used_connection) == (1, 0, false) {
-                REPAIR_TAKES
-            } else {
-                self.pause + leeway * Nanos::from(self.count.min(MAX_LEEWAYS))
-            }
+        if self.count == 1 && leeway < FULL_LEEWAY && !self.used_connection {
+            return self.last_at + REPAIR_TAKES + leeway.min(LEEWAY_MARGIN);
+        }
+        self.last_at + self.pause + leeway * Nanos::from(self.count.min(MAX_LEEWAYS))
     }
 }
 
@@ -62,7 +61,7 @@ impl Subscriber {
             let slot = &self.slots[index];
             let at = match slot.repairs.has_asked() {
                 true => slot.repairs.next_at(leeway),
-                false => slot.repair_at(&self.clock, now) + leeway + LEEWAY_MARGIN.min(2 * leeway),
+                false => slot.repair_at(&self.clock, now) + leeway + LEEWAY_MARGIN.min(leeway),
             };
             if self.is_due(at.max(not_before), now) {
                 self.repair(link, stream, now);
@@ -71,17 +70,39 @@ impl Subscriber {
         }
     }
 
+    /// If the current link is late or lossy, asks it by datagram for every update that has been asked for before. Says
+    /// whether it did.
+    pub(super) fn repair_once_more(&mut self, now: Nanos) -> bool {
+        let is_uneven =
+            |link: &Link| link.stalled_until < now && (link.leeway.at(now) > 0 || link.is_lossy(now));
+        let Some(link) = self.current().filter(|link| is_uneven(&self.links[*link])) else {
+            return false;
+        };
+        let mut streams = self.links[link].streams().to_vec();
+        streams.retain(|stream| self.slots[self.slot(stream.query)].repairs.has_asked());
+        streams.iter().for_each(|stream| self.send_repair(link, *stream));
+        !streams.is_empty()
+    }
+
+    fn send_repair(&mut self, link: usize, stream: Stream) {
+        let Link { id, datagrams, .. } = &self.links[link];
+        if let Some(ticket) = datagrams.as_ref().and_then(|datagrams| datagrams.ticket) {
+            let bytes = Repair { ticket, id: stream.id, known: self.place(stream).1 }.encode();
+            self.actions.push_back(Action::Knock { link: *id, bytes });
+        }
+    }
+
     fn repair(&mut self, link: usize, stream: Stream, now: Nanos) {
         let (slot, known) = self.place(stream);
-        let Link { id, datagrams: Some(datagrams), leeway, .. } = &mut self.links[link] else { return };
-        let Some(ticket) = datagrams.ticket else { return };
+        let Link { datagrams: Some(datagrams), leeway, .. } = &mut self.links[link] else { return };
         datagrams.rewound = true;
         let repairs = &mut self.slots[slot].repairs;
         let tries = match leeway.at(now) {
             _ if datagrams.silent => 0,
             0 => 1,
             _ if now < datagrams.lossy_until => u8::MAX,
-            _ => TRIES_WHEN_LATE,
+            ..FULL_LEEWAY => 1,
+            _ => TRIES_WHEN_FULL,
         };
         let by_connection = repairs.count >= tries && !std::mem::replace(&mut repairs.used_connection, true);
         datagrams.silent |= by_connection;
@@ -90,8 +111,7 @@ impl Subscriber {
         if by_connection {
             self.send(link, &Request::Resend { id: stream.id, known });
         } else {
-            let bytes = Repair { ticket, id: stream.id, known }.encode();
-            self.actions.push_back(Action::Knock { link: *id, bytes });
+            self.send_repair(link, stream);
         }
     }
 }

@@ -10,7 +10,10 @@ use std::sync::Arc;
 use super::Subscriber;
 use super::event::Action;
 use super::random::Random;
-use super::timing::{CALM, FUTILE_BACKOFF, LOSSY_PATIENCE, NEVER, NEXT_PING, Nanos, UNANSWERED_PINGS};
+use super::timing::{
+    CALM, DATAGRAMS_COUNT_FOR, FUTILE_BACKOFF, LAST_REPAIR, LONGEST_ROUND_TRIP, LOSSY_PATIENCE, NEVER,
+    NEXT_PING, Nanos, UNANSWERED_PINGS,
+};
 use crate::Epoch;
 use crate::wire::{DatagramTag, Ping, Verdict};
 
@@ -23,18 +26,21 @@ const LAST_PINGS: u8 = 5;
 
 #[derive(Debug, Default)]
 pub(super) struct Survey {
-    /// Whether datagrams are known to get through. Until then pings go beside connections, and not before them.
-    pub works: bool,
+    /// Until when datagrams count as getting through. Otherwise pings go beside connections, and not before them.
+    works_until: Nanos,
     /// Each relay that has been pinged, the one dialled last at the end.
     asked: Vec<Asked>,
-    /// One that has said yes, and has not been dialled.
-    willing: Option<Arc<str>>,
+    /// One that has said yes, and when to dial it.
+    willing: Option<(Arc<str>, Nanos)>,
+    /// How long the last yes took, unless a silent relay has been dialled since.
+    pub round_trip: Option<Nanos>,
     steps: u8,
     next_at: Nanos,
     /// When silence stops counting against a relay, since it may take no datagrams.
     blind_at: Option<Nanos>,
-    /// How often that has been put off since a relay first answered.
+    /// How often that has been put off.
     blind_waits: u8,
+    has_been_answered: bool,
 }
 
 #[derive(Debug)]
@@ -42,8 +48,9 @@ struct Asked {
     relay: Arc<str>,
     /// Until it answers.
     tag: Option<DatagramTag>,
-    /// Pings that bore this tag.
+    /// Pings that bore this tag, and when the first left.
     unanswered: u8,
+    since: Nanos,
     this_round: bool,
     /// Whether it has been dialled since its ping.
     dialled: bool,
@@ -57,31 +64,36 @@ pub(super) struct Found {
 }
 
 impl Survey {
+    pub fn works(&self, now: Nanos) -> bool {
+        now < self.works_until
+    }
+
+    pub fn saw_datagram(&mut self, now: Nanos) {
+        self.works_until = now + DATAGRAMS_COUNT_FOR;
+    }
+
     /// For a time at which no other relay is wanted.
     pub fn call_off(&mut self, now: Nanos) {
         self.willing = None;
         if now > self.next_at + CALM {
-            *self = Self { works: self.works, ..Self::default() };
+            *self = Self { works_until: self.works_until, ..Self::default() };
         }
     }
 
     /// For a connection that was turned down at the port. If that relay was dialled for its silence, the next may be.
     pub fn was_cheap(&mut self, relay: &Arc<str>, now: Nanos) {
-        if self.blind_waits > 1 && self.asked.last().is_some_and(|last| last.dialled && last.relay == *relay)
+        if self.blind_waits > 0 && self.asked.last().is_some_and(|last| last.dialled && last.relay == *relay)
         {
             (self.blind_waits, self.blind_at) = (self.blind_waits - 1, Some(0));
             self.next_at = self.next_at.min(now);
         }
     }
 
-    /// Returns the silent relay at `place`, to be dialled. If no relay has answered, pings may no longer get through.
+    /// Returns the silent relay at `place`, to be dialled.
     fn give_up_on_answer(&mut self, place: usize, now: Nanos, random: &mut Random) -> Arc<str> {
         let asked = Asked { dialled: true, unanswered: 0, ..self.asked.remove(place) };
-        if self.blind_waits == 0 {
-            (self.works, self.blind_at) = (false, None);
-        } else {
-            self.put_off_blind(now, random);
-        }
+        self.put_off_blind(now, random);
+        self.round_trip = None;
         self.asked.push_mut(asked).relay.clone()
     }
 
@@ -100,8 +112,9 @@ impl Survey {
 impl Subscriber {
     /// Pings relays in turn until one has room and the epoch that is `needed`.
     pub(super) fn survey(&mut self, needed: Option<Epoch>, may_redial: bool, now: Nanos) -> Option<Found> {
-        if let Some(relay) = self.survey.willing.take() {
-            return Some(Found { relay, willing: true });
+        if let Some((_, dial_at)) = self.survey.willing {
+            let due = self.is_due(dial_at, now);
+            return self.survey.willing.take_if(|_| due).map(|(relay, _)| Found { relay, willing: true });
         }
         let weight = self.weight(now);
         if self.survey.blind_at.is_none() {
@@ -123,7 +136,7 @@ impl Subscriber {
                 });
             }
             Some(silent) => {
-                self.ping(self.survey.asked[silent].relay.clone(), needed, false);
+                self.ping(self.survey.asked[silent].relay.clone(), needed, false, now);
                 self.survey.next_at = now + NEXT_PING.first / 2;
             }
             None => self.ping_next(needed, may_redial, now),
@@ -146,7 +159,7 @@ impl Subscriber {
         });
         match picked {
             Ok(relay) => {
-                self.ping(relay, needed, false);
+                self.ping(relay, needed, false, now);
                 let weight = self.weight(now);
                 self.survey.slow_down(weight, now, &mut self.random);
             }
@@ -156,20 +169,23 @@ impl Subscriber {
 
     /// For a new connection. Finds out whether pings work.
     pub(super) fn ping_beside(&mut self, relay: &Arc<str>, now: Nanos) {
-        if self.datagrams && !self.survey.works {
+        if self.datagrams && !self.survey.works(now) {
             self.survey.next_at = now;
-            self.ping(relay.clone(), None, true);
+            self.ping(relay.clone(), None, true, now);
         }
     }
 
     /// A relay keeps its tag until it answers, so that a slow answer to an earlier ping still counts.
-    fn ping(&mut self, relay: Arc<str>, needed: Option<Epoch>, dialled: bool) {
+    fn ping(&mut self, relay: Arc<str>, needed: Option<Epoch>, dialled: bool, now: Nanos) {
         let (joins, all) = (self.is_joining(), &mut self.survey.asked);
         let place = all.iter().position(|asked| asked.relay == relay);
-        let pending =
-            place.and_then(|place| Some((all[place].tag?, all[place].unanswered.saturating_add(1))));
-        let (tag, unanswered) = pending.unwrap_or_else(|| (self.random.bytes(), 1));
-        let asked = Asked { relay: relay.clone(), tag: Some(tag), unanswered, this_round: true, dialled };
+        let pending = place
+            .map(|place| &all[place])
+            .and_then(|asked| Some((asked.tag?, asked.unanswered, asked.since)));
+        let (tag, earlier, since) = pending.unwrap_or_else(|| (self.random.bytes(), 0, now));
+        let unanswered = earlier.saturating_add(1);
+        let asked =
+            Asked { relay: relay.clone(), tag: Some(tag), unanswered, since, this_round: true, dialled };
         match place {
             Some(place) => all[place] = asked,
             None => all.insert(0, asked),
@@ -183,21 +199,27 @@ impl Subscriber {
         let (weight, lossy) = (self.weight(now), self.is_lossy(now));
         let survey = &mut self.survey;
         let Some(asked) = survey.asked.iter_mut().find(|asked| asked.tag == Some(tag)) else { return };
-        (asked.tag, survey.works) = (None, true);
-        if asked.dialled {
+        asked.tag = None;
+        let (relay, dialled, round_trip) =
+            (asked.relay.clone(), asked.dialled, (now - asked.since).min(LONGEST_ROUND_TRIP));
+        survey.saw_datagram(now);
+        if dialled {
             return;
+        }
+        if !std::mem::replace(&mut survey.has_been_answered, true) {
+            survey.put_off_blind(now, &mut self.random);
         }
         match verdict {
             Verdict::Yes => {
-                survey.willing = Some(asked.relay.clone());
                 // If it is the subscriber's own link that is full, every relay says yes and none does better.
                 survey.steps = if lossy { survey.steps.saturating_add(STEPS_PER_NO) } else { 0 };
+                survey.round_trip = Some(round_trip);
+                // A ping got through, so a repair may too, and then nothing is wrong with the current relay.
+                let wait = if self.repair_once_more(now) { round_trip + LAST_REPAIR } else { 0 };
+                self.survey.willing = Some((relay, now + wait));
             }
             Verdict::No => survey.slow_down((STEPS_PER_NO - 1) * weight, now, &mut self.random),
             Verdict::Elsewhere => {}
-        }
-        if survey.blind_waits == 0 {
-            survey.put_off_blind(now, &mut self.random);
         }
         self.tick_soon();
     }

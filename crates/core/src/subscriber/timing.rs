@@ -74,6 +74,12 @@ pub(super) const NEXT_PING: Backoff = Backoff { first: 80 * MS, longest: 4 * SEC
 pub(super) const UNANSWERED_PINGS: Nanos = 1600 * MS;
 /// The longest that is put off while the current relay's datagrams have gaps, since pings are then lost too.
 pub(super) const LOSSY_PATIENCE: Nanos = 15 * SECOND;
+/// How long after the last datagram pings are relied on.
+pub(super) const DATAGRAMS_COUNT_FOR: Nanos = 60 * SECOND;
+/// Beyond a ping's round trip, how long the current relay gets for one more repair after another has said yes.
+pub(super) const LAST_REPAIR: Nanos = 10 * MS;
+/// The most that a ping's round trip counts as.
+pub(super) const LONGEST_ROUND_TRIP: Nanos = 500 * MS;
 
 // Reconnecting.
 
@@ -108,7 +114,7 @@ pub(super) const GRUDGE: Nanos = 60 * SECOND;
 
 /// How much later than the relay's best a result may be before its datagram counts as lost.
 pub(super) const REPAIR_AFTER: Nanos = 150 * MS;
-/// How long a request by datagram may go unanswered on a link that is not known to be late.
+/// How long a request by datagram may go unanswered on a link that is not full, beyond any margin.
 pub(super) const REPAIR_TAKES: Nanos = 60 * MS;
 /// Between further requests for one update.
 pub(super) const REPAIR_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 2 * SECOND };
@@ -117,7 +123,9 @@ pub(super) const NEXT_DATAGRAM: Nanos = 10 * MS;
 /// The most that is added to `REPAIR_AFTER` while updates are late and not lost. Asking for those would make them later.
 pub(super) const MAX_LEEWAY: Nanos = SECOND;
 /// The most that is added on top, since a link that is late is also uneven.
-pub(super) const LEEWAY_MARGIN: Nanos = 200 * MS;
+pub(super) const LEEWAY_MARGIN: Nanos = 100 * MS;
+/// Leeway from which a link counts as full, and a repair stays off the connection for longer.
+pub(super) const FULL_LEEWAY: Nanos = 200 * MS;
 /// How long a sign that they are late counts.
 pub(super) const LEEWAY_LASTS: Nanos = 5 * SECOND;
 /// How long a gap among datagrams that do arrive counts as a sign of a lossy path.

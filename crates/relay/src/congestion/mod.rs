@@ -5,6 +5,7 @@
 //! at which they fall due. How long they wait, for that or for the processor, decides who is refused and who is sent away.
 
 mod gauge;
+mod lag;
 mod lateness;
 mod path;
 mod sojourn;
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 pub(crate) use gauge::Gauge;
+pub(crate) use lag::Lag;
 pub(crate) use lateness::Lateness;
 pub(crate) use path::{LATENESS, Path};
 

@@ -129,7 +129,7 @@ impl From<Malformed> for End {
 }
 
 impl Connection {
-    pub fn new(key: Key, Arrival { socket, peer, claim }: Arrival, cx: &mut Context) -> Self {
+    pub fn new(key: Key, Arrival { socket, peer, claim, .. }: Arrival, cx: &mut Context) -> Self {
         cx.sites.enter(peer);
         let cold = Cold {
             stage: Stage::Preamble,
@@ -167,6 +167,12 @@ impl Connection {
     /// The epoch of its last entry in the wheel, which is no later than its next result is sent.
     pub fn next_visit(&self) -> Option<Epoch> {
         self.entered
+    }
+
+    /// From 0 to 1, evenly spread, and the same for connections whose packets should leave together.
+    pub fn phase(&self) -> f64 {
+        let place = if self.site > 0 { self.site } else { (self.key.slot as u16).reverse_bits() };
+        f64::from(place) / f64::from(u16::MAX)
     }
 
     pub fn is_seated(&self) -> bool {

@@ -9,6 +9,7 @@ use tickproof_core::wire::{Refusal, Reply, Ticket};
 
 use super::{Connection, End, Stage, refuse};
 use crate::admission::Declined;
+use crate::congestion::LATENESS;
 use crate::worker::Context;
 
 /// A delay that a subscriber waits out in any case, with room left for the network.
@@ -31,13 +32,26 @@ impl Connection {
         Ok(())
     }
 
-    /// Passes on that the feed has stalled. A datagram will do, since losing it costs only a request to resend.
+    /// Passes on that its next epoch is late. A datagram will do, since losing it costs only a request. Without
+    /// datagrams a subscriber asks for nothing, and needs to hear only of a stall.
     pub fn warn(&mut self, cx: &mut Context) -> Result<(), End> {
-        if self.send_notice(&Reply::Stalled, cx) { Ok(()) } else { self.inform(cx) }
+        if cx.shared.is_stalled() {
+            return if self.send_notice(&Reply::Stalled, cx) { Ok(()) } else { self.inform(cx) };
+        }
+        if self.entered.is_some_and(|due| due >= cx.end()) {
+            self.say_not_yet(cx);
+        }
+        Ok(())
+    }
+
+    /// Says by datagram that an update has yet to be sent.
+    pub(super) fn say_not_yet(&self, cx: &mut Context) {
+        let late = cx.link.announced_delay() + cx.link.quiet_for(cx.now).max(cx.lag.announced());
+        self.send_notice(&Reply::Late(late.max(LATENESS).as_millis() as u32), cx);
     }
 
     /// Sends one frame as a datagram, and says whether the connection takes those.
-    pub(super) fn send_notice(&self, notice: &Reply<'_>, cx: &mut Context) -> bool {
+    fn send_notice(&self, notice: &Reply<'_>, cx: &mut Context) -> bool {
         let route = self.route.as_ref().and_then(|route| Some((route.open()?, &route.tag)));
         route.inspect(|(address, tag)| cx.datagrams.push_frame(*address, tag, notice)).is_some()
     }
@@ -67,11 +81,11 @@ impl Connection {
         }
     }
 
-    /// Warns of a delay that the subscriber could mistake for a loss, or for a failing relay: the link's,
+    /// Warns of a delay that the subscriber could mistake for a loss, or for a failing relay: the link's, the feed's,
     /// and its path's `own`.
     #[inline]
     pub(super) fn put_lateness(own: Duration, cx: &mut Context) {
-        let late = cx.link.announced_delay() + own;
+        let late = cx.link.announced_delay() + cx.lag.announced() + own;
         if late > UNANNOUNCED_DELAY {
             Reply::Late(late.as_millis() as u32).encode(&mut cx.out);
         }

@@ -3,11 +3,10 @@
 use std::net::SocketAddr;
 
 use tickproof_core::Epoch;
-use tickproof_core::wire::{Repair, Reply};
+use tickproof_core::wire::Repair;
 
 use super::{Connection, End};
 use crate::admission::Declined;
-use crate::congestion::LATENESS;
 use crate::metrics::Count;
 use crate::worker::Context;
 
@@ -35,8 +34,7 @@ impl Connection {
             return Ok(());
         }
         let Some(updates) = self.rewind(repair.id, repair.known, cx)? else {
-            let late = cx.link.delay().max(cx.link.quiet_for(cx.now)).max(LATENESS);
-            self.send_notice(&Reply::Late(late.as_millis() as u32), cx);
+            self.say_not_yet(cx);
             return Ok(());
         };
         self.route.iter_mut().for_each(|route| route.retell(updates));

@@ -13,7 +13,7 @@ use tickproof_forest::{Prover, View};
 use super::sites::Sites;
 use super::wheel::Wheel;
 use crate::admission::Pressure;
-use crate::congestion::Congestion;
+use crate::congestion::{Congestion, Lag};
 use crate::datagram::Batch;
 use crate::load::Load;
 use crate::mail::Key;
@@ -54,6 +54,7 @@ pub(crate) struct Context<'a> {
     pub linger_epochs: u64,
     pub pacer: Pacer,
     pub link: Congestion,
+    pub lag: Lag,
     /// Time spent on live updates.
     pub busy: Load,
     /// Time spent on anything.
@@ -97,6 +98,7 @@ impl<'a> Context<'a> {
             linger_epochs: shared.config.epochs_in(shared.config.linger),
             pacer: Pacer::new(&shared.config, now),
             link: Congestion::new(shared.config.epoch(), now),
+            lag: Lag::new(shared.config.epoch()),
             busy: Load::new(now),
             awake: Load::new(now),
             backlog_load: 0.0,
@@ -115,6 +117,7 @@ impl<'a> Context<'a> {
         Reply::Head(latest.head).encode(&mut head);
         let number = |old: &Newest| old.delegation_number + u32::from(old.delegation != delegation);
         let delegation_number = self.newest.as_ref().map_or(1, number);
+        self.lag.note(view.end().0, came);
         self.wheel.turn(view.end(), &mut self.due);
         let least_gap = self.link.begin_epoch(self.due.len(), came);
         self.pacer.begin_epoch(self.due.len(), least_gap);

@@ -6,6 +6,7 @@ mod context;
 mod sites;
 mod time;
 mod upkeep;
+mod warnings;
 mod wheel;
 
 use std::collections::VecDeque;
@@ -36,6 +37,8 @@ const MAX_BURST_TIME: Duration = Duration::from_millis(3);
 const DATAGRAM_BATCH: usize = 50;
 /// More than a new connection needs, so that a crowd waits at the door and not ahead of subscribers' requests.
 const EXCHANGES_PER_ARRIVAL: usize = 3;
+/// About when a subscriber starts to try other relays.
+const MAX_DOOR_WAIT: Duration = Duration::from_millis(200);
 /// Connections whose memory is fetched together, ahead of their turns.
 const WARM_AHEAD: usize = 25;
 
@@ -54,8 +57,7 @@ pub(crate) struct Worker<'a> {
     times: VecDeque<time::Answers>,
     /// Connections that may have news to hear, each once.
     uninformed: Vec<u32>,
-    /// Connections that have yet to hear that the feed has stalled, and when each should. The soonest is last.
-    unwarned: Vec<(Instant, u32)>,
+    warnings: warnings::Warnings,
     /// Connections to try again after a file was missing.
     retries: Vec<u32>,
     upkeep: upkeep::Upkeep,
@@ -74,7 +76,7 @@ impl<'a> Worker<'a> {
             pieces: Default::default(),
             times: VecDeque::new(),
             uninformed: Vec::new(),
-            unwarned: Vec::new(),
+            warnings: Default::default(),
             retries: Vec::new(),
             upkeep: upkeep::Upkeep::new(shared.config.epoch(), cx.now),
             cx,
@@ -125,8 +127,7 @@ impl<'a> Worker<'a> {
                         connection.repair(&repair, from, cx)
                     });
                 }
-                Mail::Stalled if self.cx.shared.is_stalled() => self.unwarned = self.plan_warnings(),
-                Mail::Stalled => self.unwarned = Vec::new(),
+                Mail::Stalled => self.plan_warnings(),
                 Mail::Relays(list) => {
                     self.cx.relays = Some(list);
                     self.uninformed = self.slots();
@@ -170,15 +171,14 @@ impl<'a> Worker<'a> {
         let live_waits = !self.cx.due.is_empty() && self.cx.pacer.live_wait(self.cx.now).is_zero();
         let end = self.cx.now + if live_waits { SLICE_WHILE_DUE } else { SLICE };
         while self.cx.now < end {
-            let arrived = self.arrivals.pop_front().map(|arrival| self.open(arrival)).is_some();
+            let arrived = self.next_arrival().map(|arrival| self.open(arrival)).is_some();
             let exchanged = !self.ready.is_empty();
             for _ in 0..EXCHANGES_PER_ARRIVAL {
                 let Some(slot) = self.ready.pop_front() else { break };
                 self.exchange(slot);
             }
             let informed = self.uninformed.pop().map(|slot| self.visit(slot, Connection::inform)).is_some();
-            let warning = self.unwarned.pop_if(|(at, _)| *at <= self.cx.now);
-            let warned = warning.map(|(_, slot)| self.visit(slot, Connection::warn)).is_some();
+            let warned = self.warn();
             let retried = self.retries.pop().map(|slot| self.visit(slot, Connection::retry)).is_some();
             let timed = self.answer_time();
             if !(self.send_piece() || arrived || exchanged || informed || warned || retried || timed) {
@@ -193,8 +193,17 @@ impl<'a> Worker<'a> {
         let (now, pacer) = (Instant::now(), &self.cx.pacer);
         let live = (!self.cx.due.is_empty()).then(|| pacer.live_wait(now));
         let pieces = self.next_piece(now).map(|(_, wait)| wait);
-        let warning = self.unwarned.last().map(|(at, _)| at.saturating_duration_since(now));
+        let warning = self.next_warning_at().map(|at| at.saturating_duration_since(now));
         live.into_iter().chain(pieces).chain(warning).fold(self.upkeep.wait(now), Duration::min)
+    }
+
+    /// The oldest, unless that has waited so long that its subscriber has probably left. The newest can still hear a
+    /// refusal, and then stays away.
+    fn next_arrival(&mut self) -> Option<Arrival> {
+        let now = self.cx.now;
+        self.arrivals
+            .pop_front_if(|oldest| now - oldest.at < MAX_DOOR_WAIT)
+            .or_else(|| self.arrivals.pop_back())
     }
 
     fn open(&mut self, mut arrival: Arrival) {
@@ -231,19 +240,6 @@ impl<'a> Worker<'a> {
         let Some(piece) = allowed.and_then(|(class, _)| self.pieces[class].pop_front()) else { return false };
         self.visit_key(piece.job.key, |connection, cx| connection.deliver(*piece, cx));
         true
-    }
-
-    /// Tells each connection of a stall as its own next result becomes as late as the feed is now. All at once they
-    /// would overflow the link's queue, and most stalls end before most connections are due.
-    fn plan_warnings(&self) -> Vec<(Instant, u32)> {
-        let (end, epoch) = (self.cx.end(), self.cx.shared.config.epoch());
-        let plan = |(slot, connection): (usize, &Connection)| {
-            let ahead = connection.next_visit().map_or(0, |epoch| epoch.0.saturating_sub(end.0));
-            (self.cx.now + epoch * ahead as u32, slot as u32)
-        };
-        let mut warnings: Vec<_> = self.connections.iter().map(plan).collect();
-        warnings.sort_unstable_by_key(|(at, _)| std::cmp::Reverse(*at));
-        warnings
     }
 
     fn slots(&self) -> Vec<u32> {

@@ -36,11 +36,17 @@ fn receive(socket: &UdpSocket) -> Option<Vec<u8>> {
     Some(buffer[..length].to_vec())
 }
 
-/// The next datagram that is not a notice of a stall, as which any pause between steps counts.
+/// What a datagram says, if it is one frame.
+fn notice(datagram: &[u8]) -> Option<Reply<'_>> {
+    let frames = datagram.strip_prefix(&TAG)?;
+    let (frame, length) = wire::split_frame(frames, MAX_DATAGRAM_BYTES).ok()??;
+    Reply::decode(frame).ok().filter(|_| length == frames.len())
+}
+
+/// The next datagram that is not just a warning that the feed is late, as it is after any pause between steps.
 fn receive_news(socket: &UdpSocket) -> Option<Vec<u8>> {
-    let mut stalled = TAG.to_vec();
-    Reply::Stalled.encode(&mut stalled);
-    std::iter::from_fn(|| receive(socket)).find(|datagram| *datagram != stalled)
+    let is_warning = |datagram: &[u8]| matches!(notice(datagram), Some(Reply::Stalled | Reply::Late(_)));
+    std::iter::from_fn(|| receive(socket)).find(|datagram| !is_warning(datagram))
 }
 
 /// Waits for a datagram, gives its frames to `peer`, and returns its length.
@@ -178,12 +184,28 @@ fn a_repair_by_datagram_is_answered_by_datagram_and_only_for_its_own_subscriber(
     peer.follow(&source);
     peer.assert_exact(&source);
 
-    own.send(&Repair { known: source.newest().next(), ..repair }.encode()).unwrap();
-    let late =
-        |datagram: Vec<u8>| matches!(Reply::decode(&datagram[TAG.len() + 1..]), Ok(Reply::Late(200..)));
-    wait_until("an early request was told to wait", || receive_news(&own).is_some_and(late));
+    // More often than the relay warns by itself.
+    for _ in 0..20 {
+        own.send(&Repair { known: source.newest().next(), ..repair }.encode()).unwrap();
+        let late = |datagram: Vec<u8>| matches!(notice(&datagram), Some(Reply::Late(200..)));
+        wait_until("an early request was told to wait", || receive(&own).is_some_and(late));
+    }
     wait_until("one repair was counted", || relay.metric("resends_total") == 1.0);
     assert_eq!(receive(&other), None);
+}
+
+#[test]
+fn a_subscriber_hears_that_the_feed_is_late_without_asking() {
+    let mut source = Source::new(10);
+    let upstream = source.relay(|_| {});
+    let address = upstream.address();
+    let relay = source.relay(|config| config.upstreams = vec![address.to_string()]);
+    let (_peer, udp, _) = by_datagram(&source, &relay);
+    source.step(1);
+    // With no upstream alive it is no stall.
+    drop(upstream);
+    let late = |datagram: Vec<u8>| matches!(notice(&datagram), Some(Reply::Late(1000..)));
+    wait_until("a warning came", || receive(&udp).is_some_and(late));
 }
 
 #[test]
