@@ -74,8 +74,9 @@ impl Door {
     pub fn run(mut self, shared: &Shared) {
         let (mut events, mut turn) = (Events::with_capacity(2), 0);
         let mut full = Vec::new();
+        // Seats never take every file, so it is a crowd at the door that has, and that must stay away for long.
         let reason = "this relay has no open files left";
-        Reply::Refused { id: None, refusal: Refusal::Busy, reason }.encode(&mut full);
+        Reply::Refused { id: None, refusal: Refusal::Congested, reason }.encode(&mut full);
         loop {
             let pause = match self.listener.accept() {
                 Ok((mut socket, from)) => {
@@ -88,7 +89,7 @@ impl Door {
                             at: Instant::now(),
                         }));
                     } else {
-                        shared.metrics.refused[Refusal::Busy as usize].fetch_add(1, Relaxed);
+                        shared.metrics.refused[Refusal::Congested as usize].fetch_add(1, Relaxed);
                         close_in_order(&socket);
                         let _ = socket.write(&full);
                     }

@@ -59,7 +59,7 @@ fn silent_connections_give_way_when_files_run_out() {
     let relay = source.relay(|config| config.limits.files = 40);
     let mut held = [Peer::held(&source, &relay, VWAP)];
     let mut silent: Vec<_> = (0..40).map(|_| Peer::silent(&source, dial(&relay))).collect();
-    silent[39].expect_refusal(None, Refusal::Busy, "no open files left");
+    silent[39].expect_refusal(None, Refusal::Congested, "no open files left");
     hold(&mut source, &mut held, 10);
     for peer in &mut silent[..29] {
         peer.expect_refusal(None, Refusal::Busy, "it has no query");
