@@ -30,6 +30,8 @@ pub(super) struct Datagrams {
     pub silent: bool,
     /// Until when the last gap between them counts.
     pub lossy_until: Nanos,
+    /// Until when the last repair counts.
+    pub repaired_until: Nanos,
 }
 
 impl Link {
@@ -148,6 +150,7 @@ impl Subscriber {
                 rewound: false,
                 silent: false,
                 lossy_until: 0,
+                repaired_until: 0,
             };
             self.links[link].datagrams = Some(Box::new(state));
         }

@@ -6,7 +6,7 @@
 use super::Subscriber;
 use super::event::Action;
 use super::link::{Link, Proven, Stream};
-use super::timing::{FULL_LEEWAY, LEEWAY_MARGIN, Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
+use super::timing::{LEEWAY_MARGIN, LOSSES_RECUR, Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
 use crate::wire::{Repair, Request};
 
 /// Requests by datagram before the one over the connection, on a link that is full. Otherwise there is
@@ -21,6 +21,8 @@ const MAX_LEEWAYS: u8 = 3;
 pub(super) struct Repairs {
     count: u8,
     last_at: Nanos,
+    /// Whether the link is late, and lost another update not long ago.
+    is_full: bool,
     /// The pause after the last, unless that was the first on a link that is not full.
     pause: Nanos,
     /// TCP will get that one through, so it is made once.
@@ -33,7 +35,7 @@ impl Repairs {
     }
 
     fn next_at(&self, leeway: Nanos) -> Nanos {
-        if self.count == 1 && leeway < FULL_LEEWAY && !self.used_connection {
+        if self.count == 1 && !self.is_full && !self.used_connection {
             return self.last_at + REPAIR_TAKES + leeway.min(LEEWAY_MARGIN);
         }
         self.last_at + self.pause + leeway * Nanos::from(self.count.min(MAX_LEEWAYS))
@@ -97,12 +99,16 @@ impl Subscriber {
         let Link { datagrams: Some(datagrams), leeway, .. } = &mut self.links[link] else { return };
         datagrams.rewound = true;
         let repairs = &mut self.slots[slot].repairs;
-        let tries = match leeway.at(now) {
+        let is_late = leeway.at(now) > 0;
+        if repairs.count == 0 {
+            repairs.is_full =
+                std::mem::replace(&mut datagrams.repaired_until, now + LOSSES_RECUR) > now && is_late;
+        }
+        let tries = match repairs.is_full {
             _ if datagrams.silent => 0,
-            0 => 1,
-            _ if now < datagrams.lossy_until => u8::MAX,
-            ..FULL_LEEWAY => 1,
-            _ => TRIES_WHEN_FULL,
+            _ if is_late && now < datagrams.lossy_until => u8::MAX,
+            true => TRIES_WHEN_FULL,
+            false => 1,
         };
         let by_connection = repairs.count >= tries && !std::mem::replace(&mut repairs.used_connection, true);
         datagrams.silent |= by_connection;

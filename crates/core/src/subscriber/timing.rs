@@ -124,8 +124,8 @@ pub(super) const NEXT_DATAGRAM: Nanos = 10 * MS;
 pub(super) const MAX_LEEWAY: Nanos = SECOND;
 /// The most that is added on top, since a link that is late is also uneven.
 pub(super) const LEEWAY_MARGIN: Nanos = 100 * MS;
-/// Leeway from which a link counts as full, and a repair stays off the connection for longer.
-pub(super) const FULL_LEEWAY: Nanos = 200 * MS;
+/// On a late link, a loss this soon after the last shows that it is full.
+pub(super) const LOSSES_RECUR: Nanos = 10 * SECOND;
 /// How long a sign that they are late counts.
 pub(super) const LEEWAY_LASTS: Nanos = 5 * SECOND;
 /// How long a gap among datagrams that do arrive counts as a sign of a lossy path.

@@ -39,7 +39,7 @@ impl Connection {
         };
         self.route.iter_mut().for_each(|route| route.retell(updates));
         if cx.link.is_full() {
-            self.enter_wheel(Epoch(0), cx);
+            self.enter_wheel(Epoch(0), true, cx);
         } else if !std::mem::replace(&mut self.continues, true) {
             cx.due.push_front((self.key.slot, true));
         }

@@ -68,14 +68,18 @@ impl Connection {
                 let period = linger + 1;
                 next.0 += period - 1 - (next.0 + u64::from(self.key.slot)) % period;
             }
-            self.enter_wheel(next, cx);
+            self.enter_wheel(next, step <= linger, cx);
         }
         Ok(())
     }
 
+    /// In their epoch, those that will have `waited` already go first. Then go those that share an address, together,
+    /// and among them those that read the same trees.
     #[inline]
-    pub(super) fn enter_wheel(&mut self, next: Epoch, cx: &mut Context) {
-        let order = u32::from(self.site) << 16 | self.queries[0].stream.locality().min(u16::MAX.into());
+    pub(super) fn enter_wheel(&mut self, next: Epoch, waited: bool, cx: &mut Context) {
+        let order = u32::from(!waited) << 31
+            | u32::from(self.site >> 1) << 16
+            | self.queries[0].stream.locality().min(u16::MAX.into());
         cx.wheel.enter(self.key.slot, order, next, &mut self.entered);
     }
 
