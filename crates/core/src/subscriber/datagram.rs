@@ -30,8 +30,6 @@ pub(super) struct Datagrams {
     pub silent: bool,
     /// Until when the last gap between them counts.
     pub lossy_until: Nanos,
-    /// Until when the last repair counts.
-    pub repaired_until: Nanos,
 }
 
 impl Link {
@@ -150,7 +148,6 @@ impl Subscriber {
                 rewound: false,
                 silent: false,
                 lossy_until: 0,
-                repaired_until: 0,
             };
             self.links[link].datagrams = Some(Box::new(state));
         }

@@ -2,7 +2,14 @@
 //!
 //! Asking again and probing both add packets, so on a full network they make everyone later still.
 
-use super::timing::{CONGESTED_LATENESS, LEEWAY_LASTS, MAX_LEEWAY, NEXT_DATAGRAM, Nanos, REPAIR_AFTER};
+use super::timing::{
+    CONGESTED_LATENESS, LEEWAY_LASTS, LEEWAY_MARGIN, MAX_LEEWAY, NEXT_DATAGRAM, Nanos, REPAIR_AFTER,
+};
+
+/// How long to wait for a datagram beyond the usual, given a link's `leeway`.
+pub(super) fn with_margin(leeway: Nanos) -> Nanos {
+    leeway + leeway.min(LEEWAY_MARGIN)
+}
 
 /// How much later than usual a link's updates are expected.
 #[derive(Debug, Default)]

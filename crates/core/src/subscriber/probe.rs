@@ -7,6 +7,7 @@
 
 use super::Subscriber;
 use super::connect::Fault;
+use super::leeway::with_margin;
 use super::link::Link;
 use super::random::Random;
 use super::slot::{Slot, Standing};
@@ -21,7 +22,7 @@ use crate::wire::Request;
 const MAX_PROBES: usize = 3;
 /// Probes that may bring no result on time before further ones are held back.
 const FREE_PROBES: u8 = 3;
-/// A link's leeway counts this many times before a probe: for an update, the wait for a late one, and its repair.
+/// Without pings, a link's leeway counts this many times before a probe: for an update, and for TCP's repairs of it.
 const LEEWAYS: Nanos = 4;
 /// How many of a ping's round trips a probe gets to connect and be answered, beyond the usual grace.
 const ROUND_TRIPS: Nanos = 3;
@@ -255,7 +256,9 @@ impl Subscriber {
             return usual;
         }
         // A relay that is slow but delivering is probably overloaded, and probes would spread the overload.
-        let slow = usual + current.lag.min(TOLERATED_LAG).max(LEEWAYS * current.leeway.at(now));
+        let leeway = current.leeway.at(now);
+        let leeway = if self.survey.works(now) { with_margin(leeway) } else { LEEWAYS * leeway };
+        let slow = usual + current.lag.min(TOLERATED_LAG).max(leeway);
         let stalled = (usual + STALLED_PATIENCE + 2 * jitter).min(current.stalled_until);
         // Either is in a relay's power to feign, so they must leave time to move before the query is stale.
         let last_chance = slot.stale_at(&self.clock, now) - LAST_CHANCE - jitter / 4;

@@ -5,14 +5,14 @@
 
 use super::Subscriber;
 use super::event::Action;
+use super::leeway::with_margin;
 use super::link::{Link, Proven, Stream};
-use super::timing::{LEEWAY_MARGIN, LOSSES_RECUR, Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
+use super::timing::{Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
 use crate::wire::{Repair, Request};
 
-/// Requests by datagram before the one over the connection, on a link that is full. Otherwise there is
-/// one, so that a machine that has restarted soon resets the connection. A late link that loses some datagrams and
-/// brings others gets no request over the connection.
-const TRIES_WHEN_FULL: u8 = 3;
+/// Requests by datagram before the one over the connection, on a link that is known to be late. Otherwise there is
+/// one. A late link that loses some datagrams and brings others is full, and gets no request over the connection.
+const TRIES_WHEN_LATE: u8 = 3;
 /// Each pause between requests is longer by one more of the link's leeway, up to this many.
 const MAX_LEEWAYS: u8 = 3;
 
@@ -21,9 +21,7 @@ const MAX_LEEWAYS: u8 = 3;
 pub(super) struct Repairs {
     count: u8,
     last_at: Nanos,
-    /// Whether the link is late, and lost another update not long ago.
-    is_full: bool,
-    /// The pause after the last, unless that was the first on a link that is not full.
+    /// The pause after the last, unless that was the first on a link that is not late.
     pause: Nanos,
     /// TCP will get that one through, so it is made once.
     pub used_connection: bool,
@@ -35,8 +33,8 @@ impl Repairs {
     }
 
     fn next_at(&self, leeway: Nanos) -> Nanos {
-        if self.count == 1 && !self.is_full && !self.used_connection {
-            return self.last_at + REPAIR_TAKES + leeway.min(LEEWAY_MARGIN);
+        if self.count == 1 && leeway == 0 && !self.used_connection {
+            return self.last_at + REPAIR_TAKES;
         }
         self.last_at + self.pause + leeway * Nanos::from(self.count.min(MAX_LEEWAYS))
     }
@@ -63,7 +61,7 @@ impl Subscriber {
             let slot = &self.slots[index];
             let at = match slot.repairs.has_asked() {
                 true => slot.repairs.next_at(leeway),
-                false => slot.repair_at(&self.clock, now) + leeway + LEEWAY_MARGIN.min(leeway),
+                false => slot.repair_at(&self.clock, now) + with_margin(leeway),
             };
             if self.is_due(at.max(not_before), now) {
                 self.repair(link, stream, now);
@@ -99,16 +97,11 @@ impl Subscriber {
         let Link { datagrams: Some(datagrams), leeway, .. } = &mut self.links[link] else { return };
         datagrams.rewound = true;
         let repairs = &mut self.slots[slot].repairs;
-        let is_late = leeway.at(now) > 0;
-        if repairs.count == 0 {
-            repairs.is_full =
-                std::mem::replace(&mut datagrams.repaired_until, now + LOSSES_RECUR) > now && is_late;
-        }
-        let tries = match repairs.is_full {
+        let tries = match leeway.at(now) {
             _ if datagrams.silent => 0,
-            _ if is_late && now < datagrams.lossy_until => u8::MAX,
-            true => TRIES_WHEN_FULL,
-            false => 1,
+            0 => 1,
+            _ if now < datagrams.lossy_until => u8::MAX,
+            _ => TRIES_WHEN_LATE,
         };
         let by_connection = repairs.count >= tries && !std::mem::replace(&mut repairs.used_connection, true);
         datagrams.silent |= by_connection;

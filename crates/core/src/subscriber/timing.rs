@@ -114,7 +114,7 @@ pub(super) const GRUDGE: Nanos = 60 * SECOND;
 
 /// How much later than the relay's best a result may be before its datagram counts as lost.
 pub(super) const REPAIR_AFTER: Nanos = 150 * MS;
-/// How long a request by datagram may go unanswered on a link that is not full, beyond any margin.
+/// How long a request by datagram may go unanswered on a link that is not known to be late.
 pub(super) const REPAIR_TAKES: Nanos = 60 * MS;
 /// Between further requests for one update.
 pub(super) const REPAIR_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 2 * SECOND };
@@ -124,8 +124,6 @@ pub(super) const NEXT_DATAGRAM: Nanos = 10 * MS;
 pub(super) const MAX_LEEWAY: Nanos = SECOND;
 /// The most that is added on top, since a link that is late is also uneven.
 pub(super) const LEEWAY_MARGIN: Nanos = 100 * MS;
-/// On a late link, a loss this soon after the last shows that it is full.
-pub(super) const LOSSES_RECUR: Nanos = 10 * SECOND;
 /// How long a sign that they are late counts.
 pub(super) const LEEWAY_LASTS: Nanos = 5 * SECOND;
 /// How long a gap among datagrams that do arrive counts as a sign of a lossy path.
