@@ -1,12 +1,14 @@
 //! The Rust library, and the corners of `watch`: its files, TLS and other people's text.
 
 use std::fs;
+use std::net::TcpListener;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tickproof_client::{Client, Event, QueryId};
 use tickproof_core::Digest;
 
-use crate::support::{Network, Run, results};
+use crate::support::{Network, Run, results, wait_until};
 
 const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
 
@@ -69,6 +71,28 @@ fn a_resumed_watch_carries_on_its_recording_past_a_torn_frame() {
             [epoch]
         );
     }
+}
+
+#[test]
+fn a_watch_stopped_before_any_result_leaves_a_recording_of_none_and_can_run_again() {
+    let network = Network::start(1);
+    let verify = || network.run(&["verify", "--feed", "feed.toml", "--json", "proofs"]).succeeds();
+    for (signal, code) in [(Signal::TERM, Some(0)), (Signal::KILL, None)] {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        silent.set_nonblocking(true).unwrap();
+        let relay = silent.local_addr().unwrap().to_string();
+        let run = watch(&network, &["--relay", &relay, "--record", "proofs", COUNT]);
+        let mut connection = None;
+        wait_until("it dials", || {
+            connection = silent.accept().ok();
+            connection.is_some()
+        });
+        run.signal(signal);
+        run.ends_with(code);
+        assert!(verify().stderr().contains("verified 0 results"));
+    }
+    watch(&network, &["--count", "2", "--from", "2", "--record", "proofs", COUNT]).succeeds();
+    assert_eq!(epochs(&verify()), [2, 3]);
 }
 
 #[test]

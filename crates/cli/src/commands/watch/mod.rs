@@ -133,8 +133,10 @@ impl Watch {
             file.lowest_serial.max(place.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
         let mut client = client(args, &file)?;
         let resumes = place.as_ref().is_some_and(Place::resumes) || !args.after.is_empty();
-        let record =
+        let mut record =
             args.record.as_deref().map(|path| RecordFile::open(path, &file.feed, resumes)).transpose()?;
+        // The header, so that the file is a recording however early the watch ends.
+        record.iter_mut().try_for_each(|record| record.append(&client.take_recording()))?;
 
         let overrule = |cursor: &mut Cursor| {
             args.after.iter().for_each(|(query, epoch)| cursor.advance(*query, *epoch));

@@ -16,17 +16,20 @@ pub struct RecordFile {
 }
 
 impl RecordFile {
-    /// Overwrites nothing. A watch that `resumes` from a cursor carries on its own recording.
+    /// Overwrites nothing but a recording that is only a header. A watch that `resumes` from a cursor carries
+    /// on its own recording.
     pub fn open(path: &Path, feed: &Feed, resumes: bool) -> Result<Self> {
         let refuse =
             |why: &dyn ToString| BadInput(format!("--record {}: {}", path.display(), why.to_string()));
         let file = File::options().create(true).append(true).open(path).map_err(|error| refuse(&error))?;
         if file.metadata()?.len() > 0 {
             let mut reader = BufReader::with_capacity(1 << 20, File::open(path)?);
-            if !resumes || !reader.fill_buf()?.starts_with(&recording::header(feed)) {
-                bail!(refuse(&"it exists; name another file, or remove it"));
-            }
-            file.set_len(whole_length(reader).map_err(|error| refuse(&error))?)?;
+            let kept = match reader.fill_buf()?.strip_prefix(&recording::header(feed)[..]) {
+                Some([]) => 0,
+                Some(_) if resumes => whole_length(reader).map_err(|error| refuse(&error))?,
+                _ => bail!(refuse(&"it exists; name another file, or remove it")),
+            };
+            file.set_len(kept)?;
         }
         Ok(Self { path: path.into(), file })
     }
