@@ -2,7 +2,7 @@
 #![no_main]
 
 use tickproof_core::recording::{self, Replay};
-use tickproof_core::wire::{Ping, Repair, Reply, Request, split_frame};
+use tickproof_core::wire::{Ping, Repair, Reply, Request, knock, read_knock, split_frame};
 use tickproof_core::{FeedFile, Keyring};
 use tickproof_feed::wire as feed;
 use tickproof_fuzz::random;
@@ -25,6 +25,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_canonical(bytes, |out| reply.encode(out));
     }
     Ping::decode(bytes).inspect(|ping| assert_eq!(ping.encode(), bytes));
+    if let Some((tag, verdict)) = Ping::read_answer(bytes) {
+        assert_eq!(Ping { tag, joins: false, needed: None }.answer(verdict), bytes);
+    }
+    read_knock(bytes).inspect(|ticket| assert_eq!(knock(ticket), bytes));
     Repair::decode(bytes).inspect(|repair| assert_eq!(repair.encode(), bytes));
     _ = feed::Request::decode(bytes).map(|request| request.frame());
     _ = feed::Reply::decode(&bytes::Bytes::copy_from_slice(bytes)).map(|reply| reply.frame());

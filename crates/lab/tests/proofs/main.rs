@@ -1,6 +1,7 @@
 //! Forest, prover and verifier together, without sockets: honest proofs give exact results, and no lie verifies.
 
 mod damage;
+mod datagrams;
 mod exact;
 mod keys;
 mod liars;
