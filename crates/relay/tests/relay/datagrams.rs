@@ -174,11 +174,11 @@ fn a_repair_by_datagram_is_answered_by_datagram_and_only_for_its_own_subscriber(
     let repair = Repair { ticket, id: 0, known: source.newest() };
     outlast_a_crossing();
     other.send(&repair.encode()).unwrap();
-    own.send(
-        &Repair { ticket: [ticket[..4].to_vec(), vec![0; 12]].concat().try_into().unwrap(), ..repair }
-            .encode(),
-    )
-    .unwrap();
+    let mut guess = ticket;
+    guess[15] ^= 1;
+    own.send(&Repair { ticket: guess, ..repair }.encode()).unwrap();
+    outlast_a_crossing();
+    assert_eq!(receive_news(&own), None);
     own.send(&repair.encode()).unwrap();
     take_datagram(&mut peer, &own);
     peer.follow(&source);
