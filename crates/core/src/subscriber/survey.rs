@@ -5,6 +5,7 @@
 //!
 //! An answer is unproven. A false yes costs one probe, and a false no only keeps the subscriber from the liar.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use super::Subscriber;
@@ -23,6 +24,8 @@ const STEPS_PER_NO: u8 = 3;
 const AGREEMENT: u8 = 3;
 /// Pings that a relay must leave unanswered before it is dialled all the same. On a full network most silence is loss.
 const LAST_PINGS: u8 = 5;
+/// Relays without a seat that are passed with no gap, for about the packets of one connection.
+const QUICK_PASSES: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Survey {
@@ -35,6 +38,8 @@ pub(super) struct Survey {
     /// How long the last yes took, unless a silent relay has been dialled since.
     pub round_trip: Option<Nanos>,
     steps: u8,
+    /// Answers that have told of no seat.
+    passes: u8,
     next_at: Nanos,
     /// When silence stops counting against a relay, since it may take no datagrams.
     blind_at: Option<Nanos>,
@@ -101,6 +106,16 @@ impl Survey {
         self.steps = self.steps.saturating_add(steps);
         let grow = |gap: Nanos, _| (gap + gap / 3).min(NEXT_PING.longest);
         self.next_at = now + random.about((1..self.steps).fold(NEXT_PING.first, grow));
+    }
+
+    /// For a relay that has no seat, one of `relays`. Its ping counts as a step only once all seem to be full.
+    fn pass(&mut self, relays: usize, weight: u8, now: Nanos, random: &mut Random) {
+        self.passes = self.passes.saturating_add(1);
+        match usize::from(self.passes).cmp(&relays.min(QUICK_PASSES)) {
+            Ordering::Less => (self.steps, self.next_at) = (self.steps.saturating_sub(weight), now),
+            Ordering::Equal => self.slow_down(self.passes - 1, now, random),
+            Ordering::Greater => {}
+        }
     }
 
     fn put_off_blind(&mut self, now: Nanos, random: &mut Random) {
@@ -219,7 +234,7 @@ impl Subscriber {
                 self.survey.willing = Some((relay, now + wait));
             }
             Verdict::No => survey.slow_down((STEPS_PER_NO - 1) * weight, now, &mut self.random),
-            Verdict::Elsewhere => {}
+            Verdict::Elsewhere => survey.pass(self.relays.list().len(), weight, now, &mut self.random),
         }
         self.tick_soon();
     }

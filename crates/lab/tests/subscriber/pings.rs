@@ -78,6 +78,18 @@ fn seven_frozen_or_full_relays_in_a_row_cost_one_connection() {
     }
 }
 
+/// As after an outage, when the site that has come back is the only one with room.
+#[test]
+fn a_dozen_full_relays_cost_a_round_trip_each() {
+    let mut network = crowd(16, Choice::InOrder);
+    (0..16).for_each(|relay| network.conduct(relay).refuses = Some(("", Refusal::Busy)));
+    [0, 9].into_iter().for_each(|relay| network.conduct(relay).frozen = true);
+    network.conduct(15).refuses = None;
+    network.run(15_000);
+    network.assert_well();
+    assert!(longest_wait(&network) < ms(1200), "{:?}", longest_wait(&network));
+}
+
 #[test]
 fn a_frozen_relay_is_left_within_a_round_trip_of_the_usual_patience() {
     let mut network = crowd(2, Choice::InOrder);
