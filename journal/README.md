@@ -35,6 +35,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [mass-failover](mass-failover.md) | A resume does only what is urgent, and probes that do not help are held back |
 | [silent-relays](silent-relays.md) | A probe that meets silence says nothing of the next relay |
 | [resuming-exactly-once](resuming-exactly-once.md) | After a kill, the output file says what was printed, and any other reader says what it kept |
+| [pings](pings.md) | What a late subscriber does goes by datagram, so that a crowd cannot hold a network down |
 | [python-client](python-client.md) | Python does all the waiting, and Rust never blocks |
 | [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
 | **Checking and measuring** | |
