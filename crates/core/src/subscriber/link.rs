@@ -19,6 +19,7 @@ pub(super) struct Link {
     pub lowest_serial: u32,
     /// Bytes that are not yet a whole frame, or that wait for room among the events.
     pub inbox: Vec<u8>,
+    pub opened_at: Nanos,
     /// When bytes last came, or it was opened.
     pub heard_at: Nanos,
     /// What its next updates are proven against.
@@ -78,6 +79,7 @@ impl Link {
             current: false,
             lowest_serial,
             inbox: Vec::new(),
+            opened_at: now,
             heard_at: now,
             head: None,
             nonce: None,

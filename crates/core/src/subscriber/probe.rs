@@ -200,7 +200,7 @@ impl Subscriber {
         };
         let round_trip = self.survey.round_trip;
         let patience = RESUME_GRACE + ROUND_TRIPS * round_trip.unwrap_or(LONGEST_ROUND_TRIP);
-        if !self.is_due(self.links[probe].heard_at + patience, now) {
+        if !self.is_due(self.links[probe].opened_at + patience, now) {
             return true;
         }
         if round_trip.is_some() {

@@ -87,8 +87,11 @@ impl Survey {
 
     /// For a connection that was turned down at the port. If that relay was dialled for its silence, the next may be.
     pub fn was_cheap(&mut self, relay: &Arc<str>, now: Nanos) {
-        if self.blind_waits > 0 && self.asked.last().is_some_and(|last| last.dialled && last.relay == *relay)
+        if self.blind_waits > 0
+            && let Some(last) = self.asked.last_mut().filter(|last| last.dialled && last.relay == *relay)
         {
+            // That is its answer. If it stayed silent, it would be dialled again and again, and no other pinged.
+            last.tag = None;
             (self.blind_waits, self.blind_at) = (self.blind_waits - 1, Some(0));
             self.next_at = self.next_at.min(now);
         }

@@ -193,3 +193,26 @@ fn an_answer_that_is_slower_than_the_next_ping_still_counts() {
     // Up to 520 ms to notice, and a round trip each for the ping, the connection and the answer.
     assert!(longest_wait(&network) < ms(1450), "{:?}", longest_wait(&network));
 }
+
+/// The relay in use keeps datagrams coming, so pings stay in use for as long as the trouble lasts.
+#[test]
+fn a_dead_relay_does_not_hide_one_that_said_no_and_has_recovered() {
+    let mut network = crowd(3, Choice::InOrder);
+    network.conduct(0).withholds = Some("");
+    network.kill(1);
+    network.conduct(2).answers_pings = Some(Some(Verdict::No));
+    network.run(10_000);
+    network.conduct(2).answers_pings = None;
+    network.run(15_000);
+    network.assert_well();
+}
+
+#[test]
+fn a_probe_that_trickles_does_not_hold_up_the_next() {
+    let mut network = crowd(3, Choice::InOrder);
+    network.conduct(0).frozen = true;
+    network.conduct(1).bytes_per_second = Some(5);
+    network.run(2500);
+    network.assert_well();
+    assert!(longest_wait(&network) < ms(1100), "{:?}", longest_wait(&network));
+}
