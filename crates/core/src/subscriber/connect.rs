@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Subscriber;
 use super::event::{Action, Event, LinkId, QueryId};
 use super::link::{Link, Question};
+use super::relays::Relays;
 use super::slot::{Slot, Standing};
 use super::timing::{
     CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, SETTLE,
@@ -85,12 +86,14 @@ impl Subscriber {
         may_redial: bool,
         now: Nanos,
     ) -> Result<Arc<str>, Nanos> {
-        let mut pick = |redial: bool| {
+        let mut pick = |relays: &mut Relays, redial: bool| {
             let holds = |link: &Link, relay: &_| link.relay == *relay && !(redial && link.current);
             let taken = |relay: &_| skip.contains(relay) || self.links.iter().any(|link| holds(link, relay));
-            self.relays.pick(taken, now, &mut self.random)
+            relays.pick(taken, now, &mut self.random)
         };
-        pick(false).or_else(|at| if may_redial { pick(true) } else { Err(at) })
+        let other = pick(&mut self.relays, false);
+        let is_promising = other.as_ref().is_ok_and(|relay| !self.relays.is_hopeless(relay));
+        if is_promising || !may_redial { other } else { pick(&mut self.relays, true) }
     }
 
     pub(super) fn open(&mut self, relay: Arc<str>, now: Nanos) -> usize {

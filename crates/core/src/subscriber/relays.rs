@@ -6,6 +6,10 @@ use super::random::Random;
 use super::timing::{Backoff, GRUDGE, NEVER, Nanos, SHUN};
 use crate::{Feed, Rejection, RelayList};
 
+/// After this many failures in a row a relay only takes turns with the last resorts. A dead one has always rested, and
+/// would otherwise shut them out.
+const HOPELESS: u8 = 5;
+
 /// How to choose among relays that have given no trouble.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Choice {
@@ -84,9 +88,10 @@ impl Relays {
             trouble.rests_until.max(trouble.shunned_until.filter(|_| !all_lied).unwrap_or(0))
         };
         let free = || self.troubles.iter().filter(|trouble| !taken(&trouble.relay));
+        let has_hope = free().any(|trouble| trouble.shunned_until.is_none() && trouble.strikes < HOPELESS);
         free()
             .filter(|trouble| ready_at(trouble) <= now)
-            .min_by_key(|trouble| (trouble.shunned_until.is_some() && !all_lied, trouble.rests_until))
+            .min_by_key(|trouble| (trouble.shunned_until.is_some() && has_hope, trouble.rests_until))
             .map(|trouble| trouble.relay.clone())
             .ok_or_else(|| free().map(ready_at).min().unwrap_or(NEVER))
     }
@@ -115,6 +120,10 @@ impl Relays {
 
     pub fn is_troubled(&self, relay: &Arc<str>) -> bool {
         self.trouble(relay).is_some()
+    }
+
+    pub fn is_hopeless(&self, relay: &Arc<str>) -> bool {
+        self.trouble(relay).is_some_and(|trouble| trouble.strikes >= HOPELESS)
     }
 
     fn trouble(&self, relay: &Arc<str>) -> Option<&Trouble> {

@@ -1,6 +1,8 @@
 //! How soon crowds of subscribers move, where to, and when they do not. All times are simulated.
 
 use std::time::Duration;
+use tickproof_core::wire::Refusal;
+use tickproof_lab::liar::Mode;
 
 use rayon::prelude::*;
 use tickproof_core::subscriber::Choice;
@@ -268,4 +270,35 @@ fn measure_mass_failover() {
         .into_par_iter()
         .flat_map_iter(|(name, fault)| [25, 50, 75].map(|load| measure(name, load, fault)));
     println!("{}", runs.collect::<Vec<_>>().join("\n"));
+}
+
+#[test]
+fn a_dead_relay_does_not_hide_one_that_once_lied() {
+    let mut network = Network::new(3);
+    network.conduct(0).lie = Some(Mode::Garbage);
+    network.kill(2);
+    network.join(&[VWAP]);
+    network.run(3000);
+    assert_eq!(network.users[0].relay(), Some(1));
+    network.conduct(0).lie = None;
+    network.conduct(1).frozen = true;
+    network.run(45_000);
+    network.assert_well();
+}
+
+#[test]
+fn a_relay_that_refuses_does_not_keep_a_subscriber_on_a_dead_connection_to_a_good_one() {
+    let mut network = Network::new(2);
+    *network.conduct(1) = Conduct { refuses: Some(("", Refusal::Busy)), lag: ms(1000), ..Conduct::default() };
+    network.join(&[VWAP]);
+    network.run(2000);
+    // What is written meanwhile never arrives, nor does anything behind it.
+    network.conduct(0).lie = Some(Mode::Stall);
+    network.run(200);
+    *network.conduct(0) = network.conduct(1).clone();
+    network.run(30_000);
+    *network.conduct(0) = Conduct::default();
+    // The longest pause between probes, for each relay.
+    network.run(65_000);
+    network.assert_well();
 }

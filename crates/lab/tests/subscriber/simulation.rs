@@ -11,7 +11,7 @@ use tickproof_core::subscriber::{Choice, QueryId, Start};
 use tickproof_core::wire::{Refusal, Verdict};
 use tickproof_lab::liar::Mode;
 
-use crate::network::{Network, QUERIES, ms};
+use crate::network::{Network, QUERIES, end_of, ms};
 
 const MORE_QUERIES: [&str; 4] = [
     "SELECT symbol, high, volume FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 3s EVERY 700ms",
@@ -114,8 +114,8 @@ fn heal(network: &mut Network, relay: usize) {
     network.exchange.down = false;
 }
 
-/// Returns how many lies were caught, how often subscribers moved, and how many results were stale.
-fn run(seed: u64, strikes_datagrams: bool) -> [usize; 3] {
+/// A storm that has run, after which every application reads again.
+fn rage(seed: u64, strikes_datagrams: bool) -> Storm {
     let mut storm = Storm::new(seed);
     for _ in 0..60 {
         storm.strike();
@@ -125,14 +125,37 @@ fn run(seed: u64, strikes_datagrams: bool) -> [usize; 3] {
         let pause = *[5, 50, 300, 1500].choose(&mut storm.rng).unwrap();
         storm.network.run(storm.rng.random_range(1..=pause));
     }
-    let Storm { mut network, live, .. } = storm;
+    storm.network.users.iter_mut().for_each(|user| (user.reading, user.stopped) = (true, false));
+    storm
+}
+
+fn run(seed: u64, strikes_datagrams: bool) -> [usize; 3] {
+    let Storm { mut network, live, .. } = rage(seed, strikes_datagrams);
     (0..network.relays.len()).for_each(|relay| heal(&mut network, relay));
-    network.users.iter_mut().for_each(|user| (user.reading, user.stopped) = (true, false));
     // The longest rest, then as long again for what a throttled connection still holds.
     network.run(20_000);
 
     network.assert_safe();
     live.iter().for_each(|(user, id)| network.assert_current(*user, *id));
+    tally(&network)
+}
+
+/// The other relays stay as the storm left them, so a subscriber may be late, but not stuck.
+fn run_with_one_good_relay(seed: u64) -> [usize; 3] {
+    let Storm { mut network, live, .. } = rage(seed, true);
+    heal(&mut network, 0);
+    network.run(90_000);
+
+    network.assert_safe();
+    for (user, id) in live {
+        let last = network.users[user].results(id).pop().map(|taken| end_of(taken.epoch()));
+        assert!(last >= Some(network.now() - ms(10_000)), "subscriber {user} is stuck at {last:?}");
+    }
+    tally(&network)
+}
+
+/// How many lies were caught, how often subscribers moved, and how many results were stale.
+fn tally(network: &Network) -> [usize; 3] {
     let total = |count: fn(&crate::network::User) -> usize| network.users.iter().map(count).sum();
     [
         total(|user| user.rejections().len()),
@@ -143,20 +166,25 @@ fn run(seed: u64, strikes_datagrams: bool) -> [usize; 3] {
 
 #[test]
 fn storms_break_no_promise_and_all_recover() {
-    run_all(false);
+    run_all(|seed| run(seed, false));
 }
 
 #[test]
 fn so_do_storms_that_also_falsify_pings_and_lose_requests() {
-    run_all(true);
+    run_all(|seed| run(seed, true));
 }
 
-fn run_all(strikes_datagrams: bool) {
+#[test]
+fn one_good_relay_is_enough() {
+    run_all(run_with_one_good_relay);
+}
+
+fn run_all(run: fn(u64) -> [usize; 3]) {
     let seeds = std::env::var("TICKPROOF_SEEDS").unwrap_or("0..40".into());
     let (start, end) = seeds.split_once("..").expect("TICKPROOF_SEEDS is START..END");
     let outcomes: Vec<_> = (start.parse::<u64>().unwrap()..end.parse().unwrap())
         .into_par_iter()
-        .map(|seed| std::panic::catch_unwind(|| run(seed, strikes_datagrams)).map_err(|_| seed))
+        .map(|seed| std::panic::catch_unwind(|| run(seed)).map_err(|_| seed))
         .collect();
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "seeds {failed:?} failed");
