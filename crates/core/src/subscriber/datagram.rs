@@ -38,6 +38,11 @@ impl Link {
         self.datagrams.as_ref().is_some_and(|datagrams| now < datagrams.lossy_until)
     }
 
+    /// Whether its updates have lately been late or lost.
+    pub(super) fn is_uneven(&self, now: Nanos) -> bool {
+        self.leeway.at(now) > 0 || self.is_lossy(now)
+    }
+
     pub(super) fn takes_datagrams(&self) -> bool {
         self.datagrams.as_ref().is_some_and(|datagrams| datagrams.confirmed)
     }

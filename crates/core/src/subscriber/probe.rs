@@ -98,8 +98,7 @@ impl Probing {
             (self.round, self.unanswered) = (0, 0);
         }
         // Past the first few the gaps grow by a third, since it may be the subscriber's own network that is silent.
-        let grow = |gap: Nanos, _| (gap + gap / 3).min(PROBE_BACKOFF.longest);
-        let gap = (MAX_PROBES..=self.unanswered.into()).fold(NEXT_PROBE, grow);
+        let gap = NEXT_PROBE.after_thirds(self.unanswered.saturating_sub(MAX_PROBES as u8 - 1));
         // Where one relay is slow the others may be too, and a slow answer is not silence.
         self.next_at = now + gap + lag.min(TOLERATED_LAG);
         self.unanswered = self.unanswered.saturating_add(1);
@@ -192,8 +191,8 @@ impl Subscriber {
         self.is_due(self.probing.allowed_at(stale), now);
     }
 
-    /// With pings, one probe at a time may be unanswered, and not for long. If its relay has just said yes, its
-    /// silence tells of a full network, into which the kernel would go on repeating it.
+    /// With pings, one probe at a time may be unanswered, and not for long. If its relay has just said yes and
+    /// the current link is uneven, its silence tells of a full network, into which the kernel would go on repeating it.
     fn awaits_probe(&mut self, now: Nanos) -> bool {
         let Some(probe) = self.links.iter().position(|link| !link.current && !link.has_answered) else {
             return false;
@@ -203,7 +202,7 @@ impl Subscriber {
         if !self.is_due(self.links[probe].opened_at + patience, now) {
             return true;
         }
-        if round_trip.is_some() {
+        if round_trip.is_some() && self.current().is_some_and(|link| self.links[link].is_uneven(now)) {
             self.probing.slow_at = now;
             (0..SILENCE_COUNTS).for_each(|_| self.probing.found_slow(true, now, &mut self.random));
         }

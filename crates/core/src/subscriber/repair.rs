@@ -73,8 +73,7 @@ impl Subscriber {
     /// If the current link is late or lossy, asks it by datagram for every update that has been asked for before. Says
     /// whether it did.
     pub(super) fn repair_once_more(&mut self, now: Nanos) -> bool {
-        let is_uneven =
-            |link: &Link| link.stalled_until < now && (link.leeway.at(now) > 0 || link.is_lossy(now));
+        let is_uneven = |link: &Link| link.stalled_until < now && link.is_uneven(now);
         let Some(link) = self.current().filter(|link| is_uneven(&self.links[*link])) else {
             return false;
         };

@@ -107,8 +107,7 @@ impl Survey {
 
     fn slow_down(&mut self, steps: u8, now: Nanos, random: &mut Random) {
         self.steps = self.steps.saturating_add(steps);
-        let grow = |gap: Nanos, _| (gap + gap / 3).min(NEXT_PING.longest);
-        self.next_at = now + random.about((1..self.steps).fold(NEXT_PING.first, grow));
+        self.next_at = now + random.about(NEXT_PING.after_thirds(self.steps.saturating_sub(1)));
     }
 
     /// For a relay that has no seat, one of `relays`. Its ping counts as a step only once all seem to be full.

@@ -56,7 +56,7 @@ pub(super) const FIRST_WINDOW_PACE: Nanos = 100;
 /// Beyond an epoch, how long a new connection may leave its nonce unanswered if it says nothing else either.
 pub(super) const FIRST_WORD: Nanos = 200 * MS;
 /// How long each of the first silent probes holds up the next. Relays often fail a site at a time.
-pub(super) const NEXT_PROBE: Nanos = 150 * MS;
+pub(super) const NEXT_PROBE: Backoff = Backoff { first: 150 * MS, longest: PROBE_BACKOFF.longest };
 /// Between probes that find nothing better.
 pub(super) const PROBE_BACKOFF: Backoff = Backoff { first: 250 * MS, longest: 8 * SECOND };
 /// This long without a probe resets that backoff.
@@ -131,9 +131,16 @@ pub(super) const LOSSY_FOR: Nanos = 3 * SECOND;
 /// Between knocks that get no answer.
 pub(super) const KNOCK_BACKOFF: Backoff = Backoff { first: 500 * MS, longest: 60 * SECOND };
 
-/// A wait that doubles with each try.
+/// A wait that grows with each try, as a rule by doubling.
 #[derive(Clone, Copy)]
 pub(super) struct Backoff {
     pub first: Nanos,
     pub longest: Nanos,
+}
+
+impl Backoff {
+    /// The wait once it has grown by a third this many `times`.
+    pub fn after_thirds(self, times: u8) -> Nanos {
+        (0..times).fold(self.first, |gap, _| (gap + gap / 3).min(self.longest))
+    }
 }

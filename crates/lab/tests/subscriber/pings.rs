@@ -91,6 +91,16 @@ fn a_dozen_full_relays_cost_a_round_trip_each() {
 }
 
 #[test]
+fn relays_that_say_yes_and_then_nothing_cost_seconds() {
+    let mut network = crowd(6, Choice::InOrder);
+    network.conduct(0).frozen = true;
+    (1..5).for_each(|relay| network.conduct(relay).bytes_per_second = Some(1));
+    network.run(120_000);
+    network.assert_well();
+    assert!(longest_wait(&network) < ms(9000), "{:?}", longest_wait(&network));
+}
+
+#[test]
 fn a_frozen_relay_is_left_within_a_round_trip_of_the_usual_patience() {
     let mut network = crowd(2, Choice::InOrder);
     network.conduct(0).frozen = true;
