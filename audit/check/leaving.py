@@ -15,16 +15,17 @@ DRAIN_NS = range(10 * SECOND, 15 * SECOND)
 
 def check(history: History, verdict: Verdict) -> None:
     for event in history.events["departure"]:
-        since = event["at"]
+        since, allowed = event["at"], MOVE_NS + event["backoff_s"] * SECOND
+        move = "move after a halt" if event["backoff_s"] else "move"
         for name in event["movers"]:
             there = (
                 one for one in _results(history, name) if one.fields["relay"] == event["refuge"]
             )
             took = next((line.absent_at - since for line in there), None)
-            if took is not None and took <= MOVE_NS:
+            if took is not None and took <= allowed:
                 verdict.counts["moves made in time"] += 1
-                verdict.peak("ms: the slowest move made in time", took // MILLISECOND)
-            elif _steady(history, event["control"], since):
+                verdict.peak(f"ms: the slowest {move} made in time", took // MILLISECOND)
+            elif _steady(history, event["control"], since, allowed):
                 verdict.broken(Promise.LEAVES, f"{name} did not move in time: {event}")
             else:
                 verdict.counts["moves that waited for the feed"] += 1
@@ -40,7 +41,7 @@ def _results(history: History, name: str) -> Iterator[Line]:
     return (line for line in lines if line.fields["event"] == "result")
 
 
-def _steady(history: History, control: str, since: int) -> bool:
+def _steady(history: History, control: str, since: int, allowed: int) -> bool:
     """Whether the refuge served every epoch of the time allowed promptly, so that moving helped."""
     settings = history.settings
     prompt = {
@@ -48,5 +49,5 @@ def _steady(history: History, control: str, since: int) -> bool:
         for fields, _, present_at in _results(history, control)
         if present_at - settings.end_ns(fields["epoch"]) <= STEADY_NS
     }
-    first, last = settings.epoch_at(since), settings.epoch_at(since + MOVE_NS - STEADY_NS)
+    first, last = settings.epoch_at(since), settings.epoch_at(since + allowed - STEADY_NS)
     return prompt.issuperset(range(first, last))

@@ -16,6 +16,10 @@ from audit.record.recorder import Recorder
 from audit.record.watcher import Watcher
 
 MOVERS = 4
+HALT_S = (3, 15)
+"""Long enough for a subscriber's probes to find every relay late, and to back off."""
+BACKOFF_S = 32
+"""The manual's longest wait between probes."""
 
 
 class Departures:
@@ -68,9 +72,34 @@ class Departures:
             sandbox.mend(name)
         return outcome
 
+    def leave_one_relay(self, blow: Blow) -> Json:
+        """The feed halts, and only the refuge returns with it: one relay is cut off, and one dead.
+
+        Nothing else is healed until the subscribers have moved.
+        """
+        node, (refuge, dead) = blow.node, blow.spared
+        cuts = [(node, self._nodes), *((member, blow.peers) for member in blow.peers)]
+        relays = [node, *blow.rng.sample(blow.spared, 2)]
+        with self._movers(blow, relays, backoff_s=BACKOFF_S) as moved:
+            for one, among in cuts:
+                others = [other.host for other in among if other is not one]
+                sandbox.cut(f"cut{one.host.group}", one.host, others, "both")
+            time.sleep(blow.lasts_s)  # the subscribers hear from the one that is to die
+            dead.kill()
+            time.sleep(blow.rng.uniform(*HALT_S))
+            for member in blow.peers:
+                sandbox.mend(f"cut{member.host.group}")
+            newcomer = self._recorder.guest([questions.BAIT], [refuge.feed_address])
+            self._recorder.wait_until_fresh([newcomer])
+            outcome = moved()
+            newcomer.stop()
+            sandbox.mend(f"cut{node.host.group}")
+            dead.start()
+        return outcome
+
     @contextmanager
     def _movers(
-        self, blow: Blow, relays: list[Node], *others: Watcher
+        self, blow: Blow, relays: list[Node], *others: Watcher, backoff_s: int = 0
     ) -> Iterator[Callable[[], Json]]:
         """Starts subscribers, and yields what to call once they have been given the reason."""
         recorder, refuge = self._recorder, blow.spared[0].feed_address
@@ -81,7 +110,9 @@ class Departures:
 
         def moved() -> Json:
             names = [one.name for one in movers if not one.has_used(refuge)]
-            recorder.log.add("departure", movers=names, control=control.name, refuge=refuge)
+            recorder.log.add(
+                "departure", movers=names, control=control.name, refuge=refuge, backoff_s=backoff_s
+            )
             recorder.wait_for(
                 lambda: all(one.has_used(refuge) for one in movers), f"{names} to move to {refuge}"
             )

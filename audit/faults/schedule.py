@@ -60,6 +60,7 @@ class Schedule:
         of_the_network: list[Callable[[], None]] = [
             lambda: self._lane("scenes", roomy, scenes, (2, 12)),
             lambda: self._lane("full links", simple, [self._scenes.full_link], (10, 60)),
+            lambda: self._last_relay(roomy),
         ]
         return [
             *of_the_network * self._sandboxed,
@@ -156,6 +157,19 @@ class Schedule:
                     node.start()
             self._recorder.log.add(
                 "fault", what="kill all", role=nodes[0].role, started=started, hit=True
+            )
+
+    def _last_relay(self, relays: list[Node]) -> None:
+        """Holds the members too: a long deadline binds only if the feed runs throughout."""
+        rng = self._rng("last relay")
+        while not self._recorder.over.wait(rng.uniform(60, 240)):
+            node, *spared = rng.sample(relays, 3)
+            with self._holding([*self._members, *relays]):
+                started = time.time_ns()
+                blow = Blow(node, self._members, rng, rng.uniform(0.1, 3.5), spared)
+                outcome = self._departures.leave_one_relay(blow)
+            self._recorder.log.add(
+                "fault", what="leave one relay", role="relay", started=started, **outcome
             )
 
     def _lies(self) -> None:

@@ -106,7 +106,14 @@ def _events() -> list[Json]:
         {"kind": "barred", "name": "desk", "relay": "cut off"},
         {"kind": "replaced", "member": "two", "at": 150 * MILLISECOND},
         {"kind": "revoked", "name": "gone", "exit_code": 1},
-        {"kind": "departure", "at": 0, "movers": ["desk"], "control": CENSUS, "refuge": "honest"},
+        {
+            "kind": "departure",
+            "at": 0,
+            "movers": ["desk"],
+            "control": CENSUS,
+            "refuge": "honest",
+            "backoff_s": 0,
+        },
         {
             "kind": "drained",
             "started": 0,

@@ -55,14 +55,15 @@ def skip_at_restart(story: Story) -> None:
 def stay(story: Story, feed_ms: int = 20) -> None:
     """The desk ignores a refuge, whose results come so long after their windows' ends."""
     story.event("departure").update(refuge="refuge")
-    for epoch in range(5, 60):
+    for epoch in range(5, 70):
         ms, fields = result(0, epoch, rows=[{"count": 0}])
         story.census.append((ms - 20 + feed_ms, fields))
 
 
-def move_late(story: Story) -> None:
+def move_late(story: Story, ms: int = 5100, backoff_s: int = 0) -> None:
     stay(story)
-    story.desk[3] = (5100, story.desk[3][1] | {"relay": "refuge"})
+    story.event("departure").update(backoff_s=backoff_s)
+    story.desk[3] = (ms, story.desk[3][1] | {"relay": "refuge"})
 
 
 SOUND_RESTARTS: dict[str, Plant] = {
@@ -123,6 +124,7 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     ),
     "no move": (Promise.LEAVES, stay),
     "a late move": (Promise.LEAVES, move_late),
+    "a late move after a halt": (Promise.LEAVES, lambda s: move_late(s, 6100, backoff_s=1)),
     "a drain cut short": (Promise.LEAVES, lambda s: s.event("drained").update(at=9 * SECOND)),
     "a drain drawn out": (Promise.LEAVES, lambda s: s.event("drained").update(at=16 * SECOND)),
     "a drain that fails": (Promise.LEAVES, lambda s: s.event("drained").update(exit_code=1)),
@@ -207,6 +209,10 @@ class Planted(unittest.TestCase):
 
     def test_no_move_is_owed_while_the_refuge_is_late_too(self) -> None:
         verdict = judged(lambda s: stay(s, feed_ms=1100))
+        self.assertNotIn(Promise.LEAVES, verdict.violations)
+
+    def test_a_move_after_a_halt_may_wait_out_its_backoff(self) -> None:
+        verdict = judged(lambda s: move_late(s, 5900, backoff_s=1))
         self.assertNotIn(Promise.LEAVES, verdict.violations)
 
     def test_only_probes_amid_a_replacement_may_miss_the_leader(self) -> None:
