@@ -53,8 +53,9 @@ class Watcher:
             self._argv += ["--from", str(first_epoch)]
         if place is not Place.NONE:
             self._argv += ["--cursor", str(self._cursor)]
+        self._recording = desk.folder / f"{name}.rec" if recording else None
         if recording:
-            self._argv += ["--record", str(desk.folder / f"{name}.rec")]
+            self._argv += ["--record", str(self._recording)]
         self._argv += [query.text(desk.epoch_ns) for query in queries]
         self._env = dict(os.environ)
         if clock_offset_s:
@@ -101,6 +102,7 @@ class Watcher:
 
         With `losing`, the end of its output is lost too, as in a power cut or the reader's death.
         """
+        self._await_recording()
         at, exited = time.time_ns(), self._process.poll()
         self._process.send_signal(how)
         if processes.wait(self._process) is None:
@@ -123,6 +125,12 @@ class Watcher:
         if self.place is Place.READER:
             results = (event for event in self.events() if event["event"] == "result")
             self._kept.update((result["query"], result["epoch"]) for result in results)
+
+    def _await_recording(self) -> None:
+        """A signal that comes before a program's first line leaves no file, whatever it does."""
+        deadline = time.monotonic() + processes.STOP_TIMEOUT_S
+        while self._recording and not self._recording.exists() and time.monotonic() < deadline:
+            time.sleep(0.001)
 
     def _lose_output(self, rng: random.Random) -> int:
         """Cuts the output anywhere in what was not yet safe, and says by how much."""
