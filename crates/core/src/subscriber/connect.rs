@@ -162,6 +162,7 @@ impl Subscriber {
         if fault == Fault::Lied {
             // It may have made up the congestion too.
             self.restraint = Default::default();
+            self.probing.dismiss(now);
         }
         if self.links[link].current {
             self.left.get_or_insert_with(|| Box::new((relay, reason.to_owned())));

@@ -26,6 +26,8 @@ const FREE_PROBES: u8 = 3;
 const LEEWAYS: Nanos = 4;
 /// How many of a ping's round trips a probe gets to connect and be answered, beyond the usual grace.
 const ROUND_TRIPS: Nanos = 3;
+/// Probes that may end in a lie, or in a refusal for want of a seat, with no pause before the next.
+const QUICK_DISMISSALS: u8 = 8;
 /// Silence after a yes counts as this many probes that did not help.
 const SILENCE_COUNTS: u8 = 2;
 
@@ -37,6 +39,8 @@ pub(super) struct Probing {
     round: u8,
     /// Probes since the last that was answered. Silence shows only that one more relay is dead.
     unanswered: u8,
+    /// Probes since that spell that ended in a lie or found no seat.
+    dismissed: u8,
     /// Drawn once. A new draw could make a result that was overdue no longer so.
     jitter: Nanos,
     /// Since a result last came on time, the probes that found a live relay or were overtaken by the current one.
@@ -56,6 +60,7 @@ impl Probing {
             next_at: 0,
             round: 0,
             unanswered: 0,
+            dismissed: 0,
             jitter: random.below(JITTER),
             futile: 0,
             telling: 0,
@@ -95,7 +100,7 @@ impl Probing {
     /// For a probe that has just started, from a relay whose last head came `lag` late.
     fn started(&mut self, lag: Nanos, now: Nanos, random: &mut Random) {
         if now > self.next_at + CALM {
-            (self.round, self.unanswered) = (0, 0);
+            (self.round, self.unanswered, self.dismissed) = (0, 0, 0);
         }
         // Past the first few the gaps grow by a third, since it may be the subscriber's own network that is silent.
         let gap = NEXT_PROBE.after_thirds(self.unanswered.saturating_sub(MAX_PROBES as u8 - 1));
@@ -109,6 +114,13 @@ impl Probing {
     pub fn answered(&mut self, now: Nanos, random: &mut Random) {
         (self.round, self.unanswered) = (self.round.saturating_add(1), 0);
         self.back_off(now, random);
+    }
+
+    /// For a probe that has ended in a lie or found no seat, which says nothing against the next.
+    pub fn dismiss(&mut self, now: Nanos) {
+        if self.dismissed < QUICK_DISMISSALS {
+            (self.round, self.next_at, self.dismissed) = (0, now, self.dismissed + 1);
+        }
     }
 
     /// For a probe that has shown relays to be slow, and not dead.

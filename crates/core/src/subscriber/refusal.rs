@@ -46,6 +46,8 @@ impl Subscriber {
         if all_refused || !self.links[link].current {
             if refusal == Refusal::Congested {
                 self.restraint.refused(self.is_joining(), now, &mut self.random);
+            } else if refusal == Refusal::Busy && self.survey.works(now) {
+                self.probing.dismiss(now);
             }
             self.give_up(link, Fault::Refused, &format!("it refused: {reason}"), now);
         } else if refusal == Refusal::Congested {

@@ -5,7 +5,6 @@
 //!
 //! An answer is unproven. A false yes costs one probe, and a false no only keeps the subscriber from the liar.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use super::Subscriber;
@@ -24,8 +23,10 @@ const STEPS_PER_NO: u8 = 3;
 const AGREEMENT: u8 = 3;
 /// Pings that a relay must leave unanswered before it is dialled all the same. On a full network most silence is loss.
 const LAST_PINGS: u8 = 5;
-/// Relays without a seat that are passed with no gap, for about the packets of one connection.
-const QUICK_PASSES: usize = 16;
+/// Relays without a seat that are passed with no gap. Each answer releases the next ping, so a full link ends the haste.
+const QUICK_PASSES: usize = 128;
+/// The first this many such answers release two, and after them one in this many, to make up for dead relays.
+const ABREAST: u8 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Survey {
@@ -38,8 +39,12 @@ pub(super) struct Survey {
     /// How long the last yes took, unless a silent relay has been dialled since.
     pub round_trip: Option<Nanos>,
     steps: u8,
-    /// Answers that have told of no seat.
+    /// Answers that have told of no seat, since the last yes.
     passes: u8,
+    /// Pings that they have released.
+    released: u8,
+    /// Whether they have come from a whole round.
+    has_lapped: bool,
     next_at: Nanos,
     /// When silence stops counting against a relay, since it may take no datagrams.
     blind_at: Option<Nanos>,
@@ -110,13 +115,23 @@ impl Survey {
         self.next_at = now + random.about(NEXT_PING.after_thirds(self.steps.saturating_sub(1)));
     }
 
-    /// For a relay that has no seat, one of `relays`. Its ping counts as a step only once all seem to be full.
-    fn pass(&mut self, relays: usize, weight: u8, now: Nanos, random: &mut Random) {
+    /// For a relay that has no seat, one of `relays`. The pings count as steps only once all seem to be full.
+    fn pass(&mut self, relays: usize, now: Nanos, random: &mut Random) {
         self.passes = self.passes.saturating_add(1);
-        match usize::from(self.passes).cmp(&relays.min(QUICK_PASSES)) {
-            Ordering::Less => (self.steps, self.next_at) = (self.steps.saturating_sub(weight), now),
-            Ordering::Equal => self.slow_down(self.passes - 1, now, random),
-            Ordering::Greater => {}
+        let unasked = relays
+            .min(QUICK_PASSES)
+            .saturating_sub(self.asked.iter().filter(|asked| asked.this_round).count());
+        if self.has_lapped {
+            return;
+        }
+        if unasked > 0 {
+            let pings = 1 + u8::from(self.passes < ABREAST || self.passes.is_multiple_of(ABREAST));
+            (self.steps, self.next_at) = (0, now);
+            self.released = (self.released + pings).min(unasked as u8);
+        } else {
+            self.has_lapped = true;
+            self.slow_down(self.passes, now, random);
+            self.next_at += NEXT_PING.first * Nanos::from(self.passes);
         }
     }
 
@@ -156,7 +171,11 @@ impl Subscriber {
                 self.ping(self.survey.asked[silent].relay.clone(), needed, false, now);
                 self.survey.next_at = now + NEXT_PING.first / 2;
             }
-            None => self.ping_next(needed, may_redial, now),
+            None => {
+                for _ in 0..std::mem::take(&mut self.survey.released).max(1) {
+                    self.ping_next(needed, may_redial, now);
+                }
+            }
         }
         self.is_due(self.survey.next_at, now);
         None
@@ -171,6 +190,7 @@ impl Subscriber {
         let round = self.survey.asked.iter().filter(|asked| asked.this_round);
         let round: Vec<_> = round.map(|asked| asked.relay.clone()).collect();
         let picked = self.pick(&round, may_redial, now).or_else(|_| {
+            self.survey.has_lapped |= self.survey.passes > 0;
             self.survey.asked.iter_mut().for_each(|asked| asked.this_round = false);
             self.pick(&[], may_redial, now)
         });
@@ -231,12 +251,15 @@ impl Subscriber {
                 // If it is the subscriber's own link that is full, every relay says yes and none does better.
                 survey.steps = if lossy { survey.steps.saturating_add(STEPS_PER_NO) } else { 0 };
                 survey.round_trip = Some(round_trip);
+                if std::mem::take(&mut survey.passes) > 0 {
+                    (survey.has_lapped, survey.next_at) = (false, now);
+                }
                 // A ping got through, so a repair may too, and then nothing is wrong with the current relay.
                 let wait = if self.repair_once_more(now) { round_trip + LAST_REPAIR } else { 0 };
                 self.survey.willing = Some((relay, now + wait));
             }
             Verdict::No => survey.slow_down((STEPS_PER_NO - 1) * weight, now, &mut self.random),
-            Verdict::Elsewhere => survey.pass(self.relays.list().len(), weight, now, &mut self.random),
+            Verdict::Elsewhere => survey.pass(self.relays.list().len(), now, &mut self.random),
         }
         self.tick_soon();
     }

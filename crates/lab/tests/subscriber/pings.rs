@@ -91,6 +91,22 @@ fn a_dozen_full_relays_cost_a_round_trip_each() {
 }
 
 #[test]
+fn three_relays_with_room_are_found_among_120_that_are_full_dead_or_lying() {
+    let mut network = crowd(120, Choice::InOrder);
+    for relay in 0..117 {
+        match relay {
+            _ if relay % 15 == 0 => network.conduct(relay).frozen = true,
+            _ if relay % 20 == 7 => network.conduct(relay).lie = Some(tickproof_lab::liar::Mode::Forge),
+            _ => network.conduct(relay).refuses = Some(("", Refusal::Busy)),
+        }
+    }
+    (0..USERS).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(2000);
+    network.assert_well();
+    assert!(longest_wait(&network) < ms(1200), "{:?}", longest_wait(&network));
+}
+
+#[test]
 fn relays_that_say_yes_and_then_nothing_cost_seconds() {
     let mut network = crowd(6, Choice::InOrder);
     network.conduct(0).frozen = true;
