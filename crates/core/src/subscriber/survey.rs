@@ -3,7 +3,7 @@
 //! A connection takes a dozen packets, and TCP repeats those that are lost. When every relay is late, because the
 //! exchange has paused or the network is full, a crowd's connections would keep them late. A ping takes two.
 //!
-//! An answer is unproven. A false yes costs one probe, and a false no only keeps the subscriber from the liar.
+//! An answer is unproven. A false yes costs a probe and the pause after it, and a false no only keeps the subscriber from the liar.
 
 use std::sync::Arc;
 

@@ -192,15 +192,17 @@ impl Congestion {
         most.min((connections as f64 * SHED_PER_SECOND * passed.as_secs_f64()).ceil() as usize)
     }
 
-    /// How long the last of a busy epoch's updates waits.
+    /// How long the last of a busy epoch's updates waits, but for a bad moment.
     pub fn delay(&self) -> Duration {
-        self.delay.max(self.sojourn.usual)
+        let longest = if self.sojourn.has_lasted() { Duration::MAX } else { MAX_DOUBTFUL_DELAY };
+        self.delay.max(self.sojourn.usual.min(longest))
     }
 
     /// What subscribers should allow for. A catch-up is the feed's doing, and so counts only here.
     #[inline]
     pub fn announced_delay(&self) -> Duration {
-        self.backlog.max(if self.sojourn.usual > USUAL_SOJOURN { self.delay() } else { self.delay })
+        let sojourn = Some(self.sojourn.usual).filter(|usual| *usual > USUAL_SOJOURN);
+        self.backlog.max(self.delay).max(sojourn.unwrap_or_default())
     }
 
     /// How long no epoch has come.
@@ -323,6 +325,20 @@ mod tests {
         assert_eq!(world.admits(), [true, true]);
         (0..20).for_each(|_| serve(&mut world, 200));
         assert_eq!((world.admits(), world.link.announced_delay().as_millis() / 10), ([false, false], 19));
+    }
+
+    #[test]
+    fn half_a_second_without_processor_is_announced_and_refuses_nobody() {
+        let mut world = World::new(1000);
+        let mut announced = Duration::ZERO;
+        for takes in [400; 6].into_iter().chain([40; 20]) {
+            world.now += EPOCH;
+            world.link.begin_epoch(1000, world.now);
+            world.link.sent_burst(1000, world.now + Duration::from_millis(takes));
+            assert_eq!(world.admits(), [true, true]);
+            announced = announced.max(world.link.announced_delay());
+        }
+        assert!(announced > SHED_DELAY);
     }
 
     #[test]

@@ -3,8 +3,12 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// How many epochs are averaged, so that one pause of the machine refuses nobody.
+use crate::admission::JOIN_DELAY;
+
+/// How many epochs are averaged.
 const EPOCHS: u32 = 5;
+/// How many in a row make a long wait more than a pause of the machine, or the cost of taking in a crowd.
+const LASTING_EPOCHS: u8 = 15;
 /// A longer wait counts as this, so that it is soon forgotten.
 const LONGEST: Duration = Duration::from_millis(400);
 /// Fewer updates than this are not what made a worker late, and refusing more would not help.
@@ -17,6 +21,8 @@ pub(super) struct Sojourn {
     sent: u64,
     /// Of each epoch's last update.
     pub usual: Duration,
+    /// Epochs in a row after which that was long.
+    long_epochs: u8,
 }
 
 impl Sojourn {
@@ -36,7 +42,12 @@ impl Sojourn {
         }
     }
 
+    pub fn has_lasted(&self) -> bool {
+        self.long_epochs >= LASTING_EPOCHS
+    }
+
     fn add(&mut self, wait: Duration) {
         self.usual = (self.usual * (EPOCHS - 1) + wait.min(LONGEST)) / EPOCHS;
+        self.long_epochs = if self.usual >= JOIN_DELAY { self.long_epochs.saturating_add(1) } else { 0 };
     }
 }
