@@ -22,6 +22,11 @@ trade is stamped before it was sent. With a bad one, the error is at most that r
 Stamps are rounded up to 100 µs, not down, so that the grid never backdates a trade. A batch is read from the queue
 before the clock is, for the same reason.
 
+The tolerance of 250 ms has a cost that an audit run showed. The leader's clock was 200 ms slow while a follower was cut off, so the
+latest time that a majority had reached was the slow one, and ten epochs closed 200 ms late. A subscriber that proved the time then marked a result
+fresh that was 1.9 s behind the newest epoch and 2,099 ms old by a right clock, and the audit failed. Adding the tolerance to every subscriber's bound would
+close the gap, and could mark results stale from 1.55 s. A tighter tolerance would narrow it, and halt the feed on smaller errors. Neither is built.
+
 Certificates never expire, since a node whose clock had stepped could otherwise fail its handshakes, and with them the
 readings that would correct it.
 
