@@ -34,7 +34,7 @@ member's feed port. It worked at the first try from `docs/feed.md`.
 
 ## Does it catch anything?
 
-The tests plant 55 violations in a history of five trades. For a real one, all members were started with a false
+The tests plant 56 violations in a history of five trades. For a real one, all members were started with a false
 `--vouch`, and then a bare majority committed trades and forgot them. The manual says that this loses trades and signs
 an epoch twice. The audit reported 3,939 violations of "kept", 324 wrong results, 3 epochs with two heads, 50
 rejections of honest relays, and 25 queries that never finished. The same fault without `--vouch` is in every long run, and loses nothing.
@@ -56,6 +56,16 @@ The narrow link then went blunt as relays grew slower to refuse: it hit 10 times
 packets. `delay_seconds` showed why. With 24 subscribers the relay did slow down, by 20 to 90 ms, short of the 110 ms at which it refuses; with 100 it reached 230 to 300 ms.
 The crowd is now 96, and seed 32 hit 3 times of 3, with 565 such refusals.
 
+It has gone blunt again: 1 hit of 8 in seed 50, and 6 of 12 in seed 55. Four runs of this fault alone (seed 54, 70 s, one thread, no linger) all passed, and
+show a relay that now merges updates where it used to refuse. No promise requires a refusal.
+
+| Build | Subscribers | Link, of their packets | Tries that drew a refusal | Worst second's median delay |
+|---|---|---|---|---|
+| 58cbdcf | 96 | 30 or 70% | 4 of 4, with 270 refusals | 6.3 s |
+| 88f0219 with the changes of 526e0dc and 2a4f45e | 96 | 30 or 70% | 1 of 4, with 1 | 0.7 s |
+| The same | 96 | 10% | 0 of 4 | 2.0 s |
+| a6488e1 | 192 | 30 or 70% | 3 of 4, with 6 | 0.7 s |
+
 ## Judging a move
 
 The promise that a subscriber *switches* was checked only by whether anyone ever did. A deadline for a move is not enough: while the
@@ -69,6 +79,22 @@ exchange is down no relay is better, and the manual lets probes back off to 32 s
 
 The deadline of 5 s was set before the first run. To test `relays add`, the list first shrinks to the relay that is to be left, so new
 subscribers can know the other only from a signed list.
+
+## One relay left
+
+Faults lasted 3.5 s at most, and all were healed before progress was required. So no subscriber's backoff ever grew, and none had to find the only good relay.
+A review of the subscriber found that it could keep asking a dead one, and every run here had passed with that in it.
+
+Now the feed halts for up to 18 s, and only one of three relays comes back with it. The first version gave the move the usual 120 s, and passed a build that took a minute.
+The deadline is now the manual's longest wait between probes and the usual 5 s. It binds only while the feed runs, so no other fault may hit a member meanwhile.
+
+These runs had only this fault and the liar, at 2,000 trades/s:
+
+| Build | Seed | Deadline | Outcome |
+|---|---|---|---|
+| 5319f71 | 51 | 120 s | Passed, with 16 moves of 55 to 65 s |
+| 5319f71 | 52 | 37 s | **Failed**: 4 moves of 4 were late |
+| 88f0219 with the changes of 526e0dc and 2a4f45e | 52 | 37 s | Passed: 20 moves, the slowest 8.3 s |
 
 ## The libraries as subscribers
 
@@ -116,12 +142,16 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | 0253c69 | 43 | 620 | 400,000 | 486 | 1,172,346 | **Failed**, below |
 | 0253c69, nine network namespaces | 44 | 210 | 100,000 | 43 | 158,163 | Passed |
 | ad2b1a0, with the libraries of 0253c69 | 42 | 600 | 400,000 | 493 | | **Failed**, below |
+| 5319f71, on 12 cores from here on | 50 | 600 | 400,000 | 574 | 738,635 | **Failed**, below |
+| 5319f71, nine network namespaces, no libraries | 60 | 100 | 20,000 | 49 | 56,655 | Passed |
+| 88f0219 with the changes of 526e0dc and 2a4f45e, the same, on 8 cores | 60 | 600 | 400,000 | 49 | 332,549 | Passed |
+| a6488e1, the first with [one relay left](#one-relay-left) | 55 | 600 | 400,000 | 560 | 693,714 | **Failed**, below |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
 together), partitions one way and both, pauses, and a member's wiped disk. In seeds 29 and 31 each honest relay's machine also ran
 `watch --cursor` into a file, outside the audit. Through 21 real power losses, those files skipped, repeated and tore no result. The namespaces
-of seed 23 had kills and partitions, and no power loss.
+of seeds 23 and 60 had kills and partitions, and no power loss.
 
 In seed 3, one of 501 subscribers died of SIGHUP 15 s in, and so owed its later results and its stale marks. It was paused at the
 moment when the shell that had started the audit in the background exited. Two `sleep` processes, one of them stopped, showed
@@ -160,10 +190,23 @@ Seed 43 shared its four cores with the second judging of seed 42, and had two mo
 Seed 42 on ad2b1a0, also on saturated cores, ended a query of both libraries' dying subscribers in that way. Every node recovered, but the first member was not wiped
 after its peers were replaced, so the run does not test that fix. The short reproduction passes.
 
+One of those three long runs also met **an empty recording**, and that was the only violation in seed 50. A `watch --record` that got SIGTERM 22 ms after its start left a
+file of no bytes, which `verify` rejects. Since 433e118 the header is written at the start. Of 600 signals in the first 12 ms, 478 then left a header, and 122
+came before there was a file. No program can help those, so the recorder now waits for the file before it signals. `verify` must still succeed.
+
+On 12 cores no library's query ended, and no stale mark was over 1 ms late. That points to lack of processor in seed 43, but its late mark was never reproduced.
+
+In seed 55, **one fast clock closed an epoch early**. The leader's clock was an hour ahead and a follower had just restarted. Epoch 3522 was announced 8 ms before its end, and
+80 trades were acknowledged 5.8 ms before it. No result was wrong or falsely fresh. By the manual, a reading of a peer's clock is as wide as its round trip and the end nearest the node's own clock
+counts, so a fast leader would believe the late end of a slow first reading. On 159f7ea, with a follower made to start slowly, 18 of 149 epochs were signed up to 72 ms
+early; with right clocks, none of 152. Pausing a follower that was already running did not do it. The check is unchanged.
+
+Seed 55's other violations came from its set-up: the JavaScript package had been copied without `node_modules`, and never started.
+
 ## What it found
 
 No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped, repeated or falsely fresh result to a living subscriber.
-Besides the retired key and the wiped member:
+Besides the retired key, the wiped member, the empty recording and the early epoch:
 
 - Relays stop for good once every member in their `feed.toml` has been replaced, until they restart with a new one. The manual now says so.
 - `SELECT symbol, vwap, volume, turnover FROM trades WHERE price < -4 AND qty < 0 GROUP BY symbol WINDOW 25700ms` can match nothing,
