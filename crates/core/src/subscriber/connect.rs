@@ -55,6 +55,11 @@ impl Subscriber {
         self.slots.iter().all(Slot::is_joining)
     }
 
+    /// Whether full links hold it back for longest: it has no results to lose, and no relay rations it by ping.
+    pub(super) fn waits_long(&self, now: Nanos) -> bool {
+        self.is_joining() && !self.survey.works(now)
+    }
+
     pub(super) fn current(&self) -> Option<usize> {
         self.links.iter().position(|link| link.current)
     }
@@ -98,7 +103,7 @@ impl Subscriber {
 
     pub(super) fn open(&mut self, relay: Arc<str>, now: Nanos) -> usize {
         self.ping_beside(&relay, now);
-        self.restraint.opened(self.is_joining(), now, &mut self.random);
+        self.restraint.opened(self.waits_long(now), now, &mut self.random);
         let link = LinkId(self.next_link);
         self.next_link = self.next_link.wrapping_add(1);
         self.links.reserve_exact(1);

@@ -45,7 +45,7 @@ impl Subscriber {
         let all_refused = self.slots.iter().all(|slot| matches!(slot.standing, Standing::Refused { .. }));
         if all_refused || !self.links[link].current {
             if refusal == Refusal::Congested {
-                self.restraint.refused(self.is_joining(), now, &mut self.random);
+                self.restraint.refused(self.waits_long(now), now, &mut self.random);
             } else if refusal == Refusal::Busy && self.survey.works(now) {
                 self.probing.dismiss(now);
             }

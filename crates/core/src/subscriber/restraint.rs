@@ -39,7 +39,7 @@ impl Restraint {
     }
 
     /// For a refusal as congested that ends a link. The first may tell of that relay alone, and starts no wait.
-    pub fn refused(&mut self, joining: bool, now: Nanos, random: &mut Random) {
+    pub fn refused(&mut self, long: bool, now: Nanos, random: &mut Random) {
         if now >= std::mem::replace(&mut self.refused_until, now + CONGESTION_LASTS) {
             // Any waits so far grew on one relay's word.
             (self.waits, self.until) = (self.waits.min(1), self.until.min(now + CONGESTED_BACKOFF.first));
@@ -47,17 +47,17 @@ impl Restraint {
         }
         self.saw_congestion(now);
         if self.waits == 0 {
-            self.waits = joining.into();
-            self.opened(joining, now, random);
+            self.waits = long.into();
+            self.opened(long, now, random);
         }
     }
 
-    /// Puts off the next connection, if links are full. The waits grow fourfold, and are shorter for a subscriber
-    /// that has results to lose than for one that is `joining`.
-    pub fn opened(&mut self, joining: bool, now: Nanos, random: &mut Random) {
+    /// Puts off the next connection, if links are full. The waits grow fourfold, and stop short unless
+    /// they may be `long`.
+    pub fn opened(&mut self, long: bool, now: Nanos, random: &mut Random) {
         if now < self.congested_until {
             let wait = random.wait(CONGESTED_BACKOFF, self.waits.saturating_mul(2));
-            self.until = now + if joining { wait } else { wait.min(random.about(LONGEST_RESUME_WAIT)) };
+            self.until = now + if long { wait } else { wait.min(random.about(LONGEST_RESUME_WAIT)) };
             self.waits = self.waits.saturating_add(1);
         }
     }

@@ -95,7 +95,7 @@ pub(super) const SETTLE_RESULTS: u64 = 8;
 pub(super) const CONNECT_BACKOFF: Backoff = Backoff { first: 20 * MS, longest: 400 * MS };
 /// Between connections of any kind, while relays say that their links are full.
 pub(super) const CONGESTED_BACKOFF: Backoff = Backoff { first: 3 * SECOND, longest: 40 * SECOND };
-/// The longest of those for a subscriber that has had results. Trying then costs no more than being served.
+/// The longest of those for a subscriber that has had results, or pings. Trying then costs no more than being served.
 pub(super) const LONGEST_RESUME_WAIT: Nanos = 8 * SECOND;
 /// How long their word counts, unless a result comes on time from one that does not say so.
 pub(super) const CONGESTION_LASTS: Nanos = 60 * SECOND;

@@ -140,6 +140,20 @@ fn the_refused_wait_by_ping_and_come_in_when_there_is_room() {
     network.assert_well();
 }
 
+#[test]
+fn a_joiner_that_was_turned_away_as_congested_comes_in_within_seconds() {
+    let mut network = Network::new(6);
+    network.options.datagrams = true;
+    let (refuses, answers_pings) = (Some(("", Refusal::Congested)), Some(Some(Verdict::Yes)));
+    (0..6)
+        .for_each(|relay| *network.conduct(relay) = Conduct { refuses, answers_pings, ..Conduct::default() });
+    (0..USERS).for_each(|_| _ = network.join(&[VWAP]));
+    network.run(30_000);
+    (0..6).for_each(|relay| network.conduct(relay).refuses = None);
+    network.run(8500);
+    network.assert_well();
+}
+
 /// The only good relay takes no datagrams, and the other one says whatever may keep subscribers from it.
 #[test]
 fn a_relay_that_answers_no_ping_is_still_found() {
