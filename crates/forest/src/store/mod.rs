@@ -2,7 +2,7 @@
 
 mod archive;
 mod blocks;
-mod disk;
+mod location;
 mod page_file;
 mod trades_file;
 mod transfer;
@@ -11,7 +11,7 @@ mod writer;
 use std::fmt;
 
 pub use archive::{Archive, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
-pub use disk::{Disk, Location};
+pub use location::Location;
 pub(crate) use page_file::{PageFile, PageHeader, PageRecord, Part};
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Malformed, Reader};

@@ -33,7 +33,7 @@ const BATCH: usize = 100;
 /// A clock that is set back by this many nanoseconds, so that the node has no years of epochs to sign.
 struct SetBack(u64);
 
-impl tickproof_forest::Disk for SetBack {}
+impl tickproof_disk::Disk for SetBack {}
 
 impl Host for SetBack {
     fn wall_ns(&self) -> u64 {

@@ -3,8 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub use tickproof_disk::Disk;
-use tickproof_disk::RealDisk;
+use tickproof_disk::{Disk, RealDisk};
 
 /// A forest's folder. Any path converts to one on the real disk.
 #[derive(Clone)]
