@@ -3,12 +3,13 @@
 mod folder;
 mod log;
 mod machine;
+mod membership;
 mod network;
 mod recovery;
 mod snapshots;
 mod types;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::ProgressResponder;
 use openraft::storage::RaftLogStorage;
-use openraft::{ChangeMembers, Config, SnapshotPolicy};
+use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -43,8 +44,6 @@ const CATCH_UP_POLL: Duration = Duration::from_millis(10);
 
 /// How long a stopping leader waits for its successor.
 const HAND_OVER_TIME: Duration = Duration::from_millis(500);
-
-const UNFINISHED: &str = "the change of members is unfinished; repeat the command";
 
 fn raft_config() -> Result<Config> {
     let config = Config {
@@ -150,7 +149,7 @@ impl Consensus {
         tokio::try_join!(
             self.catch_up(raft, survey),
             self.follow_roles(raft),
-            recovery::introduce_members(self, raft),
+            self.introduce_members(raft),
             machine::compact(raft, &self.log, &self.snapshots, page_ends),
         )?;
         Ok(())
@@ -241,14 +240,6 @@ impl Consensus {
         }
     }
 
-    /// Whether a restart would wait for nobody but the voters.
-    pub(crate) fn is_settled(&self) -> bool {
-        let Standing { members, snapshot: (_, committed), last, .. } = self.standing();
-        members == committed
-            && members.addresses.keys().eq(&members.voters)
-            && last.is_some_and(|last| members.voters.contains(&last.leader_id.node_id))
-    }
-
     fn raft(&self) -> Result<&Raft> {
         self.raft.get().context("this node is recovering")
     }
@@ -317,34 +308,6 @@ impl Consensus {
     /// Commits a command whose order among the trades does not matter.
     pub(crate) async fn commit(&self, command: Command) -> Result<Outcome> {
         Ok(self.raft()?.client_write(command).await.context("this node does not lead")?.data)
-    }
-
-    /// Replicates to `new`, which is to replace `old`, and waits until its log has caught up. Can be repeated.
-    pub(crate) async fn admit_member(&self, old: NodeId, new: NodeId, member: Member) -> Result<()> {
-        let raft = self.raft()?;
-        let Members { voters, addresses, .. } = self.members.borrow().clone();
-        if !voters.contains(&new) {
-            ensure!(voters.contains(&old), "exchange-{old} is not a member");
-            // An earlier replacement that never caught up is given up.
-            let strays: BTreeSet<_> =
-                addresses.into_keys().filter(|id| !voters.contains(id) && *id != new).collect();
-            if !strays.is_empty() {
-                raft.change_membership(ChangeMembers::RemoveNodes(strays), false)
-                    .await
-                    .context(UNFINISHED)?;
-            }
-            raft.add_learner(new, member, true).await.context(UNFINISHED)?;
-        }
-        Ok(())
-    }
-
-    /// Gives the admitted node `new` the vote of `old`, which leaves for good. Can be repeated.
-    pub(crate) async fn replace_member(&self, old: NodeId, new: NodeId) -> Result<()> {
-        let voters = self.members.borrow().voters.clone();
-        ensure!(voters.contains(&old) || voters.contains(&new), "exchange-{old} is not a member");
-        let voters: BTreeSet<_> = voters.into_iter().chain([new]).filter(|id| *id != old).collect();
-        self.raft()?.change_membership(voters, false).await.context(UNFINISHED)?;
-        Ok(())
     }
 
     /// Whether the delay is this node's own: the others commit all that it has proposed within `time`, and for as long

@@ -7,26 +7,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
 use super::network::{Message, ask};
-use super::types::{Ballot, LogId, Members, Raft};
+use super::types::{Ballot, LogId, Members};
 use crate::peer::{Member, NodeId, Peer};
 
 /// How long a member has to answer in one round.
-const ANSWER_TIME: Duration = Duration::from_millis(500);
+pub(super) const ANSWER_TIME: Duration = Duration::from_millis(500);
 
 /// The pause after a round that settled nothing.
 const RETRY: Duration = Duration::from_millis(50);
 
 /// A node that was vouched for still gives the others this long to answer.
 const VOUCH_GRACE: Duration = Duration::from_secs(3);
-
-/// How often a leader tells the members of each other.
-const INTRODUCE_EVERY: Duration = Duration::from_secs(1);
 
 /// What a member says about itself, even while it recovers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,27 +119,23 @@ pub(super) struct Survey<'a> {
 impl<'a> Survey<'a> {
     /// `seeds` are the members that the node's configuration names; the others are learnt.
     pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>) -> Self {
-        let mut survey = Self { consensus, peers: BTreeMap::new(), round: Round::new() };
-        survey.meet(seeds);
-        survey
-    }
-
-    fn meet(&mut self, addresses: &BTreeMap<NodeId, Member>) {
-        for (&id, address) in addresses.iter().filter(|(id, _)| **id != self.consensus.id) {
-            self.peers.entry(id).or_insert_with(|| self.consensus.dialer.peer(id, address));
-        }
+        let mut peers = BTreeMap::new();
+        consensus.meet(&mut peers, seeds);
+        Self { consensus, peers, round: Round::new() }
     }
 
     /// Runs one more round.
     pub(super) async fn next_round(&mut self) -> Result<Floor, String> {
-        self.meet(&self.consensus.introduced.lock());
+        self.consensus.meet(&mut self.peers, &self.consensus.introduced.lock());
         let answers = join_all(self.peers.iter_mut().map(|(&id, peer)| async move {
             ask(peer, Message::Standing, ANSWER_TIME).await.ok().map(|standing| (id, standing))
         }));
         let mut round: Round = answers.await.into_iter().flatten().collect();
         round.insert(self.consensus.id, self.consensus.standing());
         let snapshots = round.values().map(|standing| &standing.snapshot.1);
-        members(&round).into_iter().chain(snapshots).for_each(|members| self.meet(&members.addresses));
+        for members in members(&round).into_iter().chain(snapshots) {
+            self.consensus.meet(&mut self.peers, &members.addresses);
+        }
         let earlier = std::mem::replace(&mut self.round, round);
         floor(&earlier, &self.round)
     }
@@ -177,22 +169,6 @@ impl<'a> Survey<'a> {
         let message = Message::Boot(self.consensus.boot);
         let entry: LogId = ask(self.peers.get_mut(leader)?, message, ANSWER_TIME).await.ok()?;
         Some(Floor { ballot: Some(entry.leader_id), last: Some(entry) })
-    }
-}
-
-/// While this node leads, tells every member where the others are. One that has lost its disk knows only those in its
-/// configuration, who may all have been replaced. Never returns.
-pub(super) async fn introduce_members(consensus: &Consensus, raft: &Raft) -> Result<()> {
-    let mut survey = Survey::new(consensus, &BTreeMap::new());
-    loop {
-        tokio::time::sleep(INTRODUCE_EVERY).await;
-        if raft.is_leader() {
-            let members = consensus.members.borrow().addresses.clone();
-            survey.peers.retain(|id, _| members.contains_key(id));
-            survey.meet(&members);
-            let introduce = |peer| ask::<()>(peer, Message::Introduce(members.clone()), ANSWER_TIME);
-            join_all(survey.peers.values_mut().map(introduce)).await;
-        }
     }
 }
 
