@@ -1,9 +1,9 @@
 //! Keeps history within its limit on disk by letting the oldest go early.
 
-use tickproof_forest::{Retention, View};
+use tickproof_forest::{PAGE_EPOCHS, Retention, View};
 
 /// Epochs between looks: a page, since the archive changes only at a page's end.
-const LOOK_EVERY: u64 = 32;
+const LOOK_EVERY: u64 = PAGE_EPOCHS;
 /// Never less is kept than this, which live steps and a downstream relay's restart need.
 const MIN_EPOCHS: u64 = 4 * LOOK_EVERY;
 /// History lengthens again while it takes less than this share of the limit.

@@ -6,7 +6,6 @@
 use std::io::{self, ErrorKind, Write};
 use std::net::IpAddr;
 use std::os::fd::AsFd;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
@@ -89,7 +88,7 @@ impl Door {
                             at: Instant::now(),
                         }));
                     } else {
-                        shared.metrics.refused[Refusal::Congested as usize].fetch_add(1, Relaxed);
+                        shared.metrics.add_refusal(Refusal::Congested);
                         close_in_order(&socket);
                         let _ = socket.write(&full);
                     }

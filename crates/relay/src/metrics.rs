@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use tickproof_core::wire::Refusal;
 use tickproof_ops::Registry;
 
 use crate::relay::Shared;
@@ -33,7 +34,7 @@ const COUNTS: [(&str, &str); 9] = [
     ("evicted", "Connections closed for being silent, idle, too slow or congested"),
     ("pings", "Datagrams that asked whether to connect"),
 ];
-/// The name of each `Refusal`.
+/// The name of each [`Refusal`].
 const REFUSALS: [&str; 6] = ["busy", "over_limit", "history_gone", "invalid", "draining", "congested"];
 
 /// A worker's own counts, so that sending touches no shared memory.
@@ -50,12 +51,16 @@ impl Tally {
 #[derive(Default)]
 pub(crate) struct Metrics {
     counts: [AtomicU64; COUNTS.len()],
-    pub refused: [AtomicU64; REFUSALS.len()],
+    refused: [AtomicU64; REFUSALS.len()],
 }
 
 impl Metrics {
     pub fn add(&self, count: Count, amount: u64) {
         self.counts[count as usize].fetch_add(amount, Relaxed);
+    }
+
+    pub fn add_refusal(&self, refusal: Refusal) {
+        self.refused[refusal as usize].fetch_add(1, Relaxed);
     }
 
     pub fn report(&self, tally: Tally) {

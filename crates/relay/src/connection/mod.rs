@@ -10,7 +10,6 @@ mod updates;
 
 use std::io;
 use std::net::IpAddr;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use mio::Registry;
@@ -306,7 +305,7 @@ impl Connection {
 }
 
 fn refuse(id: Option<u32>, Declined(refusal, reason): &Declined, cx: &mut Context) {
-    cx.shared.metrics.refused[*refusal as usize].fetch_add(1, Relaxed);
+    cx.shared.metrics.add_refusal(*refusal);
     tracing::debug!(?refusal, ?reason, "refused");
     let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
     Reply::Refused { id, refusal: *refusal, reason }.encode(&mut cx.out);

@@ -44,7 +44,8 @@ impl Connection {
         Ok(())
     }
 
-    /// Says by datagram that an update has yet to be sent.
+    /// Says by datagram that an update has yet to be sent. The feed's silence and its lag are one delay, so only the
+    /// longer counts.
     pub(super) fn say_not_yet(&self, cx: &mut Context) {
         let late = cx.link.announced_delay() + cx.link.quiet_for(cx.now).max(cx.lag.announced());
         self.send_notice(&Reply::Late(late.max(LATENESS).as_millis() as u32), cx);
