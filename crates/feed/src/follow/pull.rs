@@ -111,6 +111,11 @@ impl Puller {
         slack.mul_f64((-(now - at).div_duration_f64(SLACK_HALF_LIFE)).exp2())
     }
 
+    /// What a source is allowed of that: only an `anchor` gets any.
+    fn slack_for(&self, anchor: bool, now: Instant) -> Duration {
+        if anchor { self.slack(now) } else { Duration::ZERO }
+    }
+
     /// Notes how long the pending pull has taken, if it is an anchor's.
     fn time_anchor(&mut self, now: Instant) {
         if let Some(timely) = self.pending.as_mut().and_then(|pending| pending.timely.take()) {
@@ -144,7 +149,7 @@ impl Puller {
         let anchor = sources.links.get(&link).is_some_and(|source| source.anchor);
         (self.last_bytes, self.took_at, self.failed) = (bytes as u64, now, false);
         self.time_anchor(now);
-        let slack = if anchor { self.slack(now) } else { Duration::ZERO };
+        let slack = self.slack_for(anchor, now);
         let pull = self.pending.as_mut().filter(|pending| pending.link == link);
         self.unfed_since = (pull.is_some() && anchor).then(|| self.unfed_since.unwrap_or(now));
         if let Some(pending) = pull {
@@ -203,7 +208,7 @@ impl Puller {
         let to = gap.to.min(source.end()).min(Epoch(gap.from.0 + most));
         tracing::trace!(source = &*source.address, from = gap.from.0, to = to.0, "pulling");
         source.link.send(Request::Want { from: gap.from, to });
-        let slack = if source.anchor { self.slack(now) } else { Duration::ZERO };
+        let slack = self.slack_for(source.anchor, now);
         let timely = now..now + PULL_PATIENCE + source.round_trip + bytes_time;
         let deadline = timely.end + slack;
         self.pending = Some(Pending {
@@ -238,7 +243,7 @@ impl Puller {
             !peer.anchor && likely && peer.end() <= epoch
         };
         let parent = parent.and_then(|id| sources.links.get(&id));
-        let slack = if source.anchor { self.slack(now) } else { Duration::ZERO };
+        let slack = self.slack_for(source.anchor, now);
         let patience = match parent {
             Some(parent) if parent.address == source.address && !shunned => Duration::ZERO,
             _ if source.anchor && sources.iter().any(will_have_it) => {
