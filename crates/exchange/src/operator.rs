@@ -30,6 +30,9 @@ const FETCH_TIME: Duration = Duration::from_secs(120);
 /// How long the next snapshot may take: a page of the longest epochs, and an election.
 const SETTLE_TIME: Duration = Duration::from_secs(60);
 
+/// The pause before the nodes are asked again.
+const POLL: Duration = Duration::from_millis(50);
+
 /// The operator's handle on an exchange.
 pub struct Operator {
     path: PathBuf,
@@ -105,12 +108,7 @@ impl Operator {
         addresses.check()?;
         let (dir, (_, status)) = (self.dir(), self.wait_for_leader().await?);
         let id = (status.unused_node_id..).find(|id| !files::node_dir(&dir, *id).exists());
-        self.file.write_node(
-            &dir,
-            id.context("no number is free")?,
-            addresses,
-            files::read_toml(&dir.join(FEED_FILE))?,
-        )
+        self.file.write_node(&dir, id.context("no number is free")?, addresses, self.feed_file()?)
     }
 
     /// Waits for the running node `new` to catch up and fetch the history, and gives it the place of `old`,
@@ -153,7 +151,7 @@ impl Operator {
             if missing < fewest {
                 (fewest, progressed) = (missing, Instant::now());
             }
-            sleep(Duration::from_millis(50)).await;
+            sleep(POLL).await;
         }
         bail!(
             "exchange-{new} is not getting the history, so nothing was replaced; check that it serves, \
@@ -169,7 +167,7 @@ impl Operator {
             if status.is_ok_and(|status| status.settled && !status.members.contains_key(&old)) {
                 return Ok(());
             }
-            sleep(Duration::from_millis(50)).await;
+            sleep(POLL).await;
         }
         bail!(
             "exchange-{old} is replaced, but the new node has saved no snapshot since; repeat this once it works"
@@ -208,7 +206,7 @@ impl Operator {
             if let Some(leader) = self.elected().await {
                 return Ok(leader);
             }
-            sleep(Duration::from_millis(50)).await;
+            sleep(POLL).await;
         }
         bail!("the exchange has no leader; `tickproof status` says what each node waits for")
     }
