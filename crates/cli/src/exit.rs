@@ -1,5 +1,6 @@
 //! How a command's outcome becomes a message and an exit code.
 
+use std::fmt::Display;
 use std::process::ExitCode;
 
 use crate::output;
@@ -9,6 +10,11 @@ use crate::output;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct BadInput(pub String);
+
+/// Blames `error`, with its causes, on the user's input.
+pub fn bad_input(error: impl Display) -> anyhow::Error {
+    BadInput(format!("{error:#}")).into()
+}
 
 /// A signal stopped a command that had work left. Exits with 130.
 #[derive(Debug, thiserror::Error)]

@@ -1,10 +1,11 @@
-//! The `tickproof` command. Each subcommand is one file in [`commands`].
+//! The `tickproof` command. Each subcommand is one module in [`commands`].
 
 #[macro_use]
 mod output;
 
 mod commands;
 mod exit;
+mod listen;
 mod logging;
 mod progress;
 mod seconds;

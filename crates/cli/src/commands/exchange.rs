@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tickproof_exchange::{Node, NodeFile, Options};
 
-use crate::exit::BadInput;
+use crate::exit::bad_input;
 use crate::signals;
 
 /// Run one exchange node
@@ -24,7 +24,7 @@ pub struct Args {
 #[tokio::main(worker_threads = 4)]
 pub async fn run(Args { config, vouch }: Args) -> Result<()> {
     let stop = signals::stop()?;
-    let file = NodeFile::load(&config).map_err(|error| BadInput(format!("{error:#}")))?;
+    let file = NodeFile::load(&config).map_err(bad_input)?;
     let node = Node::start(file, Options { vouch, ..Options::default() }).await?;
     tokio::select! {
         error = node.failure() => return Err(error),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tickproof_exchange::Topology;
 
-use crate::exit::BadInput;
+use crate::exit::bad_input;
 
 /// Make the keys and configuration of a new feed
 ///
@@ -28,7 +28,7 @@ pub struct Args {
 }
 
 pub fn run(Args { topology, dir }: Args) -> Result<()> {
-    let topology = Topology::load(&topology).map_err(|error| BadInput(format!("{error:#}")))?;
+    let topology = Topology::load(&topology).map_err(bad_input)?;
     let nodes = tickproof_exchange::init(&dir, &topology)?;
     for (name, purpose) in [
         ("feed.toml", "public: for relays and subscribers"),

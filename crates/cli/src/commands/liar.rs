@@ -1,12 +1,12 @@
 //! `tickproof liar`.
 
-use std::net::TcpListener;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tickproof_lab::liar::Liar;
 
 use super::relay;
+use crate::listen::bind;
 
 /// Run a relay that lies, to test subscribers with
 #[derive(clap::Args)]
@@ -22,8 +22,7 @@ pub struct Args {
 
 #[tokio::main(worker_threads = 4)]
 pub async fn run(Args { orders, relay }: Args) -> Result<()> {
-    let listener =
-        TcpListener::bind(&relay.listen).with_context(|| format!("cannot listen on {}", relay.listen))?;
+    let listener = bind(&relay.listen)?;
     let mut liar = Liar::start(relay.config()?, listener)?;
     liar.obey(orders)?;
     tracing::info!(address = %liar.address(), "liar listening");

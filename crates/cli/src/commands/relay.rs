@@ -1,6 +1,5 @@
 //! `tickproof relay`.
 
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,6 +9,7 @@ use tickproof_ops::{Endpoint, Registry};
 use tickproof_relay::{Config, Relay, TlsIdentity};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::listen::bind;
 use crate::signals;
 
 /// Run a relay: follow a feed, and answer subscribers' queries with proofs
@@ -143,8 +143,7 @@ fn serve_metrics(address: &str, relay: &Relay) -> Result<Endpoint> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let config = args.config()?;
-    let listener =
-        TcpListener::bind(&args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
+    let listener = bind(&args.listen)?;
     let relay = Relay::start(config, listener)?;
     tracing::info!(address = %relay.address(), "relay listening");
     args.supervise(&relay).await

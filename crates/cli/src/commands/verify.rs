@@ -9,7 +9,7 @@ use tickproof_client::load_feed;
 use tickproof_core::Keyring;
 use tickproof_core::recording::{Entry, Replay};
 
-use crate::exit::BadInput;
+use crate::exit::{BadInput, bad_input};
 use crate::output::Stdout;
 use crate::show::{harmless, lines};
 
@@ -34,7 +34,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let file = load_feed(&args.feed).map_err(|error| BadInput(error.to_string()))?;
+    let file = load_feed(&args.feed).map_err(bad_input)?;
     let name = args.recording.display();
     let input: Box<dyn Read> = if args.recording.as_os_str() == "-" {
         Box::new(io::stdin())

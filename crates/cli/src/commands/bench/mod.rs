@@ -15,7 +15,7 @@ use tickproof_lab::cluster::Spec;
 use tickproof_lab::peers::Peer;
 use tickproof_lab::workload::{Target, Workload};
 
-use crate::exit::{BadInput, Interrupted};
+use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::signals;
 
 /// Subscribers that one relay is given by default, which leaves it room under a limit of 20,000 open files.
@@ -188,8 +188,4 @@ fn print(report: &Report, json: bool) -> Result<()> {
     }
     ensure!(report.failures.is_empty(), "the run failed: {}", report.failures[0]);
     Ok(())
-}
-
-fn bad_input(error: anyhow::Error) -> anyhow::Error {
-    BadInput(format!("{error:#}")).into()
 }

@@ -1,6 +1,5 @@
 //! The subcommands of `tickproof bench`, each of which plays one machine's part in a run.
 
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{env, fs};
@@ -15,8 +14,9 @@ use tickproof_lab::bench::spread::{self, Slack};
 use tickproof_lab::{peers, swarm};
 use tickproof_publisher::PublisherFile;
 
-use super::{AudienceArgs, WorkloadArgs, bad_input};
-use crate::exit::BadInput;
+use super::{AudienceArgs, WorkloadArgs};
+use crate::exit::{BadInput, bad_input};
+use crate::listen::bind;
 
 #[derive(clap::Subcommand)]
 pub enum Part {
@@ -121,8 +121,7 @@ impl Part {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Load { run, to, listen, linger } => {
-                let listener =
-                    TcpListener::bind(&listen).with_context(|| format!("cannot listen on {listen}"))?;
+                let listener = bind(&listen)?;
                 spread::load(&run.load()?, &PublisherFile::load(&to)?, listener, linger, &run.out)
             }
             Self::Swarm { part, parts, .. } if part >= parts => {

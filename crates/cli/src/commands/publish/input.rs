@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use sha2::{Digest, Sha256};
 use tickproof_core::Submission;
 
-use crate::exit::BadInput;
+use crate::exit::bad_input;
 use crate::progress;
 use crate::trade_file::{Format, Reader};
 
@@ -46,7 +46,7 @@ impl Input {
     pub fn open(path: &Path, format: &Format) -> Result<Self> {
         let is_stdin = path == Path::new("-");
         let name = if is_stdin { "standard input".into() } else { path.display().to_string() };
-        let open = || File::open(path).map_err(|error| BadInput(error.to_string()).into());
+        let open = || File::open(path).map_err(bad_input);
         let opened = if is_stdin {
             Reader::new(io::stdin(), format).map(|reader| (None, reader))
         } else if fs::metadata(path).is_ok_and(|metadata| metadata.is_file()) {

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use self::display::Display;
 use self::place::Place;
 use self::record::RecordFile;
-use crate::exit::{BadInput, Interrupted};
+use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::signals;
 
 /// How long after a signal a write to a full pipe may still hold up the exit.
@@ -72,10 +72,6 @@ fn kept_result(text: &str) -> Result<(usize, Epoch), &'static str> {
         Some((query.parse().ok()?, Epoch(epoch.parse().ok()?)))
     };
     numbers().ok_or("expected a query's number, counted from 0, and an epoch, as 0=41")
-}
-
-fn bad_input(error: impl ToString) -> BadInput {
-    BadInput(error.to_string())
 }
 
 struct Watch {
