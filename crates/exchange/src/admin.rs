@@ -67,7 +67,7 @@ impl NodeStatus {
         let obstacle = shared.door.borrow().as_ref().err().filter(|_| leading).cloned();
         let signed_ns = shared.feed.start_ns(*shared.signed.borrow());
         let behind_s =
-            shared.clock.now_ns().map_or(0, |now_ns| now_ns.saturating_sub(signed_ns) / 1_000_000_000);
+            shared.clock.now().map_or(0, |now| now.reached_ns.saturating_sub(signed_ns) / 1_000_000_000);
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
         let waiting = consensus.waiting().or(obstacle).or(behind);
         let members = consensus.members().borrow().addresses.clone();

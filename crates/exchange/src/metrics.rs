@@ -47,8 +47,8 @@ pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
             let own_ns = shared.dialer.host.wall_ns();
             shared
                 .clock
-                .now_ns()
-                .map_or(f64::NAN, |agreed_ns| own_ns.wrapping_sub(agreed_ns).cast_signed() as f64 / 1e9)
+                .now()
+                .map_or(f64::NAN, |now| own_ns.wrapping_sub(now.reached_ns).cast_signed() as f64 / 1e9)
         },
     );
 

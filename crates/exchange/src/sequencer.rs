@@ -12,6 +12,7 @@ use tickproof_publisher::protocol::Rows;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::clock::Time;
 use crate::command::{Command, Outcome, Stamped};
 use crate::consensus::{MAX_LOG_BYTES, Term};
 use crate::ledger::OpenEpoch;
@@ -34,6 +35,9 @@ const IN_FLIGHT_ENTRIES: usize = 64;
 
 /// Batches, and lists of nonce roots, that may wait for the sequencer.
 const QUEUE: usize = 64;
+
+/// Nonce roots that may wait for their epoch: those of several epochs, when clocks disagree.
+const WAITING_ROOTS: usize = 1024;
 
 /// The feed may be this far ahead of a new leader's idea of the time before it says that something is wrong.
 const AHEAD_NS: u64 = 1_000_000_000;
@@ -125,14 +129,15 @@ impl Tenure<'_> {
         let (rows, mut rows_in) = mpsc::channel(QUEUE);
         let (nonce_roots, mut roots_in) = mpsc::channel(QUEUE);
         drop(shared.door.send_replace(Ok(Door { rows, nonce_roots })));
-        let (mut waiting_rows, mut waiting_roots) = (None, VecDeque::new());
+        let (mut waiting_rows, mut new_roots, mut waiting_roots) = (None, Vec::new(), VecDeque::new());
         let mut moved = Instant::now();
         loop {
             if tenure.in_flight.is_empty() {
                 moved = Instant::now();
             }
             // Read after whatever waits has arrived, so that nothing is stamped before its arrival.
-            let now_ns = exchange_time(shared, tenure.open.epoch)?;
+            let Time { reached_ns: now_ns, latest_ns } = exchange_time(shared, tenure.open.epoch)?;
+            waiting_roots.extend(new_roots.drain(..).map(|root| (latest_ns, root)));
             let stamp_ns = now_ns.next_multiple_of(TIME_GRID_NS);
             tenure.close_ended_epochs(now_ns).await;
             let end_ns = shared.feed.end_ns(tenure.open.epoch);
@@ -149,7 +154,7 @@ impl Tenure<'_> {
                     Outcome::Done => (tenure.in_flight_bytes, moved) = (tenure.in_flight_bytes - bytes, Instant::now()),
                     Outcome::Refused(reason) => return Err(reason),
                 },
-                Some(roots) = roots_in.recv(), if waiting_roots.is_empty() => waiting_roots = roots.into(),
+                Some(roots) = roots_in.recv(), if waiting_roots.len() < WAITING_ROOTS => new_roots = roots,
                 Some(rows) = rows_in.recv(), if waiting_rows.is_none() => waiting_rows = Some(rows),
                 () = sleep(Duration::from_nanos(wake_ns.saturating_sub(now_ns).max(1))) => {
                     if !tenure.in_flight.is_empty() && moved.elapsed() > STUCK_TIME {
@@ -177,16 +182,25 @@ impl Tenure<'_> {
         }
     }
 
-    /// Moves into the draft what the open epoch has room for.
-    fn stamp(&mut self, time_ns: u64, rows: &mut Option<(u64, Rows)>, nonce_roots: &mut VecDeque<Nonce>) {
+    /// Moves into the draft what the open epoch has room for. A nonce root comes with the latest time at which it can
+    /// have arrived. In an epoch that ends before then, it would make old results look fresh.
+    fn stamp(
+        &mut self,
+        time_ns: u64,
+        rows: &mut Option<(u64, Rows)>,
+        nonce_roots: &mut VecDeque<(u64, Nonce)>,
+    ) {
         let log_has_room = || self.shared.consensus.log_bytes() < MAX_LOG_BYTES;
         if let Some((writer, rows)) = rows.take_if(|(_, rows)| log_has_room() && self.open.admit_rows(rows)) {
             self.draft.bytes += rows.trades.len();
             self.draft.batches.push(Stamped { time_ns, writer, rows });
         }
-        self.draft
-            .nonce_roots
-            .extend(std::iter::from_fn(|| nonce_roots.pop_front_if(|_| self.open.admit_nonce_root())));
+        let end_ns = self.shared.feed.end_ns(self.open.epoch);
+        while let Some((_, root)) =
+            nonce_roots.pop_front_if(|(latest_ns, _)| *latest_ns < end_ns && self.open.admit_nonce_root())
+        {
+            self.draft.nonce_roots.push(root);
+        }
         if !self.draft.batches.is_empty() || !self.draft.nonce_roots.is_empty() {
             self.draft.due_ns.get_or_insert(time_ns + GATHER_NS);
         }
@@ -218,14 +232,13 @@ async fn give_way(shared: &Shared) -> Result<Infallible, String> {
 }
 
 /// The time, or why `open` cannot be worked on.
-fn exchange_time(shared: &Shared, open: Epoch) -> Result<u64, String> {
-    let now_ns =
-        shared.clock.now_ns().ok_or("no majority of the members is in touch with clocks that agree")?;
-    if now_ns + AHEAD_NS < shared.feed.start_ns(open) {
+fn exchange_time(shared: &Shared, open: Epoch) -> Result<Time, String> {
+    let now = shared.clock.now().ok_or("no majority of the members is in touch with clocks that agree")?;
+    if now.reached_ns + AHEAD_NS < shared.feed.start_ns(open) {
         return Err(format!("epoch {open} is next, and by the members' clocks it has not begun"));
     }
     match shared.ledger.lock().delegation {
-        Some(key) if key.covers(open) => Ok(now_ns),
+        Some(key) if key.covers(open) => Ok(now),
         _ => Err("the signing key's delegation has ended: run `tickproof keys rotate`".into()),
     }
 }

@@ -54,6 +54,23 @@ fn a_node_whose_clock_is_an_hour_slow_backdates_no_nonce() {
     cluster.finish(0);
 }
 
+/// Exchange time is then the slow clock's, since two members cannot tell which of them is right.
+#[test]
+fn a_slightly_slow_clock_that_the_majority_needs_backdates_no_nonce() {
+    let mut cluster = Cluster::start(3);
+    let [a, b, c] = cluster.roles();
+    cluster.kill(&[c]);
+    for slow in [a, b] {
+        cluster.machines[&slow].clock_offset_ns.store(-200_000_000, Ordering::Relaxed);
+        std::thread::sleep(Duration::from_millis(1200));
+        for id in [a, b].repeat(3) {
+            assert_eq!(backdating(&cluster, ask_the_time(&cluster, id)), Duration::ZERO);
+        }
+        cluster.machines[&slow].clock_offset_ns.store(0, Ordering::Relaxed);
+    }
+    cluster.finish(0);
+}
+
 #[test]
 fn a_nonce_from_during_an_outage_is_in_none_of_the_earlier_epochs_that_fill_it() {
     let cluster = Cluster::start(3);
