@@ -23,8 +23,8 @@ the rows that are needed, so a record can be judged with no binary.
 ## Dating a line
 
 A reader on a busy machine stamps lines late, and would call fresh results stale. So subscribers write to files, and
-the recorder notes the last time at which a line was *absent*. The bound is still tight: the oldest result marked
-fresh in any run was at least 1,970 ms old, of 2,000 allowed. No stale mark was seen to be over 4 ms late.
+the recorder notes the last time at which a line was *absent*. The bound is still tight: passing runs have seen a result marked
+fresh at 1,970 ms, of 2,000 allowed, and no stale mark over 4 ms late.
 
 ## Hearing heads
 
@@ -146,6 +146,8 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | 5319f71, nine network namespaces, no libraries | 60 | 100 | 20,000 | 49 | 56,655 | Passed |
 | 88f0219 with the changes of 526e0dc and 2a4f45e, the same, on 8 cores | 60 | 600 | 400,000 | 49 | 332,549 | Passed |
 | a6488e1, the first with [one relay left](#one-relay-left) | 55 | 600 | 400,000 | 560 | 693,714 | **Failed**, below |
+| 159f7ea | 56 | 600 | 400,000 | 547 | 692,661 | Passed, with both faults of the clock still in it |
+| e55f112, on 6 cores, no libraries | 57 | 50 | 20,000 | 50 | 61,760 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
@@ -194,19 +196,23 @@ One of those three long runs also met **an empty recording**, and that was the o
 file of no bytes, which `verify` rejects. Since 433e118 the header is written at the start. Of 600 signals in the first 12 ms, 478 then left a header, and 122
 came before there was a file. No program can help those, so the recorder now waits for the file before it signals. `verify` must still succeed.
 
-On 12 cores no library's query ended, and no stale mark was over 1 ms late. That points to lack of processor in seed 43, but its late mark was never reproduced.
+On 12 cores no library's query ended, and no stale mark was over 2 ms late. In seed 56, 32% of JavaScript's lives were empty, 31% of Python's and 22% of `watch`'s. That points to lack of processor in seed 43, but its late mark was never reproduced.
 
 In seed 55, **one fast clock closed an epoch early**. The leader's clock was an hour ahead and a follower had just restarted. Epoch 3522 was announced 8 ms before its end, and
 80 trades were acknowledged 5.8 ms before it. No result was wrong or falsely fresh. By the manual, a reading of a peer's clock is as wide as its round trip and the end nearest the node's own clock
 counts, so a fast leader would believe the late end of a slow first reading. On 159f7ea, with a follower made to start slowly, 18 of 149 epochs were signed up to 72 ms
-early; with right clocks, none of 152. Pausing a follower that was already running did not do it. The check is unchanged.
+early; with right clocks, none of 152. Pausing a follower that was already running did not do it. The check is unchanged. On e55f112 the same slow starts gave no early epoch in 347.
+
+A short run that is not in the table met **a slow clock that made a result falsely fresh**, at 2,099 ms: see [exchange time](exchange-time.md). To repeat it, the leader's clock was set 0.2 s back, a follower was paused,
+60 subscribers joined, and their relay was frozen. On 159f7ea they turned stale at a true age of 2,043 to 2,139 ms, and on e55f112 at 1,820 to 1,939 ms.
+The audit meets either fault only when two lanes happen to coincide, so seed 56's pass says nothing of them.
 
 Seed 55's other violations came from its set-up: the JavaScript package had been copied without `node_modules`, and never started.
 
 ## What it found
 
-No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped, repeated or falsely fresh result to a living subscriber.
-Besides the retired key, the wiped member, the empty recording and the early epoch:
+No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped or repeated result to a living subscriber.
+Besides the retired key, the wiped member, the empty recording, the early epoch and the falsely fresh result:
 
 - Relays stop for good once every member in their `feed.toml` has been replaced, until they restart with a new one. The manual now says so.
 - `SELECT symbol, vwap, volume, turnover FROM trades WHERE price < -4 AND qty < 0 GROUP BY symbol WINDOW 25700ms` can match nothing,
