@@ -64,6 +64,21 @@ held in three runs of four, against three of three before.
   if the only good one took no datagrams. None gave a wrong result in 14,000 storms.
 - *The rate's floor did not apply in a catch-up,* so one relay announced a delay of five hours.
 
+## Finding a seat among 120 relays
+
+The first sweep ended with the round, wherever in it a yes had come, and then asked one relay every 3 s. Each false yes started it again. Now it has a budget
+of pings: one round, or four after a yes. In the simulation, with seats that move at random and 1,500 joiners a row:
+
+| Relays with a seat | A seat lasts | Waited over 3 s, before and after | Longest wait, before and after |
+|---|---|---|---|
+| 4 | 0.1 s | 60; 1 | Over 280 s; 32 s |
+| 4 | 1 s | 2; 0 | 93 s; 0.5 s |
+| 7 | 0.1 s | 10; 0 | 135 s; 0.8 s |
+| 12 | 0.1 s | 1; 0 | 13 s; 0.6 s |
+
+With 20 relays that always say yes and refuse, a joiner sent 10,300 pings a minute for good, and now sends 140. With none it sent 19, and now also 140.
+A refused subscriber no longer dials at random after a dead relay. That saves up to 23 connections a minute, but with 100 relays dead and one seat the last of 100 waited 123 s, against 58.
+
 ## What it costs, and what is not cured
 
 - A relay that takes no datagrams is found some 2 s later than before, or 4 to 9 s if another relay answers.

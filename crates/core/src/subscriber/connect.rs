@@ -172,7 +172,8 @@ impl Subscriber {
         if self.links[link].current {
             self.left.get_or_insert_with(|| Box::new((relay, reason.to_owned())));
             self.connect_at = now + self.reconnect_delay(now);
-            self.was_refused = fault == Fault::Refused;
+            // A dead relay says nothing of whether the others are still full.
+            self.was_refused = fault == Fault::Refused || (self.was_refused && !self.links[link].has_spoken);
         }
         self.close_links(|link| link.id == id);
     }

@@ -3,7 +3,7 @@
 //! A connection takes a dozen packets, and TCP repeats those that are lost. When every relay is late, because the
 //! exchange has paused or the network is full, a crowd's connections would keep them late. A ping takes two.
 //!
-//! An answer is unproven. A false yes costs a probe and the pause after it, and a false no only keeps the subscriber from the liar.
+//! An answer is unproven. A false yes costs a probe and the pause after it, and a false no slows the search.
 
 use std::sync::Arc;
 
@@ -25,8 +25,12 @@ const AGREEMENT: u8 = 3;
 const LAST_PINGS: u8 = 5;
 /// Relays without a seat that are passed with no gap. Each answer releases the next ping, so a full link ends the haste.
 const QUICK_PASSES: usize = 128;
-/// The first this many such answers release two, and after them one in this many, to make up for dead relays.
-const ABREAST: u8 = 4;
+/// The first this many such answers release two, and after them about one in this many, to make up for dead relays.
+const ABREAST: u16 = 4;
+/// Such rounds in all, once a yes has shown that seats come and go. It may be false, so further ones add nothing.
+const SWEEPS: u16 = 4;
+/// After that each gap ends with a ping for every this many relays, so that a long list does not take minutes.
+const RELAYS_PER_PING: u16 = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Survey {
@@ -39,12 +43,11 @@ pub(super) struct Survey {
     /// How long the last yes took, unless a silent relay has been dialled since.
     pub round_trip: Option<Nanos>,
     steps: u8,
-    /// Answers that have told of no seat, since the last yes.
-    passes: u8,
-    /// Pings that they have released.
-    released: u8,
-    /// Whether they have come from a whole round.
-    has_lapped: bool,
+    /// Pings that have skipped their gap.
+    hasty: u16,
+    has_had_yes: bool,
+    /// Pings that leave together at `next_at`.
+    released: u16,
     next_at: Nanos,
     /// When silence stops counting against a relay, since it may take no datagrams.
     blind_at: Option<Nanos>,
@@ -117,21 +120,19 @@ impl Survey {
 
     /// For a relay that has no seat, one of `relays`. The pings count as steps only once all seem to be full.
     fn pass(&mut self, relays: usize, now: Nanos, random: &mut Random) {
-        self.passes = self.passes.saturating_add(1);
-        let unasked = relays
-            .min(QUICK_PASSES)
-            .saturating_sub(self.asked.iter().filter(|asked| asked.this_round).count());
-        if self.has_lapped {
-            return;
-        }
-        if unasked > 0 {
-            let pings = 1 + u8::from(self.passes < ABREAST || self.passes.is_multiple_of(ABREAST));
+        let round = relays.min(QUICK_PASSES) as u16;
+        // Two were asked before the haste began: the relay that is being left, and the first that was pinged.
+        let most = if self.has_had_yes { SWEEPS * round } else { round.saturating_sub(2) };
+        if self.hasty < most {
+            let pings = 1 + u16::from(self.hasty < 2 * ABREAST || self.hasty.is_multiple_of(ABREAST));
+            let pings = pings.min(most - self.hasty);
+            (self.hasty, self.released) = (self.hasty + pings, self.released + pings);
             (self.steps, self.next_at) = (0, now);
-            self.released = (self.released + pings).min(unasked as u8);
-        } else {
-            self.has_lapped = true;
-            self.slow_down(self.passes, now, random);
-            self.next_at += NEXT_PING.first * Nanos::from(self.passes);
+            // Dialling the silent would hold up the sweep.
+            self.blind_at = self.blind_at.map(|at| at.max(now + UNANSWERED_PINGS));
+        } else if self.released == 0 {
+            self.slow_down((round as u8).saturating_sub(self.steps), now, random);
+            self.released = round / RELAYS_PER_PING;
         }
     }
 
@@ -190,7 +191,6 @@ impl Subscriber {
         let round = self.survey.asked.iter().filter(|asked| asked.this_round);
         let round: Vec<_> = round.map(|asked| asked.relay.clone()).collect();
         let picked = self.pick(&round, may_redial, now).or_else(|_| {
-            self.survey.has_lapped |= self.survey.passes > 0;
             self.survey.asked.iter_mut().for_each(|asked| asked.this_round = false);
             self.pick(&[], may_redial, now)
         });
@@ -251,8 +251,8 @@ impl Subscriber {
                 // If it is the subscriber's own link that is full, every relay says yes and none does better.
                 survey.steps = if lossy { survey.steps.saturating_add(STEPS_PER_NO) } else { 0 };
                 survey.round_trip = Some(round_trip);
-                if std::mem::take(&mut survey.passes) > 0 {
-                    (survey.has_lapped, survey.next_at) = (false, now);
+                if !std::mem::replace(&mut survey.has_had_yes, true) && survey.hasty > 0 {
+                    survey.next_at = now;
                 }
                 // A ping got through, so a repair may too, and then nothing is wrong with the current relay.
                 let wait = if self.repair_once_more(now) { round_trip + LAST_REPAIR } else { 0 };

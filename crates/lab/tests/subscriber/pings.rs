@@ -106,6 +106,61 @@ fn three_relays_with_room_are_found_among_120_that_are_full_dead_or_lying() {
     assert!(longest_wait(&network) < ms(1200), "{:?}", longest_wait(&network));
 }
 
+/// With joiners that have just arrived.
+fn full_network() -> Network {
+    let mut network = Network::new(120);
+    (network.options.datagrams, network.options.choice) = (true, Choice::Spread);
+    (0..120).for_each(|relay| network.conduct(relay).refuses = Some(("", Refusal::Busy)));
+    (0..USERS).for_each(|_| _ = network.join(&[EVERY_SECOND]));
+    network
+}
+
+#[test]
+fn a_seat_that_is_gone_on_arrival_prolongs_the_sweep() {
+    let mut network = full_network();
+    network.conduct(7).answers_pings = Some(Some(Verdict::Yes));
+    while network.relays[7].counts.connections < USERS {
+        network.run(1);
+    }
+    network.conduct(77).refuses = None;
+    network.run(3000);
+    network.assert_well();
+}
+
+#[test]
+fn one_seat_among_120_is_found_within_two_minutes() {
+    let mut network = full_network();
+    network.run(5000);
+    network.conduct(77).refuses = None;
+    network.run(120_000);
+    network.assert_well();
+}
+
+#[test]
+fn dead_relays_are_not_dialled_in_the_middle_of_a_sweep() {
+    let mut network = full_network();
+    (0..60).for_each(|relay| network.kill(relay));
+    network.conduct(77).refuses = None;
+    network.run(8000);
+    let served = network.users.iter().filter(|user| !user.results(0).is_empty()).count();
+    assert!(served >= USERS * 9 / 10, "{served} served");
+}
+
+#[test]
+fn neither_false_yeses_nor_dead_relays_keep_a_full_network_swept_or_dialled() {
+    let troubles: [(fn(&mut Network, usize), f64); 2] = [
+        (|network, relay| network.conduct(relay).answers_pings = Some(Some(Verdict::Yes)), 20.0),
+        (Network::kill, 1.0),
+    ];
+    for (trouble, most_opened) in troubles {
+        let mut network = full_network();
+        (0..20).for_each(|relay| trouble(&mut network, relay));
+        network.run(30_000);
+        let [opened, pings] = cost(&mut network, |network| network.run(60_000));
+        assert!(opened < most_opened && pings < 160.0, "{opened} connections, {pings} pings");
+    }
+}
+
 #[test]
 fn relays_that_say_yes_and_then_nothing_cost_seconds() {
     let mut network = crowd(6, Choice::InOrder);
