@@ -148,7 +148,8 @@ fn dead_relays_are_not_dialled_in_the_middle_of_a_sweep() {
 
 #[test]
 fn neither_false_yeses_nor_dead_relays_keep_a_full_network_swept_or_dialled() {
-    let troubles: [(fn(&mut Network, usize), f64); 2] = [
+    type Trouble = fn(&mut Network, usize);
+    let troubles: [(Trouble, f64); 2] = [
         (|network, relay| network.conduct(relay).answers_pings = Some(Some(Verdict::Yes)), 20.0),
         (Network::kill, 1.0),
     ];
