@@ -71,7 +71,7 @@ of pings: one round, or four after a yes. In the simulation, with seats that mov
 
 | Relays with a seat | A seat lasts | Waited over 3 s, before and after | Longest wait, before and after |
 |---|---|---|---|
-| 4 | 0.1 s | 60; 1 | Over 280 s; 32 s |
+| 4 | 0.1 s | 60; 1 | Over 280 s; 31 s |
 | 4 | 1 s | 2; 0 | 93 s; 0.5 s |
 | 7 | 0.1 s | 10; 0 | 135 s; 0.8 s |
 | 12 | 0.1 s | 1; 0 | 13 s; 0.6 s |
