@@ -78,7 +78,9 @@ Two more cases narrow the link for 15 s and then restore it. The table gives how
 Every one of these runs failed with 62 to 4,773 undelivered results. Where all had recovered, those were presumably owed to subscribers whose stay ended meanwhile.
 About a dozen more runs of drafts, on the short queue, on these two cases and on a link of 9,000, guided the work and are not listed.
 
-## What is not cured
+## What this did not cure
+
+[Pings](pings.md) took these up.
 
 - **The margin is thin while a crowd is joining.** Refusals then take a third to a half of the link, and nothing paces them. The runs above that held nobody tipped over in that phase.
 - **A link that suddenly shrinks below the demand makes nearly everyone on it stale** until it is restored. Repairs go by TCP, which stalls at such loss. Repair by datagram might help, and was not tried.

@@ -63,6 +63,11 @@ held in three runs of four, against three of three before.
 - *Pacing a catch-up* counted as delay, so a feed that came in clumps made an idle relay shed 198 of 900. A review found it, and six more faults of liveness. One left a subscriber stuck for good behind five dead relays,
   if the only good one took no datagrams. None gave a wrong result in 14,000 storms.
 - *The rate's floor did not apply in a catch-up,* so one relay announced a delay of five hours.
+- *Stuck for good, four ways.* Every storm had ended by healing all relays. One that heals a single relay left 9 seeds in 1,000 stuck even after the first two fixes, and none in 3,000 after all four. A dead relay was pinged and dialled for ever.
+  A probe that trickled bytes held up all others. And a dead relay, being always rested, shut out both a reformed liar and a new connection to the current relay.
+- *Silence after a yes counted as a full network,* so four relays that said yes and then nothing cost 64 s. It now counts only while the current link is late or lossy. A current relay that feigns that, with accomplices, can still do it.
+- *Refusing after half a second without processor.* With 40,000 failing over on one busy machine, survivors refused the displaced, whose longest waits rose from 1.3 to 9.5 and 16.6 s. The wait must now last 15 epochs.
+  On a faster machine than above, the processor case then held 48,218, and 37,371 without datagrams.
 
 ## Finding a seat among 120 relays
 
@@ -82,6 +87,7 @@ A refused subscriber no longer dials at random after a dead relay. That saves up
 ## What it costs, and what is not cured
 
 - A relay that takes no datagrams is found some 2 s later than before, or 4 to 9 s if another relay answers.
-- A subscriber whose relay says "stalled", and who draws several relays that are cut off too, waited up to 9.7 s in the simulation, against 3.8 without pings.
+- A subscriber whose relay says "stalled", and who draws several relays that are cut off too, waited up to 9.7 s in the simulation, against 3.8 without pings. Eight dead ones cost 19 s, against 3.4.
+- A small relay whose every path loses packets merges updates and goes on admitting, where it used to refuse. Its 96 subscribers were 0.2 to 0.7 s late, against up to 6 s.
 - **The narrow case still makes everyone stale,** and takes 20 to 25 s to clear after the link is restored, against 30 to 40. Much of that is 25 s of results for each, at a rate for pieces that doubles each second.
 - Subscribers behind a link of their own that is cut to two thirds of their needs now recover once it is restored, but the last take 30 s.

@@ -74,7 +74,7 @@ share of the processor, which also pays for the host's work on its packets, and 
 
 A relay that is short of processor collapses as one on a full link did. Late datagrams are asked for again, so nearly all updates move to TCP, which costs more. Probes then
 arrived at up to 11,000 a second, and filled its files with connections that it had no time to answer. Its load read 0.6 and it refused newcomers, but nothing
-sheds for the processor. This is not cured.
+sheds for the processor. [Pings](pings.md) cured this later.
 
 ## A million, twice
 
@@ -85,7 +85,7 @@ depends on its slowest. At 22,000 subscribers that one ran out of processor, bef
 every relay machine was late and each subscriber machine was opening 14,000 connections a second. Relays fell behind the feed, restarted from checkpoints 397 times, and 17 times could not open a
 history file for want of files. I stopped it three minutes later, so its results were not checked. The probes are the likely fuel: one that gets no answer does not count as futile, so
 only the growing gap between probes holds them back. In the simulation, with every relay's writes three times as dear, 8,000 subscribers opened 102,000 to 112,000 connections in 20 s and
-none moved. This is still open.
+none moved.
 
 **700,000 on 60 machines with two each: no promise broken.** [Performance](../docs/performance.md#with-faults) has its figures. It missed the p99 after the power loss by 42 ms, and 1,743 subscribers were refused for a time.
 Its worst moment was the leader's loss, which I had thought the mildest fault. Each relay told all its connections of the stall at once, by TCP and outside its pace. The median machine dropped
@@ -105,4 +105,50 @@ Most stalls end before most connections are due. So each can be told only once i
 | Each in its turn (8ce0e27) | 0 | 146, 448, 1,206 | 180 |
 
 The second run had 700,000 subscribers on 49 machines for 40 s, after 90 s of history. It had no other fault, so probes met no dead relays, which also helped its waits. 699,998 were held, and all 193 million
-results were right. The whole scenario was not run again with this change, at 700,000 or at a million.
+results were right.
+
+## Two million
+
+All of these are `scale.toml` on 60 relay machines of 6 cores, with [pings](pings.md) and `--linger 100ms`. None gave a wrong result, where results were checked.
+
+| Commit | Outcome |
+|---|---|
+| caa3a10 | **Failed.** Tunnels were 80 to 90% busy and most relays refused. It collapsed at the burst and power loss, and I stopped it unchecked |
+| 0a8bbd8 | **Failed.** Sending one address's packets together cut the tunnels to 47%, with everyone in. It tipped over at the same moment. Of 590 million results checked, 324,146 were undelivered, and 164,984 subscribers were refused |
+| f5e567e | **Failed.** One subscriber machine with a stolen processor ran away by TCP during the ramp. At the burst the feed fell 1, 2, 5 and then 33 epochs behind, with parents pushing 100 MB/s. Stopped unchecked |
+| 83c61ab | No promise broken in 2,464 million results. **Missed:** 25,754 refused, 64 unserved, and a p99 of 5.3 s after the cut. After the power loss it was 771 ms |
+| 71d4924 | No promise broken, 6 refused, none unserved, 712 and 766 ms. [The figures](../docs/performance.md#with-faults) |
+
+In the first three, the failed sites came back after 30 s, which is the easier case. In the last two they stay away, as they had before.
+
+Between the third and the fourth I rehearsed at the same density, with 505,000 subscribers on 16 machines and one power loss. 7db3896 held 403,997, with a p99 of 1,899 ms for the displaced. abfc16e held all at 1,750, and 5319f71 all at 1,235.
+Each machine's second relay began to take the feed from its first, and that one to feed six others at most.
+
+**The last two runs had better machines, and I cannot say how much of the gain is theirs.** A bare loop of 35,000 scattered datagrams a second took 51 to 97% of a tunnel's core for the third run, and 29 to 53% for these.
+
+### A network that is 98% full
+
+With 20,000 files a process, the 106 relays that are left have 2,038,000 seats. In the fourth run two machines stalled for a few seconds and lost most of their subscribers to the rest. Nothing brought any back, so at the cut 102 relays filled up, and
+the free seats were on four. Subscribers found them by pinging one relay at a time, with gaps that grew as if the network were down. I had seen the same at 200,000, where a site had returned empty, and had thought 16 quick pings enough.
+
+| Option | Verdict |
+|---|---|
+| A larger reserve, so that newcomers go to the empty relays | The default of 4% leaves 1,957,000 seats for newcomers, so it refuses 43,000 for good |
+| Newcomers take the emptier of two relays | It would only double the 15 a second that refill an empty one |
+| A full relay names one with room | Relays would have to gossip, and a liar could steer a crowd. Not built |
+| Pass up to 16 full relays with no gap (in 83c61ab) | Enough for 16 relays, and not for 120 |
+| **Sweep the list, several pings abreast** (71d4924) | Each answer releases the next ping, so a full link slows it. A lie or a lost seat starts no pause |
+
+The pauses mattered as much as the sweep. Liars always have room, so two yeses in three came from one.
+
+The fifth run does not prove the sweep at that size. I also moved the three relay machines that had stalled to the subscribers' side, and no relay had emptied by the time of the cut. Three others lost a tenth to a third of their subscribers later,
+and then nearly every relay was closed to newcomers: 26,865 refusals, of which 6 ended in a wait of over 3 s, the longest 44 s. A joiner's backoff after refusals as congested could reach 40 s, and is now 8 s if it can ping.
+
+| `scale-return.toml`: 200,000 subscribers, 40 ms, 0.1% loss | Refused | Longest wait after the power loss, p99 | After the cut, p99 and max |
+|---|---|---|---|
+| 5319f71 | 731 | 690 ms | 4,605 and 11,827 ms |
+| 9589fdb, with its last two faults 12 s late and its acknowledgements unchecked, so a **failed** run | 1 | 1,233 | 1,334 and 6,099 |
+RETURN_ROW
+
+**Not cured:** a machine whose tunnel stalls for a moment is asked for everything again, and its catch-up is over twice the bytes, since it cannot build on running totals. Three to five machines in each run were then full for some seconds and lost subscribers.
+It no longer spreads.
