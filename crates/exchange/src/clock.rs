@@ -52,13 +52,13 @@ impl Reading {
         self.answered - self.asked <= SHARP
     }
 
-    /// What the member's clock shows at `now`. If that may well be `own_ns`, it counts as that, so that network
-    /// delay adds nothing to good clocks.
+    /// What the member's clock shows at `now`. If that may well be `own_ns`, it counts as having reached that, so
+    /// that network delay adds nothing to good clocks.
     fn at(&self, now: Instant, own_ns: u64) -> Time {
         let since = |then| self.wall_ns.saturating_add(now.duration_since(then).as_nanos() as u64);
         let (reached_ns, latest_ns) = (since(self.answered), since(self.asked));
         if self.is_sharp() && (reached_ns..=latest_ns).contains(&own_ns) {
-            Time::exactly(own_ns)
+            Time { reached_ns: own_ns, latest_ns }
         } else {
             Time { reached_ns, latest_ns }
         }
@@ -184,7 +184,7 @@ mod tests {
         let asked = Instant::now();
         let reading = Reading { wall_ns: NOW, asked, answered: asked + Duration::from_nanos(100) };
         let now = asked + Duration::from_nanos(1000);
-        assert_eq!(reading.at(now, NOW + 950), Time::exactly(NOW + 950));
+        assert_eq!(reading.at(now, NOW + 950), Time { reached_ns: NOW + 950, latest_ns: NOW + 1000 });
         for own_ns in [NOW + HOUR, NOW - HOUR] {
             assert_eq!(reading.at(now, own_ns), Time { reached_ns: NOW + 900, latest_ns: NOW + 1000 });
         }

@@ -86,6 +86,18 @@ impl Cluster {
         cluster
     }
 
+    /// Three nodes, whose answers to each other take `round_trip`.
+    pub fn far_apart(round_trip: Duration) -> Self {
+        let mut cluster = Self::start(3);
+        cluster.kill(&[0, 1, 2]);
+        for id in 0..3 {
+            *cluster.machines[&id].answer_delay.lock() = round_trip;
+            cluster.restart(id);
+        }
+        cluster.wait_until_all_serve();
+        cluster
+    }
+
     /// With no node running.
     pub fn of(dir: TempDir) -> Self {
         let runtime = Arc::new(Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());

@@ -14,7 +14,8 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tickproof_exchange::{Host, RealHost};
 use tickproof_publisher::link::{Socket, connect_tcp};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, split};
+use tokio::time::{Instant, sleep_until};
 
 use crate::platter::{Names, Platter};
 
@@ -69,6 +70,8 @@ pub type OnWrite = Box<dyn FnMut(&[u8]) + Send>;
 pub struct Machine {
     pub address: String,
     pub clock_offset_ns: AtomicI64,
+    /// How late the answers are on connections that it opens from now on.
+    pub answer_delay: Mutex<Duration>,
     pub disk: Mutex<Disk>,
     /// After this many more syncs, not counting the log's, they all fail.
     pub fuse: Mutex<Option<usize>>,
@@ -87,6 +90,7 @@ impl Machine {
         Arc::new(Self {
             address: address.into(),
             clock_offset_ns,
+            answer_delay: Mutex::default(),
             disk,
             fuse,
             trip,
@@ -152,7 +156,8 @@ impl Host for Machine {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
         Box::pin(async move {
             let (near, far, network) = (self.address.clone(), address.into(), self.network.clone());
-            Ok(Box::new(Cable { socket: connect_tcp(address).await?, near, far, network }) as Box<dyn Socket>)
+            let socket = delay_answers(connect_tcp(address).await?, *self.answer_delay.lock());
+            Ok(Box::new(Cable { socket, near, far, network }) as Box<dyn Socket>)
         })
     }
 }
@@ -177,6 +182,34 @@ impl tickproof_disk::Disk for Machine {
         self.attempt(path, |platter| platter.synced_folder(path))?;
         RealHost.sync_folder(path)
     }
+}
+
+fn delay_answers(socket: Box<dyn Socket>, delay: Duration) -> Box<dyn Socket> {
+    if delay.is_zero() {
+        return socket;
+    }
+    let (near, inner) = tokio::io::duplex(1 << 20);
+    let ((mut requests, mut to_near), (mut answers, mut to_far)) = (split(inner), split(socket));
+    let (line, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let read = async move {
+            let mut buffer = [0; 4096];
+            while let Ok(length @ 1..) = answers.read(&mut buffer).await {
+                line.send((Instant::now() + delay, buffer[..length].to_vec())).ok();
+            }
+        };
+        let deliver = async {
+            while let Some((due, bytes)) = arrivals.recv().await {
+                sleep_until(due).await;
+                to_near.write_all(&bytes).await.ok();
+            }
+        };
+        tokio::select! {
+            _ = tokio::io::copy(&mut requests, &mut to_far) => {}
+            _ = async { tokio::join!(read, deliver) } => {}
+        }
+    });
+    Box::new(near)
 }
 
 struct Cable {

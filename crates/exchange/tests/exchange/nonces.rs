@@ -72,6 +72,17 @@ fn a_slightly_slow_clock_that_the_majority_needs_backdates_no_nonce() {
 }
 
 #[test]
+fn a_leader_that_is_slow_by_less_than_a_round_trip_backdates_no_nonce() {
+    let cluster = Cluster::far_apart(Duration::from_millis(40));
+    let [leader, _, _] = cluster.roles();
+    cluster.machines[&leader].clock_offset_ns.store(-35_000_000, Ordering::Relaxed);
+    for _ in 0..10 {
+        assert_eq!(backdating(&cluster, ask_the_time(&cluster, leader)), Duration::ZERO);
+    }
+    cluster.finish(0);
+}
+
+#[test]
 fn a_nonce_from_during_an_outage_is_in_none_of_the_earlier_epochs_that_fill_it() {
     let cluster = Cluster::start(3);
     (0..2).for_each(|id| cluster.isolate(&[id]));
