@@ -21,7 +21,7 @@ const READ_EVERY: Duration = Duration::from_millis(100);
 /// How long a reading is carried forward on the monotonic clock. It outlasts a stall of a busy machine.
 const READING_LIFE: Duration = Duration::from_secs(2);
 
-/// A reading that took longer is too vague to vouch for this node's clock.
+/// A reading that took this much longer than its path needs is too vague to vouch for this node's clock.
 const SHARP: Duration = Duration::from_millis(50);
 
 /// What is known of one clock, or of true time.
@@ -45,11 +45,13 @@ struct Reading {
     wall_ns: u64,
     asked: Instant,
     answered: Instant,
+    /// The shortest round trip of the member's earlier readings, or zero.
+    path: Duration,
 }
 
 impl Reading {
     fn is_sharp(&self) -> bool {
-        self.answered - self.asked <= SHARP
+        self.answered - self.asked <= self.path + SHARP
     }
 
     /// What the member's clock shows at `now`. If that may well be `own_ns`, it counts as having reached that, so
@@ -111,6 +113,7 @@ impl Clock {
     }
 
     async fn read(&self, mut peer: Peer) {
+        let mut path = None;
         loop {
             let asked = Instant::now();
             let answer = peer.call(&Request::Clock, READING_LIFE).await;
@@ -118,7 +121,9 @@ impl Clock {
             if let Ok(wall_ns) = answer
                 && answered - asked <= TOLERANCE
             {
-                let (next, mut readings) = (Reading { wall_ns, asked, answered }, self.readings.lock());
+                let next = Reading { wall_ns, asked, answered, path: path.unwrap_or_default() };
+                path = Some(path.unwrap_or(TOLERANCE).min(answered - asked));
+                let mut readings = self.readings.lock();
                 if !readings.get(&peer.id).is_some_and(|last| last.outranks(&next)) {
                     readings.insert(peer.id, next);
                 }
@@ -182,7 +187,12 @@ mod tests {
     #[test]
     fn a_reading_follows_the_local_clock_only_within_its_round_trip() {
         let asked = Instant::now();
-        let reading = Reading { wall_ns: NOW, asked, answered: asked + Duration::from_nanos(100) };
+        let reading = Reading {
+            wall_ns: NOW,
+            asked,
+            answered: asked + Duration::from_nanos(100),
+            path: Duration::ZERO,
+        };
         let now = asked + Duration::from_nanos(1000);
         assert_eq!(reading.at(now, NOW + 950), Time { reached_ns: NOW + 950, latest_ns: NOW + 1000 });
         for own_ns in [NOW + HOUR, NOW - HOUR] {
@@ -193,7 +203,7 @@ mod tests {
     #[test]
     fn a_slow_reading_vouches_for_no_fast_clock_and_displaces_no_sharp_one() {
         let (asked, ms) = (Instant::now(), Duration::from_millis);
-        let slow = Reading { wall_ns: NOW, asked, answered: asked + ms(240) };
+        let slow = Reading { wall_ns: NOW, asked, answered: asked + ms(240), path: ms(1) };
         assert_eq!(slow.at(slow.answered, NOW + 200 * MS).reached_ns, NOW);
         let sharp = Reading { answered: asked, ..slow };
         assert!(sharp.outranks(&slow) && !slow.outranks(&sharp));

@@ -1,6 +1,7 @@
 //! Clocks that step. The witness fails any epoch that is signed in the future.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tickproof_exchange::{Host, NodeId, RealHost};
 
@@ -32,7 +33,15 @@ fn one_clock_an_hour_off_moves_nothing() {
 
 #[test]
 fn with_good_clocks_no_trade_is_stamped_before_it_was_sent() {
-    let cluster = Cluster::start(3);
+    assert_exact_stamps(Cluster::start(3));
+}
+
+#[test]
+fn nor_is_one_when_the_members_are_far_apart() {
+    assert_exact_stamps(Cluster::far_apart(Duration::from_millis(60)));
+}
+
+fn assert_exact_stamps(cluster: Cluster) {
     let mut stream = cluster.stream("a");
     for _ in 0..20 {
         let sent_ns = RealHost.wall_ns();
