@@ -148,7 +148,10 @@ and then nearly every relay was closed to newcomers: 26,865 refusals, of which 6
 |---|---|---|---|
 | 5319f71 | 731 | 690 ms | 4,605 and 11,827 ms |
 | 9589fdb, with its last two faults 12 s late and its acknowledgements unchecked, so a **failed** run | 1 | 1,233 | 1,334 and 6,099 |
-RETURN_ROW
+| 7c76239, on machines whose tunnels took half as much again, and with the last two faults 16 s late: **failed** | 1,157, and nobody held at a p99 of 301 ms | 5,523 | 3,997 and 15,526 |
+
+A lost machine adds a sixth to each survivor here, and a 28th in the whole network. In the last run that filled the tunnels. I did not run the two builds on the same machines, so it does not clear the code.
+A fourth run, with no faults, had only ten of its twelve relays by my mistake. They held 186,708 of 200,000 at a p99 of 190 ms, while the rest swept for seats.
 
 **Not cured:** a machine whose tunnel stalls for a moment is asked for everything again, and its catch-up is over twice the bytes, since it cannot build on running totals. Three to five machines in each run were then full for some seconds and lost subscribers.
 It no longer spreads.
