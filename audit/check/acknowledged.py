@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections import Counter
 from itertools import accumulate, pairwise
 
+from audit import wire
 from audit.check.history import History, Subscriber
 from audit.check.oracle import printed
 from audit.check.tape import Tape
@@ -54,11 +55,13 @@ def check_signed_first(history: History, verdict: Verdict) -> None:
     acks = sorted(
         (ack.present_at, ack.fields["epoch"]) for each in history.publications for ack in each.acks
     )
-    for seen, epoch in acks:
-        early = settings.end_ns(epoch) - seen - settings.clock_error_ns
-        if early > 0:
-            ms = early / MILLISECOND
-            verdict.broken(Promise.SIGNED_FIRST, f"epoch {epoch} was acknowledged {ms} ms too soon")
+    heads = [(e["at"], wire.varint(bytes.fromhex(e["head"]))[0]) for e in history.events["head"]]
+    for how, sightings in ("acknowledged", acks), ("signed", heads):
+        for seen, epoch in sightings:
+            early = settings.end_ns(epoch) - seen - settings.clock_error_ns
+            if early > 0:
+                ms = early / MILLISECOND
+                verdict.broken(Promise.SIGNED_FIRST, f"epoch {epoch} was {how} {ms} ms too soon")
 
     # Whoever acknowledged has signed, so if all members answer, one of them has that epoch. A
     # member that has just restarted may not have signed it again, so the probe before counts too.

@@ -4,8 +4,8 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from audit import processes
@@ -157,12 +157,19 @@ def full_disk(blow: Blow) -> Json:
     return {"hit": full, "exit_code": code}
 
 
+@contextmanager
+def wrong_clock(node: Node, offset_s: float) -> Iterator[None]:
+    """The node reads its clock's file once a second, so each change takes up to that long."""
+    processes.replace_text(node.clock, f"{offset_s:+}")
+    yield
+    processes.replace_text(node.clock, "+0")
+    time.sleep(2)
+
+
 def step_clock(blow: Blow) -> Json:
     offset_s = blow.rng.choice([-3600, 3600, -3, 3, -0.2, 0.2])
-    processes.replace_text(blow.node.clock, f"{offset_s:+}")
-    time.sleep(blow.lasts_s + 2)  # the file is read once a second
-    processes.replace_text(blow.node.clock, "+0")
-    time.sleep(2)
+    with wrong_clock(blow.node, offset_s):
+        time.sleep(blow.lasts_s + 2)
     return {"hit": True, "offset_s": offset_s}
 
 

@@ -1,7 +1,7 @@
 """Seeded faults in lanes that run side by side, within what the manual says is tolerated.
 
-Only one lane may lose an exchange node's data or falsify its clock, and it waits until that node
-is whole again. Everything else may overlap freely, even if that halts the feed for a while.
+Only one lane may lose an exchange node's data, and it waits until that node is whole again. Only
+one clock is wrong at a time. Everything else may overlap, even if that halts the feed for a while.
 """
 
 import random
@@ -13,6 +13,7 @@ from typing import TypeVar
 from audit import processes
 from audit.faults import kinds
 from audit.faults.changes import Changes
+from audit.faults.clocks import Clocks
 from audit.faults.cluster import ONE_THREAD, SMALL_RELAY, Node
 from audit.faults.departures import Departures
 from audit.faults.kinds import Blow, Kind
@@ -64,6 +65,7 @@ class Schedule:
         ]
         return [
             *of_the_network * self._sandboxed,
+            *[lambda: self._clocks(Clocks(roomy, self._recorder))] * self._sandboxed,
             lambda: self._lane("exchange", self._members, severe + special, (0.5, 3)),
             lambda: self._lane("exchange again", self._members, mild, (8, 25)),
             lambda: self._lane("relays", self._relays, of_relays, (0.5, 3)),
@@ -171,6 +173,36 @@ class Schedule:
             self._recorder.log.add(
                 "fault", what="leave one relay", role="relay", started=started, **outcome
             )
+
+    def _clocks(self, clocks: Clocks) -> None:
+        """Plays each at least once, if need be after the other lanes have ended."""
+        recorder, rng = self._recorder, self._rng("clocks")
+        choices = [clocks.fast_clock_and_slow_start, clocks.slow_clock_in_a_bare_majority]
+        for played, kind in enumerate(_deal(rng, choices)):
+            if recorder.over.wait(rng.uniform(30, 90)) and played >= len(choices):
+                return
+            own_rng = random.Random(rng.random())
+            with self._holding(self._members):
+                if (leader := self._settled_leader()) is None:
+                    return
+                started = time.time_ns()
+                peers = [member for member in self._members if member is not leader]
+                outcome = kind(Blow(leader, peers, own_rng, 0, peers))
+            what = kind.__name__.replace("_", " ")
+            recorder.log.add(
+                "fault", what=what, role="leader", name=leader.name, started=started, **outcome
+            )
+
+    def _settled_leader(self) -> Node | None:
+        """Waits until every member is whole and one leads. Otherwise the run has failed."""
+        leaders: list[Node] = []
+
+        def elected() -> bool:
+            leaders.extend(m for m in self._members if m.name == self._recorder.prober.leader())
+            return bool(leaders)
+
+        whole = all(map(self._recovers, self._members))
+        return leaders[0] if whole and self._recorder.wait_for(elected, "a leader") else None
 
     def _lies(self) -> None:
         recorder, rng = self._recorder, self._rng("lies")

@@ -92,6 +92,10 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     "a row unacknowledged": (Promise.KEPT, lambda s: s.acks.pop()),
     "one number given twice": (Promise.KEPT, lambda s: s.acks[1][1].update(seq=2)),
     "acknowledged in an open epoch": (Promise.SIGNED_FIRST, acknowledge_early),
+    "signed before its end": (
+        Promise.SIGNED_FIRST,
+        lambda s: s.event("head").update(at=199 * MILLISECOND),
+    ),
     "acknowledged unsigned": (
         Promise.SIGNED_FIRST,
         lambda s: s.events[3]["nodes"][0].update(epoch=1),
