@@ -27,19 +27,21 @@ class Clocks:
         self._recorder = recorder
 
     def fast_clock_and_slow_start(self, blow: Blow) -> Json:
-        """The first readings of a follower's clock take long, and so say little.
+        """The first readings of a slow starter's clock take long, and so say little.
 
-        A leader that believes their late end signs epochs that have not ended.
+        With the leader, those followers are a majority. If it believes the readings' late ends, it
+        signs epochs that have not ended.
         """
-        follower = blow.rng.choice(blow.peers)
+        followers = _minority(blow)
         with wrong_clock(blow.node, 3600):
             for _ in range(SLOW_STARTS):
-                follower.kill()
+                for follower in followers:
+                    follower.kill()
                 time.sleep(READING_S + 0.2)
-                _start_slowly(follower, blow.rng.choice([0.05, 0.15]))
+                _start_slowly(followers, blow.rng.choice([0.05, 0.15]))
             time.sleep(1)
             led = self._recorder.prober.leader() == blow.node.name
-        return {"hit": led, "follower": follower.name}
+        return {"hit": led, "followers": [follower.name for follower in followers]}
 
     def slow_clock_in_a_bare_majority(self, blow: Blow) -> Json:
         """Subscribers learn the time from a majority that needs a slow clock, and then are paused.
@@ -47,11 +49,9 @@ class Clocks:
         They wake to results of every age around 2 s. A nonce that was dated by the slow clock makes
         the older ones look fresh.
         """
-        rng, recorder = blow.rng, self._recorder
-        away = rng.sample(blow.peers, len(blow.peers) // 2)
+        rng, recorder, away = blow.rng, self._recorder, _minority(blow)
         slow = rng.choice([blow.node, *(peer for peer in blow.peers if peer not in away)])
-        for member in away:
-            member.process.send_signal(signal.SIGSTOP)
+        _signal(away, signal.SIGSTOP)
         with wrong_clock(slow, -0.2):
             time.sleep(READING_S + 1)
             joiners = []
@@ -64,19 +64,29 @@ class Clocks:
             with ExitStack() as pauses:
                 for joiner in joiners:
                     pauses.enter_context(joiner.paused())
-                for member in away:
-                    member.process.send_signal(signal.SIGCONT)
+                _signal(away, signal.SIGCONT)
                 time.sleep(2.6)
         for joiner in joiners:
             joiner.stop()
         return {"hit": timed > 0, "slow": slow.name, "timed": timed}
 
 
-def _start_slowly(node: Node, stall_s: float) -> None:
+def _minority(blow: Blow) -> list[Node]:
+    """As many followers as the exchange can do without."""
+    return blow.rng.sample(blow.peers, len(blow.peers) // 2)
+
+
+def _signal(nodes: list[Node], how: signal.Signals) -> None:
+    for node in nodes:
+        node.process.send_signal(how)
+
+
+def _start_slowly(nodes: list[Node], stall_s: float) -> None:
     """As on a busy machine."""
-    node.start()
+    for node in nodes:
+        node.start()
     for _ in range(STALLS):
         time.sleep(0.004)
-        node.process.send_signal(signal.SIGSTOP)
+        _signal(nodes, signal.SIGSTOP)
         time.sleep(stall_s)
-        node.process.send_signal(signal.SIGCONT)
+        _signal(nodes, signal.SIGCONT)
