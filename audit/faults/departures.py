@@ -22,6 +22,11 @@ BACKOFF_S = 32
 """The manual's longest wait between probes."""
 
 
+def _isolate(node: Node, among: list[Node]) -> None:
+    others = [other.host for other in among if other is not node]
+    sandbox.cut(f"cut{node.host.group}", node.host, others, "both")
+
+
 class Departures:
     def __init__(self, nodes: list[Node], recorder: Recorder, changes: Changes) -> None:
         self._nodes = nodes
@@ -64,12 +69,10 @@ class Departures:
 
     def fall_behind(self, blow: Blow) -> Json:
         """The relay still answers its subscribers, and hears no node."""
-        node, name = blow.node, f"cut{blow.node.host.group}"
-        others = [other.host for other in self._nodes if other is not node]
-        with self._movers(blow, [node, *blow.spared]) as moved:
-            sandbox.cut(name, node.host, others, "both")
+        with self._movers(blow, [blow.node, *blow.spared]) as moved:
+            _isolate(blow.node, self._nodes)
             outcome = moved()
-            sandbox.mend(name)
+            sandbox.mend(f"cut{blow.node.host.group}")
         return outcome
 
     def leave_one_relay(self, blow: Blow) -> Json:
@@ -78,12 +81,12 @@ class Departures:
         Nothing else is healed until the subscribers have moved.
         """
         node, (refuge, dead) = blow.node, blow.spared
-        cuts = [(node, self._nodes), *((member, blow.peers) for member in blow.peers)]
         relays = [node, *blow.rng.sample(blow.spared, 2)]
         with self._movers(blow, relays, backoff_s=BACKOFF_S) as moved:
-            for one, among in cuts:
-                others = [other.host for other in among if other is not one]
-                sandbox.cut(f"cut{one.host.group}", one.host, others, "both")
+            for member in blow.peers:
+                _isolate(member, blow.peers)
+            time.sleep(0.3)  # a relay that missed the last epoch would be left at once
+            _isolate(node, self._nodes)
             time.sleep(blow.lasts_s)  # the subscribers hear from the one that is to die
             dead.kill()
             time.sleep(blow.rng.uniform(*HALT_S))
