@@ -96,6 +96,34 @@ These runs had only this fault and the liar, at 2,000 trades/s:
 | 5319f71 | 52 | 37 s | **Failed**: 4 moves of 4 were late |
 | 88f0219 with the changes of 526e0dc and 2a4f45e | 52 | 37 s | Passed: 20 moves, the slowest 8.3 s |
 
+In the long runs of seeds 70 and 71 it never hit, so they say nothing of this. In seed 71 the subscribers had always left their relay by the time the feed came back: once because it was
+[stuck behind a key](#what-it-found), and twice because it was cut off before the members, and under load one more epoch reached the others. Now the members are cut first. With seed 52 for 90 s,
+5319f71 then **failed** (4 subscribers had not moved in 120 s), and a05bcf3 passed with 20 moves in 5 hits of 5, the slowest 10.2 s.
+
+## Aiming at the clocks
+
+Two faults of the exchange's clock were each met once, when two lanes happened to coincide. A lane now holds all members and plays both, about once a minute in turn.
+A run that is too short plays them after the other lanes have ended, so it loses no other fault to them.
+
+| Fault | Why the existing checks needed help |
+|---|---|
+| The leader is an hour fast, and a minority restarts with stalls of 50 or 150 ms | Acknowledgements are seen up to 10 ms late, and need a trade. Now a head that is heard before its epoch's end is a violation too |
+| A member of a bare majority is 0.2 s slow, and 16 subscribers join | With their relay frozen they turn stale up to 139 ms late, which the scheduler's 500 ms hides. Paused for 2.6 s, they wake to results of every age, and the check of `fresh` has no slack |
+
+These runs lasted 30 s, at 5,000 trades/s. Every early epoch lay within the first fault.
+
+| Build | Members | Seed | Early epochs | Results falsely fresh | The oldest marked fresh | Outcome |
+|---|---|---|---|---|---|---|
+| 159f7ea | 3 | 1 | 33, by up to 87 ms | 8 | 2,089 ms | **Failed** |
+| 7c76239 | 3 | 1 | 0 | 0 | 1,927 ms | Passed |
+| 159f7ea | 5, one restarting | 2 | 0 | 19 | 2,119 ms | **Failed** |
+| 7c76239 | 5, one restarting | 2 | 0 | 0 | 1,912 ms | Passed |
+| 159f7ea | 5, two restarting | 2 | 5, by up to 10 ms | 10 | 2,073 ms | **Failed** |
+| 7c76239 | 5, two restarting | 2 | 0 | 0 | 1,907 ms | Passed |
+
+The first version restarted one follower, which with the leader is no majority of five. The lane has a price: seed 71 had 470 faults, and seed 70 without it 544.
+All members share one machine, so the audit cannot see the faults of long round trips that c57dad0 and 89ebdaf mend.
+
 ## The libraries as subscribers
 
 Each has an adapter of about 50 lines that prints as `watch --json` does, so every check applies unchanged. Making the text of a large
@@ -103,7 +131,7 @@ window takes long enough to turn a fresh result stale. A line is dated by its fi
 
 ## Runs
 
-Every run is listed. On one machine, its 32 cores were shared with builds and benchmarks. Faults are those that hit a
+Every run is listed, here or above. On one machine, its 32 cores were shared with builds and benchmarks. Faults are those that hit a
 node; clients were also killed or paused about every 4 s, and since seed 21 about three times a second.
 
 | Commit | Seed | Seconds | Trades/s | Faults | Results | Outcome |
@@ -148,6 +176,9 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | a6488e1, the first with [one relay left](#one-relay-left) | 55 | 600 | 400,000 | 560 | 693,714 | **Failed**, below |
 | 159f7ea | 56 | 600 | 400,000 | 547 | 692,661 | Passed, with both faults of the clock still in it |
 | e55f112, on 6 cores, no libraries | 57 | 50 | 20,000 | 50 | 61,760 | Passed |
+| 7c76239 | 70 | 600 | 400,000 | 544 | 699,525 | Passed |
+| a05bcf3, with [the aimed clocks](#aiming-at-the-clocks) from here on | 71 | 600 | 400,000 | 470 | 721,075 | Passed, with six relays' stalls [behind a key](#what-it-found) |
+| a05bcf3, no libraries | 1 | 30 | 5,000 | 33 | 20,825 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
@@ -205,7 +236,7 @@ early; with right clocks, none of 152. Pausing a follower that was already runni
 
 A short run that is not in the table met **a slow clock that made a result falsely fresh**, at 2,099 ms: see [exchange time](exchange-time.md). To repeat it, the leader's clock was set 0.2 s back, a follower was paused,
 60 subscribers joined, and their relay was frozen. On 159f7ea they turned stale at a true age of 2,043 to 2,139 ms, and on e55f112 at 1,820 to 1,939 ms.
-The audit meets either fault only when two lanes happen to coincide, so seed 56's pass says nothing of them.
+The audit then met either fault only when two lanes happened to coincide, so seed 56's pass says nothing of them.
 
 Seed 55's other violations came from its set-up: the JavaScript package had been copied without `node_modules`, and never started.
 
@@ -214,6 +245,10 @@ Seed 55's other violations came from its set-up: the JavaScript package had been
 No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped or repeated result to a living subscriber.
 Besides the retired key, the wiped member, the empty recording, the early epoch and the falsely fresh result:
 
+- **A relay that restarts just after `keys rotate --retire` can serve nothing for a minute** (a05bcf3 and 159f7ea). It happens with the new `feed.toml` and a disk from before the
+  new key. `status` says that its head is rejected and its log says nothing, until it is 640 epochs behind and starts from a checkpoint. Seed 71 had six such stalls of 46 to 59 s, at times
+  on two of the four honest relays. No check failed: the audit sets no deadline for one relay while faults go on. Alone, a relay served after 60.7 s if it was down during the rotation and 61.2 s if it restarted 0.3 s later;
+  with the old `feed.toml`, or without `--retire`, after 0.5 s.
 - Relays stop for good once every member in their `feed.toml` has been replaced, until they restart with a new one. The manual now says so.
 - `SELECT symbol, vwap, volume, turnover FROM trades WHERE price < -4 AND qty < 0 GROUP BY symbol WINDOW 25700ms` can match nothing,
   and four times was refused as needing 3.7 MB/s (38be69c, 1,000 symbols). Tried again, 38be69c refuses it and 8424243 serves it.
