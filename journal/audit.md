@@ -98,7 +98,7 @@ These runs had only this fault and the liar, at 2,000 trades/s:
 
 In the long runs of seeds 70 and 71 it never hit, so they say nothing of this. In seed 71 the subscribers had always left their relay by the time the feed came back: once because it was
 [stuck behind a key](#what-it-found), and twice because it was cut off before the members, and under load one more epoch reached the others. Now the members are cut first. With seed 52 for 90 s,
-5319f71 then **failed** (4 subscribers had not moved in 120 s), and a05bcf3 passed with 20 moves in 5 hits of 5, the slowest 10.2 s.
+5319f71 then **failed** (4 subscribers had not moved in 120 s), and a05bcf3 passed with 20 moves in 5 hits of 5, the slowest 10.2 s. In the long run of seed 72 it hit 3 times, and the slowest move took 5.3 s.
 
 ## Aiming at the clocks
 
@@ -121,7 +121,7 @@ These runs lasted 30 s, at 5,000 trades/s. Every early epoch lay within the firs
 | 159f7ea | 5, two restarting | 2 | 5, by up to 10 ms | 10 | 2,073 ms | **Failed** |
 | 7c76239 | 5, two restarting | 2 | 0 | 0 | 1,907 ms | Passed |
 
-The first version restarted one follower, which with the leader is no majority of five. The lane has a price: seed 71 had 470 faults, and seed 70 without it 544.
+The first version restarted one follower, which with the leader is no majority of five. The lane has a price: seed 71 had 470 faults, seed 72 had 511, and seed 70 without it 544.
 All members share one machine, so the audit cannot see the faults of long round trips that c57dad0 and 89ebdaf mend.
 
 ## The libraries as subscribers
@@ -179,11 +179,14 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | 7c76239 | 70 | 600 | 400,000 | 544 | 699,525 | Passed |
 | a05bcf3, with [the aimed clocks](#aiming-at-the-clocks) from here on | 71 | 600 | 400,000 | 470 | 721,075 | Passed, with six relays' stalls [behind a key](#what-it-found) |
 | a05bcf3, no libraries | 1 | 30 | 5,000 | 33 | 20,825 | Passed |
+| a05bcf3, nine machines, no libraries or aimed clocks | 60 | 600 | 400,000 | 49 | 332,231 | Passed. A first attempt recorded nothing, for want of `libfaketime` on the recorder |
+| a05bcf3, with the members cut first in [one relay left](#one-relay-left) | 72 | 600 | 400,000 | 511 | 758,322 | Passed |
+| The same, no libraries | 1 | 30 | 5,000 | 34 | 19,985 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
 together), partitions one way and both, pauses, and a member's wiped disk. In seeds 29 and 31 each honest relay's machine also ran
-`watch --cursor` into a file, outside the audit. Through 21 real power losses, those files skipped, repeated and tore no result. The namespaces
+`watch --cursor` into a file, outside the audit. Through 21 real power losses, those files skipped, repeated and tore no result. Seed 60 on nine machines had 25 power losses, 8 pauses and 16 partitions. The namespaces
 of seeds 23 and 60 had kills and partitions, and no power loss.
 
 In seed 3, one of 501 subscribers died of SIGHUP 15 s in, and so owed its later results and its stale marks. It was paused at the
