@@ -44,6 +44,16 @@ The pause's 3 s are part of that wait. Without datagrams, the processor case hel
 them was the kind of refusal: a door with no files left had said *busy*, after which each came back every few seconds. Taking the newest arrival first did not do it alone. Behind the link with its long queue they were
 held in three runs of four, against three of three before.
 
+That long queue without datagrams is the weakest case. With seven runs of each at once, on two cores apiece:
+
+| Commit | Held |
+|---|---|
+| 58cbdcf | 1,608; 2,190; 2,316; and 2,588 to 2,628 in four |
+| 5319f71 | 0; and 2,551 to 2,670 in six |
+| 7c76239 | 613; 674; and 2,523 to 2,638 in five |
+
+It tips about as often as before, and falls further when it does. I did not find why.
+
 ## The choices
 
 - **A ping, and not a tighter budget for probes.** A stale subscriber must look elsewhere, so an exchange outage makes everyone probe at least once. For 2 million that is 24 million packets.
