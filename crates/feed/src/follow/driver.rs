@@ -319,18 +319,26 @@ impl Driver {
             Reply::Epoch(epoch, bytes) if epoch < signed && !Intake::has_room(epoch, rebuilt) => {
                 source.announce(Announcement { end: epoch.next(), at: now, bytes: bytes.len() as u64 });
             }
-            Reply::Epoch(epoch, bytes) => self.take_epoch(link, epoch, &bytes, frame, now)?,
+            Reply::Epoch(epoch, bytes) => match self.take_epoch(link, epoch, &bytes, frame, now) {
+                // Nobody has that epoch under another key, so only a checkpoint gets past it.
+                Err(Rejection::RetiredKey(_)) => self.declined(link, now),
+                taken => taken?,
+            },
             Reply::Time(time) => self.take_time(*time)?,
             Reply::Relays(list) => self.context.shared.offer_relays(list)?,
-            Reply::Lacking(_) => {
-                source.declined_at = Some(now);
-                self.puller.declined(link);
-            }
+            Reply::Lacking(_) => self.declined(link, now),
             Reply::Data(_) | Reply::Report(_) => {
                 return Err(Malformed("a reply that a link does not carry").into());
             }
         }
         Ok(())
+    }
+
+    fn declined(&mut self, link: LinkId, now: Instant) {
+        if let Some(source) = self.sources.links.get_mut(&link) {
+            source.declined_at = Some(now);
+        }
+        self.puller.declined(link);
     }
 
     fn take_epoch(

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Keyring};
+use tickproof_core::{Epoch, Keyring, Rejection};
 use tickproof_forest::{Checkpoint, Forest, ForestError, SignedEpoch, View};
 use tokio::sync::oneshot;
 
@@ -137,6 +137,8 @@ pub(super) async fn jump(context: Context, jobs: mpsc::Sender<Job>, oldest: Epoc
                 jumped = Some(view);
                 break;
             }
+            // The first checkpoint under a new key comes with the page's end.
+            Err(ForestError::Rejected(Rejection::RetiredKey(_))) => {}
             Err(ForestError::Rejected(rejection)) => {
                 tracing::warn!(source = &*source.address, %rejection, "a checkpoint failed its check");
                 context.shared.meters.lies.add(1);

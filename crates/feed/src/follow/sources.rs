@@ -35,7 +35,7 @@ pub(super) struct Source {
     /// Half the time that connecting and greeting took.
     pub round_trip: Duration,
     pub standing: Option<Standing>,
-    /// When it last lacked an epoch that it had announced.
+    /// When it last lacked an epoch that it had announced, or had it only under a retired key.
     pub declined_at: Option<Instant>,
     /// The serial of the newest relay list sent to it.
     pub list_sent: u64,

@@ -65,6 +65,25 @@ fn a_restarted_relay_replays_a_short_gap_and_jumps_a_long_one() {
     comes_to_hold_everything(&relay, &exchange);
 }
 
+/// With the feed standing still, the gap never grows long enough for a jump.
+#[test]
+fn a_relay_whose_next_epoch_has_a_retired_key_starts_from_a_checkpoint() {
+    let mut exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    exchange.advance(PAGE_EPOCHS + 3);
+    let relay = Relay::of(&exchange, &[]);
+    relay.passes(&exchange, 0);
+    let dir = relay.stop();
+    exchange.advance(5);
+    exchange.rotate_key();
+    exchange.advance(2 * PAGE_EPOCHS);
+    exchange.file.lowest_serial = exchange.view().latest().unwrap().delegation.serial;
+    let relay = Relay::in_folder(&exchange, &[], dir);
+    relay.passes(&exchange, 0);
+    exchange.run(true);
+    comes_to_hold_everything(&relay, &exchange);
+    assert_eq!((relay.metric("checkpoints"), relay.metric("lies")), (1.0, 0.0));
+}
+
 #[test]
 fn a_disk_with_every_file_damaged_or_gone_is_repaired() {
     let exchange = old_exchange(Market::SMALL);
