@@ -182,11 +182,13 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | a05bcf3, nine machines, no libraries or aimed clocks | 60 | 600 | 400,000 | 49 | 332,231 | Passed. A first attempt recorded nothing, for want of `libfaketime` on the recorder |
 | a05bcf3, with the members cut first in [one relay left](#one-relay-left) | 72 | 600 | 400,000 | 511 | 758,322 | Passed |
 | The same, no libraries | 1 | 30 | 5,000 | 34 | 19,985 | Passed |
+| 2f86dcf | 71 | 600 | 400,000 | 564 | 797,140 | **Failed**: seven [slow moves after a halt](#slow-moves-after-a-halt). The other 14 checks passed |
+| 2f86dcf, nine smaller machines, no key rotation | 61 | 160 | 400,000 | 12 | 81,885 | Passed the 11 checks that apply |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
 together), partitions one way and both, pauses, and a member's wiped disk. In seeds 29 and 31 each honest relay's machine also ran
-`watch --cursor` into a file, outside the audit. Through 21 real power losses, those files skipped, repeated and tore no result. Seed 60 on nine machines had 25 power losses, 8 pauses and 16 partitions. The namespaces
+`watch --cursor` into a file, outside the audit. Through 21 real power losses, those files skipped, repeated and tore no result. Seed 60 on nine machines had 25 power losses, 8 pauses and 16 partitions, and seed 61 had 6, 2 and 4. The namespaces
 of seeds 23 and 60 had kills and partitions, and no power loss.
 
 In seed 3, one of 501 subscribers died of SIGHUP 15 s in, and so owed its later results and its stale marks. It was paused at the
@@ -243,15 +245,37 @@ The audit then met either fault only when two lanes happened to coincide, so see
 
 Seed 55's other violations came from its set-up: the JavaScript package had been copied without `node_modules`, and never started.
 
+### Slow moves after a halt
+
+In seed 71 on 2f86dcf, seven subscribers took 5.1 to 6.5 s to leave a relay that was frozen or cut off, where the audit allows 5 s. They belong to three faults. Each came 0.7 to 1.3 s after the end
+of a halt of the feed, 2.3 to 5.6 s long, that another lane had caused. All were marked stale in time, moved, and skipped nothing.
+
+It repeats with no load. Twelve subscribers know two relays, all members are paused for 3 s, and the first relay is frozen once all twelve are fresh again. Each case ran once.
+
+| The subscribers join | The relay freezes | Moves on a05bcf3 | On 2f86dcf |
+|---|---|---|---|
+| With no halt | | 0.4 to 0.6 s | 0.4 to 0.6 s |
+| Before the halt | 0.1 s after they are fresh | 0.8 to 6.5 s | 0.8 to 5.3 s |
+| During it | 0.1 s after | 0.5 to 6.2 s | 0.6 to 5.1 s |
+| During it | 6 s after | 0.4 to 0.6 s | 0.4 to 0.6 s |
+
+So the delay is the product's, and older than 2f86dcf. It fits the manual's [pings](../docs/freshness.md#pings), whose gaps grow to 4 s during a stall and start over only after 5 s without trouble; that cause was not
+confirmed in the code. The audit allows for backoff only after the halt that it aims itself, so here it is stricter than those rules. **This is open.** Neither the product nor the check was changed and the run was not repeated, so any run
+in which the two faults meet can fail. Ending the gaps at the first result that is on time would probably mend it, at the cost of more pings when the feed falters.
+
 ## What it found
 
 No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped or repeated result to a living subscriber.
 Besides the retired key, the wiped member, the empty recording, the early epoch and the falsely fresh result:
 
-- **A relay that restarts just after `keys rotate --retire` can serve nothing for a minute** (a05bcf3 and 159f7ea). It happens with the new `feed.toml` and a disk from before the
-  new key. `status` says that its head is rejected and its log says nothing, until it is 640 epochs behind and starts from a checkpoint. Seed 71 had six such stalls of 46 to 59 s, at times
+- A subscriber whose relay fails just after a halt of the feed can take [6.5 s to move](#slow-moves-after-a-halt), against 0.6 s otherwise. This is open.
+- **A relay that restarted just after `keys rotate --retire` could serve nothing for a minute** (a05bcf3 and 159f7ea; mended in 2f86dcf). It happened with the new `feed.toml` and a disk from before the
+  new key. `status` said that its head was rejected and its log said nothing, until it was 640 epochs behind and started from a checkpoint. Seed 71 on a05bcf3 had six such stalls of 46 to 59 s, at times
   on two of the four honest relays. No check failed: the audit sets no deadline for one relay while faults go on. Alone, a relay served after 60.7 s if it was down during the rotation and 61.2 s if it restarted 0.3 s later;
   with the old `feed.toml`, or without `--retire`, after 0.5 s.
+  Now such a relay starts from a checkpoint without falling that far behind, and the first two cases took 3.2 and 0.8 s. In seed 71 on 2f86dcf, with 36 rotations, `status` showed a relay behind a retired key 41 times, for a median
+  of 2.0 s until it was seen well. That includes the relays that the audit holds behind a key on purpose. Four spans passed 5 s. In those of 17.1 and 7.2 s the relay was cut off, in that of 7.1 s it was killed and paused,
+  and in that of 5.4 s it had its checkpoint after 2.1 s while `status` waited for a paused node.
 - Relays stop for good once every member in their `feed.toml` has been replaced, until they restart with a new one. The manual now says so.
 - `SELECT symbol, vwap, volume, turnover FROM trades WHERE price < -4 AND qty < 0 GROUP BY symbol WINDOW 25700ms` can match nothing,
   and four times was refused as needing 3.7 MB/s (38be69c, 1,000 symbols). Tried again, 38be69c refuses it and 8424243 serves it.
