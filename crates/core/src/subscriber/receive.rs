@@ -273,6 +273,7 @@ impl Subscriber {
         self.links[link].waste.progress(length);
         let on_time = !answers.is_empty() && arrival.is_some_and(|at| now <= at + PATIENCE);
         self.probing.updated(on_time, now);
+        self.survey.saw_update(now, &mut self.random);
         if on_time && !self.links[link].leeway.is_congested(now) {
             self.restraint.saw_calm(now);
         }

@@ -11,8 +11,8 @@ use super::Subscriber;
 use super::event::Action;
 use super::random::Random;
 use super::timing::{
-    CALM, DATAGRAMS_COUNT_FOR, FUTILE_BACKOFF, LAST_REPAIR, LONGEST_ROUND_TRIP, LOSSY_PATIENCE, NEVER,
-    NEXT_PING, Nanos, UNANSWERED_PINGS,
+    AFTER_STALL, CALM, DATAGRAMS_COUNT_FOR, FUTILE_BACKOFF, LAST_REPAIR, LONGEST_ROUND_TRIP, LOSSY_PATIENCE,
+    NEVER, NEXT_PING, Nanos, UNANSWERED_PINGS,
 };
 use crate::Epoch;
 use crate::wire::{DatagramTag, Ping, Verdict};
@@ -54,6 +54,8 @@ pub(super) struct Survey {
     /// How often that has been put off.
     blind_waits: u8,
     has_been_answered: bool,
+    /// Whether the gaps grew while the current relay said that the feed had stalled.
+    met_stall: bool,
 }
 
 #[derive(Debug)]
@@ -90,6 +92,13 @@ impl Survey {
         self.willing = None;
         if now > self.next_at + CALM {
             *self = Self { works_until: self.works_until, ..Self::default() };
+        }
+    }
+
+    /// For a verified update. Once a stall is over, what relays said during it is no reason to ask them slowly.
+    pub fn saw_update(&mut self, now: Nanos, random: &mut Random) {
+        if std::mem::take(&mut self.met_stall) {
+            (self.steps, self.next_at) = (0, self.next_at.min(now + random.about(AFTER_STALL)));
         }
     }
 
@@ -150,6 +159,7 @@ impl Subscriber {
             return self.survey.willing.take_if(|_| due).map(|(relay, _)| Found { relay, willing: true });
         }
         let weight = self.weight(now);
+        self.survey.met_stall |= self.current().is_some_and(|link| self.links[link].stalled_until == NEVER);
         if self.survey.blind_at.is_none() {
             let is_late = self.current().is_some_and(|link| self.links[link].leeway.at(now) > 0);
             let patience =

@@ -70,6 +70,8 @@ pub(super) const DRAIN_SPREAD: Nanos = 2 * SECOND;
 
 /// Between pings, from the first gap to the longest.
 pub(super) const NEXT_PING: Backoff = Backoff { first: 80 * MS, longest: 4 * SECOND };
+/// From the end of a stall to the next ping, at most. Relays are catching everyone up meanwhile.
+pub(super) const AFTER_STALL: Nanos = SECOND;
 /// How long pings may bring nothing before relays are dialled all the same: time for eight.
 pub(super) const UNANSWERED_PINGS: Nanos = 1600 * MS;
 /// The longest that is put off while the current relay's datagrams have gaps, since pings are then lost too.

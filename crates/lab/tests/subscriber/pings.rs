@@ -50,6 +50,18 @@ fn an_exchange_outage_costs_a_few_pings_and_no_connection_with_or_without_notice
 }
 
 #[test]
+fn a_relay_that_freezes_just_after_an_outage_is_left_as_quickly_as_any() {
+    let mut network = crowd(3, Choice::InOrder);
+    network.exchange.down = true;
+    network.run(3000);
+    network.exchange.down = false;
+    network.run(300);
+    network.conduct(0).frozen = true;
+    network.run(2500);
+    network.assert_well();
+}
+
+#[test]
 fn where_every_relay_is_overloaded_nobody_connects() {
     let mut network = crowd(6, Choice::Spread);
     let [opened, pings] = cost(&mut network, |network| {
