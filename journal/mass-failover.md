@@ -163,8 +163,21 @@ was shared: its cores waited for the host's for 1 to 14 s in a short run, 57 to 
 | | 548179f | Own | 7% | 510, 915, 1,228 | 104 | |
 | | 548179f | Own | 8% | 500, 908, 1,185 | 88 | |
 
-The nine runs of 119cb81 are in [the manual](../docs/performance.md#relays-killed-or-frozen). One kill missed, at 506 ms against 258 and 268. It had the least idle time
-of the three (2%), and nothing else that was recorded sets it apart.
+At 119cb81 the p99 was 164, 256 and 322 ms on three survivors; 506, 258 and 268 on eight; and 918, 950 and 914 after a freeze. The miss had the least idle time
+of its three (2%), and nothing else that was recorded sets it apart.
+
+[Pings](pings.md) were then timed against 58cbdcf, which has none, in alternating runs on a busier host. These are the displaced subscribers' p99, and the longest wait of the three runs, in ms.
+
+| Commit | Three survivors | Eight survivors | Freeze |
+|---|---|---|---|
+| 58cbdcf | 339, 146, 526; 635 | 525, 458, 325; 855 | 1,407, 926, 954; 2,805 |
+| 5319f71, alternating with that | 300, 171, 144; 1,643 | 265, 273, 639; 992 | 1,068, 2,448, 740; 16,576 |
+| 159f7ea, alone | | | 921, 699, 704; 1,421 |
+| 58cbdcf again | 293, 266, 385; 479 | 1,912, 337, 288; 2,800 | 3,062, 894, 998; 7,898 |
+| a05bcf3, alternating with that | 250, 303, 145; 1,572 | 946, 474, 260; 1,314 | 699, 695, 695; 1,046 |
+
+A freeze is left some 200 ms sooner, and a kill no sooner. The longest wait on three survivors is worse in every run. Some 35 subscribers a run are now turned away by a full relay, which may be why.
+In seven of these 39 runs, on old and new builds, the exchange's heads came late and few or none were held. I suspected the writing back of the generated history, but a small run showed only 340 MB waiting and no late heads.
 
 Two things in the table are not to this work's credit. The old code already met the target on three survivors, once it had a machine to itself. And the port's fix alone
 gained nothing at 120,000, where the wait is a queue for cores: the same code gave 758 and 246 ms on two machines. Smaller proofs, a new allocator and
