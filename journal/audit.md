@@ -184,6 +184,7 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | The same, no libraries | 1 | 30 | 5,000 | 34 | 19,985 | Passed |
 | 2f86dcf | 71 | 600 | 400,000 | 564 | 797,140 | **Failed**: seven [slow moves after a halt](#slow-moves-after-a-halt). The other 14 checks passed |
 | 2f86dcf, nine smaller machines, no key rotation | 61 | 160 | 400,000 | 12 | 81,885 | Passed the 11 checks that apply |
+| fd7817a, on 16 cores | 71 | 600 | 400,000 | 562 | 774,492 | **Failed**: one result [marked fresh across a pause](#fresh-across-a-pause). The other 14 checks passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
@@ -252,23 +253,33 @@ of a halt of the feed, 2.3 to 5.6 s long, that another lane had caused. All were
 
 It repeats with no load. Twelve subscribers know two relays, all members are paused for 3 s, and the first relay is frozen once all twelve are fresh again. Each case ran once.
 
-| The subscribers join | The relay freezes | Moves on a05bcf3 | On 2f86dcf |
-|---|---|---|---|
-| With no halt | | 0.4 to 0.6 s | 0.4 to 0.6 s |
-| Before the halt | 0.1 s after they are fresh | 0.8 to 6.5 s | 0.8 to 5.3 s |
-| During it | 0.1 s after | 0.5 to 6.2 s | 0.6 to 5.1 s |
-| During it | 6 s after | 0.4 to 0.6 s | 0.4 to 0.6 s |
+| The subscribers join | The relay freezes | Moves on a05bcf3 | On 2f86dcf | On fd7817a |
+|---|---|---|---|---|
+| With no halt | | 0.4 to 0.6 s | 0.4 to 0.6 s | 0.4 to 0.5 s |
+| Before the halt | 0.1 s after they are fresh | 0.8 to 6.5 s | 0.8 to 5.3 s | 0.8 to 1.0 s |
+| During it | 0.1 s after | 0.5 to 6.2 s | 0.6 to 5.1 s | 0.4 to 0.6 s |
+| During it | 6 s after | 0.4 to 0.6 s | 0.4 to 0.6 s | 0.4 to 0.6 s |
 
-So the delay is the product's, and older than 2f86dcf. It fits the manual's [pings](../docs/freshness.md#pings), whose gaps grow to 4 s during a stall and start over only after 5 s without trouble; that cause was not
-confirmed in the code. The audit allows for backoff only after the halt that it aims itself, so here it is stricter than those rules. **This is open.** Neither the product nor the check was changed and the run was not repeated, so any run
-in which the two faults meet can fail. Ending the gaps at the first result that is on time would probably mend it, at the cost of more pings when the feed falters.
+So the delay was the product's, and older than 2f86dcf. The gaps between [pings](../docs/freshness.md#pings) grew to 4 s during a stall, and started over only after 5 s without trouble.
+Since fd7817a they start over when the stall ends. No check was changed. In seed 71 on fd7817a, the slowest of the moves that were made within the 5 s took 2.1 s. Three others were excused, because the other relay was late too.
+A seed does not repeat timing, so the table is the better evidence.
+
+### Fresh across a pause
+
+In seed 71 on fd7817a, the Python subscriber wrote one result as `fresh` at an age of 3,190 ms. It had been stopped by SIGSTOP from 19 ms after that epoch's end until 3,195 ms after.
+That line was its first on waking. The next ones, three of them of the same epoch, were marked late, and then came `stale`.
+
+The epoch before had been written 15 to 26 ms after its end. So it was probably stopped after the library had judged the result, rightly, and before the adapter wrote the line's first byte. No program can close that gap,
+and the check allows nothing for it. But the record cannot tell whether the stop fell before or after `get` returned, or how wide the library's part of the gap is. **This is open.** It was not reproduced,
+the check is unchanged, and the run was not repeated.
 
 ## What it found
 
 No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped or repeated result to a living subscriber.
 Besides the retired key, the wiped member, the empty recording, the early epoch and the falsely fresh result:
 
-- A subscriber whose relay fails just after a halt of the feed can take [6.5 s to move](#slow-moves-after-a-halt), against 0.6 s otherwise. This is open.
+- A Python subscriber that was paused for 3.2 s woke and wrote [one result as fresh](#fresh-across-a-pause). This is open.
+- A subscriber whose relay failed just after a halt of the feed could take [6.5 s to move](#slow-moves-after-a-halt), against 0.6 s otherwise. Since fd7817a the same moves take 1.0 s at most.
 - **A relay that restarted just after `keys rotate --retire` could serve nothing for a minute** (a05bcf3 and 159f7ea; mended in 2f86dcf). It happened with the new `feed.toml` and a disk from before the
   new key. `status` said that its head was rejected and its log said nothing, until it was 640 epochs behind and started from a checkpoint. Seed 71 on a05bcf3 had six such stalls of 46 to 59 s, at times
   on two of the four honest relays. No check failed: the audit sets no deadline for one relay while faults go on. Alone, a relay served after 60.7 s if it was down during the rotation and 61.2 s if it restarted 0.3 s later;
