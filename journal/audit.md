@@ -273,6 +273,8 @@ The epoch before had been written 15 to 26 ms after its end. So it was probably 
 and the check allows nothing for it. But the record cannot tell whether the stop fell before or after `get` returned, or how wide the library's part of the gap is. **This is open.** It was not reproduced,
 the check is unchanged, and the run was not repeated.
 
+The library's part is wider than it need be. The Python binding judges freshness, and only then applies a change to its window and builds the result, without judging again before `get` returns.
+
 ## What it found
 
 No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped or repeated result to a living subscriber.
