@@ -38,6 +38,9 @@ The audit also saw an epoch signed 8 ms before its end. A leader whose clock was
 to its own clock, and those two made a majority. A script with slow restarts made 18 of 149 epochs early, by up to 72 ms. Now a clock outside a reading gets its lower end, and a
 reading of over 50 ms vouches for no clock.
 
+That cure (e55f112) was wrong twice, as a review showed. With right clocks and members 60 or 80 ms apart, no reading vouched for any clock, so every trade was backdated by the answer's way back.
+The 50 ms now count from the member's shortest round trip. And a leader that was slow by less than a round trip still backdated nonces, by 36 ms at 40. Nonces now always take a reading's upper end.
+
 Certificates never expire, since a node whose clock had stepped could otherwise fail its handshakes, and with them the
 readings that would correct it.
 
