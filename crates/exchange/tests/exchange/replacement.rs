@@ -8,17 +8,12 @@ use tickproof_exchange::NodeId;
 
 use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
 
-/// Cuts `id` off from `others` as it logs a membership with `with` and no `without`, which it then cannot confirm.
+/// Cuts `id` off from all as it logs a membership with `with` and no `without`, which it then cannot confirm.
 /// A membership is known by the addresses in it.
-fn cut_at_membership(
-    cluster: &Cluster,
-    id: NodeId,
-    others: [NodeId; 2],
-    (with, without): (NodeId, Option<NodeId>),
-) -> Receiver<()> {
+fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Option<NodeId>) -> Receiver<()> {
     let address = |id| cluster.machines[&id].address.clone();
-    let (own, others, with, without) =
-        (address(id), others.map(address), address(with), without.map(address));
+    let (own, with, without) = (address(id), address(with), without.map(address));
+    let others: Vec<_> = cluster.machines.keys().copied().map(address).collect();
     let (network, (done, was_cut)) = (cluster.network.clone(), channel());
     let mut done = Some(done);
     *cluster.machines[&id].on_write.lock() = Some(Box::new(move |bytes| {
@@ -46,10 +41,9 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
     let rows = stream.during(|| {
         let [old, forgetful, late, _] = cluster.roles();
         // `late` hears no more than that there is a learner. `new` learns that `old` has left, and no more.
-        let cuts = [
-            cut_at_membership(&cluster, late, [old, new], (new, None)),
-            cut_at_membership(&cluster, new, [old, late], (new, Some(old))),
-        ];
+        // Nor can `forgetful` get their votes, should a stall of the machine make it miss heartbeats.
+        let cuts =
+            [cut_at_membership(&cluster, late, new, None), cut_at_membership(&cluster, new, new, Some(old))];
         let replacing = cluster.runtime.spawn(async move { operator.replace_member(old, new).await });
         cuts.iter().for_each(|cut| cut.recv_timeout(PATIENCE).unwrap());
         replacing.abort();
