@@ -137,7 +137,7 @@ impl Clock {
 /// a majority has not passed.
 ///
 /// Every majority has a right clock, so true time lies between the two. They part by up to [`TOLERANCE`] when the
-/// majority needs a clock that is off.
+/// majority needs a clock that is off, and by as much again if its reading was slow.
 fn agreed(mut clocks: Vec<Time>, majority: usize) -> Option<Time> {
     clocks.sort_unstable_by_key(|clock| clock.reached_ns);
     let reached_ns = clocks.get(clocks.len().checked_sub(majority)?)?.reached_ns;

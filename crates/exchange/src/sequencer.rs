@@ -140,7 +140,7 @@ impl Tenure<'_> {
             waiting_roots.extend(new_roots.drain(..).map(|root| (latest_ns, root)));
             let stamp_ns = now_ns.next_multiple_of(TIME_GRID_NS);
             tenure.close_ended_epochs(now_ns).await;
-            let end_ns = shared.feed.end_ns(tenure.open.epoch);
+            let end_ns = tenure.end_ns();
             if stamp_ns < end_ns && tenure.has_room() {
                 tenure.stamp(stamp_ns, &mut waiting_rows, &mut waiting_roots);
             }
@@ -163,6 +163,11 @@ impl Tenure<'_> {
                 }
             }
         }
+    }
+
+    /// When the open epoch ends.
+    fn end_ns(&self) -> u64 {
+        self.shared.feed.end_ns(self.open.epoch)
     }
 
     fn has_room(&self) -> bool {
@@ -195,7 +200,7 @@ impl Tenure<'_> {
             self.draft.bytes += rows.trades.len();
             self.draft.batches.push(Stamped { time_ns, writer, rows });
         }
-        let end_ns = self.shared.feed.end_ns(self.open.epoch);
+        let end_ns = self.end_ns();
         while let Some((_, root)) =
             nonce_roots.pop_front_if(|(latest_ns, _)| *latest_ns < end_ns && self.open.admit_nonce_root())
         {
