@@ -11,6 +11,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::{NodeStatus, Order};
+use crate::consensus::UNFINISHED;
 use crate::files::{self, FEED_FILE, FolderLock, NodeFile, NodeFiles, OperatorFile};
 use crate::peer::NodeId;
 use crate::topology::NodeAddresses;
@@ -123,17 +124,29 @@ impl Operator {
         // The new node may be the leader by the time that this is repeated.
         self.file.members.insert(new, member.clone());
         let address = member.address.clone();
-        let (leader, _) = self.wait_for_leader().await?;
-        self.send(&leader, &Order::AdmitMember { old, new, member }, ORDER_TIME).await?;
+        self.change_members(&Order::AdmitMember { old, new, member }).await?;
         self.wait_for_history(new).await?;
-        let (leader, _) = self.wait_for_leader().await?;
-        self.send(&leader, &Order::ReplaceMember { old, new }, ORDER_TIME).await?;
+        self.change_members(&Order::ReplaceMember { old, new }).await?;
         self.wait_until_settled(old, &address).await?;
         self.file.members.remove(&old);
         FolderLock::take(&self.dir())?.replace_secret(&self.path, &self.file)?;
         self.edit_feed_file(|feed| {
             feed.upstreams = self.file.members.values().map(|member| member.feed.clone()).collect()
         })
+    }
+
+    /// Repeats `order` to whoever leads, for as long as an election may take.
+    async fn change_members(&self, order: &Order) -> Result<()> {
+        let mut first_refused = None;
+        loop {
+            let (leader, _) = self.wait_for_leader().await?;
+            let Err(error) = self.send(&leader, order, ORDER_TIME).await else { return Ok(()) };
+            let waited = first_refused.get_or_insert_with(Instant::now).elapsed();
+            if !error.to_string().starts_with(UNFINISHED) || waited > LEADER_TIME {
+                return Err(error);
+            }
+            sleep(POLL).await;
+        }
     }
 
     /// Waits until `new` lacks no more files than the most complete member. A snapshot holds no trades, so

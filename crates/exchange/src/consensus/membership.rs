@@ -16,7 +16,8 @@ use crate::peer::{Member, NodeId, Peer};
 /// How often a leader tells the members of each other.
 const INTRODUCE_EVERY: Duration = Duration::from_secs(1);
 
-const UNFINISHED: &str = "the change of members is unfinished; repeat the command";
+/// Begins every refusal that an election or a change in progress can cause, which the operator's side waits out.
+pub(crate) const UNFINISHED: &str = "the change of members is unfinished; repeat the command";
 
 impl Consensus {
     /// Replicates to `new`, which is to replace `old`, and waits until its log has caught up. Can be repeated.

@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::folder::Folder;
 use self::log::Log;
 use self::machine::Machine;
+pub(crate) use self::membership::UNFINISHED;
 pub(crate) use self::network::Message;
 use self::recovery::{Standing, Survey};
 use self::snapshots::Snapshots;

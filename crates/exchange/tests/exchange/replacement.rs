@@ -76,6 +76,27 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
     cluster.finish(rows);
 }
 
+#[test]
+fn a_replacement_goes_on_under_the_next_leader() {
+    let mut cluster = Cluster::start(3);
+    let (mut operator, mut stream, new) = (cluster.operator(), cluster.stream("a"), 3);
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(new);
+    let [leader, old, other, _] = cluster.roles();
+    cluster.join_only(&[]);
+    cluster.wait_for_reason(leader, "no majority");
+    let replacing = cluster.runtime.spawn(async move { operator.replace_member(old, new).await });
+    thread::sleep(QUIET);
+    cluster.join_only(&[[old, other]]);
+    eventually("another node leads", || [old, other].into_iter().find(|id| cluster.status(*id).leading));
+    cluster.heal();
+    cluster.runtime.block_on(replacing).unwrap().unwrap();
+    cluster.stop(old);
+    stream.publish(5);
+    assert!(cluster.status(new).members.keys().eq([leader.min(other), leader.max(other), new].iter()));
+    cluster.finish(5);
+}
+
 /// Node 0 has outlived the two others in its `node.toml`.
 #[test]
 fn a_wiped_member_finds_the_successors_of_all_that_it_was_configured_with() {
