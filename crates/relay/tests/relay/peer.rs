@@ -165,6 +165,8 @@ impl Peer {
             let mut chunk = [0; 16 * 1024];
             match self.pipe.read(&mut chunk) {
                 Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => panic!("the relay is silent"),
+                // A read with a time limit ends this way when the process is stopped and continued.
+                Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
                 Ok(0) | Err(_) => return self.notes.push_back(Note::Closed),
                 Ok(count) => self.unread.extend_from_slice(&chunk[..count]),
             }

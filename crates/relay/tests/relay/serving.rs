@@ -46,7 +46,7 @@ fn a_relay_that_stops_at_once_resets_its_connections() {
     let mut socket = dial(&relay);
     wait_until("it was taken in", || relay.metric("connections") == 1.0);
     drop(relay);
-    assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    assert_eq!(socket.read_exact(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
 #[test]

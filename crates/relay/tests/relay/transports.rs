@@ -25,9 +25,10 @@ impl<S: Pipe> Messages<S> {
 impl<S: Pipe> Read for Messages<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.1.is_empty() {
-            match self.0.read().map_err(io::Error::other)? {
-                Message::Binary(bytes) => self.1 = bytes,
-                other => assert_eq!(other, Message::Pong("ping".into())),
+            match self.0.read() {
+                Ok(Message::Binary(bytes)) => self.1 = bytes,
+                Err(tungstenite::Error::Io(error)) => return Err(error),
+                other => assert_eq!(other.unwrap(), Message::Pong("ping".into())),
             }
         }
         (&self.1.split_to(buffer.len().min(self.1.len()))[..]).read(buffer)
