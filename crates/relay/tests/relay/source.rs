@@ -10,6 +10,7 @@ use tempfile::TempDir;
 use tickproof_core::*;
 use tickproof_feed::Server;
 use tickproof_forest::{Batch, Forest, Retention};
+use tickproof_lab::cluster::Ports;
 use tickproof_lab::oracle::Oracle;
 use tickproof_ops::Registry;
 use tickproof_relay::{Config, Relay};
@@ -27,6 +28,8 @@ pub struct Source {
     server: Server,
     nonces: Arc<Mutex<Vec<Nonce>>>,
     next_seq: u64,
+    /// A port from the kernel may be taken for UDP, or by another test while its relay is stopped.
+    ports: Mutex<Ports>,
     _dir: TempDir,
 }
 
@@ -74,6 +77,7 @@ impl Source {
             server,
             nonces,
             next_seq: 1,
+            ports: Ports::new(None).into(),
             _dir: dir,
         };
         source.step(1);
@@ -144,7 +148,8 @@ impl Source {
         // A busy test machine must not look like load. Tests of that limit set their own.
         config.limits.load = f64::INFINITY;
         configure(&mut config);
-        let relay = Relay::start(config, TcpListener::bind("127.0.0.1:0").unwrap()).unwrap();
+        let relay =
+            Relay::start(config, TcpListener::bind(self.ports.lock().take().unwrap()).unwrap()).unwrap();
         TestRelay { relay, dir }
     }
 }
