@@ -21,6 +21,12 @@ fn crowd(source: &Source, relay: &TestRelay, count: usize, refusal: Refusal) -> 
     admitted(source, peers.into_iter(), refusal)
 }
 
+/// Waits until those that were refused have given back their files, which is just after they hear of it.
+fn with_a_clear_door(relay: &TestRelay) -> &TestRelay {
+    wait_until("the refused had gone", || relay.metric("connections") == relay.subscribers() as f64);
+    relay
+}
+
 #[test]
 fn three_times_too_many_subscribers_leave_the_admitted_held() {
     let mut source = Source::new(10);
@@ -40,13 +46,16 @@ fn a_dead_site_lands_on_two_nearly_full_survivors_without_a_cascade() {
     let survivors = [(); 2].map(|()| source.relay(|config| config.limits.files = 100));
     let dying = source.relay(|_| {});
     let displaced = crowd(&source, &dying, 20, Refusal::Busy);
-    let join = |relay| admitted(&source, (0..90).map(|_| Peer::join(&source, relay, VWAP)), Refusal::Busy);
+    let join = |relay| {
+        admitted(&source, (0..90).map(|_| Peer::join(&source, with_a_clear_door(relay), VWAP)), Refusal::Busy)
+    };
     let mut own: Vec<_> = survivors.iter().flat_map(join).collect();
     drop(dying);
     hold(&mut source, &mut own, 2);
 
     // New subscribers have taken all that they may, and seats are still kept for those who resume.
-    let resume = |(index, peer): (usize, Peer)| peer.resume(&source, &survivors[index % 2]);
+    let resume =
+        |(index, peer): (usize, Peer)| peer.resume(&source, with_a_clear_door(&survivors[index % 2]));
     let resumed = admitted(&source, displaced.into_iter().enumerate().map(resume), Refusal::Busy);
     assert_eq!((own.len(), resumed.len()), (2 * 72, 2 * 2));
     own.extend(resumed);
