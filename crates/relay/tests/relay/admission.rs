@@ -78,10 +78,16 @@ fn silent_connections_give_way_when_files_run_out() {
     hold(&mut source, &mut held, 2);
 }
 
+/// Its queries are due a hundred times as often as usual, and are guessed to cost that much more. Measured load is
+/// by the clock, and counts each moment that a thread waits for a core, so only such guesses stand out from it.
+fn quick_source() -> Source {
+    Source::with_epochs_of(1_000_000, 10)
+}
+
 #[test]
 fn a_crowd_that_would_use_up_the_processor_is_refused_before_it_has() {
-    let mut source = Source::new(10);
-    let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 0.002));
+    let mut source = quick_source();
+    let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 0.2));
     let mut peers = crowd(&source, &relay, 300, Refusal::Congested);
     // The guesses alone admit about 25. Load is by the clock, so a busy machine may admit fewer.
     assert!((1..150).contains(&peers.len()), "{} were admitted", peers.len());
@@ -156,8 +162,8 @@ fn queries_nonces_and_requests_have_limits() {
 
 #[test]
 fn queries_that_come_and_go_leave_no_load_behind() {
-    let source = Source::new(10);
-    let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 0.05));
+    let source = quick_source();
+    let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 5.0));
     let mut held = Peer::held(&source, &relay, VWAP);
     let cursor = Cursor { first: Epoch(1000), known: Epoch(1000) };
     for _ in 0..10 {

@@ -57,8 +57,11 @@ fn signer(feed: &Feed, serial: u8, first: Epoch) -> Signer {
 
 impl Source {
     pub fn new(trades_per_epoch: u64) -> Self {
-        let feed =
-            Feed { id: Digest([2; 32]), root_key: root().public(), genesis_ns: 0, epoch_ns: 100_000_000 };
+        Self::with_epochs_of(100_000_000, trades_per_epoch)
+    }
+
+    pub fn with_epochs_of(epoch_ns: u64, trades_per_epoch: u64) -> Self {
+        let feed = Feed { id: Digest([2; 32]), root_key: root().public(), genesis_ns: 0, epoch_ns };
         let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         let upstreams = vec![listener.local_addr().unwrap().to_string()];
         let file =
