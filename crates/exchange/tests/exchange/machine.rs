@@ -19,6 +19,9 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::platter::{Names, Platter};
 
+/// What a sync takes. The [`Platter`] says what is durable, so a real one would add only other programs' delays.
+const SYNC_TIME: Duration = Duration::from_millis(1);
+
 /// The links between members, which are named by their addresses.
 #[derive(Default)]
 pub struct Network {
@@ -175,12 +178,14 @@ impl tickproof_disk::Disk for Machine {
     fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
         self.attempt(path, |platter| platter.synced(file))?;
         self.synced.lock().insert(path.into(), file.metadata()?.len());
-        RealHost.sync(path, file)
+        std::thread::sleep(SYNC_TIME);
+        Ok(())
     }
 
     fn sync_folder(&self, path: &Path) -> io::Result<()> {
         self.attempt(path, |platter| platter.synced_folder(path))?;
-        RealHost.sync_folder(path)
+        std::thread::sleep(SYNC_TIME);
+        Ok(())
     }
 }
 
