@@ -180,10 +180,15 @@ impl Cluster {
         fs::remove_dir_all(self.data_dir(id)).unwrap();
     }
 
+    /// Runs `task` on the thread of a node's own tasks.
+    pub fn spawn(&self, id: NodeId, task: impl Future<Output = ()> + Send + 'static) {
+        self.running[&id].runtime.spawn(task);
+    }
+
     /// Freezes a node until the result is dropped.
     pub fn pause(&self, id: NodeId) -> impl Sized + use<> {
         let (wake, woken) = std::sync::mpsc::channel::<()>();
-        self.running[&id].runtime.spawn(async move { woken.recv().ok() });
+        self.spawn(id, async move { _ = woken.recv() });
         wake
     }
 

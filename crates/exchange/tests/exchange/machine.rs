@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tickproof_exchange::{Host, RealHost};
 use tickproof_publisher::link::{Socket, connect_tcp};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, split};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::platter::{Names, Platter};
 
@@ -70,6 +70,9 @@ pub enum Disk {
 /// Sees bytes before they are written to the log or the files beside it, and so before they are confirmed.
 pub type OnWrite = Box<dyn FnMut(&[u8]) + Send>;
 
+/// While this is true, the machine opens no connection. Each campaign needs new ones, and following needs none.
+pub type Muzzle = Box<dyn Fn() -> bool + Send>;
+
 pub struct Machine {
     pub address: String,
     pub clock_offset_ns: AtomicI64,
@@ -81,6 +84,7 @@ pub struct Machine {
     /// They also all fail from the next sync of a path with this ending on, or if that one passes, from just after it.
     pub trip: Mutex<Option<(&'static str, bool)>>,
     pub on_write: Mutex<Option<OnWrite>>,
+    pub muzzle: Mutex<Option<Muzzle>>,
     platter: Mutex<Platter>,
     network: Arc<Mutex<Network>>,
     /// The durable length of each file of the log.
@@ -98,6 +102,7 @@ impl Machine {
             fuse,
             trip,
             on_write,
+            muzzle: Mutex::default(),
             platter,
             network,
             synced,
@@ -158,6 +163,9 @@ impl Host for Machine {
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
         Box::pin(async move {
+            while self.muzzle.lock().as_ref().is_some_and(|holds| holds()) {
+                sleep(Duration::from_millis(1)).await;
+            }
             let (near, far, network) = (self.address.clone(), address.into(), self.network.clone());
             let socket = delay_answers(connect_tcp(address).await?, *self.answer_delay.lock());
             Ok(Box::new(Cable { socket, near, far, network }) as Box<dyn Socket>)

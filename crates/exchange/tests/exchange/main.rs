@@ -11,6 +11,7 @@ mod operations;
 mod platter;
 mod power;
 mod publishing;
+mod pulse;
 mod replacement;
 mod slow_disks;
 mod witness;

@@ -7,6 +7,7 @@ use tickproof_forest::PAGE_EPOCHS;
 use crate::cluster::{Cluster, QUIET, eventually};
 use crate::machine::Disk;
 use crate::power::Grower;
+use crate::pulse::Pulse;
 
 #[test]
 fn a_forest_grows_while_its_syncs_hang() {
@@ -31,9 +32,10 @@ fn a_forest_grows_while_its_syncs_hang() {
 #[test]
 fn trades_are_acknowledged_while_history_waits_for_every_disk() {
     let mut cluster = Cluster::start(3);
-    let (mut stream, term) = (cluster.stream("a"), cluster.status(cluster.roles::<3>()[0]).term);
+    let (mut stream, (pulse, term)) = (cluster.stream("a"), Pulse::watch(&cluster));
     cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::HistoryHangs);
     let rows = stream.during(|| (0..2).for_each(|_| cluster.wait_for_compaction()));
+    pulse.assert_all_run();
     assert_eq!(cluster.status(0).term, term);
     cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::Working);
     cluster.stop(0);
@@ -58,11 +60,12 @@ fn one_hung_disk_stops_nothing_and_is_named() {
 #[test]
 fn a_pause_of_every_disk_causes_no_election() {
     let cluster = Cluster::start(3);
-    let (mut stream, term) = (cluster.stream("a"), cluster.status(cluster.roles::<3>()[0]).term);
+    let (mut stream, (pulse, term)) = (cluster.stream("a"), Pulse::watch(&cluster));
     let rows = stream.during(|| {
         for pause in [QUIET / 3, QUIET, 2 * QUIET] {
             cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::Hangs);
             thread::sleep(pause);
+            pulse.assert_all_run();
             cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::Working);
             cluster.wait_until_all_serve();
         }
