@@ -1,7 +1,8 @@
 //! Nodes die, freeze and are cut off while trades flow.
 
+use std::fs;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -157,9 +158,18 @@ fn the_epochs_of_an_outage_are_signed_empty() {
 fn a_leader_that_is_stopped_hands_over() {
     let mut cluster = Cluster::start(3);
     let [leader, b, c] = cluster.roles();
+    // Nobody can campaign before it has saved a new vote. Silence alone does not bring it that far.
+    for id in [b, c] {
+        let path = cluster.data_dir(id).join("raft/vote");
+        let vote = fs::read(&path).unwrap();
+        *cluster.machines[&id].muzzle.lock() = Some(Box::new(move || fs::read(&path).unwrap() == vote));
+    }
     let rows = cluster.stream("a").during(|| {
+        let began = Instant::now();
         cluster.stop(leader);
-        assert!(cluster.status(b).leading || cluster.status(c).leading);
+        let successor = || [b, c].into_iter().find(|id| cluster.status(*id).leading);
+        assert!(successor().is_some() || began.elapsed() >= Duration::from_millis(500), "it did not wait");
+        eventually("the lead is handed over", successor);
     });
     cluster.finish(rows);
 }
