@@ -289,6 +289,7 @@ Besides the retired key, the wiped member, the empty recording, the early epoch 
   Now such a relay starts from a checkpoint without falling that far behind, and the first two cases took 3.2 and 0.8 s. In seed 71 on 2f86dcf, with 36 rotations, `status` showed a relay behind a retired key 41 times, for a median
   of 2.0 s until it was seen well. That includes the relays that the audit holds behind a key on purpose. Four spans passed 5 s. In those of 17.1 and 7.2 s the relay was cut off, in that of 7.1 s it was killed and paused,
   and in that of 5.4 s it had its checkpoint after 2.1 s while `status` waited for a paused node.
+  A review found that this took an exchange node's word, so a relay that could reach only its peers still waited. Their word now counts while no anchor is in reach.
 - Relays stop for good once every member in their `feed.toml` has been replaced, until they restart with a new one. The manual now says so.
 - `SELECT symbol, vwap, volume, turnover FROM trades WHERE price < -4 AND qty < 0 GROUP BY symbol WINDOW 25700ms` can match nothing,
   and four times was refused as needing 3.7 MB/s (38be69c, 1,000 symbols). Tried again, 38be69c refuses it and 8424243 serves it.

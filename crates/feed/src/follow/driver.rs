@@ -32,7 +32,7 @@ const TICK: Duration = Duration::from_millis(25);
 const JUMP_BEYOND_EPOCHS: u64 = 20 * PAGE_EPOCHS;
 /// The same for one that holds nothing, and so has no subscribers whose windows the gap would break.
 const NEW_JUMP_BEYOND_EPOCHS: u64 = 4 * PAGE_EPOCHS;
-/// So does one that is behind and gets no epoch for this long, because its anchors lack the next one.
+/// So does one that is behind and gets no epoch for this long, because the next one is declined.
 const JUMP_AFTER: Duration = Duration::from_millis(500);
 /// The pause between searches for a checkpoint.
 const JUMP_PAUSE: Duration = Duration::from_millis(500);
@@ -164,13 +164,19 @@ impl Driver {
         let late_at = self.clock.hiccup_at.max(self.parent.struck_at());
         shared.set_standing(depth, late_at.is_some_and(|at| now < at + UNFIT_FOR));
         let nonces_at = self.upward.step(shared, &self.sources, parent.map(|(link, _)| link), now);
-        let lacks =
-            |(_, source): (LinkId, &Source)| source.anchor && source.declined_at > Some(self.progressed_at);
-        let lacking = self.sources.iter().any(lacks) && now >= self.progressed_at + JUMP_AFTER;
-        if far_behind || lacking || self.stuck {
+        if far_behind || self.stuck || self.is_declined(now) {
             self.seek_checkpoint(end, now);
         }
         [pull_at, nonces_at]
+    }
+
+    /// Whether the next epoch is not to be had. A peer's word for that counts only if no anchor can be asked.
+    fn is_declined(&self, now: Instant) -> bool {
+        let sources = || self.sources.links.values();
+        let cut_off = || !sources().any(|source| source.anchor && source.end() > self.intake.next());
+        let declined =
+            |source: &Source| source.declined_at > Some(self.progressed_at) && (source.anchor || cut_off());
+        now >= self.progressed_at + JUMP_AFTER && sources().any(declined)
     }
 
     fn tick(&mut self, now: Instant) {

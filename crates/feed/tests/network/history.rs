@@ -85,6 +85,25 @@ fn a_relay_whose_next_epoch_has_a_retired_key_starts_from_a_checkpoint() {
 }
 
 #[test]
+fn a_relay_behind_a_retired_key_takes_the_checkpoint_from_a_peer_if_no_anchor_answers() {
+    let (port, address) = listener();
+    let mut exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, vec![address]);
+    exchange.advance(PAGE_EPOCHS + 3);
+    let (peer, relay) =
+        (Relay::start(&exchange.file, port, TempDir::new().unwrap(), |_| {}), Relay::of(&exchange, &[]));
+    [&peer, &relay].iter().for_each(|relay| relay.passes(&exchange, 0));
+    let dir = relay.stop();
+    exchange.rotate_key();
+    exchange.advance(2 * PAGE_EPOCHS);
+    peer.passes(&exchange, 0);
+    exchange.file.lowest_serial = exchange.view().latest().unwrap().delegation.serial;
+    exchange.kill(0);
+    let relay = Relay::in_folder(&exchange, &[], dir);
+    relay.passes(&exchange, 0);
+    assert_eq!((relay.metric("checkpoints"), relay.metric("lies")), (1.0, 0.0));
+}
+
+#[test]
 fn a_disk_with_every_file_damaged_or_gone_is_repaired() {
     let exchange = old_exchange(Market::SMALL);
     let relay = Relay::of(&exchange, &[]);
