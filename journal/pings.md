@@ -77,6 +77,7 @@ It tips about as often as before, and falls further when it does. I did not find
   A probe that trickled bytes held up all others. And a dead relay, being always rested, shut out both a reformed liar and a new connection to the current relay.
 - *Silence after a yes counted as a full network,* so four relays that said yes and then nothing cost 64 s. It now counts only while the current link is late or lossy. A current relay that feigns that, with accomplices, can still do it.
 - *Gaps that outlived a stall.* The audit froze a relay just after a halt of the feed, and moves took up to 6.5 s, since the noes of the halt still counted. The first update after a stall now clears them, and the same moves take 1.0 s at most.
+  In the simulation, a feed that stops for 2 s in every 2.3 now costs 46 pings a minute, against 18. The slowest of 40 moves after a halt of 20 s still takes 5.5 s if the relay froze during the halt, and 5.9 s if no notice of the stall came.
 - *Refusing after half a second without processor.* With 40,000 failing over on one busy machine, survivors refused the displaced, whose longest waits rose from 1.3 to 9.5 and 16.6 s. The wait must now last 15 epochs.
   On a faster machine than above, the processor case then held 48,218, and 37,371 without datagrams.
 

@@ -64,6 +64,10 @@ impl Subscriber {
         self.links.iter().position(|link| link.current)
     }
 
+    pub(super) fn current_link(&self) -> Option<&Link> {
+        self.links.iter().find(|link| link.current)
+    }
+
     /// Finds a current link when there is none: a probe that is already open, or a new connection.
     pub(super) fn connect(&mut self, now: Nanos) -> Option<usize> {
         let best_probe = (0..self.links.len()).max_by_key(|link| self.links[*link].has_answered);

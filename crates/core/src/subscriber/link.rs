@@ -97,6 +97,11 @@ impl Link {
         }
     }
 
+    /// Whether its relay has said that the feed has stalled, and sent no head since.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_until == NEVER
+    }
+
     pub fn streams(&self) -> &[Stream] {
         &self.streams
     }

@@ -48,7 +48,6 @@ use self::relays::Relays;
 use self::slot::Slot;
 use self::timing::{JITTER, NEVER, Nanos, nanos};
 use crate::recording::Recorder;
-
 use crate::{Epoch, FeedFile, Keyring, Query, QueryError};
 
 /// What a [`Subscriber`] starts from.
@@ -242,7 +241,7 @@ impl Subscriber {
 
     /// The relay in use.
     pub fn relay(&self) -> Option<&Arc<str>> {
-        self.current().map(|link| &self.links[link].relay)
+        self.current_link().map(|link| &link.relay)
     }
 
     /// See [`Keyring::lowest_serial`]. Carry it over a restart, so that retired keys stay retired.

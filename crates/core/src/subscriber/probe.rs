@@ -214,7 +214,7 @@ impl Subscriber {
         if !self.is_due(self.links[probe].opened_at + patience, now) {
             return true;
         }
-        if round_trip.is_some() && self.current().is_some_and(|link| self.links[link].is_uneven(now)) {
+        if round_trip.is_some() && self.current_link().is_some_and(|link| link.is_uneven(now)) {
             self.probing.slow_at = now;
             (0..SILENCE_COUNTS).for_each(|_| self.probing.found_slow(true, now, &mut self.random));
         }
@@ -230,7 +230,7 @@ impl Subscriber {
     /// The most overdue query, if a new probe's relay is `willing`, or if the current link was prompt until it fell
     /// silent and nothing says that others are slow.
     fn early_trial(&self, willing: bool, now: Nanos) -> Option<usize> {
-        let current = &self.links[self.current()?];
+        let current = self.current_link()?;
         let sudden = current.has_served && current.stalled_until < now && self.probing.has_no_doubts();
         let overdue =
             |slot: &Slot| slot.standing == Standing::Asked && now >= self.overdue_at(slot, current, now);
@@ -301,7 +301,7 @@ impl Subscriber {
     /// A probe has shown its relay's newest epoch. Puts it on trial with the most overdue query that it could
     /// answer, if there is one.
     pub(super) fn judge_head(&mut self, probe: usize, newest: Epoch, now: Nanos) {
-        let Some(current) = self.current().map(|link| &self.links[link]) else { return };
+        let Some(current) = self.current_link() else { return };
         let could_answer = |slot: &Slot| {
             let Some(due) = slot.due() else { return false };
             now >= current.leave_at
@@ -329,7 +329,7 @@ impl Subscriber {
 
     /// A probe has answered its nonce. It takes over from a link that has failed to.
     pub(super) fn judge_time(&mut self, probe: usize, was_awaited: bool, now: Nanos) {
-        let Some(current) = self.current().map(|link| &self.links[link]) else { return };
+        let Some(current) = self.current_link() else { return };
         if was_awaited || now >= self.nonce_overdue_at(current) {
             self.take_over(probe, "it did not prove the time", now);
         } else if self.links[probe].streams().is_empty() && self.links[probe].head.is_some() {
@@ -351,7 +351,7 @@ impl Subscriber {
     }
 
     pub(super) fn is_leaving(&self, now: Nanos) -> bool {
-        self.current().is_some_and(|link| now >= self.links[link].leave_at)
+        self.current_link().is_some_and(|link| now >= link.leave_at)
     }
 
     fn take_over(&mut self, probe: usize, reason: &str, now: Nanos) -> usize {

@@ -159,7 +159,7 @@ impl Subscriber {
         let lag = self.clock.arrival(head.epoch(), now).map_or(0, |arrival| now - arrival);
         let state = &mut self.links[link];
         let caught_up = std::mem::replace(&mut state.lag, lag) - lag > self.clock.span(1);
-        let stall_ended = state.stalled_until == NEVER;
+        let stall_ended = state.is_stalled();
         if stall_ended {
             // The results behind this head may take a few more reads.
             state.stalled_until = now + RESUME_GRACE;

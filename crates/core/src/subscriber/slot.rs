@@ -34,7 +34,6 @@ pub(super) struct Slot {
     /// When it last had an update over the connection, or should have its first.
     pub streamed_at: Nanos,
     added_at: Nanos,
-
     /// However late its next result is, it is not overdue before this.
     grace: Nanos,
 }

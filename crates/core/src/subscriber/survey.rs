@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use super::Subscriber;
 use super::event::Action;
+use super::link::Link;
 use super::random::Random;
 use super::timing::{
     AFTER_STALL, CALM, DATAGRAMS_COUNT_FOR, FUTILE_BACKOFF, LAST_REPAIR, LONGEST_ROUND_TRIP, LOSSY_PATIENCE,
-    NEVER, NEXT_PING, Nanos, UNANSWERED_PINGS,
+    NEXT_PING, Nanos, UNANSWERED_PINGS,
 };
 use crate::Epoch;
 use crate::wire::{DatagramTag, Ping, Verdict};
@@ -159,9 +160,9 @@ impl Subscriber {
             return self.survey.willing.take_if(|_| due).map(|(relay, _)| Found { relay, willing: true });
         }
         let weight = self.weight(now);
-        self.survey.met_stall |= self.current().is_some_and(|link| self.links[link].stalled_until == NEVER);
+        self.survey.met_stall |= self.current_link().is_some_and(Link::is_stalled);
         if self.survey.blind_at.is_none() {
-            let is_late = self.current().is_some_and(|link| self.links[link].leeway.at(now) > 0);
+            let is_late = self.current_link().is_some_and(|link| link.leeway.at(now) > 0);
             let patience =
                 if is_late || weight > 1 { self.random.wait(FUTILE_BACKOFF, 0) } else { UNANSWERED_PINGS };
             self.survey.blind_at = Some(now + patience);
@@ -275,12 +276,12 @@ impl Subscriber {
     }
 
     fn weight(&self, now: Nanos) -> u8 {
-        let current = self.current().map(|link| &self.links[link]);
-        let warned = current.is_some_and(|link| link.stalled_until == NEVER || link.leeway.is_congested(now));
+        let warned =
+            self.current_link().is_some_and(|link| link.is_stalled() || link.leeway.is_congested(now));
         if warned || self.is_lossy(now) { AGREEMENT } else { 1 }
     }
 
     fn is_lossy(&self, now: Nanos) -> bool {
-        self.current().is_some_and(|link| self.links[link].is_lossy(now))
+        self.current_link().is_some_and(|link| link.is_lossy(now))
     }
 }
