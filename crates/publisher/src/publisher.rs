@@ -43,18 +43,29 @@ pub enum Start {
 /// A place in the window, held from sending a batch until the application takes its acknowledgement.
 pub(crate) type Slot = OwnedSemaphorePermit;
 
+/// How a stream's task ended. It is set before the task lets go of its channels, unless the task is dropped.
+#[derive(Clone, Default)]
+struct Outcome(Arc<OnceLock<Result<(), PublishError>>>);
+
+impl Outcome {
+    /// Call it once the task is gone.
+    fn get(&self) -> Result<(), PublishError> {
+        self.0.get().cloned().unwrap_or_else(|| Err(PublishError::Invalid("the runtime has stopped".into())))
+    }
+}
+
 /// Sends the batches of one stream. Dropping it ends the stream once all of them are acknowledged.
 pub struct Publisher {
     next_row: u64,
     window: Arc<Semaphore>,
     batches: mpsc::UnboundedSender<(Rows, Slot)>,
-    failure: Arc<OnceLock<PublishError>>,
+    outcome: Outcome,
 }
 
 /// The acknowledgements of one stream, one for each batch, in order.
 pub struct Acks {
     acks: mpsc::UnboundedReceiver<(Ack, Option<Slot>)>,
-    failure: Arc<OnceLock<PublishError>>,
+    outcome: Outcome,
 }
 
 impl Publisher {
@@ -80,14 +91,12 @@ impl Publisher {
         let (link, next_row) = driver.find_leader().await?;
 
         let window = Arc::new(Semaphore::new(WINDOW_BATCHES));
-        let failure = Arc::new(OnceLock::new());
-        let publisher = Self { next_row, window: window.clone(), batches, failure: failure.clone() };
-        let acks = Acks { acks, failure: failure.clone() };
+        let outcome = Outcome::default();
+        let publisher = Self { next_row, window: window.clone(), batches, outcome: outcome.clone() };
+        let acks = Acks { acks, outcome: outcome.clone() };
         tokio::spawn(async move {
-            if let Err(error) = driver.run(link, next_row).await {
-                failure.get_or_init(|| error);
-                window.close();
-            }
+            outcome.0.set(driver.run(link, next_row).await).ok();
+            window.close();
         });
         Ok((publisher, acks))
     }
@@ -116,7 +125,7 @@ impl Publisher {
     }
 
     fn failure(&self) -> PublishError {
-        self.failure.get().cloned().unwrap_or_else(|| PublishError::Invalid("the runtime has stopped".into()))
+        self.outcome.get().expect_err("a stream ends well only once its publisher is dropped")
     }
 }
 
@@ -126,7 +135,7 @@ impl Acks {
     pub async fn next(&mut self) -> Result<Option<Ack>, PublishError> {
         match self.acks.recv().await {
             Some((ack, _slot)) => Ok(Some(ack)),
-            None => self.failure.get().cloned().map_or(Ok(None), Err),
+            None => self.outcome.get().map(|()| None),
         }
     }
 }

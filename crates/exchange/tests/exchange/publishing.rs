@@ -40,6 +40,19 @@ fn batches_are_acknowledged_in_order_and_the_stream_ends() {
 }
 
 #[test]
+fn a_stream_whose_runtime_has_stopped_does_not_end_as_if_all_were_acknowledged() {
+    let cluster = Cluster::start(1);
+    let own = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (mut publisher, mut acks) =
+        own.block_on(Publisher::open(&cluster.publisher_file(), "a", Start::New)).unwrap();
+    // Its runtime no longer runs, so the batch is only queued.
+    cluster.runtime.block_on(publisher.send(trades_in(["TIN"]))).unwrap();
+    drop((publisher, own));
+    assert_eq!(cluster.runtime.block_on(acks.next()).unwrap_err().to_string(), "the runtime has stopped");
+    cluster.finish(0);
+}
+
+#[test]
 fn a_retry_after_a_lost_acknowledgement_makes_one_trade() {
     let cluster = Cluster::start(1);
     let mut file = cluster.publisher_file();
