@@ -78,9 +78,7 @@ impl Link {
                 match Request::decode(frame).unwrap() {
                     Request::Subscribe { id, cursor, query } => {
                         let plan = Plan::new(&SCENE.0.feed, &query.parse().unwrap()).unwrap();
-                        assert!(
-                            self.streams.insert(id, Stream::new(Arc::new(plan), cursor).unwrap()).is_none()
-                        );
+                        assert!(self.streams.insert(id, Stream::new(plan, cursor).unwrap()).is_none());
                     }
                     Request::Unsubscribe(id) => _ = self.streams.remove(&id),
                     Request::Resend { id, known } => {

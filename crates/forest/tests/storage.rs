@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -74,7 +73,7 @@ fn answers(view: &View) -> Result<Vec<Answer>, Unavailable> {
     let mut answers = Vec::new();
     for query in QUERIES {
         let mut subscription = Subscription::new(view.feed(), &query.parse().unwrap(), Epoch(160)).unwrap();
-        let mut stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor()).unwrap();
+        let mut stream = Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap();
         let mut out = Vec::new();
         while Prover::default().advance(view, &mut stream, 0, &mut out)? {
             let frame = split_frame(&out, MAX_REPLY_BYTES).unwrap().unwrap().0;

@@ -1,4 +1,4 @@
-//! Strings and numbers, written without allocating.
+//! Strings and numbers, written without allocating in the usual cases.
 
 use tickproof_core::Decimal;
 

@@ -6,7 +6,6 @@
 //! everybody moves to a relay that knows only their cursors, but has this one's caches.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -127,7 +126,7 @@ fn main() -> Result<()> {
         );
         let query = templates[group].draw(&tape.market, 0, &mut random).parse()?;
         let subscription = Subscription::new(&feed, &query, Epoch(joined + random.below(per_second)))?;
-        let stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor())?;
+        let stream = Stream::new(subscription.plan().clone(), subscription.cursor())?;
         Ok(Seat { group, kind: 0, moved: false, subscription, stream, frames: Vec::new() })
     };
     let mut seats: Vec<Seat> = (0..subscribers).map(seat).collect::<Result<_>>()?;
@@ -148,7 +147,8 @@ fn main() -> Result<()> {
         Reply::Head(signed.head).encode(&mut head_frame);
         if epoch + per_second + 1 == history + seconds * per_second {
             for seat in &mut seats {
-                (seat.stream, seat.moved) = (Stream::new(seat.stream.plan(), seat.stream.cursor())?, true);
+                (seat.stream, seat.moved) =
+                    (Stream::new(seat.stream.plan().clone(), seat.stream.cursor())?, true);
             }
         }
         let mut due: Vec<&mut Seat> =

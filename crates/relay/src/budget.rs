@@ -1,7 +1,5 @@
 //! One query's bytes a second: refused if it asks for too many, and delayed if it grows past them later.
 
-use std::sync::Arc;
-
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::wire::Refusal;
 use tickproof_core::{Cursor, Epoch, Feed};
@@ -57,7 +55,7 @@ impl Budget {
             return Ok(());
         };
         let cursor = Cursor { first: Epoch(first), known: Epoch(first + 1) };
-        let Ok(mut stream) = Stream::new(Arc::new(sample), cursor) else { return Ok(()) };
+        let Ok(mut stream) = Stream::new(sample, cursor) else { return Ok(()) };
         let mut out = Vec::new();
         while matches!(prover.advance(view, &mut stream, 0, &mut out), Ok(true)) {
             if out.len() as u64 > self.bytes_per_epoch.saturating_mul(epochs) {

@@ -68,6 +68,18 @@ impl Schedule {
         self.start_of(self.last_end(edge).unwrap_or(self.first))
     }
 
+    /// The epoch of the next result for a subscriber who knows all before the edge `known`.
+    #[inline]
+    pub fn due(&self, known: u64) -> Epoch {
+        Epoch(self.next_end(known) - 1)
+    }
+
+    /// That subscriber's cursor.
+    #[inline]
+    pub fn cursor(&self, known: u64) -> Cursor {
+        Cursor { first: Epoch(self.first - 1), known: Epoch(known) }
+    }
+
     /// Whether later windows start where earlier ones ended.
     pub fn starts_at_ends(&self) -> bool {
         self.window.is_multiple_of(self.step)

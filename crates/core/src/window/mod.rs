@@ -89,12 +89,12 @@ impl Subscription {
 
     /// What a relay needs to carry on from here.
     pub fn cursor(&self) -> Cursor {
-        Cursor { first: Epoch(self.schedule.first - 1), known: Epoch(self.known) }
+        self.schedule.cursor(self.known)
     }
 
     /// The epoch of the next result.
     pub fn due(&self) -> Epoch {
-        Epoch(self.schedule.next_end(self.known) - 1)
+        self.schedule.due(self.known)
     }
 
     /// Verifies the next update against `head`, and returns the results that it completes, in order.

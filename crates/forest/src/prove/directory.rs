@@ -6,7 +6,6 @@ use tickproof_core::merkle;
 use tickproof_core::proof::plan::{Plan, Scope};
 
 use super::tree::{Walk, Walked};
-use crate::Unavailable;
 use crate::links::offsets;
 use crate::state::State;
 
@@ -56,7 +55,7 @@ impl Lanes {
     }
 
     /// Proves the walk's lanes under the directory, with their trees if `trees` says so.
-    pub fn open(&self, walk: &mut Walk<'_>, trees: bool) -> Result<(), Unavailable> {
+    pub fn open(&self, walk: &mut Walk<'_>, trees: bool) -> Walked {
         let lanes = walk.view.state.lanes() as u32;
         let height = merkle::height(lanes);
         match walk.pass.scope {
@@ -86,13 +85,7 @@ impl Lanes {
     }
 }
 
-fn subtree(
-    walk: &mut Walk<'_>,
-    height: u32,
-    start: u32,
-    opened: &[Opened],
-    trees: bool,
-) -> Result<(), Unavailable> {
+fn subtree(walk: &mut Walk<'_>, height: u32, start: u32, opened: &[Opened], trees: bool) -> Walked {
     let state = &walk.view.state;
     match *opened {
         [] => state.directory.node(height, (start >> height) as usize).encode(walk.out),

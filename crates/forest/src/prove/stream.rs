@@ -1,7 +1,5 @@
 //! A relay's place in one subscription.
 
-use std::borrow::Borrow;
-
 use tickproof_core::codec::Malformed;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
@@ -27,8 +25,7 @@ pub struct Stream {
 
 impl Stream {
     /// Fails for a cursor that no subscription to this plan can reach.
-    pub fn new(plan: impl Borrow<Plan>, cursor: Cursor) -> Result<Self, Malformed> {
-        let plan = plan.borrow().clone();
+    pub fn new(plan: Plan, cursor: Cursor) -> Result<Self, Malformed> {
         let (schedule, known) = (plan.schedule(cursor.first), cursor.known.0);
         let origin = schedule.start_of(schedule.first);
         if known < origin || (plan.uses_table() && known != origin && schedule.last_end(known) != Some(known))
@@ -50,11 +47,11 @@ impl Stream {
 
     /// The epoch of the next result. A view that holds it has something to send.
     pub fn due(&self) -> Epoch {
-        Epoch(self.schedule.next_end(self.known) - 1)
+        self.schedule.due(self.known)
     }
 
     /// Where the subscriber will be once it has all that was sent.
     pub fn cursor(&self) -> Cursor {
-        Cursor { first: Epoch(self.schedule.first - 1), known: Epoch(self.known) }
+        self.schedule.cursor(self.known)
     }
 }

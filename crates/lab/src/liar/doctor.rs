@@ -80,14 +80,14 @@ impl Doctor {
             victims.iter().map(|victim| self.edit(victim, &reach, &mut edits).is_some()).collect();
         let fork = self.fork(&genuine, &edits);
         let lie = |(victim, edited): (&Victim, bool)| {
-            let honest = self.prove(&genuine, victim, victim.plan.clone())?;
+            let honest = self.prove(&genuine, victim, &victim.plan)?;
             let (update, signed_by) = if victim.mode == Mode::Swap {
                 let mut others = other_queries(&victim.plan).into_iter();
-                let other = |plan| self.prove(&genuine, victim, Arc::new(plan)).filter(|lie| *lie != honest);
+                let other = |plan| self.prove(&genuine, victim, &plan).filter(|lie| *lie != honest);
                 (others.find_map(other)?, &*genuine)
             } else {
                 let fork = fork.as_ref().filter(|_| edited)?;
-                let update = self.prove(fork, victim, victim.plan.clone()).filter(|lie| *lie != honest)?;
+                let update = self.prove(fork, victim, &victim.plan).filter(|lie| *lie != honest)?;
                 // Under the genuine head the root gives it away, and under the fork's own, the signature.
                 let lanes = |view: &View| view.latest().map(|latest| latest.head.head.lanes);
                 let fits_genuine = lanes(fork) == lanes(&genuine);
@@ -164,8 +164,8 @@ impl Doctor {
         fork
     }
 
-    fn prove(&mut self, view: &View, victim: &Victim, plan: Arc<Plan>) -> Option<Vec<u8>> {
-        let (mut stream, mut frame) = (Stream::new(plan, victim.cursor).ok()?, Vec::new());
+    fn prove(&mut self, view: &View, victim: &Victim, plan: &Plan) -> Option<Vec<u8>> {
+        let (mut stream, mut frame) = (Stream::new(plan.clone(), victim.cursor).ok()?, Vec::new());
         self.prover.advance(view, &mut stream, victim.id, &mut frame).ok()?.then_some(frame)
     }
 }

@@ -130,7 +130,7 @@ async fn reopen(dir: &Path) {
     let head = view.latest().unwrap().check(&mut Keyring::new(feed, 0)).unwrap();
     for query in QUERIES {
         let mut subscription = Subscription::new(&feed, &query.parse().unwrap(), Epoch(40)).unwrap();
-        let mut stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor()).unwrap();
+        let mut stream = Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap();
         let (mut answers, mut frame) = (Vec::new(), Vec::new());
         while Prover::default().advance(&view, &mut stream, 0, &mut frame).unwrap() {
             answers.extend(subscription.apply(&head, &update(&std::mem::take(&mut frame))).unwrap());

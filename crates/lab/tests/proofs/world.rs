@@ -69,7 +69,7 @@ impl World {
     pub fn subscribe<'a>(&'a self, query: &'a str, first: u64) -> Client<'a> {
         let parsed = query.parse().unwrap_or_else(|error| panic!("{error}"));
         let subscription = Subscription::new(&self.feed, &parsed, Epoch(first)).unwrap();
-        let stream = Stream::new(Arc::new(subscription.plan().clone()), subscription.cursor()).unwrap();
+        let stream = Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap();
         Client { world: self, query, subscription, stream, answers: Vec::new(), updates: Vec::new() }
     }
 }

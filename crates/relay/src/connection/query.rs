@@ -1,6 +1,5 @@
 //! One query of a connection: where it stands, and who proves its next update.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tickproof_core::proof::plan::Plan;
@@ -53,7 +52,7 @@ pub(super) struct Served {
 impl Served {
     pub fn new(
         id: u32,
-        plan: Arc<Plan>,
+        plan: Plan,
         cursor: Cursor,
         arrival: Class,
         arrived: Epoch,

@@ -1,6 +1,5 @@
 //! Reads and answers a subscriber's requests.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::SockRef;
@@ -131,7 +130,7 @@ impl Connection {
         let cost = if self.is_seated() { GUESSED_SHARED_RESULT_COST } else { GUESSED_RESULT_COST };
         let mut guess = Load::new(cx.now);
         guess.expect(cost.div_duration_f64(Duration::from_nanos(step_ns)), cx.now);
-        let query = Served::new(id, Arc::new(plan), cursor, class, cx.end(), guess, claim)?;
+        let query = Served::new(id, plan, cursor, class, cx.end(), guess, claim)?;
         if !self.is_seated() {
             self.cold.seat = Some(admission.seat(class)?);
             self.queries.reserve_exact(1);

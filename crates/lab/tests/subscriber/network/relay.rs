@@ -1,7 +1,6 @@
 //! A relay with the real prover and a switch for every kind of trouble.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::prelude::*;
@@ -246,7 +245,7 @@ impl Relay {
                         Reply::Refused { id: Some(id), refusal, reason: "as it was told to" }.encode(out);
                         continue;
                     }
-                    let plan = Arc::new(Plan::new(view.feed(), &query.parse().unwrap()).unwrap());
+                    let plan = Plan::new(view.feed(), &query.parse().unwrap()).unwrap();
                     let stream = (Stream::new(plan, cursor).unwrap(), query.to_owned());
                     assert!(connection.streams.insert(id, stream).is_none());
                 }
