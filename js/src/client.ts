@@ -144,11 +144,13 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   }
 
   /** The next event. The iteration is done once the client is closed or has no query left. */
-  next(): Promise<IteratorResult<ClientEvent, undefined>> {
-    return new Promise((resolve, reject) => {
+  async next(): Promise<IteratorResult<ClientEvent, undefined>> {
+    const step = await new Promise<IteratorResult<ClientEvent, undefined>>((resolve, reject) => {
       this.#waiters.push({ resolve, reject });
       this.#drive();
     });
+    if (step.value?.event === "result") this.#take(step.value);
+    return step;
   }
 
   return(): Promise<IteratorResult<ClientEvent, undefined>> {
@@ -174,7 +176,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     if (this.#life.signal.aborted) return this.close();
     try {
       first?.();
-      // Verifying stops at a delivery, or the result would age between being judged and being seen.
+      // Verifying stops at a delivery, or the result would age before it is seen.
       while (!this.#deliver() && this.#receive());
       this.#act();
       this.#setTimer();
@@ -190,7 +192,6 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     while (this.#waiters.length > 0) {
       const event = this.#verifier.pollEvent(this.#clock.now());
       if (!event && !this.#verifier.calls.is_idle()) break;
-      if (event?.event === "result") this.#take(event);
       this.#waiters
         .shift()
         ?.resolve(event ? { done: false, value: event } : { done: true, value: undefined });
@@ -199,7 +200,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   }
 
   #take(result: Result): void {
-    // Building a large result takes long enough to matter.
+    // Judged last, since building a large result, or other work of the script, may have held it up.
     result.fresh &&= this.isFresh(result);
     const place = this.#places.get(result.query);
     if (place) place.next = result.epoch + place.query.step;

@@ -37,6 +37,17 @@ test("freshness is judged when a result is taken", async () => {
   await assertCatchesUp(client, last.epoch);
 });
 
+test("work that comes between a result's delivery and its taking counts", async () => {
+  const { client, last } = await openFresh();
+  await sleep(500);
+  const taking = client.next();
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2100);
+  const { value } = await taking;
+  client.close();
+  assert.ok(value?.event === "result");
+  assert.deepEqual([value.epoch, value.fresh], [last.epoch + 1, false]);
+});
+
 test("a suspend that `performance.now()` misses makes nothing fresh", async (t) => {
   const { client, last } = await openFresh();
   const now = performance.now.bind(performance);

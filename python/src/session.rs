@@ -53,7 +53,6 @@ struct Offer {
     class: &'static str,
     fields: Py<PyTuple>,
     result: Option<(QueryId, Epoch)>,
-    fresh: bool,
 }
 
 #[pymethods]
@@ -127,10 +126,10 @@ impl Session {
         }
     }
 
-    /// The event after the first `taken`, as its class, its fields and its freshness. The class is `wait` if
-    /// there is none yet, and `end` if there will be none.
-    fn poll(&self, py: Python<'_>, taken: u64) -> PyResult<(&'static str, Py<PyTuple>, bool)> {
-        let none = |class| Ok((class, PyTuple::empty(py).unbind(), false));
+    /// The event after the first `taken`, as its class and its fields. The class is `wait` if there is none yet,
+    /// and `end` if there will be none.
+    fn poll(&self, py: Python<'_>, taken: u64) -> PyResult<(&'static str, Py<PyTuple>)> {
+        let none = |class| Ok((class, PyTuple::empty(py).unbind()));
         let Some(state) = &mut *self.lock(py) else { return none("end") };
         state.count(py, taken)?;
         if state.offered.is_none() {
@@ -141,9 +140,13 @@ impl Session {
                 Poll::Ready(Some(event)) => state.offered = Some(state.offer(py, event)?),
             }
         }
-        let offer = state.offered.as_mut().expect("it was just set");
-        // A second offer may come much later than freshness was judged.
-        Ok((offer.class, offer.fields.clone_ref(py), std::mem::take(&mut offer.fresh)))
+        let offer = state.offered.as_ref().expect("it was just set");
+        Ok((offer.class, offer.fields.clone_ref(py)))
+    }
+
+    /// Whether a result of `epoch` is still fresh.
+    fn is_fresh(&self, py: Python<'_>, epoch: u64) -> bool {
+        self.lock(py).as_ref().is_some_and(|state| state.client.is_fresh(Epoch(epoch)))
     }
 
     /// The place after the first `taken` events, as JSON.
@@ -210,24 +213,33 @@ impl State {
     }
 
     fn offer(&mut self, py: Python<'_>, event: Event) -> PyResult<Offer> {
-        let (mut result, mut is_fresh) = (None, false);
+        let mut result = None;
         let (class, fields) = match event {
             Event::Result { query, answer, fresh, relay, .. } => {
                 let (id, epoch, end_ns, relay) = (query.0, answer.epoch(), answer.end_ns(), &*relay);
                 self.cursor.iter_mut().try_for_each(|cursor| cursor.anchor(id as usize, epoch))?;
-                // The disk may have kept it waiting.
-                (result, is_fresh) = (Some((query, epoch)), fresh && self.client.is_fresh(&answer));
+                result = Some((query, epoch));
                 match answer.into_content() {
                     Content::Rows(rows) => {
-                        ("Aggregate", (id, epoch.0, end_ns, relay, Table(rows)).into_pyobject(py))
+                        ("Aggregate", (fresh, id, epoch.0, end_ns, relay, Table(rows)).into_pyobject(py))
                     }
                     Content::Trades(change) => {
                         let (reset, expired, size, added) =
                             (change.reset, change.expired, change.size, change.added.len());
                         let window = self.windows.entry(query).or_default();
                         window.apply(change);
-                        let fields =
-                            (id, epoch.0, end_ns, relay, reset, expired, size, added, Tape(window.clone()));
+                        let fields = (
+                            fresh,
+                            id,
+                            epoch.0,
+                            end_ns,
+                            relay,
+                            reset,
+                            expired,
+                            size,
+                            added,
+                            Tape(window.clone()),
+                        );
                         ("Trades", fields.into_pyobject(py))
                     }
                 }
@@ -247,7 +259,7 @@ impl State {
             Event::Unreachable { relay, reason } => ("Unreachable", (&*relay, reason).into_pyobject(py)),
             Event::Switched { from, to, reason } => ("Switched", (&*from, &*to, reason).into_pyobject(py)),
         };
-        Ok(Offer { class, fields: fields?.unbind(), result, fresh: is_fresh })
+        Ok(Offer { class, fields: fields?.unbind(), result })
     }
 }
 

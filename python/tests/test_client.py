@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 import traceback
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from itertools import islice
@@ -43,6 +44,29 @@ def test_queries_come_and_go_on_one_client(network: Network) -> None:
         assert next(event for event in client if isinstance(event, Aggregate | Trades)).query == second
         client.unsubscribe(second)
         assert not any(isinstance(event, Aggregate | Trades) for event in client)
+
+
+def test_a_pause_while_a_result_is_built_counts_against_its_freshness(network: Network) -> None:
+    def pause(frame: FrameType, kind: str, _: object) -> None:
+        if kind == "return" and isinstance(frame.f_locals.get("self"), Aggregate):
+            sys.setprofile(None)
+            time.sleep(2.1)
+
+    with ticks(network) as results:
+        last = next(result for result in results if result.fresh)
+        sys.setprofile(pause)
+        held_up = next(results)
+    assert sys.getprofile() is None
+    assert (held_up.epoch, held_up.fresh) == (last.epoch + 1, False)
+
+
+def test_freeing_a_result_does_not_age_the_next_unseen(network: Network) -> None:
+    with ticks(network) as results:
+        result = next(filter(lambda first: first.fresh, results))
+        slow_to_free = weakref.finalize(result, time.sleep, 2.1)
+        for result in islice(results, 3):
+            assert not result.fresh or time.time_ns() - result.end_ns < 2.1e9
+        assert not slow_to_free.alive
 
 
 def test_async_iteration_loses_nothing_to_cancellation(network: Network) -> None:

@@ -6,7 +6,9 @@ import asyncio
 import logging
 import select
 import time
+from collections import deque
 from collections.abc import Sequence
+from dataclasses import replace
 from datetime import datetime
 from os import PathLike
 from pathlib import Path
@@ -66,6 +68,8 @@ class _Stream(Generic[_Item]):
             datagrams,
         )
         self._taken = 0
+        # A `for` loop would free the last result between the judging of the next and the loop's body.
+        self._kept: deque[Result] = deque(maxlen=2)
         self._awaited = False
         self._readable = select.poll()
         self._readable.register(self._session.fileno(), select.POLLIN)
@@ -134,13 +138,18 @@ class _Stream(Generic[_Item]):
 
     def _poll(self, end: type[Exception]) -> _Item | None:
         while True:
-            name, fields, fresh = self._session.poll(self._taken)
+            name, fields = self._session.poll(self._taken)
             if name == "wait":
                 return None
             if name == "end":
                 raise end
-            kind = getattr(_events, name)
-            item = self._select(kind(fresh, *fields) if kind in (Aggregate, Trades) else kind(*fields))
+            event = getattr(_events, name)(*fields)
+            if isinstance(event, (Aggregate, Trades)):
+                self._kept.append(event)
+                # Judged last: the disk, a large window or a pause of the process may have held it up.
+                if not self._session.is_fresh(event.epoch):
+                    event = replace(event, fresh=False)
+            item = self._select(event)
             # No call follows, so no KeyboardInterrupt comes between counting an item and returning it.
             self._taken += 1
             if item is not None:

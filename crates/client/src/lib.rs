@@ -115,9 +115,9 @@ impl Client {
         poll_fn(|context| self.poll_event(context)).await
     }
 
-    /// Whether a result that was taken earlier is still fresh.
-    pub fn is_fresh(&self, answer: &Answer) -> bool {
-        self.subscriber.is_fresh(answer.epoch(), clock::now())
+    /// Whether a result of `epoch`, which was taken earlier, is still fresh.
+    pub fn is_fresh(&self, epoch: Epoch) -> bool {
+        self.subscriber.is_fresh(epoch, clock::now())
     }
 
     /// Signing keys below this serial are retired. Put it in the [`FeedFile`] after a restart.

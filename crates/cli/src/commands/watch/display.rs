@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use tickproof_client::Event;
+use tickproof_client::{Client, Event};
 use tokio::time::Instant;
 
 use crate::output::{Stdout, is_terminal};
@@ -29,9 +29,11 @@ impl Display {
         }
     }
 
-    pub fn show(&mut self, event: Event) -> io::Result<()> {
+    /// A result's freshness is judged last, since the disk or its text may have taken long.
+    pub fn show(&mut self, mut event: Event, client: &Client) -> io::Result<()> {
         let out = match self {
             Self::Live { screen, changed, .. } => {
+                unmark_if_aged(&mut event, client);
                 screen.note(event);
                 *changed = true;
                 return Ok(());
@@ -51,6 +53,10 @@ impl Display {
                 out
             }
         };
+        if unmark_if_aged(&mut event, client) {
+            out.clear();
+            return self.show(event, client);
+        }
         Stdout.write_all(out).and_then(|()| Stdout.flush()).inspect(|()| out.clear())
     }
 
@@ -68,5 +74,13 @@ impl Display {
             (*drawn_at, *changed) = (Instant::now(), false);
         }
         Ok(())
+    }
+}
+
+/// Takes the mark off a result that is no longer fresh, and returns whether it did.
+fn unmark_if_aged(event: &mut Event, client: &Client) -> bool {
+    match event {
+        Event::Result { answer, fresh, .. } if !client.is_fresh(answer.epoch()) => std::mem::take(fresh),
+        _ => false,
     }
 }

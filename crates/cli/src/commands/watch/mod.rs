@@ -150,19 +150,17 @@ impl Watch {
     }
 
     /// A result's proof is written before it, and the cursor moves after it. So a kill at any line skips nothing.
-    fn deliver(&mut self, mut event: Event) -> Result<()> {
+    fn deliver(&mut self, event: Event) -> Result<()> {
         self.account(&event);
         if let Some(record) = &mut self.record {
             record.append(&self.client.take_recording())?;
         }
-        let Event::Result { query, answer, fresh, .. } = &mut event else {
-            return Ok(self.display.show(event)?);
+        let Event::Result { query, answer, .. } = &event else {
+            return Ok(self.display.show(event, &self.client)?);
         };
         let (query, epoch, lowest_serial) = (query.0 as usize, answer.epoch(), self.client.lowest_serial());
         self.place.iter_mut().try_for_each(|place| place.anchor(query, epoch))?;
-        // The disk may have kept it waiting.
-        *fresh &= self.client.is_fresh(answer);
-        self.display.show(event)?;
+        self.display.show(event, &self.client)?;
         self.place.iter_mut().try_for_each(|place| place.advance(query, epoch, lowest_serial))
     }
 
