@@ -3,6 +3,7 @@
 //! A page must be readable from its files before it leaves memory, which takes only the page cache. So a slow
 //! sync holds nothing up until much waits for it.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -13,10 +14,12 @@ use parking_lot::{Condvar, Mutex};
 use tickproof_core::Epoch;
 
 use super::{FileId, Kind, TradesFile};
-use crate::View;
+use crate::{PAGE_EPOCHS, View};
 
 /// Files are synced once no page has followed for this long, so that a catch-up is not synced page by page.
 const QUIET: Duration = Duration::from_millis(20);
+/// The longest [`stagger`], which is three quarters of a page of 100 ms epochs.
+const MAX_STAGGER: Duration = Duration::from_millis(2400);
 /// The most files, and about the most bytes, that are not yet synced: half a minute of the busiest feed.
 pub(super) const MAX_UNSYNCED_FILES: usize = 2048;
 pub(super) const MAX_UNSYNCED_BYTES: usize = 256 << 20;
@@ -48,6 +51,8 @@ struct Backlog {
     files: Vec<(FileId, usize)>,
     /// The view of the newest of them, unless its sync has begun.
     newest: Option<Arc<View>>,
+    /// Whether somebody waits for all of them to be synced.
+    flushing: bool,
     closed: bool,
 }
 
@@ -57,6 +62,20 @@ impl Backlog {
         let bytes: usize = self.files.iter().map(|(_, bytes)| bytes).sum();
         self.files.len() * part >= MAX_UNSYNCED_FILES || bytes * part >= MAX_UNSYNCED_BYTES
     }
+
+    /// Large pages are not put off, since an exchange node holds their entries in memory until they are synced.
+    fn may_wait(&self) -> bool {
+        !self.flushing && !self.closed && !self.fills(4)
+    }
+}
+
+/// How long to put off a sync: a random time that ends well before the next page does.
+///
+/// Every node ends a page at the same moment. If all synced it then, a majority's log writes would wait behind
+/// their own pages, and on a shared disk behind everybody's.
+fn stagger(epoch_ns: u64) -> Duration {
+    let longest = (Duration::from_nanos(epoch_ns) * PAGE_EPOCHS as u32 * 3 / 4).min(MAX_STAGGER);
+    longest.mul_f64(RandomState::new().hash_one(()) as f64 / u64::MAX as f64)
 }
 
 impl Writer {
@@ -114,7 +133,11 @@ impl Shared {
                     self.note(self.write(view));
                 }
                 Job::Flush(_done) => {
-                    self.changed.wait_while(&mut self.backlog.lock(), |backlog| !backlog.files.is_empty());
+                    let backlog = &mut self.backlog.lock();
+                    backlog.flushing = true;
+                    self.changed.notify_all();
+                    self.changed.wait_while(backlog, |backlog| !backlog.files.is_empty());
+                    backlog.flushing = false;
                 }
             }
         }
@@ -162,6 +185,8 @@ impl Shared {
     fn next_sync(&self) -> Option<(Arc<View>, Vec<FileId>)> {
         let backlog = &mut self.backlog.lock();
         self.changed.wait_while(backlog, |backlog| backlog.newest.is_none() && !backlog.closed);
+        let delay = stagger(backlog.newest.as_ref()?.archive.feed().epoch_ns);
+        self.changed.wait_while_for(backlog, |backlog| backlog.may_wait(), delay);
         // Half, so that writing can go on meanwhile.
         while !backlog.closed && !backlog.fills(2) && !self.changed.wait_for(backlog, QUIET).timed_out() {}
         Some((backlog.newest.take()?, backlog.files.iter().map(|(id, _)| *id).collect()))
