@@ -12,7 +12,7 @@ use super::ledger::Ledger;
 use super::meter::{self, Metered, Role};
 use super::report::Report;
 use super::run::{Clock, MS, Run};
-use super::{faults, history, publish};
+use super::{disk, faults, history, publish};
 use crate::cluster::{self, Cluster, Spec};
 use crate::market::{Market, MarketSpec};
 use crate::swarm::{Crowd, Swarm, Visit};
@@ -78,11 +78,12 @@ pub fn run(
     let swarm = Swarm::start(&spec.program, &spec.dir, &run, &crowd)?;
     let swarm_processes = swarm.metered();
     let processes = || cluster.nodes().into_iter().map(metered).chain(swarm_processes.clone()).collect();
-    let (visits, published, hits, usages) = thread::scope(|scope| {
+    let (visits, published, hits, usages, syncs) = thread::scope(|scope| {
         let published = scope.spawn(|| publish::publish(&run, &publisher, 0));
         let hits = scope.spawn(|| faults::inject(&run, &cluster, spec.exchange));
         let usages = scope.spawn(|| meter::measure(run.span(), processes, |_| {}));
-        (swarm.finish(), joined(published), joined(hits), joined(usages))
+        let syncs = scope.spawn(|| disk::measure(&run, &spec.dir));
+        (swarm.finish(), joined(published), joined(hits), joined(usages), joined(syncs))
     });
     let died: Vec<_> =
         cluster.exited().iter().map(|(name, status)| format!("{name} died: {status}")).collect();
@@ -97,6 +98,7 @@ pub fn run(
     let mut tally = judge.tally(&crowd, &visits);
     judge.check(&ledger, &visits, &mut tally)?;
     let mut report = Report::new(&run, &published, &tally, &usages);
+    report.disk_ms = Some(syncs?.quantiles());
     report.failures.extend(died);
     for (place, (fault, tally)) in run.workload.fault.iter().zip(&tally.faults).enumerate() {
         let unnoticed = fault.target == Target::Relay && tally.longest_waits.count() + tally.left == 0;

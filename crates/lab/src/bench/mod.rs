@@ -5,6 +5,7 @@
 //! own, and [`spread`] plays one on each machine.
 
 mod audit;
+mod disk;
 pub mod faults;
 mod history;
 mod judge;

@@ -28,6 +28,7 @@ pub struct Report {
     pub ack_ms: Quantiles,
     pub ack_gap_ms: u64,
     pub head_ms: Quantiles,
+    pub disk_ms: Option<Quantiles>,
     #[serde(flatten)]
     pub counts: Counts,
     pub lost: u64,
@@ -134,6 +135,7 @@ impl Report {
             ack_ms: published.ack_waits.quantiles(),
             ack_gap_ms: published.ack_gap_ns.div_ceil(MS),
             head_ms: published.findings.head_waits.quantiles(),
+            disk_ms: None,
             counts: tally.counts,
             lost: published.findings.lost,
             signed_twice: published.findings.signed_twice,

@@ -21,6 +21,9 @@ impl Display for Report {
         line("results", format!("{results} ({rate}/s): {checked} checked, {stale} marked stale"))?;
         line("promises", self.promises().map(|(name, count)| format!("{count} {name}")).join(", "))?;
         line("signed head", self.head_ms.to_string())?;
+        if let Some(disk) = self.disk_ms {
+            line("bare fsync", disk.to_string())?;
+        }
         line("wait", self.wait_ms.to_string())?;
         line("first result", self.first_result_ms.to_string())?;
         for fault in &self.faults {
