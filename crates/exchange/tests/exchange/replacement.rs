@@ -34,19 +34,29 @@ fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Optio
 /// what a voter has since forgotten.
 #[test]
 fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
-    let mut cluster = Cluster::start(3);
+    assert!((0..3).any(|_| replace_a_leader_and_lose_its_only_copy()), "the old leader never signed");
+}
+
+/// Checks every promise, and returns whether the old leader signed on the lost copy. It has nothing to sign if the
+/// machine stalls from the last cut to the end of its lease.
+fn replace_a_leader_and_lose_its_only_copy() -> bool {
+    let (mut cluster, mut has_signed) = (Cluster::start(3), false);
     let (mut operator, mut stream, new) = (cluster.operator(), cluster.stream("a"), 3);
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
     cluster.restart(new);
     let rows = stream.during(|| {
         let [old, forgetful, late, _] = cluster.roles();
+        // No stall may unseat `old`. Until the cuts nobody campaigns, and after them nobody has a voter to ask.
+        for id in [forgetful, late] {
+            *cluster.machines[&id].muzzle.lock() = Some(Box::new(|| true));
+        }
         // `late` hears no more than that there is a learner. `new` learns that `old` has left, and no more.
-        // Nor can `forgetful` get their votes, should a stall of the machine make it miss heartbeats.
         let cuts =
             [cut_at_membership(&cluster, late, new, None), cut_at_membership(&cluster, new, new, Some(old))];
         let replacing = cluster.runtime.spawn(async move { operator.replace_member(old, new).await });
         cuts.iter().for_each(|cut| cut.recv_timeout(PATIENCE).unwrap());
         replacing.abort();
+        cluster.machines.values().for_each(|machine| *machine.muzzle.lock() = None);
 
         // Trades and seals reach `forgetful` alone, which confirms and loses them.
         thread::sleep(QUIET);
@@ -64,7 +74,9 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
         // With `late` they are on two of the three voters, as far as `old` knows. The other two must elect nobody.
         let signed = cluster.status(old).next_epoch;
         cluster.join_only(&[[old, late], [forgetful, new]]);
-        eventually("the old leader signs", || (cluster.status(old).next_epoch > signed).then_some(()));
+        eventually("`late` catches up", || (!cluster.status(late).members.contains_key(&old)).then_some(()));
+        thread::sleep(QUIET);
+        has_signed = cluster.status(old).next_epoch > signed;
         thread::sleep(QUIET);
         cluster.witness.lock().check();
         assert!(reason.starts_with(&format!("no answer from exchange-{old},")), "{reason}");
@@ -74,6 +86,7 @@ fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
         cluster.stop(old);
     });
     cluster.finish(rows);
+    has_signed
 }
 
 #[test]
