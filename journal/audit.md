@@ -269,18 +269,15 @@ A seed does not repeat timing, so the table is the better evidence.
 In seed 71 on fd7817a, the Python subscriber wrote one result as `fresh` at an age of 3,190 ms. It had been stopped by SIGSTOP from 19 ms after that epoch's end until 3,195 ms after.
 That line was its first on waking. The next ones, three of them of the same epoch, were marked late, and then came `stale`.
 
-The epoch before had been written 15 to 26 ms after its end. So it was probably stopped after the library had judged the result, rightly, and before the adapter wrote the line's first byte. No program can close that gap,
-and the check allows nothing for it. But the record cannot tell whether the stop fell before or after `get` returned, or how wide the library's part of the gap is. **This is open.** It was not reproduced,
-the check is unchanged, and the run was not repeated.
-
-The library's part is wider than it need be. The Python binding judges freshness, and only then applies a change to its window and builds the result, without judging again before `get` returns.
+The stop had fallen between the library's verdict and the adapter's first byte. [Freshness](freshness.md#the-gap-after-the-verdict) has the reproduction, the cause and the cure.
+Neither the check nor the adapter was changed. Some microseconds of that gap must remain, and the check allows nothing for them.
 
 ## What it found
 
 No run lost an acknowledged trade, signed an epoch twice, or was shown to give a wrong, skipped or repeated result to a living subscriber.
 Besides the retired key, the wiped member, the empty recording, the early epoch and the falsely fresh result:
 
-- A Python subscriber that was paused for 3.2 s woke and wrote [one result as fresh](#fresh-across-a-pause). This is open.
+- A Python subscriber that was paused for 3.2 s woke and wrote [one result as fresh](#fresh-across-a-pause). Since e07460a the gap that allowed it is a tenth as likely to be hit.
 - A subscriber whose relay failed just after a halt of the feed could take [6.5 s to move](#slow-moves-after-a-halt), against 0.6 s otherwise. Since fd7817a the same moves take 1.0 s at most.
 - **A relay that restarted just after `keys rotate --retire` could serve nothing for a minute** (a05bcf3 and 159f7ea; mended in 2f86dcf). It happened with the new `feed.toml` and a disk from before the
   new key. `status` said that its head was rejected and its log said nothing, until it was 640 epochs behind and started from a checkpoint. Seed 71 on a05bcf3 had six such stalls of 46 to 59 s, at times

@@ -80,6 +80,16 @@ here, so the rule about the newest entry's writer, and the learner's, still rest
 The test also showed that a replaced leader may never hear of its successor, and that a repeated `members replace` could then choose it and fail.
 The operator now passes over a leader that is no member.
 
+The test later failed now and then on a busy machine, never by a broken promise. Stopping the whole process for 400 ms at chosen moments found three causes.
+
+| A stall | What followed | Cure |
+|---|---|---|
+| In step 2 | A missed L's heartbeats and was elected by B, to whom it still had a link. Pausing L there failed 6 runs of 6 | B and N are cut off from A too, and nobody campaigns before the cuts. 0 of 6 |
+| In the 20 ms after N's cut | L's lease ended before its next seal, so it had nothing to sign | That attempt still checks every promise, and the scene is staged again, three times at most |
+| During `members replace` | It gave up at an election or a lapsed lease, and told the operator to repeat it | The product's fault. It now repeats the order itself for 10 s |
+
+Afterwards it passed 100 runs of 100, stopped for 200 to 400 ms about once a second.
+
 ### A member that outlived its configuration
 
 The audit wiped a member after both others in its `node.toml` had been replaced and stopped. It had nobody to ask and waited for ever, while the leader's

@@ -48,3 +48,30 @@ average. That was not built.
 
 **Not covered.** A monotonic clock that stands still makes results look fresh until a newer head or nonce corrects
 it. The Rust client reads `CLOCK_BOOTTIME` on Linux; no real suspend was tried, only a simulated stop.
+
+## The gap after the verdict
+
+[An audit](audit.md#fresh-across-a-pause) caught a Python subscriber writing a result as fresh after a pause of 3.2 s. Whatever happens between the verdict and the application's
+first look at the result goes uncounted, so the question was how much that is.
+
+To see it often, subscribers of a 5,000 trades/s window were stopped for 2.2 s, again and again, within 3 to 5 ms of when their next result was due. A stop counts if a line that began after it was marked fresh.
+
+| Python | Stops | Fresh across one |
+|---|---|---|
+| As it was, beside the next row | 528 | 6 |
+| Judged after the result is built | 528 | 6 |
+| As it was, beside the next row, on busier cores | 2,282 | 31 |
+| Judged last, and the last result kept alive (e07460a) | 2,274 | 3 |
+
+I was sure that the cause was judging before the window was slid and the result built. Mending that changed nothing. The gap was in the caller: `result = next(results)`, which every `for` loop does,
+frees the previous result after the library has returned. For 500 trades with their `Decimal`s that takes 150 µs, and it grows with the window.
+
+The adapter could have dropped its result before asking for the next, and the audit would have passed. Users' loops would have kept the gap. So the library holds the last two results, and frees the older
+before it judges. The price is that one more result stays in memory during the loop's body. What remains is the return itself, which no library can cover.
+
+The other clients had gaps of the same kind, though `watch` was caught in none of 528 stops, before or after.
+
+- `watch` judged and then made the text. It now judges after, and makes the text again if the result has aged.
+- JavaScript judged when it resolved the promise, so any work that the script did before awaiting it went uncounted. It now judges in the promise's continuation.
+
+Both Python gaps and JavaScript's have tests that hold a result up for 2.1 s at that point, and that failed before.
