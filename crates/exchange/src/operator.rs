@@ -11,7 +11,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::{NodeStatus, Order};
-use crate::consensus::UNFINISHED;
+use crate::consensus::{NOT_LEADING, UNFINISHED};
 use crate::files::{self, FEED_FILE, FolderLock, NodeFile, NodeFiles, OperatorFile};
 use crate::peer::NodeId;
 use crate::topology::NodeAddresses;
@@ -78,25 +78,24 @@ impl Operator {
         if !(1..=64).contains(&name.len()) || !name.chars().all(plain) {
             bail!("a publisher's name has 1 to 64 letters, digits, dots, hyphens and underscores");
         }
-        let (leader, status) = self.wait_for_leader().await?;
+        let (_, status) = self.wait_for_leader().await?;
         if status.publishers.iter().any(|known| known == name) {
             bail!("there is a publisher {name:?} already");
         }
         let id = self.file.write_publisher(path)?;
-        self.send(&leader, &Order::AddPublisher { name: name.into(), id }, ORDER_TIME).await.map(drop)
+        self.tell_leader(&Order::AddPublisher { name: name.into(), id }).await.map(drop)
     }
 
     /// Ends a publisher's connections and refuses its certificate from now on.
     pub async fn revoke_publisher(&self, name: &str) -> Result<()> {
-        let (leader, _) = self.wait_for_leader().await?;
-        self.send(&leader, &Order::RevokePublisher { name: name.into() }, ORDER_TIME).await.map(drop)
+        self.tell_leader(&Order::RevokePublisher { name: name.into() }).await.map(drop)
     }
 
     /// Switches all nodes, between two epochs, to a new signing key that lasts for `life`. Returns its serial.
     pub async fn rotate_key(&self, life: Duration) -> Result<u32> {
-        let (leader, status) = self.wait_for_leader().await?;
+        let (_, status) = self.wait_for_leader().await?;
         let key = self.file.new_signing_key(status.key_serial + 1, Epoch(status.next_epoch), life);
-        Ok(self.send(&leader, &Order::Rotate(key), ORDER_TIME).await?.key_serial)
+        Ok(self.tell_leader(&Order::Rotate(key)).await?.key_serial)
     }
 
     /// Makes `feed.toml` refuse every signing key below `serial`.
@@ -124,9 +123,9 @@ impl Operator {
         // The new node may be the leader by the time that this is repeated.
         self.file.members.insert(new, member.clone());
         let address = member.address.clone();
-        self.change_members(&Order::AdmitMember { old, new, member }).await?;
+        self.tell_leader(&Order::AdmitMember { old, new, member }).await?;
         self.wait_for_history(new).await?;
-        self.change_members(&Order::ReplaceMember { old, new }).await?;
+        self.tell_leader(&Order::ReplaceMember { old, new }).await?;
         self.wait_until_settled(old, &address).await?;
         self.file.members.remove(&old);
         FolderLock::take(&self.dir())?.replace_secret(&self.path, &self.file)?;
@@ -136,14 +135,16 @@ impl Operator {
     }
 
     /// Repeats `order` to whoever leads, for as long as an election may take.
-    async fn change_members(&self, order: &Order) -> Result<()> {
+    async fn tell_leader(&self, order: &Order) -> Result<NodeStatus> {
         let mut first_refused = None;
         loop {
             let (leader, _) = self.wait_for_leader().await?;
-            let Err(error) = self.send(&leader, order, ORDER_TIME).await else { return Ok(()) };
+            let outcome = self.send(&leader, order, ORDER_TIME).await;
+            let Err(error) = &outcome else { return outcome };
             let waited = first_refused.get_or_insert_with(Instant::now).elapsed();
-            if !error.to_string().starts_with(UNFINISHED) || waited > LEADER_TIME {
-                return Err(error);
+            let passes = [NOT_LEADING, UNFINISHED].iter().any(|start| error.to_string().starts_with(start));
+            if !passes || waited > LEADER_TIME {
+                return outcome;
             }
             sleep(POLL).await;
         }

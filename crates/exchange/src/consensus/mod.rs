@@ -16,6 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, RaftError};
 use openraft::impls::ProgressResponder;
 use openraft::storage::RaftLogStorage;
 use openraft::{Config, SnapshotPolicy};
@@ -39,6 +40,9 @@ use crate::replica::Replica;
 
 /// The log is held in memory. Past this size the leader takes no trades until a snapshot shortens it.
 pub(crate) const MAX_LOG_BYTES: usize = 1 << 30;
+
+/// The refusal of a command that never reached the log, and so can be given again.
+pub(crate) const NOT_LEADING: &str = "nothing was changed, since no leader is in touch with a majority";
 
 /// How often a node that has not caught up looks at its progress.
 const CATCH_UP_POLL: Duration = Duration::from_millis(10);
@@ -308,7 +312,11 @@ impl Consensus {
 
     /// Commits a command whose order among the trades does not matter.
     pub(crate) async fn commit(&self, command: Command) -> Result<Outcome> {
-        Ok(self.raft()?.client_write(command).await.context("this node does not lead")?.data)
+        match self.raft()?.client_write(command).await {
+            Ok(written) => Ok(written.data),
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => bail!(NOT_LEADING),
+            Err(error) => Err(error).context("the order was interrupted, and may have been carried out"),
+        }
     }
 
     /// Whether the delay is this node's own: the others commit all that it has proposed within `time`, and for as long

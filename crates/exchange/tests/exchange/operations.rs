@@ -10,7 +10,7 @@ use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost, Topology, init, init_
 use tickproof_forest::{Batch, FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 
-use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, fresh_addresses};
+use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, QUIET, fresh_addresses};
 
 fn topology(nodes: usize) -> Topology {
     Topology {
@@ -126,6 +126,29 @@ fn publishers_are_added_and_revoked() {
     assert!(reopened.err().unwrap().to_string().contains("revoked"));
     cluster.stream("a").publish(5);
     cluster.finish(10);
+}
+
+#[test]
+fn orders_wait_out_an_election() {
+    let cluster = Cluster::start(3);
+    let (operator, path) = (cluster.operator(), cluster.dir.path().join("desk.toml"));
+    cluster.runtime.block_on(operator.add_publisher("old", &path.with_extension("old"))).unwrap();
+    cluster.join_only(&[]);
+    (0..3).for_each(|id| cluster.wait_for_reason(id, ""));
+    let orders = cluster.runtime.spawn(async move {
+        tokio::try_join!(
+            operator.add_publisher("desk", &path),
+            operator.revoke_publisher("old"),
+            operator.rotate_key(DEFAULT_KEY_LIFE)
+        )
+    });
+    std::thread::sleep(QUIET);
+    cluster.heal();
+    assert_eq!(cluster.runtime.block_on(orders).unwrap().unwrap(), ((), (), 2));
+    cluster.wait_until_all_serve();
+    let publishers = cluster.status(0).publishers;
+    assert!(publishers.contains(&"desk".into()) && !publishers.contains(&"old".into()), "{publishers:?}");
+    cluster.finish(0);
 }
 
 #[test]
