@@ -1,6 +1,7 @@
 use std::net::TcpListener;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use rustix::process::Signal;
 use tickproof_lab::cluster::Node;
 
 use crate::support::{Network, tickproof, wait_until};
@@ -98,6 +99,23 @@ fn the_floor_delivers_what_the_relay_did() {
     assert!(report["results_per_second"].as_u64() > Some(0), "{report}");
     // A first result that falls in the measured span is left out on both sides.
     assert_eq!(report["peers"]["floor"]["results_per_second"], report["results_per_second"]);
+}
+
+#[test]
+fn a_run_goes_on_after_its_processes_are_stopped_and_continued() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("calm.toml"), WORKLOAD.split("[[fault]]").next().unwrap()).unwrap();
+    let args = ["bench", "calm.toml", "--subscribers", "20", "--duration", "2s", "--against", "floor"];
+    let mut run = tickproof(dir.path(), &args);
+    wait_until("the floor's turn comes", || run.stderr().contains("measuring floor") || !run.is_running());
+    wait_until("the run ends", || {
+        run.signal_children(Signal::STOP);
+        std::thread::sleep(Duration::from_millis(1));
+        run.signal_children(Signal::CONT);
+        std::thread::sleep(Duration::from_millis(200));
+        !run.is_running()
+    });
+    run.succeeds();
 }
 
 #[test]

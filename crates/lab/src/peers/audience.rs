@@ -110,7 +110,10 @@ fn listen(orders: &Orders, clock: Clock, thread: usize) -> Result<Heard> {
             listeners[place].link.send(dialect::subscription(orders.peer, topic, starts).as_bytes())?;
         }
         let wake_ns = changes.last().map_or(u64::MAX, |change| change.0).min(last_ns(&heard));
-        poll.poll(&mut events, Some(clock.until(wake_ns)))?;
+        match poll.poll(&mut events, Some(clock.until(wake_ns))) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            outcome => outcome?,
+        }
         for event in &events {
             listeners[event.token().0].read(orders, clock, &mut buffer, &mut heard)?;
         }

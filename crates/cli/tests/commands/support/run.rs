@@ -1,5 +1,6 @@
 //! A running command, and all that it has printed.
 
+use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -66,6 +67,16 @@ impl Run {
 
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    /// Signals those of the command's own processes that are running.
+    pub fn signal_children(&self, signal: Signal) {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.child.id())).into_iter().flatten().flatten();
+        let lists =
+            threads.map(|thread| fs::read_to_string(thread.path().join("children")).unwrap_or_default());
+        for pid in String::from_iter(lists).split_whitespace() {
+            _ = kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal);
+        }
     }
 
     pub fn is_running(&mut self) -> bool {
