@@ -294,7 +294,10 @@ impl Cluster {
         self.witness.lock().check();
         assert_eq!(self.witness.lock().trades.len() as u64, trades);
         for &id in self.running.keys() {
-            assert_eq!(self.status(id).trades, trades, "exchange-{id}");
+            // A node that takes a snapshot shows its epochs a moment before its trades.
+            let counted =
+                eventually("all are counted", || Some(self.status(id).trades).filter(|n| *n >= trades));
+            assert_eq!(counted, trades, "exchange-{id}");
         }
     }
 }
