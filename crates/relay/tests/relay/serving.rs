@@ -109,9 +109,10 @@ fn lingering_halves_the_packets_of_quick_queries_and_delays_no_other() {
         source.step(1);
         slow.follow(&source);
         while quick.queries[0].1.due() < source.newest() {
+            let due = quick.queries[0].1.due();
+            // A packet of updates is a head and one update. Notices that the feed is late may come between.
             quick.read_frame();
-            quick.read_frame();
-            packets += 1;
+            packets += usize::from(quick.queries[0].1.due() > due);
         }
     }
     assert!(packets <= 21, "{packets} packets");
