@@ -25,6 +25,7 @@ pub struct Peer {
     notes: VecDeque<Note>,
     /// Whether it has been told of a stall since its last update.
     pub stalled: bool,
+    knows_of_draining: bool,
 }
 
 /// Whatever is no head and no update.
@@ -47,8 +48,8 @@ impl Peer {
     /// Has said nothing yet.
     pub fn silent(source: &Source, pipe: impl Pipe + 'static) -> Self {
         let keyring = Keyring::new(source.file.feed, 0);
-        let (unread, queries, notes) = Default::default();
-        Self { pipe: Box::new(pipe), unread, keyring, head: None, queries, notes, stalled: false }
+        let (unread, queries, notes, stalled, knows_of_draining) = Default::default();
+        Self { pipe: Box::new(pipe), unread, keyring, head: None, queries, notes, stalled, knows_of_draining }
     }
 
     pub fn over(source: &Source, pipe: impl Pipe + 'static) -> Self {
@@ -187,7 +188,10 @@ impl Peer {
                 answers.extend(subscription.apply(&self.head.unwrap(), &update).unwrap());
             }
             Reply::Time { spread, proof } => self.notes.push_back(Note::Time(spread, proof)),
+            // The relay says so again with each notice of a stall.
+            Reply::Refused { refusal: Refusal::Draining, .. } if self.knows_of_draining && self.stalled => {}
             Reply::Refused { id, refusal, reason } => {
+                self.knows_of_draining |= refusal == Refusal::Draining;
                 self.notes.push_back(Note::Refused(id, refusal, reason.into()))
             }
             Reply::Ticket(ticket) => self.notes.push_back(Note::Ticket(ticket)),
