@@ -38,14 +38,23 @@ fn receive(socket: &UdpSocket) -> Option<Vec<u8>> {
 
 /// What a datagram says, if it is one frame.
 fn notice(datagram: &[u8]) -> Option<Reply<'_>> {
-    let frames = datagram.strip_prefix(&TAG)?;
+    frame_of(datagram).filter(|_| datagram.starts_with(&TAG))
+}
+
+/// The same, whatever its tag.
+fn frame_of(datagram: &[u8]) -> Option<Reply<'_>> {
+    let frames = datagram.get(TAG.len()..)?;
     let (frame, length) = wire::split_frame(frames, MAX_DATAGRAM_BYTES).ok()??;
     Reply::decode(frame).ok().filter(|_| length == frames.len())
 }
 
-/// The next datagram that is not just a warning that the feed is late, as it is after any pause between steps.
+/// Whether it is just a warning that the feed is late, as it is after any pause between steps.
+fn is_warning(datagram: &[u8]) -> bool {
+    matches!(frame_of(datagram), Some(Reply::Stalled | Reply::Late(_)))
+}
+
+/// The next datagram that is no warning.
 fn receive_news(socket: &UdpSocket) -> Option<Vec<u8>> {
-    let is_warning = |datagram: &[u8]| matches!(notice(datagram), Some(Reply::Stalled | Reply::Late(_)));
     std::iter::from_fn(|| receive(socket)).find(|datagram| !is_warning(datagram))
 }
 
@@ -269,9 +278,9 @@ impl Mistreated {
                 None => {}
             }
             while let Some(datagram) = receive(udp) {
-                self.datagrams += 1;
+                self.datagrams += usize::from(!is_warning(&datagram));
                 // The handshake's answer always arrives, or there would be nothing to test.
-                if datagram.len() < 32 || !random.random_bool(self.chance) {
+                if matches!(frame_of(&datagram), Some(Reply::Ticket(_))) || !random.random_bool(self.chance) {
                     self.subscriber.handle_datagram(&datagram, now);
                 }
                 if self.chance < 1.0 && random.random_bool(self.chance) {
