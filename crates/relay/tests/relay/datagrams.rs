@@ -1,5 +1,6 @@
 //! Updates by datagram: who gets them, and that losing, repeating and reordering them changes no result.
 
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::sync::Arc;
@@ -247,6 +248,8 @@ struct Mistreated {
     stuck_until: Duration,
     queries: Vec<(&'static str, Vec<Answer>)>,
     datagrams: usize,
+    /// That count whenever it asked over the connection to be told again. So, one for each spell of lost datagrams.
+    resends: BTreeSet<usize>,
 }
 
 impl Mistreated {
@@ -266,6 +269,7 @@ impl Mistreated {
             stuck_until: Duration::ZERO,
             queries,
             datagrams: 0,
+            resends: BTreeSet::new(),
         }
     }
 
@@ -308,6 +312,11 @@ impl Mistreated {
                     self.link = Some((link, tcp, socket("127.0.0.1", relay)));
                 }
                 (Action::Send { link, bytes }, Some(open)) if open.0 == link => {
+                    let frame = wire::split_frame(&bytes, MAX_DATAGRAM_BYTES).ok().flatten();
+                    let request = frame.map(|(frame, _)| Request::decode(frame));
+                    if matches!(request, Some(Ok(Request::Resend { id: 0, .. }))) {
+                        self.resends.insert(self.datagrams);
+                    }
                     open.1.write_all(&bytes).unwrap()
                 }
                 (Action::Knock { link, bytes }, Some(open)) if open.0 == link => {
@@ -341,7 +350,9 @@ fn loss_repeats_and_reordering_change_no_result() {
         std::thread::sleep(Duration::from_millis(1));
     }
     for one in &all {
-        assert!(one.datagrams > 1 && (one.chance < 1.0 || one.datagrams < 30), "{} datagrams", one.datagrams);
+        // A dead path is tried three times, and then after 4, 8, 16, 32 and 64 updates. How many datagrams go into
+        // each try depends on how late the relay says that it is.
+        assert!(one.datagrams > 1 && (one.chance < 1.0 || one.resends.len() <= 8), "{:?}", one.resends);
         one.queries.iter().for_each(|(query, answers)| source.oracle.assert_exact(query, answers));
     }
     assert!(relay.metric("resends_total") >= 8.0);
