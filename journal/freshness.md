@@ -67,7 +67,7 @@ I was sure that the cause was judging before the window was slid and the result 
 frees the previous result after the library has returned. For 500 trades with their `Decimal`s that takes 150 µs, and it grows with the window.
 
 The adapter could have dropped its result before asking for the next, and the audit would have passed. Users' loops would have kept the gap. So the library holds the last two results, and frees the older
-before it judges. The price is that one more result stays in memory during the loop's body. What remains is the return itself, which no library can cover.
+before it judges. The price is that one more result stays in memory during the loop's body, and a small result's CPU went from 37–44 to 45–48 µs on a busy machine. What remains is the return itself, which no library can cover.
 
 The other clients had gaps of the same kind, though `watch` was caught in none of 528 stops, before or after.
 
