@@ -100,6 +100,17 @@ In the long runs of seeds 70 and 71 it never hit, so they say nothing of this. I
 [stuck behind a key](#what-it-found), and twice because it was cut off before the members, and under load one more epoch reached the others. Now the members are cut first. With seed 52 for 90 s,
 5319f71 then **failed** (4 subscribers had not moved in 120 s), and a05bcf3 passed with 20 moves in 5 hits of 5, the slowest 10.2 s. In the long run of seed 72 it hit 3 times, and the slowest move took 5.3 s.
 
+A second reading asked whether 37 s is too kind, since the subscribers that are timed all have pings, whose gaps stop at 4 s. This fault and the liar ran alone on e07460a,
+with seed 52, for 300 s at 2,000 trades/s on 2 cores. Both runs passed the 13 checks that applied.
+
+| The subscribers | Hits | Moves | Over 6 s | The slowest |
+|---|---|---|---|---|
+| As in the audit | 14 | 56 | 18 | 9.0 s |
+| With `--no-datagrams` | 14 | 40 | 12 | 11.6 s |
+
+The manual then gave 6 s for a relay that fails during a stall. With a dead relay on the list, two gaps can pass. The deadline is unchanged: it is the only bound that
+the manual's rules give for every case, and it still catches the build that took a minute.
+
 ## Aiming at the clocks
 
 Two faults of the exchange's clock were each met once, when two lanes happened to coincide. A lane now holds all members and plays both, about once a minute in turn.
@@ -185,12 +196,15 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | 2f86dcf | 71 | 600 | 400,000 | 564 | 797,140 | **Failed**: seven [slow moves after a halt](#slow-moves-after-a-halt). The other 14 checks passed |
 | 2f86dcf, nine smaller machines, no key rotation | 61 | 160 | 400,000 | 12 | 81,885 | Passed the 11 checks that apply |
 | fd7817a, on 16 cores | 71 | 600 | 400,000 | 562 | 774,492 | **Failed**: one result [marked fresh across a pause](#fresh-across-a-pause). The other 14 checks passed |
+| e07460a, four network namespaces on 4 cores, no libraries | 62 | 150 | 20,000 | 13 | | No verdict: the rehearsal's script gave up while the record was being judged, and the record was lost |
+| The same | 62 | 150 | 20,000 | 13 | 93,336 | Passed the 11 checks that apply |
+| The same, judged after packing the record | 62 | 150 | 20,000 | 13 | 92,501 | Passed the 11 checks that apply |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
 together), partitions one way and both, pauses, and a member's wiped disk. In seeds 29 and 31 each honest relay's machine also ran
 `watch --cursor` into a file, outside the audit. Through 21 real power losses, those files skipped, repeated and tore no result. Seed 60 on nine machines had 25 power losses, 8 pauses and 16 partitions, and seed 61 had 6, 2 and 4. The namespaces
-of seeds 23 and 60 had kills and partitions, and no power loss.
+of seeds 23, 60 and 62 had kills and partitions, and no power loss.
 
 In seed 3, one of 501 subscribers died of SIGHUP 15 s in, and so owed its later results and its stale marks. It was paused at the
 moment when the shell that had started the audit in the background exited. Two `sleep` processes, one of them stopped, showed
