@@ -18,6 +18,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [exchange-elections](exchange-elections.md) | Short election timeouts, and a publisher that asks every node |
 | [exchange-recovery](exchange-recovery.md) | A node distrusts its disk at every start |
 | [slow-disks](slow-disks.md) | History is synced apart from signing, and a slow disk is named |
+| [late-heads](late-heads.md) | Each node syncs a page at a random time, so that commits do not wait behind all of them |
 | [exchange-time](exchange-time.md) | Exchange time is the latest that a majority of clocks has reached |
 | [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
 | **Feed and relay** | |

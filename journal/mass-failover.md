@@ -177,7 +177,7 @@ of its three (2%), and nothing else that was recorded sets it apart.
 | a05bcf3, alternating with that | 250, 303, 145; 1,572 | 946, 474, 260; 1,314 | 699, 695, 695; 1,046 |
 
 A freeze is left some 200 ms sooner, and a kill no sooner. The longest wait on three survivors is worse in every run. Some 35 subscribers a run are now turned away by a full relay, which may be why.
-In eight of these 39 runs, on old and new builds, the exchange's heads came late and few or none were held. I suspected the writing back of the generated history, but a small run showed only 340 MB waiting and no late heads.
+In eight of these 39 runs, on old and new builds, the exchange's heads came late and few or none were held. I suspected the writing back of the generated history, but a small run showed only 340 MB waiting and no late heads. [The likely cause](late-heads.md) was found later.
 
 Two things in the table are not to this work's credit. The old code already met the target on three survivors, once it had a machine to itself. And the port's fix alone
 gained nothing at 120,000, where the wait is a queue for cores: the same code gave 758 and 246 ms on two machines. Smaller proofs, a new allocator and
