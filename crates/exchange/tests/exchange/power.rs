@@ -75,15 +75,15 @@ fn a_lone_node_keeps_its_trades_its_vote_and_its_history() {
 }
 
 /// A forest with no log beside it, as on a relay.
-pub struct Grower {
+struct Grower {
     feed: Feed,
     signer: Signer,
-    pub machine: std::sync::Arc<Machine>,
+    machine: std::sync::Arc<Machine>,
     dir: TempDir,
 }
 
 impl Grower {
-    pub fn new() -> Self {
+    fn new() -> Self {
         let root = RootKey::new(&[1; 32]);
         let feed =
             Feed { id: Digest([2; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 100_000_000 };
@@ -92,14 +92,14 @@ impl Grower {
         Self { feed, signer, machine: Machine::new("", Default::default()), dir }
     }
 
-    pub fn open(&self) -> Option<Forest> {
+    fn open(&self) -> Option<Forest> {
         self.machine.switch_on(&[self.dir.path().into()]);
         let location = Location { dir: self.dir.path().into(), disk: self.machine.clone() };
         let opened = Forest::open(location.clone(), self.feed, Retention::FOR_EVER).ok()?;
         opened.or_else(|| Forest::create(location, self.feed, Retention::FOR_EVER).ok())
     }
 
-    pub fn add_page(&self, forest: &mut Forest) {
+    fn add_page(&self, forest: &mut Forest) {
         for _ in 0..PAGE_EPOCHS {
             let body = Batch::new(Seq(1)).index(&self.feed, forest.view().end());
             forest.extend(body, Vec::new(), &self.signer).unwrap();

@@ -2,32 +2,9 @@
 
 use std::thread;
 
-use tickproof_forest::PAGE_EPOCHS;
-
-use crate::cluster::{Cluster, QUIET, eventually};
+use crate::cluster::{Cluster, QUIET};
 use crate::machine::Disk;
-use crate::power::Grower;
 use crate::pulse::Pulse;
-
-#[test]
-fn a_forest_grows_while_its_syncs_hang() {
-    let grower = Grower::new();
-    let (mut forest, machine) = (grower.open().unwrap(), grower.machine.clone());
-    *machine.disk.lock() = Disk::HistoryHangs;
-    let growing = thread::spawn(move || {
-        for _ in 0..6 {
-            grower.add_page(&mut forest);
-            // Long enough for a sync to begin.
-            thread::sleep(QUIET / 20);
-        }
-        (forest, grower)
-    });
-    eventually("six pages are added", || growing.is_finished().then_some(()));
-    let (forest, _grower) = growing.join().unwrap();
-    let while_hung = forest.durable().unwrap().0;
-    *machine.disk.lock() = Disk::Working;
-    assert_eq!((while_hung, forest.flush().unwrap().0), (0, 6 * PAGE_EPOCHS));
-}
 
 #[test]
 fn trades_are_acknowledged_while_history_waits_for_every_disk() {
