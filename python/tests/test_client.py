@@ -69,6 +69,21 @@ def test_freeing_a_result_does_not_age_the_next_unseen(network: Network) -> None
         assert not slow_to_free.alive
 
 
+def test_freeing_a_stale_result_does_not_age_the_first_fresh_one_unseen(network: Network) -> None:
+    def free_slowly() -> None:
+        time.sleep(2.1 if result.fresh else 0)
+
+    with ticks(network) as results:
+        next(filter(lambda first: first.fresh, results))
+        time.sleep(2.5)
+        for result in results:
+            if result.fresh:
+                break
+            slow_to_free = weakref.finalize(result, free_slowly)
+        assert time.time_ns() - result.end_ns < 2.1e9
+        assert slow_to_free.detach()
+
+
 def test_async_iteration_loses_nothing_to_cancellation(network: Network) -> None:
     async def take() -> list[int]:
         epochs: list[int] = []

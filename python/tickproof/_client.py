@@ -148,7 +148,7 @@ class _Stream(Generic[_Item]):
                 self._kept.append(event)
                 # Judged last: the disk, a large window or a pause of the process may have held it up.
                 if not self._session.is_fresh(event.epoch):
-                    event = replace(event, fresh=False)
+                    event = self._kept[-1] = replace(event, fresh=False)
             item = self._select(event)
             # No call follows, so no KeyboardInterrupt comes between counting an item and returning it.
             self._taken += 1
