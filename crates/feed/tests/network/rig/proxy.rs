@@ -90,11 +90,12 @@ impl Proxy {
 }
 
 impl State {
-    /// Takes the narrow line for `time`, and returns how long from now that ends.
+    /// Takes the narrow line for `time`, and returns the wait for it. As with a shaper, an idle line delays nothing.
     fn queue(&self, time: Duration) -> Duration {
         let (mut free_at, now) = (self.free_at.lock(), Instant::now());
-        *free_at = now.max(*free_at) + time;
-        *free_at - now
+        let wait = free_at.saturating_duration_since(now);
+        *free_at = now + wait + time;
+        wait
     }
 }
 
