@@ -24,28 +24,33 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    /// From now on no follower can campaign during a stall of any node, or just after it. Also returns the term.
+    /// Until this is dropped, no follower can campaign during a stall of any node or just after it. A node that is
+    /// stopped counts as stalled. Also returns the term.
     pub fn watch(cluster: &Cluster) -> (Arc<Self>, u64) {
         let pulse = Arc::new(Self { beats: Mutex::default(), recovered_at: Instant::now().into() });
         let roles = cluster.roles::<3>();
         for id in roles {
-            let pulse = pulse.clone();
+            let pulse = Arc::downgrade(&pulse);
             cluster.spawn(id, async move {
-                loop {
-                    pulse.notice_stalls();
-                    pulse.beats.lock().insert(id, Instant::now());
+                while pulse.upgrade().map(|pulse| pulse.beat(id)).is_some() {
                     tokio::time::sleep(BEAT).await;
                 }
             });
         }
         for follower in &roles[1..] {
-            let pulse = pulse.clone();
+            let pulse = Arc::downgrade(&pulse);
             *cluster.machines[follower].muzzle.lock() = Some(Box::new(move || {
+                let Some(pulse) = pulse.upgrade() else { return false };
                 pulse.notice_stalls();
                 Instant::now() < *pulse.recovered_at.lock()
             }));
         }
         (pulse, cluster.status(roles[0]).term)
+    }
+
+    fn beat(&self, id: NodeId) {
+        self.notice_stalls();
+        self.beats.lock().insert(id, Instant::now());
     }
 
     fn notice_stalls(&self) {

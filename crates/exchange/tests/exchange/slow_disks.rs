@@ -15,6 +15,7 @@ fn trades_are_acknowledged_while_history_waits_for_every_disk() {
     pulse.assert_all_run();
     assert_eq!(cluster.status(0).term, term);
     cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::Working);
+    drop(pulse);
     cluster.stop(0);
     cluster.finish(rows);
 }
