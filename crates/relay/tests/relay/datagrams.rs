@@ -250,6 +250,8 @@ struct Mistreated {
     datagrams: usize,
     /// That count whenever it asked over the connection to be told again. So, one for each spell of lost datagrams.
     resends: BTreeSet<usize>,
+    /// How often it asked by datagram.
+    repairs: usize,
 }
 
 impl Mistreated {
@@ -270,6 +272,7 @@ impl Mistreated {
             queries,
             datagrams: 0,
             resends: BTreeSet::new(),
+            repairs: 0,
         }
     }
 
@@ -320,6 +323,7 @@ impl Mistreated {
                     open.1.write_all(&bytes).unwrap()
                 }
                 (Action::Knock { link, bytes }, Some(open)) if open.0 == link => {
+                    self.repairs += usize::from(Repair::decode(&bytes).is_some_and(|repair| repair.id == 0));
                     open.2.send(&bytes).unwrap();
                 }
                 // A second connection never opens, so only repair can bring the results.
@@ -353,6 +357,8 @@ fn loss_repeats_and_reordering_change_no_result() {
         // A dead path is tried three times, and then after 4, 8, 16, 32 and 64 updates. How many datagrams go into
         // each try depends on how late the relay says that it is.
         assert!(one.datagrams > 1 && (one.chance < 1.0 || one.resends.len() <= 8), "{:?}", one.resends);
+        // Only the first try asks by datagram, three times at most. Each may ask again if its answer is slow.
+        assert!(one.chance < 1.0 || one.repairs <= 3 + one.resends.len(), "{} repairs", one.repairs);
         one.queries.iter().for_each(|(query, answers)| source.oracle.assert_exact(query, answers));
     }
     assert!(relay.metric("resends_total") >= 8.0);
