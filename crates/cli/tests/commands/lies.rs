@@ -1,19 +1,23 @@
 //! Each lying mode, through `up --lie` and `watch`.
 
+use rustix::process::{Signal, kill_process};
 use tickproof_lab::liar::{self, Mode};
 
 use crate::support::{Network, Scene, wait_until, watch};
-use crate::up::up;
+use crate::up::{pid, up};
 
 fn is_caught(mode: Mode) {
     let dir = tempfile::tempdir().unwrap();
     let (_cluster, nodes) = up(dir.path(), &["--relays", "2", "--lie", &format!("0={mode}")]);
     let [liar, honest] = [3, 4].map(|node| nodes[node].address.clone());
+    // A liar starts out honest. Until it lies, a hiccup must not send the subscriber elsewhere.
+    kill_process(pid(&nodes[4]), Signal::STOP).unwrap();
     let mut scene = Scene::start(dir.path(), || watch(dir.path(), &[liar.clone(), honest.clone()], &[]));
+    wait_until("the liar has lied", || liar::told(&dir.path().join("relay-0/orders")) > 0);
+    kill_process(pid(&nodes[4]), Signal::CONT).unwrap();
     scene.watch.wait_for_event("the subscriber leaves the liar", |event| {
         event["event"] == "switched" && event["from"] == *liar && event["to"] == *honest
     });
-    wait_until("the liar has lied", || liar::told(&dir.path().join("relay-0/orders")) > 0);
     scene.wait_until_live();
 
     let events = scene.finish();

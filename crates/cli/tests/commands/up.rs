@@ -15,7 +15,7 @@ pub fn up(dir: &Path, flags: &[&str]) -> (Run, Vec<NodeInfo>) {
     (run, serde_json::from_slice(&fs::read(dir.join("nodes.json")).unwrap()).unwrap())
 }
 
-fn pid(node: &NodeInfo) -> Pid {
+pub fn pid(node: &NodeInfo) -> Pid {
     Pid::from_raw(node.pid as i32).unwrap()
 }
 
