@@ -42,3 +42,9 @@ The rule fired when it should not have, three times in a row, while three nodes 
 stalled at the same epoch, 32,799: after 1,024 pages the archive syncs 2,048 files at once, on every node. That can still
 pass the lead around, but each hand-over took 20 to 30 ms and nothing was being served yet. An hour of empty epochs took 4 to
 7 s to sign.
+
+### Keeping a leader that is busy with a backlog
+
+After a pause of every disk one entry seals a whole page. On a loaded machine that can take so long that the leader counts as stuck, and hands over for nothing.
+de7270d let it stay as long as it signed anything. Then a leader that alone signed slowly, at 240 ms for each 20 ms epoch, stopped proposing after 17 s and was never replaced,
+so two healthy followers halted with it. Without that rule it hands over at that point. One needless hand-over is cheaper than a halt, and the rule was taken out.

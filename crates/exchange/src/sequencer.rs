@@ -50,9 +50,6 @@ const STUCK_TIME: Duration = Duration::from_secs(1);
 /// different moments.
 const BACKLOG_TIME: Duration = Duration::from_millis(250);
 
-/// How long signing gets to show progress after that, since the whole machine may have stood still meanwhile.
-const LAST_CHANCE: Duration = Duration::from_millis(50);
-
 /// The pause before a leader that could not sequence tries again.
 const RETRY: Duration = Duration::from_millis(5);
 
@@ -231,12 +228,8 @@ impl Tenure<'_> {
 const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a majority";
 
 async fn give_way(shared: &Shared) -> Result<Infallible, String> {
-    // If it is the commits that are slow, the next leader would wait for the same disks. If epochs are being signed,
-    // it would have the same backlog.
-    let mut signed = shared.signed.subscribe();
-    if shared.consensus.is_stuck_alone(BACKLOG_TIME).await
-        && timeout(LAST_CHANCE, signed.changed()).await.is_err()
-    {
+    // If it is the commits that are slow, the next leader would wait for the same disks.
+    if shared.consensus.is_stuck_alone(BACKLOG_TIME).await {
         tracing::warn!("handing over the lead, since signing is stuck here");
         shared.consensus.hand_over().await;
     }

@@ -141,10 +141,7 @@ impl Cluster {
             .or_insert_with(|| Machine::new(&file.addresses.address, self.network.clone()));
         host.switch_on(&["raft", "forest"].map(|name| file.data_dir.join(name)));
         let (witness, signing) = (self.witness.clone(), self.signing.entry(id).or_default().clone());
-        let machine = host.clone();
         let on_view = Box::new(move |view: &_| {
-            let delay = *machine.signing_delay.lock();
-            thread::sleep(delay);
             drop(signing.read());
             witness.lock().signed(view);
         });

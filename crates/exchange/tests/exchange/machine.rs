@@ -78,8 +78,6 @@ pub struct Machine {
     pub clock_offset_ns: AtomicI64,
     /// How late the answers are on connections that it opens from now on.
     pub answer_delay: Mutex<Duration>,
-    /// What signing an epoch takes longer.
-    pub signing_delay: Mutex<Duration>,
     pub disk: Mutex<Disk>,
     /// After this many more syncs, not counting the log's, they all fail.
     pub fuse: Mutex<Option<usize>>,
@@ -100,7 +98,6 @@ impl Machine {
             address: address.into(),
             clock_offset_ns,
             answer_delay: Mutex::default(),
-            signing_delay: Mutex::default(),
             disk,
             fuse,
             trip,

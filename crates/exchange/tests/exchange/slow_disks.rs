@@ -1,9 +1,8 @@
 //! Disks that stop for a while, as behind another program's writes.
 
 use std::thread;
-use std::time::Duration;
 
-use crate::cluster::{Cluster, EPOCH_MS, QUIET};
+use crate::cluster::{Cluster, QUIET};
 use crate::machine::Disk;
 use crate::pulse::Pulse;
 
@@ -51,22 +50,4 @@ fn a_pause_of_every_disk_causes_no_election() {
     });
     assert_eq!(cluster.status(0).term, term);
     cluster.finish(rows);
-}
-
-/// One entry then seals a whole page, which takes longer than a leader whose signing hangs is given.
-#[test]
-fn nor_does_the_backlog_that_it_leaves_on_machines_that_sign_slowly() {
-    let cluster = Cluster::start(3);
-    let (_pulse, term) = Pulse::watch(&cluster);
-    cluster.machines.values().for_each(|machine| *machine.disk.lock() = Disk::Hangs);
-    thread::sleep(2 * QUIET);
-    for machine in cluster.machines.values() {
-        *machine.signing_delay.lock() = Duration::from_millis(EPOCH_MS);
-        *machine.disk.lock() = Disk::Working;
-    }
-    cluster.wait_for_compaction();
-    cluster.machines.values().for_each(|machine| *machine.signing_delay.lock() = Duration::ZERO);
-    cluster.wait_until_all_serve();
-    assert_eq!(cluster.status(0).term, term);
-    cluster.finish(0);
 }
