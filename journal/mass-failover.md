@@ -179,6 +179,19 @@ of its three (2%), and nothing else that was recorded sets it apart.
 A freeze is left some 200 ms sooner, and a kill no sooner. The longest wait on three survivors is worse in every run. Some 35 subscribers a run are now turned away by a full relay, which may be why.
 In eight of these 39 runs, on old and new builds, the exchange's heads came late and few or none were held. I suspected the writing back of the generated history, but a small run showed only 340 MB waiting and no late heads. [The likely cause](late-heads.md) was found later.
 
+With that mended, the two larger workloads ran in pairs, alternating with the build before. Each cell has the displaced subscribers' p99, the heads' p99, and how many of 120,000 were held if not all.
+
+| Commit | Host withheld, s | Eight survivors | Freeze |
+|---|---|---|---|
+| 5562d49 | 402 | 1,089; 293; nobody | 1,144; 90; 101,993 |
+| 1ef9a8d | 217 | 857; 65; 105,600 | 1,074; 45 |
+| 5562d49 | 55 | 213; 26 | 1,221; 79 |
+| 1ef9a8d | 18 | 322; 34 | 721; 26 |
+| 5562d49 | 20 | 279; 29 | 712; 34 |
+| 1ef9a8d | 61 | 261; 51 | 1,049; 63 |
+
+The two builds fail over alike. The p99 follows the processor time that the host withheld, which was measured for a pair and not for each run. So on one machine a freeze has some 300 ms of margin, and a busy host takes it.
+
 Two things in the table are not to this work's credit. The old code already met the target on three survivors, once it had a machine to itself. And the port's fix alone
 gained nothing at 120,000, where the wait is a queue for cores: the same code gave 758 and 246 ms on two machines. Smaller proofs, a new allocator and
 [a cheaper swarm](benchmark-swarm.md#cheaper-results) came between 6617ac5 and e2e8ec7, and their shares were not separated.
