@@ -150,5 +150,8 @@ Holding it back would add lateness, which subscribers answer with far more packe
 
 The benchmark with 120 relays at 10,000 trades/s still came back to 12 copies within 3 s of a clogged line. With 12 liars in the slots, its longest delay was 270 ms, on 6 cores.
 
+Those figures used a line that also delayed each epoch by its own slot. In the test that charged 20 ms for a tiny epoch and left a margin of 10 ms, so it failed 6 runs of 25 on a stalling machine.
+Since dfc8c40 only the queue before an epoch delays it, and none of 40 failed. That is 20 ms kinder. The test still fails without the slack that it guards.
+
 Linear timeouts for thin streams were on in the later run, made no difference that showed against a run without them, and were removed. Reno in place of BBR was
 worse, with a p50 of 998 ms at 20% loss.
