@@ -109,7 +109,7 @@ with seed 52, for 300 s at 2,000 trades/s on 2 cores. Both runs passed the 13 ch
 | With `--no-datagrams` | 14 | 40 | 12 | 11.6 s |
 
 The manual then gave 6 s for a relay that fails during a stall. With a dead relay on the list, two gaps can pass. The deadline is unchanged: it is the only bound that
-the manual's rules give for every case, and it still catches the build that took a minute.
+the manual's rules give for every case, and it still catches the build that took a minute. In the long runs on dcef3f3, the slowest such moves took 8.1 and 9.9 s.
 
 ## Aiming at the clocks
 
@@ -199,12 +199,19 @@ node; clients were also killed or paused about every 4 s, and since seed 21 abou
 | e07460a, four network namespaces on 4 cores, no libraries | 62 | 150 | 20,000 | 13 | | No verdict: the rehearsal's script gave up while the record was being judged, and the record was lost |
 | The same | 62 | 150 | 20,000 | 13 | 93,336 | Passed the 11 checks that apply |
 | The same, judged after packing the record | 62 | 150 | 20,000 | 13 | 92,501 | Passed the 11 checks that apply |
+| dcef3f3, four small machines, no libraries or key rotation | 62 | 150 | 20,000 | 13 | 93,905 | Passed the 11 checks that apply |
+| dcef3f3, on 24 cores | 71 | 600 | 400,000 | 573 | 810,244 | Passed |
+| dcef3f3, on 24 cores | 83 | 600 | 400,000 | 574 | 659,574 | Passed |
 
 The nine machines were virtual: three members, four honest relays, a liar and the recorder. Their faults were scheduled from
 outside, and are counted as scheduled: power losses that dropped unsynced writes (of one node, and 14 times of all members
 together), partitions one way and both, pauses, and a member's wiped disk. In seeds 29 and 31 each honest relay's machine also ran
 `watch --cursor` into a file, outside the audit. Through 21 real power losses, those files skipped, repeated and tore no result. Seed 60 on nine machines had 25 power losses, 8 pauses and 16 partitions, and seed 61 had 6, 2 and 4. The namespaces
 of seeds 23, 60 and 62 had kills and partitions, and no power loss.
+
+The four small machines were virtual too. Three had one core, and each ran a member and an honest relay; one of them also ran the liar. The recorder had two cores, and its record was judged
+elsewhere. They met 5 power losses (2 of all three), 3 pauses and 5 partitions (3 one way). One power loss tore a relay's newest history files, which it noticed at its start. The namespaces of seed 62
+rehearsed that run, with the three servers on two cores.
 
 In seed 3, one of 501 subscribers died of SIGHUP 15 s in, and so owed its later results and its stale marks. It was paused at the
 moment when the shell that had started the audit in the background exited. Two `sleep` processes, one of them stopped, showed
