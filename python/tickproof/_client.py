@@ -147,7 +147,7 @@ class _Stream(Generic[_Item]):
             if isinstance(event, (Aggregate, Trades)):
                 self._kept.append(event)
                 # Judged last: the disk, a large window or a pause of the process may have held it up.
-                if not self._session.is_fresh(event.epoch):
+                if event.fresh and not self._session.is_fresh(event.epoch):
                     event = self._kept[-1] = replace(event, fresh=False)
             item = self._select(event)
             # No call follows, so no KeyboardInterrupt comes between counting an item and returning it.
