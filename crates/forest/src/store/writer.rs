@@ -3,7 +3,6 @@
 //! A page must be readable from its files before it leaves memory, which takes only the page cache. So a slow
 //! sync holds nothing up until much waits for it.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -75,7 +74,7 @@ impl Backlog {
 /// their own pages, and on a shared disk behind everybody's.
 fn stagger(epoch_ns: u64) -> Duration {
     let longest = (Duration::from_nanos(epoch_ns) * PAGE_EPOCHS as u32 * 3 / 4).min(MAX_STAGGER);
-    longest.mul_f64(RandomState::new().hash_one(()) as f64 / u64::MAX as f64)
+    longest.mul_f64(rand::random())
 }
 
 impl Writer {
