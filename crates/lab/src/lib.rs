@@ -9,4 +9,5 @@ pub mod oracle;
 pub mod peers;
 mod replace;
 pub mod swarm;
+mod threads;
 pub mod workload;

@@ -16,6 +16,7 @@ use super::{disk, faults, history, publish};
 use crate::cluster::{self, Cluster, Spec};
 use crate::market::{Market, MarketSpec};
 use crate::swarm::{Crowd, Swarm, Visit};
+use crate::threads::joined;
 use crate::workload::{Action, Target, Workload};
 
 /// How long relays may go without fetching another file of the history.
@@ -145,8 +146,4 @@ async fn await_history(feed: &FeedFile) -> Result<()> {
 fn metered(node: cluster::NodeInfo) -> Metered {
     let role = if node.role == cluster::Role::Relay { Role::Relay } else { Role::Exchange };
     Metered { role, pid: node.pid, data_dir: Some(node.data_dir) }
-}
-
-fn joined<T>(thread: thread::ScopedJoinHandle<'_, T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -10,6 +10,8 @@ use tickproof_core::wire::{MAX_REPLY_BYTES, PREAMBLE, Reply, Request, split_fram
 use tickproof_core::{Digest, Feed};
 use tickproof_exchange::{NodeStatus, Operator};
 
+use crate::threads::joined;
+
 /// Enough for a nonce to reach the exchange and come back signed, on a busy machine.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -44,5 +46,5 @@ pub(super) fn exchange(operator: &Operator) -> Result<Vec<(String, Result<NodeSt
     let ask = || {
         Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(operator.status()))
     };
-    thread::scope(|scope| scope.spawn(ask).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    thread::scope(|scope| joined(scope.spawn(ask)))
 }

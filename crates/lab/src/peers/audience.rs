@@ -14,6 +14,7 @@ use super::{CONNECT_EVERY_NS, Orders, Peer};
 use crate::bench::run::{Clock, MS};
 use crate::bench::waits::{FOR_EVER_NS, Waits};
 use crate::swarm::{BREATH, Link};
+use crate::threads::joined;
 
 /// How long before its first frame a subscription starts, and after its last it ends.
 const MARGIN_NS: u64 = 250 * MS;
@@ -45,7 +46,7 @@ pub fn play(orders: &Orders) -> Result<Heard> {
         }
         let mut heard = Heard::default();
         for thread in threads {
-            heard += thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            heard += joined(thread)?;
         }
         Ok(heard)
     })

@@ -2,7 +2,6 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::panic::resume_unwind;
 use std::thread;
 
 use anyhow::{Context, Result};
@@ -10,6 +9,7 @@ use socket2::{Domain, Socket, Type};
 
 use super::{Orders, Peer, dialect};
 use crate::bench::run::Clock;
+use crate::threads::joined;
 
 /// Writes a second that one thread is given, which keeps it about two thirds busy. Fewer threads cost less CPU.
 const WRITES_PER_THREAD: f64 = 80_000.0;
@@ -45,7 +45,7 @@ pub fn serve(orders: &Orders) -> Result<()> {
     thread::scope(|scope| {
         let spawn = |thread| scope.spawn(move || write(orders, clock, due, sockets, (thread, threads)));
         let threads: Vec<_> = (0..threads).map(spawn).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        threads.into_iter().try_for_each(joined)
     })?;
     clock.sleep_until(orders.deadline_ns());
     Ok(())
