@@ -4,10 +4,10 @@ pub mod bench;
 pub mod cluster;
 pub mod liar;
 pub mod load;
-pub mod market;
-pub mod oracle;
 pub mod peers;
 mod replace;
 pub mod swarm;
 mod threads;
 pub mod workload;
+
+pub use {tickproof_market as market, tickproof_oracle as oracle};

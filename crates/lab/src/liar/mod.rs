@@ -1,9 +1,7 @@
 //! Relays that lie: a proxy in front of an honest relay, which knows nothing of it.
 
-mod doctor;
-mod mode;
+mod orders;
 mod proxy;
-mod session;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -20,9 +18,8 @@ use tickproof_relay::{Config, Relay};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-pub use doctor::{Doctor, Victim};
-pub use mode::{Mode, told};
-pub use session::{Session, Treatment};
+pub use orders::told;
+pub use tickproof_liar::{Doctor, Mode, Session, Treatment, Victim};
 
 /// How soon new orders take effect.
 const ORDERS_EVERY: Duration = Duration::from_millis(50);
@@ -104,17 +101,17 @@ impl Liar {
 
     /// From now on takes its orders from a file that holds a mode's name or `honest`, and reports for [`told`].
     pub fn obey(&mut self, orders: PathBuf) -> Result<()> {
-        self.order(mode::read_orders(&orders)?);
+        self.order(orders::read_orders(&orders)?);
         let shared = self.shared.clone();
         self.tasks.spawn(async move {
             let mut reported = None;
             loop {
                 // A file that is being rewritten leaves the orders as they were.
-                if let Ok(mode) = mode::read_orders(&orders) {
+                if let Ok(mode) = orders::read_orders(&orders) {
                     *shared.orders.write() = mode;
                 }
                 let told = shared.told.load(Relaxed);
-                if reported != Some(told) && mode::report(&orders, told).is_ok() {
+                if reported != Some(told) && orders::report(&orders, told).is_ok() {
                     reported = Some(told);
                 }
                 tokio::time::sleep(ORDERS_EVERY).await;

@@ -90,7 +90,8 @@ impl Outcome {
         }
     }
 
-    pub(crate) fn fingerprint(&self) -> u64 {
+    /// What [`Seen::of`] gives for an answer with this content.
+    pub fn fingerprint(&self) -> u64 {
         match self {
             Self::Cells(cells) => hash_all(cells.iter().map(|cell| match cell {
                 Cell::Null => Value::Null,
