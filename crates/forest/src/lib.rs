@@ -25,7 +25,7 @@ pub use body::{Body, MAX_BODY_BYTES};
 pub use checkpoint::Checkpoint;
 pub use error::{ForestError, Unavailable};
 pub use forest::Forest;
-pub use prove::{Prover, Stream};
+pub use prove::{Estimate, Packed, Packing, Prover, Stream, StreamKey};
 pub use signed_epoch::{MAX_NONCE_ROOTS, SignedEpoch};
 pub use store::{Archive, FileId, Kind, Location, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
 pub use tickproof_core::proof::node::PAGE_EPOCHS;

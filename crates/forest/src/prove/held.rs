@@ -34,6 +34,10 @@ pub(super) struct Held {
 }
 
 impl Held {
+    pub fn heap_bytes(&self) -> usize {
+        self.spans.as_ref().map_or(0, |spans| spans.capacity() * size_of::<Pending>())
+    }
+
     /// Opens the held spans that a move of the horizon across `horizons` cuts. `first` ends the first window.
     pub fn split(&mut self, walk: &mut Walk<'_>, lanes: &Lanes, first: u64, horizons: Range<u64>) -> Walked {
         if horizons.end < self.next_cut {

@@ -1,5 +1,6 @@
 //! Makes the updates that `tickproof_core::Subscription` checks.
 
+mod bundle;
 mod directory;
 mod held;
 mod segment;
@@ -7,7 +8,8 @@ mod stream;
 mod table;
 mod tree;
 
-pub use stream::Stream;
+pub use bundle::{Packed, Packing};
+pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::Epoch;
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::wire::{Method, Reply, Update};
@@ -21,12 +23,23 @@ const TARGET_BYTES: usize = 256 << 10;
 const MAX_LANE_RESULTS: u64 = 1024;
 
 /// Scratch space and shared proofs. Keep one for each thread.
-#[derive(Default)]
 pub struct Prover {
+    target_bytes: usize,
     proof: Vec<u8>,
     /// Holds what is read from disk.
     buffer: Vec<u8>,
     tables: table::Memo,
+}
+
+impl Default for Prover {
+    fn default() -> Self {
+        Self {
+            target_bytes: TARGET_BYTES,
+            proof: Vec::new(),
+            buffer: Vec::new(),
+            tables: table::Memo::default(),
+        }
+    }
 }
 
 impl Prover {
@@ -92,7 +105,7 @@ impl Prover {
         let pass = Pass::entering(plan, schedule, from, to);
         let by_totals = *has_totals && to == end && pass.span_use(&(from..to)) == Use::Take;
         let mut walk = Walk::new(view, pass, &mut self.proof, &mut self.buffer);
-        walk.lane_bytes = TARGET_BYTES / count.isqrt();
+        walk.lane_bytes = self.target_bytes / count.isqrt();
         lanes.open(&mut walk, !by_totals)?;
         if walk.pass.to() < to && count > 1 {
             // A lane that ran out of room ended the update early, after others had been proven to the old end.

@@ -7,6 +7,26 @@ use tickproof_core::{Cursor, Epoch};
 
 use super::directory::Lanes;
 use super::held::Held;
+use crate::{PAGE_EPOCHS, View};
+
+/// Streams with equal keys get the same bytes from one view, if they are bundled alike and under the same id.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct StreamKey {
+    plan: Plan,
+    /// The end of the first window while that still shapes proofs, and otherwise the next window's.
+    first: (bool, u64),
+    known: u64,
+    has_totals: bool,
+}
+
+/// A guess at what it takes to bring a stream up to date, made without proving anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Estimate {
+    /// The order of magnitude of its bytes.
+    pub bytes: u64,
+    /// Whether it is a first window or reaches back past the epochs in memory, and so may wait for the disk.
+    pub reads_history: bool,
+}
 
 /// A cursor, and what a relay has worked out from it. Any relay can make it again from the cursor.
 ///
@@ -33,6 +53,51 @@ impl Stream {
             return Err(Malformed("the cursor does not fit the query"));
         }
         Ok(Self { plan, schedule, known, has_totals: false, lanes: Lanes::default(), held: Held::default() })
+    }
+
+    /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
+    pub fn rewind(&mut self, cursor: Cursor) -> Result<(), Malformed> {
+        if cursor != self.cursor() {
+            *self = Self::new(self.plan.clone(), cursor)?;
+        }
+        Ok(())
+    }
+
+    /// What its next bundle depends on.
+    pub fn key(&self) -> StreamKey {
+        let Self { schedule, known, has_totals, .. } = *self;
+        let passed =
+            known >= schedule.first && (self.plan.lists_trades || schedule.horizon(known) > schedule.first);
+        let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
+        StreamKey { plan: self.plan.clone(), first, known, has_totals }
+    }
+
+    /// Moves as `proven` has, which had the same [key](Self::key) before the bundle that both subscribers get.
+    pub fn share(&mut self, proven: &Self) {
+        (self.known, self.has_totals, self.held) = (proven.known, proven.has_totals, Held::default());
+    }
+
+    /// What bringing it up to the view will take.
+    pub fn estimate(&self, view: &View) -> Estimate {
+        let (plan, end, joins) = (&self.plan, view.state.end, self.known < self.schedule.first);
+        let every = if plan.grouped { view.state.lanes() } else { 1 };
+        let lanes = plan.symbols.as_ref().map_or(every, |symbols| symbols.len()) as u64;
+        let epochs = end.saturating_sub(self.known);
+        let lane_bytes = match () {
+            () if plan.uses_table() => {
+                10 * epochs.div_ceil(plan.step).clamp(1, if joins { 2 } else { u64::MAX })
+            }
+            () if plan.uses_bars => 200 + 10 * epochs.min(8 * PAGE_EPOCHS),
+            () => 200 + 100 * epochs,
+        };
+        Estimate { bytes: 100 + lanes * lane_bytes, reads_history: joins || epochs > PAGE_EPOCHS }
+    }
+
+    /// The memory that it takes, with what it points to, but for the query's names.
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + 12 * self.plan.symbols.as_ref().map_or(0, |names| names.len())
+            + self.held.heap_bytes()
     }
 
     /// The query.
