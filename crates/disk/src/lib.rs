@@ -1,8 +1,12 @@
 //! Files that are written whole and survive a loss of power.
 
+mod lock;
+
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+
+pub use lock::{Lock, SoleFile};
 
 /// Every sync passes through here, so a test can make one hang or fail, and knows what a power cut may undo.
 /// The provided methods are the real thing.
@@ -19,7 +23,8 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Does the same for the creation, renaming and removal of a folder's files.
     fn sync_folder(&self, path: &Path) -> io::Result<()> {
-        File::open(path)?.sync_all()
+        // Windows cannot open a folder as a file, and journals its names by itself.
+        if cfg!(windows) { Ok(()) } else { File::open(path)?.sync_all() }
     }
 }
 
@@ -67,11 +72,13 @@ fn folder(path: &Path) -> PathBuf {
 
 fn write_new(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> io::Result<File> {
     let mut options = File::options();
+    #[cfg(not(unix))]
+    let _ = readers;
     #[cfg(unix)]
     if readers == Readers::Owner {
         std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
     }
-    let file = options.write(true).create_new(true).open(path)?;
+    let file = options.read(true).write(true).create_new(true).open(path)?;
     disk.write(path, &file, bytes)?;
     disk.sync(path, &file)?;
     Ok(file)
