@@ -23,6 +23,6 @@ pub use fill::Filler;
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;
 pub use nonces::{Busy, Proofs};
-pub use report::Report;
+pub use report::{Fork, Report};
 pub use server::Server;
 pub use wire::PREAMBLE;

@@ -151,6 +151,11 @@ impl Batcher {
         self.state.lock().flights.entry(*root).and_modify(|flight| flight.left = None);
     }
 
+    /// The roots that wait for an answer.
+    pub fn awaited(&self) -> Vec<Nonce> {
+        self.state.lock().flights.keys().copied().collect()
+    }
+
     /// Whether `root` waits for an answer.
     pub fn awaits(&self, root: &Nonce) -> bool {
         self.state.lock().flights.contains_key(root)

@@ -1,11 +1,13 @@
 //! What a node says about itself.
 
+use std::fmt;
+
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::{Delegation, RelayList, SignedHead};
 
 use crate::wire::{optional, put_optional};
 
-/// A node's public state. Only the head and the list are signed; the rest is the node's own word.
+/// A node's public state. Only the heads and the list are signed; the rest is the node's own word.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     /// The newest head that it holds, and the delegation of its key.
@@ -18,6 +20,27 @@ pub struct Report {
     pub missing_files: u64,
     /// The newest signed relay list that it holds.
     pub relays: Option<RelayList>,
+    /// Why it no longer follows an upstream, if that has shown another history.
+    pub fork: Option<Fork>,
+    /// What its operator should look into.
+    pub warnings: Vec<String>,
+}
+
+/// Two signed heads that no one history holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fork {
+    /// A head of the history that the node has checked, and keeps.
+    pub held: SignedHead,
+    /// A head of the same epoch, or one of the next that names another before it.
+    pub other: SignedHead,
+}
+
+impl fmt::Display for Fork {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [held, other] = [self.held, self.other]
+            .map(|SignedHead { head, .. }| format!("epoch {} with details {:?}", head.epoch, head.details));
+        write!(f, "the exchange has signed two histories: this node holds {held}, and was shown {other}")
+    }
 }
 
 impl Encoded for Report {
@@ -30,6 +53,11 @@ impl Encoded for Report {
         out.put_varint(self.followers);
         out.put_varint(self.missing_files);
         put_optional(out, self.relays.as_ref(), RelayList::encode);
+        put_optional(out, self.fork, |fork, out| {
+            [fork.held, fork.other].iter().for_each(|head| head.encode(out))
+        });
+        out.put_varint(self.warnings.len() as u64);
+        self.warnings.iter().for_each(|warning| out.put_blob(warning.as_bytes()));
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
@@ -41,6 +69,12 @@ impl Encoded for Report {
             followers: reader.varint()?,
             missing_files: reader.varint()?,
             relays: optional(reader, RelayList::decode)?,
+            fork: optional(reader, |reader| {
+                Ok(Fork { held: SignedHead::decode(reader)?, other: SignedHead::decode(reader)? })
+            })?,
+            warnings: (0..reader.length()?)
+                .map(|_| reader.text().map(str::to_owned))
+                .collect::<Result<_, _>>()?,
         })
     }
 }

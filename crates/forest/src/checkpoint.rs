@@ -75,6 +75,6 @@ impl Encoded for Checkpoint {
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { latest: Arc::new(SignedEpoch::decode(reader)?), trees: reader.blob()?.to_vec() })
+        Ok(Self { latest: Arc::new(SignedEpoch::read_stored(reader)?), trees: reader.blob()?.to_vec() })
     }
 }

@@ -1,10 +1,7 @@
 //! One epoch as the feed carries it.
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::merkle::Tree;
-use tickproof_core::{
-    Delegation, Details, Epoch, Keyring, Nonce, Rejection, SignedHead, TimeProof, VerifiedHead,
-};
+use tickproof_core::{Delegation, Details, Epoch, Keyring, Nonce, Rejection, SignedHead, VerifiedHead};
 
 use crate::Body;
 
@@ -12,6 +9,9 @@ use crate::Body;
 pub const MAX_NONCE_ROOTS: usize = 4096;
 
 /// Everything that a relay needs of an epoch.
+///
+/// The roots of its nonce batches are no part of it. They are the untagged leaves of a plain tree, so many lists
+/// lead to the one signed root, and an epoch that carried a list would have many encodings.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedEpoch {
     /// The grant to the key that signed it.
@@ -20,8 +20,6 @@ pub struct SignedEpoch {
     pub head: SignedHead,
     /// The head's details.
     pub details: Details,
-    /// The roots of the nonce batches that arrived during it.
-    pub nonces: Vec<Nonce>,
     /// Its trades.
     pub body: Body,
 }
@@ -40,8 +38,7 @@ impl SignedEpoch {
 
     /// Checks all but the body.
     pub(crate) fn check_head(&self, keyring: &mut Keyring) -> Result<VerifiedHead, Rejection> {
-        if self.details.digest() != self.head.head.details || self.nonce_tree().root() != self.details.nonces
-        {
+        if self.details.digest() != self.head.head.details {
             return Err(Rejection::WrongRoot);
         }
         if self.delegation.serial != self.head.head.serial || !self.delegation.covers(self.epoch()) {
@@ -51,14 +48,17 @@ impl SignedEpoch {
         keyring.verify(&self.head)
     }
 
-    /// The proof that this epoch holds `root`, if it does.
-    pub fn time_proof(&self, root: &Nonce) -> Option<TimeProof> {
-        let index = self.nonces.iter().position(|nonce| nonce == root)?;
-        Some(TimeProof { head: self.head, details: self.details, path: self.nonce_tree().path(index) })
+    /// Reads an epoch from a file, where the first release stored a list of nonce roots. That is dropped.
+    pub(crate) fn read_stored(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Self::read(reader, MAX_NONCE_ROOTS)
     }
 
-    fn nonce_tree(&self) -> Tree {
-        Tree::new(self.nonces.iter().copied())
+    fn read(reader: &mut Reader<'_>, most_roots: usize) -> Result<Self, Malformed> {
+        let (delegation, head) = (Delegation::decode(reader)?, SignedHead::decode(reader)?);
+        let details = Details::decode(reader)?;
+        let roots = Some(reader.length()?).filter(|roots| *roots <= most_roots);
+        reader.take(roots.ok_or(Malformed("a list of nonce roots"))? * size_of::<Nonce>())?;
+        Ok(Self { delegation, head, details, body: reader.blob()?.to_vec().into() })
     }
 }
 
@@ -67,17 +67,11 @@ impl Encoded for SignedEpoch {
         self.delegation.encode(out);
         self.head.encode(out);
         self.details.encode(out);
-        self.nonces.encode(out);
+        out.put_varint(0);
         out.put_blob(self.body.bytes());
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self {
-            delegation: Delegation::decode(reader)?,
-            head: SignedHead::decode(reader)?,
-            details: Details::decode(reader)?,
-            nonces: Vec::decode(reader)?,
-            body: reader.blob()?.to_vec().into(),
-        })
+        Self::read(reader, 0)
     }
 }

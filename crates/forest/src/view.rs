@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tickproof_core::merkle::Tree;
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Details, Digest, Epoch, Feed, Head, Keyring, Nonce, Rejection, Signer};
+use tickproof_core::{Details, Digest, Epoch, Feed, Head, Keyring, Nonce, Rejection, Signer, TimeProof};
 
 use crate::state::{Finished, State};
 use crate::store::PageFile;
@@ -24,6 +24,8 @@ pub struct View {
     pub(crate) archive: Arc<Archive>,
     pub(crate) state: Arc<State>,
     latest: Option<Arc<SignedEpoch>>,
+    /// The nonce roots of that epoch, if this node made it.
+    nonces: Arc<[Nonce]>,
     /// The open page's epochs.
     open: Vec<Arc<SignedEpoch>>,
     /// The newest finished page and the one before. Older ones have reached the archive.
@@ -37,7 +39,15 @@ impl View {
     pub(crate) fn start(archive: Arc<Archive>, state: State, latest: Option<Arc<SignedEpoch>>) -> Self {
         let state = Arc::new(state);
         let page_end = latest.clone().map(|latest| (state.clone(), latest));
-        Self { archive, state, latest, open: Vec::new(), recent: [None, None], page_end }
+        Self {
+            archive,
+            state,
+            latest,
+            nonces: Arc::default(),
+            open: Vec::new(),
+            recent: [None, None],
+            page_end,
+        }
     }
 
     /// The feed.
@@ -65,6 +75,13 @@ impl View {
         self.latest.as_ref()
     }
 
+    /// The proof that the newest epoch holds the nonce root `root`. Only the node that made the epoch has one.
+    pub fn time_proof(&self, root: &Nonce) -> Option<TimeProof> {
+        let (latest, index) = (self.latest()?, self.nonces.iter().position(|nonce| nonce == root)?);
+        let path = Tree::new(self.nonces.iter().copied()).path(index);
+        Some(TimeProof { head: latest.head, details: latest.details, path })
+    }
+
     /// The state at the end of the newest finished page, from which another node can start.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         self.page_end.as_ref().map(|(state, latest)| Checkpoint::new(state, latest.clone()))
@@ -85,9 +102,13 @@ impl View {
         if !delegation.covers(self.end()) {
             return Err(Rejection::KeyOutsideSpan(delegation.serial, self.end()).into());
         }
-        let (state, finished, head, details) = self.rebuild(&body, &nonces, delegation.serial)?;
-        let signed = SignedEpoch { delegation, head: signer.sign(self.feed(), head), details, nonces, body };
-        Ok(self.with(state, finished, Arc::new(signed)))
+        if nonces.len() > MAX_NONCE_ROOTS {
+            return Err(ForestError::OverLimit("too many nonces"));
+        }
+        let root = Tree::new(nonces.iter().copied()).root();
+        let (state, finished, head, details) = self.rebuild(&body, root, delegation.serial)?;
+        let signed = SignedEpoch { delegation, head: signer.sign(self.feed(), head), details, body };
+        Ok(Self { nonces: nonces.into(), ..self.with(state, finished, Arc::new(signed)) })
     }
 
     /// The view after the next epoch, if rebuilding it gives the head that the exchange signed.
@@ -97,7 +118,7 @@ impl View {
         }
         let verified = signed.check_head(keyring)?;
         let (state, finished, head, _) =
-            self.rebuild(&signed.body, &signed.nonces, signed.delegation.serial)?;
+            self.rebuild(&signed.body, signed.details.nonces, signed.delegation.serial)?;
         if head != *verified.head() {
             return Err(Rejection::WrongRoot.into());
         }
@@ -107,11 +128,11 @@ impl View {
     fn rebuild(
         &self,
         body: &Body,
-        nonces: &[Nonce],
+        nonces: Digest,
         serial: u32,
     ) -> Result<(State, Option<Finished>, Head, Details), ForestError> {
-        if body.bytes().len() > MAX_BODY_BYTES || nonces.len() > MAX_NONCE_ROOTS {
-            return Err(ForestError::OverLimit("too many trades or nonces"));
+        if body.bytes().len() > MAX_BODY_BYTES {
+            return Err(ForestError::OverLimit("too many trades"));
         }
         let body_digest = body.digest();
         let (state, finished) = self.state.next(body, body_digest)?;
@@ -124,7 +145,7 @@ impl View {
             body: body_digest,
             page: state.page,
             tables: state.tables.root(),
-            nonces: Tree::new(nonces.iter().copied()).root(),
+            nonces,
         };
         let (lanes, directory) = (state.lanes() as u32, state.directory.root());
         Ok((
@@ -136,7 +157,8 @@ impl View {
     }
 
     fn with(&self, state: State, finished: Option<Finished>, signed: Arc<SignedEpoch>) -> Self {
-        let mut next = Self { state: Arc::new(state), latest: Some(signed.clone()), ..self.clone() };
+        let (state, latest) = (Arc::new(state), Some(signed.clone()));
+        let mut next = Self { state, latest, nonces: Arc::default(), ..self.clone() };
         next.open.push(signed.clone());
         if let Some(finished) = finished {
             let page = RecentPage { finished, epochs: std::mem::take(&mut next.open) };

@@ -168,6 +168,57 @@ fn no_changed_checkpoint_or_file_is_taken() {
     }
 }
 
+/// A node that lacks only the trades of the origin's last page.
+fn lacking_trades(origin: &View, dir: &TempDir) -> (std::sync::Arc<View>, FileId) {
+    let (keyring, page) = (&mut Keyring::new(*origin.feed(), 0), FileId { kind: Kind::Page, page: 7 });
+    let view =
+        Forest::restore(dir, Retention::FOR_EVER, &origin.checkpoint().unwrap(), keyring).unwrap().view();
+    view.archive().import(&view, page, &origin.archive().export(page).unwrap()).unwrap();
+    (view, FileId { kind: Kind::Trades, ..page })
+}
+
+#[test]
+fn an_epoch_has_one_encoding_and_no_list_of_nonce_roots_is_stored() {
+    let (origin, dir) = (origin(), TempDir::new().unwrap());
+    let (source, mut file) = (origin.forest.view(), vec![0; 256]);
+    let (view, id) = lacking_trades(&source, &dir);
+    for index in 0..32 {
+        let epoch = source.epoch(Epoch(7 * PAGE_EPOCHS + index as u64)).unwrap();
+        let list_at =
+            [epoch.delegation.to_bytes(), epoch.head.to_bytes(), epoch.details.to_bytes()].concat().len();
+        let mut listed = epoch.to_bytes();
+        listed.splice(list_at..=list_at, vec![epoch.details.nonces].to_bytes());
+        assert!(SignedEpoch::from_bytes(&listed).is_err());
+        file.extend(listed);
+        let edges =
+            [file.len() - epoch.body.bytes().len(), file.len()].map(|edge| (edge as u32).to_le_bytes());
+        file[8 * index..][..8].copy_from_slice(edges.as_flattened());
+    }
+    view.archive().import(&view, id, &file).unwrap();
+    assert_eq!(view.archive().export(id), source.archive().export(id));
+}
+
+#[test]
+fn signed_trades_of_another_history_are_refused() {
+    let (origin, fork, dir) =
+        (origin(), origin_of(|random| random.random_range(0..3)), TempDir::new().unwrap());
+    let (view, id) = lacking_trades(&origin.forest.view(), &dir);
+    let taken = view.archive().import(&view, id, &fork.forest.archive().export(id).unwrap());
+    assert!(matches!(taken, Err(ForestError::Rejected(Rejection::WrongRoot))));
+}
+
+#[test]
+fn equal_trades_of_another_page_are_refused() {
+    let (Origin { feed, forest, dir: _dir }, dirs) = (origin(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let signer = Signer::new(&[3; 32], forest.view().latest().unwrap().delegation).unwrap();
+    let mut idle = Forest::create(&dirs[0], feed, Retention::FOR_EVER).unwrap();
+    (0..EPOCHS).for_each(|_| _ = idle.extend(Body::default(), Vec::new(), &signer).unwrap());
+    idle.flush().unwrap();
+    let (view, id) = lacking_trades(&idle.view(), &dirs[1]);
+    let taken = view.archive().import(&view, id, &idle.archive().export(FileId { page: 6, ..id }).unwrap());
+    assert!(matches!(taken, Err(ForestError::Rejected(Rejection::WrongRoot))));
+}
+
 #[test]
 fn damage_is_never_served_and_is_healed_from_another_node() {
     let (good, Origin { dir, feed, forest }) = (origin(), origin());

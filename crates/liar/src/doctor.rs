@@ -159,7 +159,8 @@ impl Doctor {
             kept.chain(invented).for_each(|trade| batch.push(trade.time_ns, &trade.submission()));
             next.0 += batch.len() as u64;
             let body = batch.index(feed, Epoch(epoch));
-            fork = Some(fork.as_ref().unwrap_or(base).extend(body, signed.nonces.clone(), &signer).ok()?);
+            fork =
+                Some(fork.as_ref().unwrap_or(base).extend(body, vec![signed.details.nonces], &signer).ok()?);
         }
         fork
     }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::clock::Clock;
 use super::dial::Dialer;
-use super::intake::Intake;
+use super::intake::{Intake, admit};
 use super::link::{Link, LinkId};
 use super::parent::Parent;
 use super::pull::{Puller, Step};
@@ -317,7 +317,7 @@ impl Driver {
             Reply::Have(have) => {
                 let end = have.head.head.epoch.next();
                 if end > signed {
-                    self.keyring.admit(&have.delegation)?;
+                    admit(&mut self.keyring, &have.delegation)?;
                     self.keyring.verify(&have.head)?;
                 }
                 source.announce(Announcement { end, at: now, bytes: have.bytes });
@@ -382,7 +382,7 @@ impl Driver {
     fn take_time(&mut self, time: Time) -> Result<(), Rejection> {
         let nonces = &self.context.shared.nonces;
         if nonces.awaits(&time.root) && time.proof.path.0.len() <= MAX_UPSTREAM_STEPS {
-            self.keyring.admit(&time.delegation)?;
+            admit(&mut self.keyring, &time.delegation)?;
             time.proof.verify(&mut self.keyring, time.root)?;
             let head = time.proof.head.head;
             // Subscribers are shown this delegation, so it must be the one that covers the head.

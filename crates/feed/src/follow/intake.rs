@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Keyring, Rejection};
+use tickproof_core::{Delegation, Epoch, Keyring, Rejection};
 use tickproof_forest::SignedEpoch;
 
 use super::pull::Gap;
@@ -62,6 +62,7 @@ impl Intake {
             return Ok(false);
         }
         let (signed, mut keyring) = (SignedEpoch::from_bytes(bytes)?, self.keyring.clone());
+        admit(&mut keyring, &signed.delegation)?;
         let got = signed.check(&mut keyring)?.epoch();
         if got != epoch {
             return Err(Rejection::OutOfPlace { expected: epoch, got });
@@ -82,4 +83,11 @@ impl Intake {
         self.next = self.next.next();
         Some(checked)
     }
+}
+
+/// Admits a key. An honest source may use a retired one, so that error is kept for genuine delegations.
+pub(super) fn admit(keyring: &mut Keyring, delegation: &Delegation) -> Result<(), Rejection> {
+    keyring
+        .admit(delegation)
+        .or_else(|error| Keyring::new(*keyring.feed(), 0).admit(delegation).and(Err(error)))
 }

@@ -191,6 +191,11 @@ impl Follower {
         self.filler.want(id)
     }
 
+    /// Replaces the warnings in this relay's [`crate::Report`].
+    pub fn set_warnings(&self, warnings: Vec<String>) {
+        self.server.set_warnings(warnings);
+    }
+
     /// History files yet to fetch.
     pub fn missing_files(&self) -> usize {
         self.server.missing_files()

@@ -65,6 +65,16 @@ impl Worker {
     fn work(&mut self, job: Job) {
         let end = self.forest.view().end();
         match job {
+            _ if self.context.shared.fork.lock().is_some() => {}
+            Job::Follow(signed)
+                if let Some(held) = self.forest.view().latest().map(|latest| latest.head)
+                    && signed.epoch() == end
+                    && signed.details.previous != held.head.digest(&self.context.shared.feed) =>
+            {
+                let fork = crate::Fork { held, other: signed.head };
+                tracing::error!("{fork}");
+                *self.context.shared.fork.lock() = Some(fork);
+            }
             // Epochs that were on their way during a jump.
             Job::Follow(signed) if self.stuck || signed.epoch() != end => {}
             Job::Follow(signed) => match self.forest.follow(signed, &mut self.keyring) {

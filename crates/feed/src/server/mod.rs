@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tickproof_core::{Feed, FeedFile, Nonce, Rejection, RelayList};
+use tickproof_core::{Delegation, Feed, FeedFile, Nonce, Rejection, RelayList, SignedHead};
 use tickproof_forest::{SignedEpoch, View};
 use tickproof_ops::{Background, Registry, gauge};
 use tokio::io::{AsyncReadExt, BufReader};
@@ -29,7 +29,7 @@ use crate::meters::{self, Meters};
 use crate::nonces::Batcher;
 use crate::roster::Roster;
 use crate::wire::{self, Hello, PREAMBLE, Refusal, Reply, Request, invalid};
-use crate::{Filler, Limits, Report};
+use crate::{Filler, Fork, Limits, Report};
 use gate::Gate;
 use recent::Recent;
 use slots::Slots;
@@ -60,6 +60,8 @@ pub(crate) struct Shared {
     pub meters: Arc<Meters>,
     pub nonces: Batcher,
     pub missing_files: AtomicUsize,
+    pub fork: Mutex<Option<Fork>>,
+    warnings: Mutex<Vec<String>>,
     gate: Gate,
     recent: Mutex<Recent>,
     slots: Mutex<Slots>,
@@ -105,6 +107,8 @@ impl Server {
             meters: Arc::default(),
             nonces: Batcher::default(),
             missing_files: AtomicUsize::new(0),
+            fork: Mutex::default(),
+            warnings: Mutex::default(),
             gate: Gate::new(limits),
             recent: Mutex::default(),
             slots: Mutex::new(Slots::new(limits.slots)),
@@ -147,13 +151,12 @@ impl Server {
             // After a jump, the history must not pass for whole until the filler next looks.
             self.shared.missing_files.store(view.archive().missing(&view).len(), Relaxed);
         }
-        let latest = view.latest().cloned();
-        self.shared.set_view(view);
-        let Some(signed) = latest else { return };
-        self.shared.pass_on(&signed, Reply::epoch_frame(&signed));
-        for root in signed.nonces.iter().filter(|root| self.shared.nonces.awaits(root)) {
-            if let Some(proof) = signed.time_proof(root) {
-                self.shared.nonces.answer(root, signed.delegation, proof);
+        self.shared.set_view(view.clone());
+        let Some(signed) = view.latest() else { return };
+        self.shared.pass_on(signed, Reply::epoch_frame(signed));
+        for root in self.shared.nonces.awaited() {
+            if let Some(proof) = view.time_proof(&root) {
+                self.shared.nonces.answer(&root, signed.delegation, proof);
             }
         }
     }
@@ -171,6 +174,16 @@ impl Server {
                 .collect(),
         );
         filler
+    }
+
+    /// Where the relays on the newest list serve the feed.
+    pub fn relays(&self) -> Vec<String> {
+        self.shared.roster.relays()
+    }
+
+    /// Replaces the warnings in this node's [`Report`].
+    pub fn set_warnings(&self, warnings: Vec<String>) {
+        *self.shared.warnings.lock() = warnings;
     }
 
     /// The files that the archive lacked when it was last asked, less those fetched since.
@@ -249,8 +262,12 @@ impl Shared {
         Ok(())
     }
 
+    pub fn newest(&self) -> Option<(Delegation, SignedHead)> {
+        self.view()?.latest().map(|signed| (signed.delegation, signed.head))
+    }
+
     fn report(&self) -> Report {
-        let newest = self.recent.lock().newest().map(|have| (have.delegation, have.head));
+        let newest = self.newest();
         let slots = self.slots.lock();
         Report {
             newest,
@@ -258,6 +275,8 @@ impl Shared {
             followers: slots.taken() as u64,
             missing_files: self.missing_files.load(Relaxed) as u64,
             relays: self.roster.signed().as_deref().cloned(),
+            fork: *self.fork.lock(),
+            warnings: self.warnings.lock().clone(),
         }
     }
 }

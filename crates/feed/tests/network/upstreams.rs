@@ -73,6 +73,13 @@ fn a_parent_that_alters_an_epoch_is_left() {
 }
 
 #[test]
+fn a_parent_that_renumbers_an_epoch_or_forges_a_head_or_a_retired_key_is_left() {
+    for fault in [Fault::Renumber, Fault::ForgeHead, Fault::ForgeRetiredKey] {
+        assert!(leaves_its_parent(fault).metric("lies") > 0.0, "{fault:?}");
+    }
+}
+
+#[test]
 fn a_parent_that_announces_epochs_and_never_sends_them_is_left() {
     leaves_its_parent(Fault::Withhold);
     leaves_its_parent(Fault::Deny);

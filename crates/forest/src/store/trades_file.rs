@@ -27,20 +27,22 @@ impl TradesFile {
         out.resize(INDEX_BYTES, 0);
         for (index, epoch) in epochs.iter().enumerate() {
             epoch.encode(&mut out);
-            let edges =
-                [out.len() - epoch.body.bytes().len(), out.len()].map(|edge| (edge as u32).to_le_bytes());
+            let edges = index_entry(epoch, out.len());
             out[8 * index..][..8].copy_from_slice(edges.as_flattened());
         }
         out
     }
 
-    /// The epochs in a file's contents. The index is not read.
+    /// The epochs in a file's contents.
     pub(super) fn parse(bytes: &[u8]) -> Result<Vec<Arc<SignedEpoch>>, Malformed> {
         let mut reader = Reader::new(bytes);
-        reader.take(INDEX_BYTES)?;
-        let epochs = (0..PAGE_EPOCHS)
-            .map(|_| SignedEpoch::decode(&mut reader).map(Arc::new))
-            .collect::<Result<_, _>>()?;
+        let index = reader.take(INDEX_BYTES)?;
+        let read = |entry: &[u8]| {
+            let epoch = SignedEpoch::read_stored(&mut reader)?;
+            let indexed = entry == index_entry(&epoch, bytes.len() - reader.rest().len()).as_flattened();
+            indexed.then(|| Arc::new(epoch)).ok_or(Malformed("a wrong index"))
+        };
+        let epochs = index.chunks(8).map(read).collect::<Result<_, _>>()?;
         reader.finish().map(|()| epochs)
     }
 
@@ -58,7 +60,8 @@ impl TradesFile {
     pub fn epoch(&self, epoch: u64) -> io::Result<SignedEpoch> {
         let index = (epoch % PAGE_EPOCHS) as usize;
         let start = index.checked_sub(1).map_or(INDEX_BYTES, |before| self.bodies[before][1]);
-        SignedEpoch::from_bytes(&self.blocks.read(start..self.bodies[index][1])?).map_err(damaged)
+        SignedEpoch::read_stored(&mut Reader::new(&self.blocks.read(start..self.bodies[index][1])?))
+            .map_err(damaged)
     }
 
     /// Fills `buffer` with at least `len` bytes of an epoch's body from `offset` on, and returns where they start.
@@ -72,4 +75,9 @@ impl TradesFile {
         let start = self.bodies[(epoch % PAGE_EPOCHS) as usize][0] + offset;
         self.blocks.read_around(start..start + len, buffer)
     }
+}
+
+/// Where the body lies of an epoch that ends at `end`.
+fn index_entry(epoch: &SignedEpoch, end: usize) -> [[u8; 4]; 2] {
+    [end - epoch.body.bytes().len(), end].map(|edge| (edge as u32).to_le_bytes())
 }

@@ -12,12 +12,15 @@ impl Archive {
         if id.page >= view.pages() {
             return Err(Unavailable::Missing(id).into());
         }
-        let genuine = match id.kind {
+        let contents = match id.kind {
             Kind::Page => {
                 let is_newest = id.page + 1 == view.pages();
                 let digest =
                     if is_newest { view.state.page } else { view.page(id.page + 1)?.header.previous };
-                PageFile::digest(bytes) == Ok(digest)
+                if PageFile::digest(bytes) != Ok(digest) {
+                    return Err(Rejection::WrongRoot.into());
+                }
+                bytes
             }
             Kind::Trades => {
                 let (page, epochs) = (view.page(id.page)?, TradesFile::parse(bytes)?);
@@ -29,13 +32,11 @@ impl Archive {
                         return Err(Rejection::WrongRoot.into());
                     }
                 }
-                TradesFile::build(&epochs) == bytes
+                // Only what was checked is stored.
+                &TradesFile::build(&epochs)
             }
         };
-        if !genuine {
-            return Err(Rejection::WrongRoot.into());
-        }
-        self.write(id, bytes, true)?;
+        self.write(id, contents, true)?;
         Ok(self.sync(&[])?)
     }
 }

@@ -71,7 +71,7 @@ fn signatures_bind_the_feed_and_its_grid() {
 fn every_bit_of_a_delegation_a_head_and_a_time_proof_is_checked_with_a_warm_cache() {
     let (key, nonces) = (signer(&feed(), 1, Epoch(0), Epoch::MAX), [1, 2, 3].map(|byte| Digest([byte; 32])));
     let view = World::new(&[], 3).views[2].extend(Body::default(), nonces.to_vec(), &key).unwrap();
-    let proof = view.latest().unwrap().time_proof(&nonces[1]).unwrap();
+    let proof = view.time_proof(&nonces[1]).unwrap();
     let mut keyring = Keyring::new(feed(), 0).sharing(Default::default());
     keyring.admit(key.delegation()).unwrap();
     proof.verify(&mut keyring, nonces[1]).unwrap();
@@ -93,7 +93,7 @@ fn a_time_proof_holds_for_its_own_nonce_and_epoch_alone() {
     let (key, nonces) = (signer(&feed(), 1, Epoch(0), Epoch::MAX), [1, 2, 3].map(|byte| Digest([byte; 32])));
     let (world, batch) = (World::new(&[], 3), Tree::new(nonces));
     let view = world.views[2].extend(Body::default(), vec![batch.root()], &key).unwrap();
-    let proof = view.latest().unwrap().time_proof(&batch.root()).unwrap().nested(batch.path(2));
+    let proof = view.time_proof(&batch.root()).unwrap().nested(batch.path(2));
     let keyring = &mut trusting(&[&key]);
     assert_eq!(proof.verify(keyring, nonces[2]).unwrap().epoch(), Epoch(3));
     assert_eq!(proof.verify(keyring, nonces[1]), Err(Rejection::WrongNonce));

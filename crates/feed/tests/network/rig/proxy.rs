@@ -38,6 +38,12 @@ pub enum Fault {
     LoseNonces,
     /// Time proofs have a step too few.
     WrongTime,
+    /// Each epoch comes under the next one's number.
+    Renumber,
+    /// In place of each epoch comes a head from the future, which nobody signed.
+    ForgeHead,
+    /// Each epoch names a key that is retired, and was never delegated.
+    ForgeRetiredKey,
 }
 
 pub struct Proxy {
@@ -161,6 +167,17 @@ fn spoil(frame: &Bytes, fault: Fault) -> Option<Bytes> {
             let signed = SignedEpoch::from_bytes(&bytes).unwrap();
             let have = wire::Have { delegation: signed.delegation, head: signed.head, bytes: u64::MAX };
             Some(Reply::Have(Box::new(have)).frame())
+        }
+        (Fault::Renumber, Reply::Epoch(epoch, bytes)) => Some(Reply::Epoch(epoch.next(), bytes).frame()),
+        (Fault::ForgeHead, Reply::Epoch(_, bytes)) => {
+            let SignedEpoch { delegation, mut head, .. } = SignedEpoch::from_bytes(&bytes).unwrap();
+            head.head.epoch.0 += 1 << 20;
+            Some(Reply::Have(Box::new(wire::Have { delegation, head, bytes: 0 })).frame())
+        }
+        (Fault::ForgeRetiredKey, Reply::Epoch(_, bytes)) => {
+            let mut signed = SignedEpoch::from_bytes(&bytes).unwrap();
+            (signed.delegation.serial, signed.head.head.serial) = (0, 0);
+            Some(Reply::epoch_frame(&signed))
         }
         (Fault::Withhold, Reply::Data(_)) => None,
         (Fault::Withhold, Reply::Slot(_)) => Some(Reply::Slot(true).frame()),

@@ -97,7 +97,7 @@ impl Exchange {
 
     pub fn time_proof(&self, Receipt { epoch, index }: Receipt) -> TimeProof {
         let tree = &self.nonces[epoch].1;
-        self.views[epoch].1.latest().unwrap().time_proof(&tree.root()).unwrap().nested(tree.path(index))
+        self.views[epoch].1.time_proof(&tree.root()).unwrap().nested(tree.path(index))
     }
 
     /// How many epochs had been signed by `time`.
