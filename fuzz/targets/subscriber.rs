@@ -9,7 +9,7 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use tickproof_core::merkle::Path;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::subscriber::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
+use tickproof_failover::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
 use tickproof_core::wire::{DatagramTag, PREAMBLE, Ping, Refusal, Reply, Request, Verdict, split_frame};
 use tickproof_core::{Answer, Cursor, Details, Epoch, Head, Keyring, Nonce, TimeProof};
 use tickproof_forest::{Prover, Stream};

@@ -15,7 +15,7 @@
 //! # }
 //! ```
 //!
-//! Every decision is made by [`tickproof_core::subscriber`]. This crate adds sockets, a clock and randomness.
+//! Every decision is made by [`tickproof_failover`]. This crate adds sockets, a clock and randomness.
 
 mod clock;
 mod connection;
@@ -39,13 +39,13 @@ pub use dial::TrustError;
 pub use feed_file::{LoadError, load_feed};
 pub use first::First;
 pub use relays::{RelaysError, choose_relays};
-use tickproof_core::subscriber::{Action, Subscriber};
-pub use tickproof_core::subscriber::{Choice, Event, Options, QueryId, Start};
 pub use tickproof_core::wire::Refusal;
 pub use tickproof_core::{
     Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, Query, QueryError, Rejection, Row, Rows,
     Trade, Value,
 };
+use tickproof_failover::{Action, Subscriber};
+pub use tickproof_failover::{Choice, Event, Options, QueryId, Start};
 use tokio::time::{Instant, Sleep};
 
 use crate::connection::Connection;

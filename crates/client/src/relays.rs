@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tickproof_core::FeedFile;
-use tickproof_core::subscriber::{Choice, Options};
+use tickproof_failover::{Choice, Options};
 
 /// The relays cannot be dialled.
 #[derive(Debug, thiserror::Error)]

@@ -56,6 +56,8 @@ pub enum Tag {
     PageFile = 19,
     /// An operator's list of relays.
     RelayList = 20,
+    /// A subscriber's nonce, from its secret.
+    Nonce = 255,
 }
 
 /// A hash in progress.

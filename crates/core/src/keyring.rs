@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use crate::signature::Checker;
 use crate::{Delegation, Epoch, Feed, Head, PublicKey, Rejection, SignedHead};
 
 /// Delegations kept: the one in use and a few announced ahead of their first epoch.
@@ -37,16 +36,16 @@ impl VerifiedHead {
 
 /// Lets the subscribers of one process check a byte-identical key, message and signature once.
 #[derive(Debug, Default)]
-pub struct SignatureCache(Mutex<(VecDeque<Checked>, Checker)>);
+pub struct SignatureCache(Mutex<VecDeque<Checked>>);
 
 type Checked = ([u8; 64], PublicKey, Vec<u8>);
 
 impl SignatureCache {
     fn verify(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
-        let (valid, checker) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut valid = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let entry = (signature, key, message);
         if !valid.contains(&entry) {
-            checker.verify(key, &entry.2, &signature)?;
+            key.verify(&entry.2, &signature)?;
             valid.truncate(CACHED_SIGNATURES - 1);
             valid.push_front(entry);
         }
@@ -61,14 +60,14 @@ pub struct Keyring {
     lowest_serial: u32,
     delegations: Vec<Delegation>,
     cache: Option<Arc<SignatureCache>>,
-    /// For when there is no cache.
-    checker: Checker,
+    /// The last head that verified, since the updates of many queries bear the same.
+    last: Option<SignedHead>,
 }
 
 impl Keyring {
     /// Trusts the feed's root key, and its signing keys from `lowest_serial` on.
     pub fn new(feed: Feed, lowest_serial: u32) -> Self {
-        Self { feed, lowest_serial, delegations: Vec::new(), cache: None, checker: Checker::default() }
+        Self { feed, lowest_serial, delegations: Vec::new(), cache: None, last: None }
     }
 
     /// Shares signature checks with the other users of `cache`.
@@ -107,19 +106,23 @@ impl Keyring {
         if serial < self.lowest_serial {
             return Err(Rejection::RetiredKey(serial));
         }
+        let verified = VerifiedHead { feed: self.feed, head: signed.head };
+        if self.last.as_ref() == Some(signed) {
+            return Ok(verified);
+        }
         let mut grants = self.delegations.iter().filter(|grant| grant.serial == serial).peekable();
         grants.peek().ok_or(Rejection::UnknownKey(serial))?;
         let grant =
             grants.find(|grant| grant.covers(epoch)).ok_or(Rejection::KeyOutsideSpan(serial, epoch))?;
         self.check(grant.key, signed.head.message(&self.feed), signed.signature)?;
-        self.lowest_serial = serial;
-        Ok(VerifiedHead { feed: self.feed, head: signed.head })
+        (self.lowest_serial, self.last) = (serial, Some(*signed));
+        Ok(verified)
     }
 
-    fn check(&mut self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
+    fn check(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
         match &self.cache {
             Some(cache) => cache.verify(key, message, signature),
-            None => self.checker.verify(key, &message, &signature),
+            None => key.verify(&message, &signature),
         }
     }
 }

@@ -2,9 +2,11 @@
 //!
 //! This crate is all that a subscriber trusts. [`proof`] defines the formats and the decisions that prover
 //! and verifier share, [`Keyring`] checks signed heads, and [`Subscription`] turns proofs into [`Answer`]s.
+//! A [`Verifier`] holds them for one subscriber, and adds order and freshness.
 #![forbid(unsafe_code)]
 
 pub mod codec;
+pub mod evidence;
 mod feed;
 mod hash;
 mod head;
@@ -17,10 +19,9 @@ pub mod query;
 pub mod recording;
 mod rejection;
 mod relay_list;
-mod signature;
-pub mod subscriber;
 mod time_proof;
 mod trade;
+mod verifier;
 mod verify;
 mod window;
 pub mod wire;
@@ -39,5 +40,9 @@ pub use relay_list::RelayList;
 pub use time_proof::{Nonce, TimeProof};
 pub use trade::{
     MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol, Trade, TradeError,
+};
+pub use verifier::{
+    Clock, Event, FRESH_FOR, MS, NEVER, Nanos, Outcome, Progress, QueryId, Refusal, SECOND, Start, Verifier,
+    nanos,
 };
 pub use window::{Answer, Change, Content, Row, Rows, Subscription, Value};

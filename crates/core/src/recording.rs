@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::wire::{MAX_REPLY_BYTES, Reply, Update, put_frame, split_frame};
+use crate::evidence::{Evidence, MAX_FRAME_BYTES, Update, put_frame, split_frame};
 use crate::{
     Answer, Delegation, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection, SignedHead, Subscription,
     Tag, VerifiedHead,
@@ -35,7 +35,7 @@ pub fn whole_frames(bytes: &[u8]) -> Result<usize, Malformed> {
         let rest = &bytes[used..];
         let length = match rest.starts_with(&MAGIC) {
             true => rest.get(..HEADER_BYTES).map(<[u8]>::len),
-            false => split_frame(rest, MAX_REPLY_BYTES)?.map(|(_, length)| length),
+            false => split_frame(rest, MAX_FRAME_BYTES)?.map(|(_, length)| length),
         };
         let Some(length) = length else { return Ok(used) };
         used += length;
@@ -76,15 +76,15 @@ impl Recorder {
     pub fn delegation(&mut self, delegation: &Delegation) {
         if !self.delegations.contains(delegation) {
             self.delegations.push(*delegation);
-            Reply::Delegation(*delegation).encode(&mut self.out);
+            Evidence::Delegation(*delegation).encode(&mut self.out);
         }
     }
 
     pub fn update(&mut self, head: &SignedHead, update: Update<'_>) {
         if self.head.replace(*head) != Some(*head) {
-            Reply::Head(*head).encode(&mut self.out);
+            Evidence::Head(*head).encode(&mut self.out);
         }
-        Reply::Update(update).encode(&mut self.out);
+        Evidence::Update(update).encode(&mut self.out);
     }
 
     pub fn delivered(&mut self, id: u32, epoch: Epoch) {
@@ -187,7 +187,7 @@ impl Replay {
                 Err(RecordingError::OtherFeed)
             };
         }
-        let Some((frame, length)) = split_frame(bytes, MAX_REPLY_BYTES)? else { return Ok(None) };
+        let Some((frame, length)) = split_frame(bytes, MAX_FRAME_BYTES)? else { return Ok(None) };
         match frame.split_first() {
             Some((&QUERY, payload)) => entries.push(self.read_query(&mut Reader::new(payload))?),
             Some((&DELIVERED, payload)) => entries.push(self.read_delivery(&mut Reader::new(payload))?),
@@ -215,10 +215,10 @@ impl Replay {
     }
 
     fn read_evidence(&mut self, frame: &[u8]) -> Result<(), Rejection> {
-        match Reply::decode(frame)? {
-            Reply::Delegation(delegation) => self.keyring.admit(&delegation)?,
-            Reply::Head(head) => self.head = Some(self.keyring.verify(&head)?),
-            Reply::Update(update) => {
+        match Evidence::decode(frame)? {
+            Evidence::Delegation(delegation) => self.keyring.admit(&delegation)?,
+            Evidence::Head(head) => self.head = Some(self.keyring.verify(&head)?),
+            Evidence::Update(update) => {
                 let head = self.head.as_ref().ok_or(Malformed("an update before any head"))?;
                 let (subscription, proven) =
                     self.queries.get_mut(&update.id).ok_or(Malformed("no such query"))?;
@@ -227,7 +227,7 @@ impl Replay {
                     return Err(Malformed("too many results that were never delivered").into());
                 }
             }
-            _ => return Err(Malformed("a frame that is no evidence").into()),
+            Evidence::Time { .. } => return Err(Malformed("a proof of time in a recording").into()),
         }
         Ok(())
     }

@@ -7,13 +7,14 @@
 
 use std::time::Duration;
 
+pub use crate::Refusal;
 use crate::codec::{Encoded, Malformed, Put, Reader};
+use crate::evidence::Evidence;
+pub use crate::evidence::{MAX_FRAME_BYTES as MAX_REPLY_BYTES, Method, Update, put_frame, split_frame};
 use crate::{Cursor, Delegation, Digest, Epoch, Nonce, RelayList, SignedHead, TimeProof};
 
 /// A subscriber's first bytes, which end in the protocol's version.
 pub const PREAMBLE: [u8; 4] = *b"TPS1";
-/// The longest frame from a relay: one epoch of a very busy market, or a page of every symbol.
-pub const MAX_REPLY_BYTES: usize = 64 << 20;
 /// The longest frame from a subscriber: the longest query and its cursor.
 pub const MAX_REQUEST_BYTES: usize = crate::query::MAX_QUERY_BYTES + 64;
 
@@ -124,28 +125,6 @@ pub enum Verdict {
     Elsewhere,
 }
 
-/// The first frame of `bytes`, without its length, and how many bytes it took. `None` asks for more bytes.
-pub fn split_frame(bytes: &[u8], limit: usize) -> Result<Option<(&[u8], usize)>, Malformed> {
-    if bytes.len() < 5 && bytes.iter().all(|byte| *byte >= 0x80) {
-        return Ok(None);
-    }
-    let mut reader = Reader::new(bytes);
-    let length = reader.varint32()? as usize;
-    if length > limit {
-        return Err(Malformed("frame too long"));
-    }
-    Ok(reader.take(length).ok().map(|frame| (frame, bytes.len() - reader.rest().len())))
-}
-
-/// Appends a frame whose payload `fill` writes.
-#[inline]
-pub fn put_frame(out: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) {
-    let start = out.len();
-    out.push(kind);
-    fill(out);
-    out.close_blob(start);
-}
-
 /// From a subscriber to a relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request<'a> {
@@ -221,49 +200,6 @@ pub enum Reply<'a> {
     Relays(Box<RelayList>),
 }
 
-/// Why a relay declines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    /// It is full or still starting. Later may do.
-    Busy,
-    /// The query is past one of its published limits.
-    OverLimit,
-    /// The history that the cursor needs has expired there.
-    HistoryGone,
-    /// It cannot read the request, or serves another feed.
-    Invalid,
-    /// It is about to stop, and goes on serving until the subscriber has moved.
-    Draining,
-    /// Its link or processor is full, and each try adds to that. Much later may do.
-    Congested,
-}
-
-/// How an update proves its epochs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Method {
-    /// By opening the trees over time.
-    Trees,
-    /// By the running totals of the query's lanes.
-    Totals,
-    /// By the table of every symbol's running totals.
-    Table,
-}
-
-/// All that one query needs from a run of epochs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Update<'a> {
-    /// The query.
-    pub id: u32,
-    /// How to read `proof`.
-    pub method: Method,
-    /// The first epoch covered.
-    pub from: Epoch,
-    /// The first epoch not covered.
-    pub to: Epoch,
-    /// The proof.
-    pub proof: &'a [u8],
-}
-
 impl<'a> Request<'a> {
     /// Appends this as a frame.
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -317,18 +253,12 @@ impl<'a> Reply<'a> {
     /// Appends this as a frame.
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Update(update) => put_frame(out, update.method as u8, |out| {
-                out.put_varint(update.id.into());
-                update.from.encode(out);
-                out.put_varint(update.to.0.wrapping_sub(update.from.0));
-                out.extend_from_slice(update.proof);
-            }),
-            Self::Delegation(delegation) => put_frame(out, 3, |out| delegation.encode(out)),
-            Self::Head(head) => put_frame(out, 4, |out| head.encode(out)),
-            Self::Time { spread, proof } => put_frame(out, 5, |out| {
-                out.push(*spread);
-                proof.encode(out);
-            }),
+            Self::Update(update) => Evidence::Update(*update).encode(out),
+            Self::Delegation(delegation) => Evidence::Delegation(*delegation).encode(out),
+            Self::Head(head) => Evidence::Head(*head).encode(out),
+            Self::Time { spread, proof } => {
+                Evidence::Time { spread: *spread, proof: proof.clone() }.encode(out)
+            }
             Self::Refused { id, refusal, reason } => put_frame(out, 6, |out| {
                 out.put_varint(id.map_or(0, |id| u64::from(id) + 1));
                 out.push(*refusal as u8);
@@ -346,15 +276,14 @@ impl<'a> Reply<'a> {
         use Refusal::{Busy, Congested, Draining, HistoryGone, Invalid, OverLimit};
         let reader = &mut Reader::new(frame);
         let reply = match reader.byte()? {
-            kind @ 0..=2 => {
-                let method = [Method::Trees, Method::Totals, Method::Table][usize::from(kind)];
-                let (id, from) = (reader.varint32()?, Epoch::decode(reader)?);
-                let to = Epoch(from.0 + Epoch::decode(reader)?.0);
-                return Ok(Self::Update(Update { id, method, from, to, proof: reader.rest() }));
+            0..=5 => {
+                return Ok(match Evidence::decode(frame)? {
+                    Evidence::Update(update) => Self::Update(update),
+                    Evidence::Delegation(delegation) => Self::Delegation(delegation),
+                    Evidence::Head(head) => Self::Head(head),
+                    Evidence::Time { spread, proof } => Self::Time { spread, proof },
+                });
             }
-            3 => Self::Delegation(Delegation::decode(reader)?),
-            4 => Self::Head(SignedHead::decode(reader)?),
-            5 => Self::Time { spread: reader.byte()?, proof: Box::new(TimeProof::decode(reader)?) },
             6 => Self::Refused {
                 id: reader.varint32()?.checked_sub(1),
                 refusal: *[Busy, OverLimit, HistoryGone, Invalid, Draining, Congested]

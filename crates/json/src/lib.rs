@@ -6,8 +6,8 @@
 mod text;
 
 pub use text::{is_harmless, write_decimal, write_integer, write_string};
-use tickproof_core::subscriber::Event;
-use tickproof_core::wire::Refusal;
+use tickproof_core::Event;
+use tickproof_core::Refusal;
 use tickproof_core::{Answer, Change, Content, Rows, Trade, Value};
 
 /// Appends an event as one JSON object.
@@ -179,8 +179,8 @@ fn string_field(out: &mut Vec<u8>, name: &str, value: &str) {
 
 #[cfg(test)]
 mod tests {
+    use tickproof_core::QueryId;
     use tickproof_core::Rejection;
-    use tickproof_core::subscriber::QueryId;
 
     use super::*;
 

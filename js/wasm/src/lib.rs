@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::subscriber::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
+use tickproof_failover::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
 use tickproof_core::{Epoch, Feed, FeedFile, Query};
 
 type Outcome = Result<(), Box<dyn Error>>;
@@ -139,7 +139,7 @@ pub extern "C" fn handle_clock_jump(now_ms: f64) {
 pub extern "C" fn poll_event(now_ms: f64) -> bool {
     let Some(event) = opened(|subscriber, _| subscriber.poll_event(time(now_ms))) else { return false };
     attempt(|_, output| {
-        let Event::Result { query, answer, fresh, relay, bytes } = &event else {
+        let Event::Result { query, answer, fresh, relay, bytes, .. } = &event else {
             tickproof_json::write_event(output, &event);
             return Ok(());
         };

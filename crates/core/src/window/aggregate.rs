@@ -7,13 +7,13 @@ use super::Advance;
 use super::answer::Group;
 use super::pieces::{Piece, Pieces, append};
 use crate::codec::Reader;
+use crate::evidence::Method;
 use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;
 use crate::proof::pass::{Pass, Use};
 use crate::proof::plan::Scope;
 use crate::proof::stats::{Stats, Sums};
 use crate::verify::{Finding, Found, Walk, open_lanes};
-use crate::wire::Method;
 use crate::{Rejection, Seq, Symbol};
 
 #[derive(Clone, Debug, Default)]

@@ -14,10 +14,10 @@ pub use answer::{Answer, Change, Content, Row, Rows, Value};
 
 use self::answer::Groups;
 use crate::codec::Reader;
+use crate::evidence::{Method, Update};
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
-use crate::wire::{Method, Update};
 use crate::{Column, Cursor, Epoch, Feed, Head, Query, QueryError, Rejection, VerifiedHead};
 
 /// One query's verified state.

@@ -16,7 +16,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tickproof_core::subscriber::Options;
+use tickproof_failover::Options;
 
 use crate::bench::run::{Clock, Run};
 use crate::market::Market;

@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
 use tickproof_core::{Epoch, Query};
+use tickproof_failover::{Action, Event, LinkId, Options, Start, Subscriber};
 
 use super::Scene;
 use super::link::{DATAGRAM, Link, bind_datagrams};

@@ -5,7 +5,7 @@ use tickproof_core::wire::Refusal;
 use tickproof_lab::liar::Mode;
 
 use rayon::prelude::*;
-use tickproof_core::subscriber::Choice;
+use tickproof_failover::Choice;
 
 use crate::network::{Conduct, Network, TABLE, User, VWAP, end_of, ms};
 

@@ -1,7 +1,7 @@
 //! A result is called fresh only if it is, and silence is noticed.
 
-use tickproof_core::subscriber::Start;
 use tickproof_core::{Epoch, Keyring, Rejection};
+use tickproof_failover::Start;
 
 use crate::network::{Network, QUERIES, TABLE, TRADES, Taken, VWAP, end_of, ms};
 

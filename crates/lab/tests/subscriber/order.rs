@@ -1,7 +1,7 @@
 //! Every result comes once and in order, whatever becomes of the relays.
 
 use tickproof_core::Epoch;
-use tickproof_core::subscriber::{QueryId, Start};
+use tickproof_failover::{QueryId, Start};
 use tickproof_lab::liar::Mode;
 
 use crate::network::{BARS, Network, QUERIES, TABLE, TRADES, VWAP, ms};

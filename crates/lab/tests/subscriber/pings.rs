@@ -1,7 +1,7 @@
 //! Subscribers that take datagrams ask before they connect, and no answer, true or false, keeps them from a good relay.
 
-use tickproof_core::subscriber::Choice;
 use tickproof_core::wire::{Refusal, Verdict};
+use tickproof_failover::Choice;
 
 use crate::network::{Conduct, Counts, Network, VWAP, ms};
 

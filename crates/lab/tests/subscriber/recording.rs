@@ -1,8 +1,8 @@
 //! A recording yields just the results that its subscriber took, and no others.
 
 use tickproof_core::recording::{Entry, RecordingError, Replay, whole_frames};
-use tickproof_core::subscriber::{Event, QueryId};
 use tickproof_core::{Digest, Feed, Keyring};
+use tickproof_failover::{Event, QueryId};
 use tickproof_lab::liar::Mode;
 
 use crate::network::{Network, QUERIES, TRADES, VWAP};

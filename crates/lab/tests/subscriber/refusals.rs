@@ -1,8 +1,8 @@
 //! Relays that decline, drain or leave the list.
 
-use tickproof_core::subscriber::QueryId;
 use tickproof_core::wire::Refusal;
 use tickproof_core::{Rejection, RelayList, RootKey};
+use tickproof_failover::QueryId;
 
 use crate::network::{Network, QUERIES, TRADES, VWAP, address, ms};
 

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use rand::prelude::*;
 use rayon::prelude::*;
 use tickproof_core::Epoch;
-use tickproof_core::subscriber::{Choice, QueryId, Start};
 use tickproof_core::wire::{Refusal, Verdict};
+use tickproof_failover::{Choice, QueryId, Start};
 use tickproof_lab::liar::Mode;
 
 use crate::network::{Network, QUERIES, end_of, ms};

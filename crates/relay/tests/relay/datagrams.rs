@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use socket2::{Domain, Socket, Type};
 use tickproof_core::Answer;
-use tickproof_core::subscriber::{Action, Event, LinkId, Options, Start, Subscriber};
 use tickproof_core::wire::{self, MAX_DATAGRAM_BYTES, Ping, Repair, Reply, Request, Ticket, Verdict};
+use tickproof_failover::{Action, Event, LinkId, Options, Start, Subscriber};
 
 use crate::peer::{Note, Peer, VWAP, dial, hold};
 use crate::source::{PATIENCE, Source, TestRelay, wait_until};

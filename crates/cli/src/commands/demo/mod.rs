@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use tickproof_client::Client;
-use tickproof_core::subscriber::{Choice, Options};
+use tickproof_client::{Choice, Options};
 use tickproof_lab::cluster::{Cluster, Spec};
 use tickproof_lab::load;
 use tickproof_lab::market::{Market, MarketSpec};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use tickproof_core::subscriber::Event;
+use tickproof_core::Event;
 use tickproof_core::{Answer, Feed};
 use tickproof_lab::cluster::{NodeInfo, Role};
 use tickproof_lab::liar::Mode;
@@ -91,7 +91,7 @@ impl Show {
             self.tables.update(event.clone());
         }
         match event {
-            Event::Result { query, answer, fresh, relay, bytes } => {
+            Event::Result { query, answer, fresh, relay, bytes, .. } => {
                 let latest = Latest { answer, fresh, relay: self.name(&relay), bytes };
                 self.take_result(query.0 as usize, latest);
             }

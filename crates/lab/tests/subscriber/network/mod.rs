@@ -14,8 +14,8 @@ pub use conduct::Conduct;
 pub use exchange::end_of;
 use rand::Rng;
 pub use relay::Counts;
-use tickproof_core::subscriber::{Choice, Options, QueryId, Start, Subscriber};
 use tickproof_core::{Keyring, SignatureCache};
+use tickproof_failover::{Choice, Options, QueryId, Start, Subscriber};
 pub use user::{Taken, User};
 
 use self::exchange::Exchange;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::prelude::*;
-use tickproof_core::subscriber::LinkId;
+use tickproof_failover::LinkId;
 
 /// A connection, by its subscriber's number and link.
 pub type Peer = (usize, LinkId);

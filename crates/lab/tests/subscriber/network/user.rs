@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tickproof_core::subscriber::{Action, Event, LinkId, QueryId, Start, Subscriber};
 use tickproof_core::{Answer, Epoch, Rejection};
+use tickproof_failover::{Action, Event, LinkId, QueryId, Start, Subscriber};
 
 use super::exchange::end_of;
 use super::relay::Relay;

@@ -1,8 +1,7 @@
 //! A subscriber as a state machine: it is handed bytes and the time, and yields [`Action`]s and [`Event`]s.
 //!
-//! Results are right, in order and delivered once because each query has one [`Subscription`], which outlives
-//! every connection and moves only by what verifies. They are marked fresh by `clock`. All the rest decides
-//! only whom to ask and when, so a mistake there can cost time but no promise.
+//! Its [`Verifier`] keeps every promise. This crate decides only whom to ask and when, so a mistake here can cost
+//! time and nothing else.
 //!
 //! A driver loops:
 //! 1. Take events with [`Subscriber::poll_event`], as the application wants them.
@@ -11,13 +10,11 @@
 //!    happened with a `handle_` method.
 //!
 //! Every `now` is a reading of one monotonic clock, which must keep counting while the machine is suspended.
-//!
-//! [`Subscription`]: crate::Subscription
 
+mod action;
 mod clock;
 mod connect;
 mod datagram;
-mod event;
 mod leeway;
 mod link;
 mod probe;
@@ -36,19 +33,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use event::{Action, Event, LinkId, QueryId};
+pub use action::{Action, LinkId};
 pub use relays::Choice;
+pub use tickproof_core::{Event, QueryId, Start};
 
-use self::clock::Clock;
-use self::event::Events;
+use self::clock::Renewal;
 use self::link::Link;
 use self::probe::Probing;
 use self::random::Random;
 use self::relays::Relays;
 use self::slot::Slot;
 use self::timing::{JITTER, NEVER, Nanos, nanos};
-use crate::recording::Recorder;
-use crate::{Epoch, FeedFile, Keyring, Query, QueryError};
+use tickproof_core::{Epoch, FeedFile, Keyring, Query, QueryError, Verifier};
 
 /// What a [`Subscriber`] starts from.
 #[derive(Clone, Debug)]
@@ -82,21 +78,12 @@ impl Options {
     }
 }
 
-/// Where a query's results begin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Start {
-    /// At the present, as the exchange's signed time shows it.
-    Now,
-    /// At this epoch, or at the next that `ALIGNED` allows.
-    At(Epoch),
-}
-
 /// Keeps any number of queries answered through untrusted relays.
 #[derive(Debug)]
 pub struct Subscriber {
-    keyring: Keyring,
+    verifier: Verifier,
     relays: Relays,
-    clock: Clock,
+    renewal: Renewal,
     random: Random,
     /// In the order of their ids.
     slots: Vec<Slot>,
@@ -115,11 +102,8 @@ pub struct Subscriber {
     was_refused: bool,
     /// When the next timer is due. Each result puts it off, so that a healthy subscriber never wakes for one.
     wake_at: Nanos,
-    events: Events,
     actions: VecDeque<Action>,
-    recorder: Option<Box<Recorder>>,
     datagrams: bool,
-    next_query: u32,
     next_link: u32,
 }
 
@@ -130,7 +114,7 @@ impl Subscriber {
         let mut random = Random::new(seed);
         Self {
             relays: Relays::new(relays, follow_list, choice),
-            clock: Clock::new(keyring.feed()),
+            renewal: Renewal::default(),
             slots: Vec::new(),
             links: Vec::new(),
             probing: Probing::new(&mut random),
@@ -141,12 +125,9 @@ impl Subscriber {
             attempts: 0,
             was_refused: false,
             wake_at: NEVER,
-            events: Events::default(),
             actions: VecDeque::new(),
-            recorder: record.then(|| Box::new(Recorder::new(keyring.feed()))),
-            next_query: 0,
             next_link: 0,
-            keyring,
+            verifier: Verifier::new(keyring, seed, record),
             random,
             datagrams,
         }
@@ -159,26 +140,26 @@ impl Subscriber {
         start: Start,
         now: Duration,
     ) -> Result<QueryId, QueryError> {
-        let (id, now) = (QueryId(self.next_query), nanos(now));
-        let slot = Slot::new(id, query, self.keyring.feed(), now, &self.clock)?;
-        self.next_query += 1;
+        let now = nanos(now);
+        let id = self.verifier.subscribe(query, start, now)?;
+        let slot = Slot::new(id, &self.verifier, now);
+        if slot.progress.is_none() {
+            self.renewal.at = now;
+        }
         if self.slots.is_empty() {
             self.slots.reserve_exact(1);
         }
         self.slots.push(slot);
-        match (start, self.clock.present(now)) {
-            (Start::At(first), _) | (Start::Now, Some(first)) => self.start(self.slots.len() - 1, first),
-            (Start::Now, None) => self.clock.renew_at = now,
-        }
         self.tick(now);
         Ok(id)
     }
 
     /// Ends a query, and drops its events that have not been taken.
     pub fn unsubscribe(&mut self, query: QueryId, now: Duration) {
-        self.events.forget(query);
+        let was_full = self.verifier.is_full();
+        self.verifier.unsubscribe(query);
         self.remove(query);
-        self.resume(nanos(now));
+        self.resume(was_full, nanos(now));
         self.tick(nanos(now));
     }
 
@@ -192,27 +173,23 @@ impl Subscriber {
     /// For a driver whose clock stops in suspend, once it sees that it may have. No result is fresh until a new
     /// nonce has been answered. `now` must include the longest time that can have been missed.
     pub fn handle_clock_jump(&mut self, now: Duration) {
-        self.clock.forget(nanos(now));
+        self.verifier.handle_clock_jump(nanos(now));
+        self.renewal.at = nanos(now);
         self.tick(nanos(now));
     }
 
     /// The next event. A result's freshness is judged at this `now`, so call it only when the application is
     /// about to use the result.
     pub fn poll_event(&mut self, now: Duration) -> Option<Event> {
-        let (mut event, now) = (self.events.pop()?, nanos(now));
-        if let Event::Result { query, answer, fresh, .. } = &mut event {
-            *fresh = self.clock.is_fresh(answer.epoch(), now);
-            if let Some(recorder) = &mut self.recorder {
-                recorder.delivered(query.0, answer.epoch());
-            }
-        }
-        self.resume(now);
+        let was_full = self.verifier.is_full();
+        let event = self.verifier.poll_event(nanos(now))?;
+        self.resume(was_full, nanos(now));
         Some(event)
     }
 
     /// Whether a result for `epoch` is fresh at `now`, for an application that has held one for a while.
     pub fn is_fresh(&self, epoch: Epoch, now: Duration) -> bool {
-        self.clock.is_fresh(epoch, nanos(now))
+        self.verifier.clock().is_fresh(epoch, nanos(now))
     }
 
     /// The next thing for the driver to do.
@@ -231,12 +208,12 @@ impl Subscriber {
 
     /// False while too many events wait. The driver should then stop reading, which pushes back on the relay.
     pub fn wants_bytes(&self) -> bool {
-        !self.events.is_full()
+        !self.verifier.is_full()
     }
 
     /// Whether no query and no event is left.
     pub fn is_idle(&self) -> bool {
-        self.slots.is_empty() && self.events.is_empty()
+        self.verifier.is_idle()
     }
 
     /// The relay in use.
@@ -246,12 +223,12 @@ impl Subscriber {
 
     /// See [`Keyring::lowest_serial`]. Carry it over a restart, so that retired keys stay retired.
     pub fn lowest_serial(&self) -> u32 {
-        self.keyring.lowest_serial()
+        self.verifier.keyring().lowest_serial()
     }
 
-    /// The next bytes of the [recording](crate::recording), which prove every result taken so far.
+    /// The next bytes of the [recording](tickproof_core::recording), which prove every result taken so far.
     pub fn take_recording(&mut self) -> Vec<u8> {
-        self.recorder.as_mut().map(|recorder| recorder.take()).unwrap_or_default()
+        self.verifier.take_recording()
     }
 
     /// Does all that is due, and works out when something next is.
@@ -281,22 +258,13 @@ impl Subscriber {
     }
 
     fn mark_stale(&mut self, now: Nanos) {
+        self.verifier.handle_timeout(now);
         for slot in 0..self.slots.len() {
-            let stale = self.is_due(self.slots[slot].stale_at(&self.clock, now), now);
+            let stale = self.is_due(self.slots[slot].stale_at(&self.verifier), now);
             if stale && !self.slots[slot].stale {
-                self.events.push(Event::Stale { query: self.slots[slot].id });
                 self.probing.hurry(now + self.random.below(JITTER));
             }
             self.slots[slot].stale = stale;
-        }
-    }
-
-    /// Fixes a query's first epoch.
-    fn start(&mut self, slot: usize, first: Epoch) {
-        let slot = &mut self.slots[slot];
-        let first = slot.start(self.keyring.feed(), first);
-        if let Some(recorder) = &mut self.recorder {
-            recorder.query(slot.id.0, first, &slot.query.text);
         }
     }
 

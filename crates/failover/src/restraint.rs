@@ -7,7 +7,7 @@ use super::random::Random;
 use super::timing::{CALM, CONGESTED_BACKOFF, CONGESTION_LASTS, LONGEST_RESUME_WAIT, Nanos};
 
 #[derive(Debug, Default)]
-pub(super) struct Restraint {
+pub(crate) struct Restraint {
     /// Until when the last sign of a full link counts.
     congested_until: Nanos,
     /// The same for the last relay that turned the subscriber away for it.

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use super::Subscriber;
+use super::action::LinkId;
+use super::clock::Arrivals;
 use super::connect::Fault;
-use super::event::{Event, LinkId};
-use super::link::{Proven, Question, Stream};
-use super::timing::{CONGESTED_LATENESS, MS, NEVER, Nanos, PATIENCE, RESUME_GRACE, SECOND, nanos};
-use crate::codec::Malformed;
-use crate::wire::{MAX_REPLY_BYTES, Reply, Update, split_frame};
-use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof};
+use super::link::{Question, Stream};
+use super::timing::{CONGESTED_LATENESS, MS, NEVER, Nanos, PATIENCE, RESUME_GRACE, nanos};
+use tickproof_core::Event;
+use tickproof_core::codec::Malformed;
+use tickproof_core::evidence::Claim;
+use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, Update, split_frame};
+use tickproof_core::{Epoch, Outcome, Rejection, SignedHead, TimeProof};
 
 impl Subscriber {
     /// Takes the next bytes of a connection, cut anywhere.
@@ -25,8 +28,8 @@ impl Subscriber {
     }
 
     /// Carries on reading once the application has taken enough events.
-    pub(super) fn resume(&mut self, now: Nanos) {
-        if self.events.reopen() {
+    pub(crate) fn resume(&mut self, was_full: bool, now: Nanos) {
+        if was_full && !self.verifier.is_full() {
             self.slots.iter_mut().for_each(|slot| slot.grant_grace(now));
             for link in self.links.iter().map(|link| link.id).collect::<Vec<_>>() {
                 self.read(link, &[], now);
@@ -36,7 +39,7 @@ impl Subscriber {
     }
 
     /// Has [`Self::tick`] run before control returns to the driver.
-    pub(super) fn tick_soon(&mut self) {
+    pub(crate) fn tick_soon(&mut self) {
         self.wake_at = 0;
     }
 
@@ -80,7 +83,8 @@ impl Subscriber {
                     self.give_up(link, Fault::Failed, "it is behind a change of key", now);
                 }
                 Err(rejection) => {
-                    self.events.push(Event::Rejected { relay: self.links[link].relay.clone(), rejection });
+                    self.verifier
+                        .notify(Event::Rejected { relay: self.links[link].relay.clone(), rejection });
                     self.give_up(link, Fault::Lied, &rejection.to_string(), now);
                 }
             }
@@ -100,19 +104,21 @@ impl Subscriber {
             self.tick_soon();
         }
         match reply {
-            Reply::Delegation(delegation) => self.read_delegation(&delegation)?,
+            Reply::Delegation(delegation) => {
+                self.verifier.accept(&Claim::Delegation(delegation), &self.links[link].relay, now)?;
+            }
             Reply::Head(signed) => {
-                let proven = self.verify_head(link, &signed, now)?;
+                self.verify_head(link, &signed, now)?;
                 let state = &mut self.links[link];
-                if state.head.replace(proven).is_none() && !state.current {
-                    self.judge_head(link, proven.head.epoch(), now);
+                if state.head.replace(signed).is_none() && !state.current {
+                    self.judge_head(link, signed.head.epoch, now);
                 }
             }
             Reply::Update(update) => self.read_update(link, &update, length, now)?,
-            Reply::Time { spread, proof } => self.read_time(link, spread, &proof, now)?,
+            Reply::Time { spread, proof } => self.read_time(link, spread, proof, now)?,
             Reply::Refused { id, refusal, reason } => self.read_refusal(link, id, refusal, reason, now),
             Reply::Relays(list) => {
-                self.relays.offer(&list, self.keyring.feed())?;
+                self.relays.offer(&list, self.verifier.keyring().feed())?;
                 if let Some(current) = self.current() {
                     self.leave_if_unlisted(current, now);
                 }
@@ -124,7 +130,7 @@ impl Subscriber {
         Ok(())
     }
 
-    pub(super) fn read_late(&mut self, link: usize, millis: u32, now: Nanos) {
+    pub(crate) fn read_late(&mut self, link: usize, millis: u32, now: Nanos) {
         let late = Nanos::from(millis) * MS;
         self.links[link].leeway.raise(late, now);
         if late >= CONGESTED_LATENESS {
@@ -132,33 +138,20 @@ impl Subscriber {
         }
     }
 
-    fn read_delegation(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
-        if delegation.serial >= self.keyring.lowest_serial() {
-            self.keyring.admit(delegation)?;
-            if let Some(recorder) = &mut self.recorder {
-                recorder.delegation(delegation);
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn verify_head(
+    pub(crate) fn verify_head(
         &mut self,
         link: usize,
         signed: &SignedHead,
         now: Nanos,
-    ) -> Result<Proven, Rejection> {
+    ) -> Result<(), Rejection> {
         self.links[link].waste.signature();
-        // A probe's answer and the update behind it bear the same head, as do the pieces of a catch-up.
-        let repeated = self.links[link].head.filter(|last| {
-            (last.head.head(), last.signature) == (&signed.head, signed.signature)
-                && signed.head.serial >= self.keyring.lowest_serial()
-        });
-        let head = repeated.map_or_else(|| self.keyring.verify(signed), |last| Ok(last.head))?;
-        let soonest = self.clock.saw_head(head.epoch(), now);
-        let lag = self.clock.arrival(head.epoch(), now).map_or(0, |arrival| now - arrival);
+        let epoch = signed.head.epoch;
+        let before = self.verifier.clock().latest_end(epoch);
+        self.verifier.verify_head(signed, now)?;
+        let soonest = self.verifier.clock().latest_end(epoch) != before;
+        let lag = self.verifier.clock().arrival(epoch, now).map_or(0, |arrival| now - arrival);
         let state = &mut self.links[link];
-        let caught_up = std::mem::replace(&mut state.lag, lag) - lag > self.clock.span(1);
+        let caught_up = std::mem::replace(&mut state.lag, lag) - lag > self.verifier.clock().span(1);
         let stall_ended = state.is_stalled();
         if stall_ended {
             // The results behind this head may take a few more reads.
@@ -170,34 +163,42 @@ impl Subscriber {
         }
         self.links[link].has_answered = true;
         self.announce_switch(link);
-        Ok(Proven { head, signature: signed.signature })
+        Ok(())
     }
 
-    fn read_time(&mut self, link: usize, spread: u8, proof: &TimeProof, now: Nanos) -> Result<(), Rejection> {
+    fn read_time(
+        &mut self,
+        link: usize,
+        spread: u8,
+        proof: Box<TimeProof>,
+        now: Nanos,
+    ) -> Result<(), Rejection> {
         let Question { nonce, made, lowest_serial } =
             self.links[link].nonce.take().ok_or(Rejection::WrongNonce)?;
-        let epoch = match proof.verify(&mut self.keyring, nonce) {
+        if proof.path.root(nonce) != proof.details.nonces {
+            return Err(Rejection::WrongNonce);
+        }
+        match self.verifier.accept(&Claim::Time { spread, proof }, &self.links[link].relay, now) {
             // The key changed while the answer was on its way. Nothing shows that, so it is believed once for each change.
             Err(Rejection::RetiredKey(serial)) if self.links[link].current && serial >= lowest_serial => {
-                self.clock.renew_at = now + self.clock.prompt();
+                self.renewal.at = now + self.verifier.clock().prompt();
                 return Ok(());
             }
-            outcome => outcome?.epoch(),
+            // The verifier has given that nonce up.
+            Ok(Outcome::Ignored) => {
+                self.renewal.at = self.renewal.at.min(now);
+                return Ok(());
+            }
+            outcome => outcome?,
         };
-        self.clock.saw_nonce(epoch, made, now, &mut self.random);
+        self.renewal.answered(made, self.verifier.clock(), now, &mut self.random);
         self.links[link].has_answered = true;
         self.announce_switch(link);
 
         let mut was_awaited = false;
-        for slot in 0..self.slots.len() {
-            if self.slots[slot].subscription.is_none() {
-                // The advice is unproven, so it may delay a first result by less than a step and a second.
-                let phases =
-                    i64::from(spread).min(self.slots[slot].step as i64).min(SECOND / self.clock.span(1));
-                let phase = self.random.below(phases).cast_unsigned();
-                self.start(slot, Epoch(epoch.0 + phase));
-                was_awaited = true;
-            }
+        for slot in self.slots.iter_mut().filter(|slot| slot.progress.is_none()) {
+            slot.progress = self.verifier.progress(slot.id);
+            was_awaited = true;
         }
         if !self.links[link].current {
             self.judge_time(link, was_awaited, now);
@@ -216,20 +217,20 @@ impl Subscriber {
         let Some(stream) = state.stream(update.id) else {
             return if state.has_opened(update.id) { Ok(()) } else { Err(Malformed("no such query").into()) };
         };
-        let proven = state.head.ok_or(Malformed("an update before any head"))?;
+        let signed = state.head.ok_or(Malformed("an update before any head"))?;
         let (slot, known) = self.place(stream);
         if state.takes_datagrams() {
             // The first update over the connection ends the wait for it.
             if std::mem::replace(&mut self.slots[slot].streamed_at, now) > now {
                 self.tick_soon();
             }
-            self.apply_unordered(link, stream, &proven, update, length, now)
+            self.apply_unordered(link, stream, &signed, update, length, now)
         } else if state.current || known == stream.from {
-            self.apply(link, slot, &proven, update, length, now)
+            self.apply(link, slot, &signed, update, length, now)
         } else {
             // The current link has moved on since this trial began, so the update fits nowhere. The probe still
             // wins if it is ahead, or else a relay that lags steadily would be kept.
-            if self.is_leaving(now) || (known < update.to && update.to <= proven.head.epoch().next()) {
+            if self.is_leaving(now) || (known < update.to && update.to <= signed.head.epoch.next()) {
                 self.win_trial(link, slot, now);
             } else {
                 self.give_up(link, Fault::Failed, "", now);
@@ -239,39 +240,33 @@ impl Subscriber {
     }
 
     /// A stream's slot, and the first epoch that it knows nothing of.
-    pub(super) fn place(&self, stream: Stream) -> (usize, Epoch) {
+    pub(crate) fn place(&self, stream: Stream) -> (usize, Epoch) {
         let slot = self.slot(stream.query);
-        (
-            slot,
-            self.slots[slot]
-                .subscription
-                .as_ref()
-                .expect("only started queries are asked for")
-                .cursor()
-                .known,
-        )
+        (slot, self.slots[slot].progress.expect("only started queries are asked for").cursor.known)
     }
 
-    /// The one way in which a result comes to be.
-    pub(super) fn apply(
+    pub(crate) fn apply(
         &mut self,
         mut link: usize,
         slot: usize,
-        proven: &Proven,
+        head: &SignedHead,
         update: &Update<'_>,
         length: usize,
         now: Nanos,
     ) -> Result<(), Rejection> {
-        let head = *proven.head.head();
-        if head.serial < self.keyring.lowest_serial() {
-            return Err(Rejection::RetiredKey(head.serial));
-        }
-        let subscription =
-            self.slots[slot].subscription.as_mut().expect("only started queries are asked for");
-        let arrival = self.clock.arrival(subscription.due(), now);
-        let answers = subscription.apply(&proven.head, update)?;
+        let query = self.slots[slot].id;
+        let arrival = self.slots[slot].due().and_then(|due| self.verifier.clock().arrival(due, now));
+        let claim = Claim::Update { head: *head, update: Update { id: query.0, ..*update }, bytes: length };
+        let results = match self.verifier.accept(&claim, &self.links[link].relay, now)? {
+            Outcome::Advanced { results } => results,
+            Outcome::OutOfPlace { known } => {
+                return Err(Rejection::OutOfPlace { expected: known, got: update.from });
+            }
+            _ => return Ok(()),
+        };
+        self.slots[slot].progress = self.verifier.progress(query);
         self.links[link].waste.progress(length);
-        let on_time = !answers.is_empty() && arrival.is_some_and(|at| now <= at + PATIENCE);
+        let on_time = results > 0 && arrival.is_some_and(|at| now <= at + PATIENCE);
         self.probing.updated(on_time, now);
         self.survey.saw_update(now, &mut self.random);
         if on_time && !self.links[link].leeway.is_congested(now) {
@@ -288,19 +283,7 @@ impl Subscriber {
             self.relays.forgive(&relay.relay);
             self.attempts = 0;
         }
-        let slot = &mut self.slots[slot];
-        slot.bytes = slot.bytes.saturating_add(length as u32);
-        slot.advanced(self.clock.span(update.to.0 - update.from.0), now);
-        if let Some(recorder) = &mut self.recorder {
-            recorder.update(
-                &SignedHead { head, signature: proven.signature },
-                Update { id: slot.id.0, ..*update },
-            );
-        }
-        for answer in answers {
-            let (relay, bytes) = (relay.relay.clone(), std::mem::take(&mut slot.bytes));
-            self.events.push(Event::Result { query: slot.id, answer, fresh: false, relay, bytes });
-        }
+        self.slots[slot].advanced(self.verifier.clock().span(update.to.0 - update.from.0), now);
         Ok(())
     }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Subscriber;
-use super::event::{Action, Event, LinkId, QueryId};
+use super::action::{Action, LinkId};
+use super::clock::Arrivals;
 use super::link::{Link, Question};
 use super::relays::Relays;
 use super::slot::{Slot, Standing};
@@ -12,15 +13,15 @@ use super::timing::{
     CONNECT_BACKOFF, FAILED_REST, NEVER, Nanos, RECONNECT_LEAD, RECONNECT_SPREAD, REFUSED_REST, SETTLE,
     SETTLE_RESULTS, nanos,
 };
-use crate::Digest;
-use crate::wire::{PREAMBLE, Request};
+use tickproof_core::wire::{PREAMBLE, Request};
+use tickproof_core::{Event, QueryId};
 
 /// Connections tried with no pause between them, since a dead site takes several relays with it.
 const QUICK_ATTEMPTS: u8 = 6;
 
 /// Why a link is given up, which decides how long its relay is left alone.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fault {
+pub(crate) enum Fault {
     Failed,
     Refused,
     Lied,
@@ -40,36 +41,36 @@ impl Subscriber {
             self.survey.was_cheap(relay, nanos(now));
         }
         if !has_answered && !self.relays.is_troubled(relay) {
-            self.events.push(Event::Unreachable { relay: relay.clone(), reason: reason.to_owned() });
+            self.verifier.notify(Event::Unreachable { relay: relay.clone(), reason: reason.to_owned() });
         }
         self.give_up(link, Fault::Failed, reason, nanos(now));
         self.tick(nanos(now));
     }
 
-    pub(super) fn find(&self, id: LinkId) -> Option<usize> {
+    pub(crate) fn find(&self, id: LinkId) -> Option<usize> {
         self.links.iter().position(|link| link.id == id)
     }
 
     /// Whether no query has had a result yet.
-    pub(super) fn is_joining(&self) -> bool {
+    pub(crate) fn is_joining(&self) -> bool {
         self.slots.iter().all(Slot::is_joining)
     }
 
     /// Whether full links hold it back for longest: it has no results to lose, and no relay rations it by ping.
-    pub(super) fn waits_long(&self, now: Nanos) -> bool {
+    pub(crate) fn waits_long(&self, now: Nanos) -> bool {
         self.is_joining() && !self.survey.works(now)
     }
 
-    pub(super) fn current(&self) -> Option<usize> {
+    pub(crate) fn current(&self) -> Option<usize> {
         self.links.iter().position(|link| link.current)
     }
 
-    pub(super) fn current_link(&self) -> Option<&Link> {
+    pub(crate) fn current_link(&self) -> Option<&Link> {
         self.links.iter().find(|link| link.current)
     }
 
     /// Finds a current link when there is none: a probe that is already open, or a new connection.
-    pub(super) fn connect(&mut self, now: Nanos) -> Option<usize> {
+    pub(crate) fn connect(&mut self, now: Nanos) -> Option<usize> {
         let best_probe = (0..self.links.len()).max_by_key(|link| self.links[*link].has_answered);
         let link = match best_probe {
             Some(link) => link,
@@ -89,7 +90,7 @@ impl Subscriber {
 
     /// The best relay that has no link and is not one to `skip`, or when one will have rested. As a last resort it
     /// `may_redial` the current one, since it may be the connection that is dead and not the relay.
-    pub(super) fn pick(
+    pub(crate) fn pick(
         &mut self,
         skip: &[Arc<str>],
         may_redial: bool,
@@ -105,13 +106,14 @@ impl Subscriber {
         if is_promising || !may_redial { other } else { pick(&mut self.relays, true) }
     }
 
-    pub(super) fn open(&mut self, relay: Arc<str>, now: Nanos) -> usize {
+    pub(crate) fn open(&mut self, relay: Arc<str>, now: Nanos) -> usize {
         self.ping_beside(&relay, now);
         self.restraint.opened(self.waits_long(now), now, &mut self.random);
         let link = LinkId(self.next_link);
         self.next_link = self.next_link.wrapping_add(1);
         self.links.reserve_exact(1);
-        let (feed, lowest_serial) = (self.keyring.feed().id, self.keyring.lowest_serial());
+        let (feed, lowest_serial) =
+            (self.verifier.keyring().feed().id, self.verifier.keyring().lowest_serial());
         self.links.push(Link::new(link, relay.clone(), lowest_serial, now));
         self.actions
             .extend([Action::Connect { link, relay }, Action::Send { link, bytes: PREAMBLE.to_vec() }]);
@@ -120,7 +122,7 @@ impl Subscriber {
     }
 
     /// Closes all other links, and returns this one's new place.
-    pub(super) fn make_current(&mut self, link: usize, now: Nanos) -> usize {
+    pub(crate) fn make_current(&mut self, link: usize, now: Nanos) -> usize {
         let id = self.links[link].id;
         self.close_links(|link| link.id != id);
         // A trial is of no use if the old link has moved its query on meanwhile.
@@ -135,36 +137,37 @@ impl Subscriber {
             let asked = link.streams().iter().any(|stream| stream.query == slot.id);
             slot.standing = if asked { Standing::Asked } else { Standing::Unasked };
             slot.repairs = Default::default();
-            if slot.subscription.is_some() {
+            if slot.progress.is_some() {
                 slot.grant_grace(now);
             }
         }
         // With a tight bound, neither a new nonce nor datagrams are urgent, and the relay may be taking in a crowd.
-        let settled_at = now + self.clock.present(now).map_or(0, |_| self.random.about(SETTLE));
-        self.clock.renew_at = self.clock.renew_at.min(settled_at);
+        let settled_at = now + self.verifier.clock().present(now).map_or(0, |_| self.random.about(SETTLE));
+        self.renewal.at = self.renewal.at.min(settled_at);
         self.probing.hurry(now);
         self.leave_if_unlisted(0, now);
         if let Some(serial) = self.relays.serial() {
             self.send(0, &Request::Relays(serial));
         }
         let step = self.slots.iter().map(|slot| slot.step).min().unwrap_or(0);
-        let worth_it_at = now + self.random.about(self.clock.span(step.saturating_mul(SETTLE_RESULTS)));
+        let worth_it_at =
+            now + self.random.about(self.verifier.clock().span(step.saturating_mul(SETTLE_RESULTS)));
         self.plan_datagrams(0, settled_at.min(worth_it_at));
         self.announce_switch(0);
         0
     }
 
     /// Reports a switch once the new relay has shown something signed, so that failed tries make no noise.
-    pub(super) fn announce_switch(&mut self, link: usize) {
+    pub(crate) fn announce_switch(&mut self, link: usize) {
         let Link { relay, current, has_answered, .. } = &self.links[link];
         if let Some(left) = self.left.take_if(|_| *current && *has_answered) {
             let (from, reason) = *left;
-            self.events.push(Event::Switched { from, to: relay.clone(), reason });
+            self.verifier.notify(Event::Switched { from, to: relay.clone(), reason });
         }
     }
 
     /// Closes a link, and rests its relay.
-    pub(super) fn give_up(&mut self, link: usize, fault: Fault, reason: &str, now: Nanos) {
+    pub(crate) fn give_up(&mut self, link: usize, fault: Fault, reason: &str, now: Nanos) {
         let (id, relay) = (self.links[link].id, self.links[link].relay.clone());
         let rest = if fault == Fault::Refused { REFUSED_REST } else { FAILED_REST };
         self.relays.rest(&relay, rest, fault == Fault::Lied, now, &mut self.random);
@@ -186,57 +189,60 @@ impl Subscriber {
         if let Some(tries) = self.attempts.checked_sub(QUICK_ATTEMPTS) {
             return self.random.wait(CONNECT_BACKOFF, tries);
         }
-        let arrivals = self.slots.iter().map(|slot| slot.due().and_then(|due| self.clock.arrival(due, now)));
+        let arrivals =
+            self.slots.iter().map(|slot| slot.due().and_then(|due| self.verifier.clock().arrival(due, now)));
         let spare = arrivals.min().flatten().map_or(0, |arrival| arrival - now - RECONNECT_LEAD);
         self.random.about(spare.clamp(0, RECONNECT_SPREAD))
     }
 
-    pub(super) fn close_links(&mut self, mut closes: impl FnMut(&Link) -> bool) {
+    pub(crate) fn close_links(&mut self, mut closes: impl FnMut(&Link) -> bool) {
         let closed = self.links.extract_if(.., |link| closes(link));
         self.actions.extend(closed.map(|link| Action::Close { link: link.id }));
         self.links.shrink_to(1);
     }
 
     /// Sends the current link the queries and the nonce that are due.
-    pub(super) fn request(&mut self, link: usize, now: Nanos) {
+    pub(crate) fn request(&mut self, link: usize, now: Nanos) {
         for slot in 0..self.slots.len() {
-            if self.is_due(self.slots[slot].ask_at(&self.clock, now), now) {
+            if self.is_due(self.slots[slot].ask_at(self.verifier.clock(), now), now) {
                 self.ask(link, slot);
                 self.slots[slot].standing = Standing::Asked;
                 self.slots[slot].grant_grace(now);
             }
         }
-        let renew_at = if self.links[link].nonce.is_none() { self.clock.renew_at } else { NEVER };
+        let renew_at = if self.links[link].nonce.is_none() { self.renewal.at } else { NEVER };
         if self.is_due(renew_at, now) {
             self.send_nonce(link, now);
         }
     }
 
     /// Subscribes to a started query from its cursor.
-    pub(super) fn ask(&mut self, link: usize, slot: usize) {
+    pub(crate) fn ask(&mut self, link: usize, slot: usize) {
         let slot = &self.slots[slot];
-        let (query, cursor) =
-            (slot.query.clone(), slot.subscription.as_ref().expect("it has started").cursor());
+        let (query, cursor) = (
+            self.verifier.query(slot.id).expect("it is live").clone(),
+            slot.progress.expect("it has started").cursor,
+        );
         let id = self.links[link].open_stream(slot.id, cursor.known);
         self.send(link, &Request::Subscribe { id, cursor, query: &query.text });
     }
 
     /// Unsubscribes from a query, if the link carries it.
-    pub(super) fn cancel(&mut self, link: usize, query: QueryId) {
+    pub(crate) fn cancel(&mut self, link: usize, query: QueryId) {
         if let Some(stream) = self.links[link].close_stream(query) {
             self.send(link, &Request::Unsubscribe(stream));
         }
     }
 
-    pub(super) fn send_nonce(&mut self, link: usize, now: Nanos) {
-        let nonce = Digest(self.random.bytes());
+    pub(crate) fn send_nonce(&mut self, link: usize, now: Nanos) {
+        let nonce = self.verifier.nonce(now);
         self.links[link].nonce =
-            Some(Question { nonce, made: now, lowest_serial: self.keyring.lowest_serial() });
+            Some(Question { nonce, made: now, lowest_serial: self.verifier.keyring().lowest_serial() });
         self.send(link, &Request::Nonce(nonce));
     }
 
     /// Requests in a row to one link share a write.
-    pub(super) fn send(&mut self, link: usize, request: &Request<'_>) {
+    pub(crate) fn send(&mut self, link: usize, request: &Request<'_>) {
         let id = self.links[link].id;
         if let Some(Action::Send { link, bytes }) = self.actions.back_mut()
             && *link == id

@@ -7,13 +7,13 @@ use super::timing::{
 };
 
 /// How long to wait for a datagram beyond the usual, given a link's `leeway`.
-pub(super) fn with_margin(leeway: Nanos) -> Nanos {
+pub(crate) fn with_margin(leeway: Nanos) -> Nanos {
     leeway + leeway.min(LEEWAY_MARGIN)
 }
 
 /// How much later than usual a link's updates are expected.
 #[derive(Debug, Default)]
-pub(super) struct Leeway {
+pub(crate) struct Leeway {
     span: Nanos,
     until: Nanos,
     /// Whether the last update by datagram had already been asked for again.

@@ -15,8 +15,8 @@ use super::timing::{
     CALM, DRAIN_SPREAD, FIRST_WORD, FUTILE_BACKOFF, JITTER, LAST_CHANCE, LONGEST_ROUND_TRIP, NEVER,
     NEXT_PROBE, Nanos, PATIENCE, PROBE_BACKOFF, RESUME_GRACE, SLOW_OR_DEAD, STALLED_PATIENCE, TOLERATED_LAG,
 };
-use crate::Epoch;
-use crate::wire::Request;
+use tickproof_core::Epoch;
+use tickproof_core::wire::Request;
 
 /// Probes open at once. A further one replaces the one that has been silent longest.
 const MAX_PROBES: usize = 3;
@@ -32,7 +32,7 @@ const QUICK_DISMISSALS: u8 = 8;
 const SILENCE_COUNTS: u8 = 2;
 
 #[derive(Debug)]
-pub(super) struct Probing {
+pub(crate) struct Probing {
     /// No probe starts before this.
     next_at: Nanos,
     /// Probes that were answered since the last calm spell.
@@ -143,7 +143,7 @@ impl Probing {
 
 impl Subscriber {
     /// Probes while the `current` link is in trouble, and stops when it is not.
-    pub(super) fn probe(&mut self, current: usize, now: Nanos) {
+    pub(crate) fn probe(&mut self, current: usize, now: Nanos) {
         let link = &self.links[current];
         let overdue_at =
             self.slots.iter().map(|slot| self.overdue_at(slot, link, now)).min().unwrap_or(NEVER);
@@ -181,8 +181,8 @@ impl Subscriber {
             Ok(relay) => {
                 let probe = self.open(relay, now);
                 self.send(probe, &Request::Probe);
-                let waits_for_time = self.slots.iter().any(|slot| slot.subscription.is_none());
-                if waits_for_time || now >= nonce_overdue_at || self.clock.present(now).is_none() {
+                let waits_for_time = self.slots.iter().any(|slot| slot.progress.is_none());
+                if waits_for_time || now >= nonce_overdue_at || self.verifier.clock().present(now).is_none() {
                     self.send_nonce(probe, now);
                 }
                 self.probing.started(lag, now, &mut self.random);
@@ -262,7 +262,7 @@ impl Subscriber {
 
     fn overdue_at(&self, slot: &Slot, current: &Link, now: Nanos) -> Nanos {
         let jitter = self.probing.jitter;
-        let usual = slot.overdue_at(PATIENCE, &self.clock, now) + jitter;
+        let usual = slot.overdue_at(PATIENCE, self.verifier.clock(), now) + jitter;
         if slot.standing != Standing::Asked {
             return usual;
         }
@@ -272,27 +272,27 @@ impl Subscriber {
         let slow = usual + current.lag.min(TOLERATED_LAG).max(leeway);
         let stalled = (usual + STALLED_PATIENCE + 2 * jitter).min(current.stalled_until);
         // Either is in a relay's power to feign, so they must leave time to move before the query is stale.
-        let last_chance = slot.stale_at(&self.clock, now) - LAST_CHANCE - jitter / 4;
+        let last_chance = slot.stale_at(&self.verifier) - LAST_CHANCE - jitter / 4;
         slow.max(stalled).min(last_chance).max(usual)
     }
 
     fn nonce_overdue_at(&self, current: &Link) -> Nanos {
         // A relay whose upstream has stalled says so at once, so one that says nothing gets no time for an election.
         let patience = match current.has_spoken {
-            true => self.clock.prompt() + STALLED_PATIENCE + self.probing.jitter,
-            false => self.clock.span(1) + FIRST_WORD + self.probing.jitter / 2,
+            true => self.verifier.clock().prompt() + STALLED_PATIENCE + self.probing.jitter,
+            false => self.verifier.clock().span(1) + FIRST_WORD + self.probing.jitter / 2,
         };
         current.nonce.map_or(NEVER, |question| question.made + patience)
     }
 
-    pub(super) fn leave_if_unlisted(&mut self, link: usize, now: Nanos) {
+    pub(crate) fn leave_if_unlisted(&mut self, link: usize, now: Nanos) {
         if !self.relays.list().contains(&self.links[link].relay) {
             self.plan_to_leave(link, now);
         }
     }
 
     /// For a relay that is draining or no longer listed.
-    pub(super) fn plan_to_leave(&mut self, link: usize, now: Nanos) {
+    pub(crate) fn plan_to_leave(&mut self, link: usize, now: Nanos) {
         if self.links[link].leave_at == NEVER {
             self.links[link].leave_at = now + self.random.below(DRAIN_SPREAD);
         }
@@ -300,7 +300,7 @@ impl Subscriber {
 
     /// A probe has shown its relay's newest epoch. Puts it on trial with the most overdue query that it could
     /// answer, if there is one.
-    pub(super) fn judge_head(&mut self, probe: usize, newest: Epoch, now: Nanos) {
+    pub(crate) fn judge_head(&mut self, probe: usize, newest: Epoch, now: Nanos) {
         let Some(current) = self.current_link() else { return };
         let could_answer = |slot: &Slot| {
             let Some(due) = slot.due() else { return false };
@@ -328,7 +328,7 @@ impl Subscriber {
     }
 
     /// A probe has answered its nonce. It takes over from a link that has failed to.
-    pub(super) fn judge_time(&mut self, probe: usize, was_awaited: bool, now: Nanos) {
+    pub(crate) fn judge_time(&mut self, probe: usize, was_awaited: bool, now: Nanos) {
         let Some(current) = self.current_link() else { return };
         if was_awaited || now >= self.nonce_overdue_at(current) {
             self.take_over(probe, "it did not prove the time", now);
@@ -338,7 +338,7 @@ impl Subscriber {
     }
 
     /// A probe has delivered what the current link has not. Returns its new place.
-    pub(super) fn win_trial(&mut self, probe: usize, slot: usize, now: Nanos) -> usize {
+    pub(crate) fn win_trial(&mut self, probe: usize, slot: usize, now: Nanos) -> usize {
         if matches!(self.slots[slot].standing, Standing::Refused { .. }) {
             // The new relay may refuse another query, and the two must not pass the subscriber back and forth at once.
             let next_at = self.probing.next_at;
@@ -350,7 +350,7 @@ impl Subscriber {
         self.take_over(probe, reason, now)
     }
 
-    pub(super) fn is_leaving(&self, now: Nanos) -> bool {
+    pub(crate) fn is_leaving(&self, now: Nanos) -> bool {
         self.current_link().is_some_and(|link| now >= link.leave_at)
     }
 

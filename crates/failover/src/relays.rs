@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::random::Random;
 use super::timing::{Backoff, GRUDGE, NEVER, Nanos, SHUN};
-use crate::{Feed, Rejection, RelayList};
+use tickproof_core::{Feed, Rejection, RelayList};
 
 /// After this many failures in a row a relay only takes turns with the last resorts. A dead one has always rested, and
 /// would otherwise shut them out.
@@ -20,7 +20,7 @@ pub enum Choice {
 }
 
 #[derive(Debug)]
-pub(super) struct Relays {
+pub(crate) struct Relays {
     list: Arc<[Arc<str>]>,
     /// That of the signed list, or 0 for the feed file's. `None` keeps the list as it is.
     serial: Option<u64>,

@@ -8,15 +8,15 @@
 use std::sync::Arc;
 
 use super::Subscriber;
-use super::event::Action;
+use super::action::Action;
 use super::link::Link;
 use super::random::Random;
 use super::timing::{
     AFTER_STALL, CALM, DATAGRAMS_COUNT_FOR, FUTILE_BACKOFF, LAST_REPAIR, LONGEST_ROUND_TRIP, LOSSY_PATIENCE,
     NEXT_PING, Nanos, UNANSWERED_PINGS,
 };
-use crate::Epoch;
-use crate::wire::{DatagramTag, Ping, Verdict};
+use tickproof_core::Epoch;
+use tickproof_core::wire::{DatagramTag, Ping, Verdict};
 
 /// The gap between pings grows by a third with each step. A ping is one step, or this many if it gets a no.
 const STEPS_PER_NO: u8 = 3;
@@ -34,7 +34,7 @@ const SWEEPS: u16 = 4;
 const RELAYS_PER_PING: u16 = 16;
 
 #[derive(Debug, Default)]
-pub(super) struct Survey {
+pub(crate) struct Survey {
     /// Until when datagrams count as getting through. Otherwise pings go beside connections, and not before them.
     works_until: Nanos,
     /// Each relay that has been pinged, the one dialled last at the end.
@@ -73,7 +73,7 @@ struct Asked {
 }
 
 /// A relay to dial.
-pub(super) struct Found {
+pub(crate) struct Found {
     pub relay: Arc<str>,
     /// Whether it has said yes.
     pub willing: bool,
@@ -154,7 +154,7 @@ impl Survey {
 
 impl Subscriber {
     /// Pings relays in turn until one has room and the epoch that is `needed`.
-    pub(super) fn survey(&mut self, needed: Option<Epoch>, may_redial: bool, now: Nanos) -> Option<Found> {
+    pub(crate) fn survey(&mut self, needed: Option<Epoch>, may_redial: bool, now: Nanos) -> Option<Found> {
         if let Some((_, dial_at)) = self.survey.willing {
             let due = self.is_due(dial_at, now);
             return self.survey.willing.take_if(|_| due).map(|(relay, _)| Found { relay, willing: true });
@@ -216,7 +216,7 @@ impl Subscriber {
     }
 
     /// For a new connection. Finds out whether pings work.
-    pub(super) fn ping_beside(&mut self, relay: &Arc<str>, now: Nanos) {
+    pub(crate) fn ping_beside(&mut self, relay: &Arc<str>, now: Nanos) {
         if self.datagrams && !self.survey.works(now) {
             self.survey.next_at = now;
             self.ping(relay.clone(), None, true, now);
@@ -242,7 +242,7 @@ impl Subscriber {
     }
 
     /// Ignores a datagram that answers no ping.
-    pub(super) fn read_answer(&mut self, datagram: &[u8], now: Nanos) {
+    pub(crate) fn read_answer(&mut self, datagram: &[u8], now: Nanos) {
         let Some((tag, verdict)) = Ping::read_answer(datagram) else { return };
         let (weight, lossy) = (self.weight(now), self.is_lossy(now));
         let survey = &mut self.survey;

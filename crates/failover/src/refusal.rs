@@ -2,16 +2,16 @@
 
 use super::Subscriber;
 use super::connect::Fault;
-use super::event::{Event, QueryId};
 use super::slot::Standing;
 use super::timing::{Nanos, REFUSED_REST};
-use crate::wire::Refusal;
+use tickproof_core::wire::Refusal;
+use tickproof_core::{Event, QueryId};
 
 /// How much of a relay's reason is kept.
 const MAX_REASON_BYTES: usize = 300;
 
 impl Subscriber {
-    pub(super) fn read_refusal(
+    pub(crate) fn read_refusal(
         &mut self,
         link: usize,
         id: Option<u32>,
@@ -28,7 +28,7 @@ impl Subscriber {
             return self.plan_to_leave(link, now);
         }
         let (relay, reason) = (state.relay.clone(), &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)]);
-        self.events.push(Event::Refused { relay, query, refusal, reason: reason.to_owned() });
+        self.verifier.notify(Event::Refused { relay, query, refusal, reason: reason.to_owned() });
 
         if !self.links[link].current && !self.links[link].has_answered {
             self.probing.answered(now, &mut self.random);
@@ -74,7 +74,7 @@ impl Subscriber {
         slot.refused_for_good.push(link.relay.clone());
         if self.relays.list().iter().all(|relay| slot.refused_for_good.contains(relay)) {
             let reason = format!("every relay refused the query; {} says that {why}: {reason}", link.relay);
-            self.events.push(Event::Ended { query, reason });
+            self.verifier.end(query, reason);
             self.remove(query);
         }
     }

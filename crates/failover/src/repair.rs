@@ -4,11 +4,12 @@
 //! then repeats each that is lost, with pauses that grow to seconds.
 
 use super::Subscriber;
-use super::event::Action;
+use super::action::Action;
 use super::leeway::with_margin;
-use super::link::{Link, Proven, Stream};
+use super::link::{Link, Stream};
 use super::timing::{Nanos, REPAIR_AFTER, REPAIR_BACKOFF, REPAIR_TAKES};
-use crate::wire::{Repair, Request};
+use tickproof_core::SignedHead;
+use tickproof_core::wire::{Repair, Request};
 
 /// Requests by datagram before the one over the connection, on a link that is known to be late. Otherwise there is
 /// one. A late link that loses some datagrams and brings others is full, and gets no request over the connection.
@@ -18,7 +19,7 @@ const MAX_LEEWAYS: u8 = 3;
 
 /// The requests for one update.
 #[derive(Debug, Default)]
-pub(super) struct Repairs {
+pub(crate) struct Repairs {
     count: u8,
     last_at: Nanos,
     /// The pause after the last, unless that was the first on a link that is not late.
@@ -42,15 +43,15 @@ impl Repairs {
 
 impl Subscriber {
     /// For an update that does not fit, if its `head` shows that a result is missing. Any other request goes by the clock.
-    pub(super) fn ask_again(&mut self, link: usize, stream: Stream, head: &Proven, now: Nanos) {
+    pub(crate) fn ask_again(&mut self, link: usize, stream: Stream, head: &SignedHead, now: Nanos) {
         let slot = &self.slots[self.slot(stream.query)];
-        if !slot.repairs.has_asked() && slot.due() <= Some(head.head.epoch()) {
+        if !slot.repairs.has_asked() && slot.due() <= Some(head.head.epoch) {
             self.repair(link, stream, now);
             self.tick_soon();
         }
     }
 
-    pub(super) fn repair_late_updates(&mut self, link: usize, now: Nanos) {
+    pub(crate) fn repair_late_updates(&mut self, link: usize, now: Nanos) {
         // Asking would only double an update that is arriving, or trouble a relay that has said it has none.
         let Link { inbox, heard_at, stalled_until, leeway, .. } = &self.links[link];
         let not_before = if inbox.is_empty() { *stalled_until } else { heard_at + REPAIR_AFTER };
@@ -61,7 +62,7 @@ impl Subscriber {
             let slot = &self.slots[index];
             let at = match slot.repairs.has_asked() {
                 true => slot.repairs.next_at(leeway),
-                false => slot.repair_at(&self.clock, now) + with_margin(leeway),
+                false => slot.repair_at(self.verifier.clock(), now) + with_margin(leeway),
             };
             if self.is_due(at.max(not_before), now) {
                 self.repair(link, stream, now);
@@ -72,7 +73,7 @@ impl Subscriber {
 
     /// If the current link is late or lossy, asks it by datagram for every update that has been asked for before. Says
     /// whether it did.
-    pub(super) fn repair_once_more(&mut self, now: Nanos) -> bool {
+    pub(crate) fn repair_once_more(&mut self, now: Nanos) -> bool {
         let is_uneven = |link: &Link| link.stalled_until < now && link.is_uneven(now);
         let Some(link) = self.current().filter(|link| is_uneven(&self.links[*link])) else {
             return false;

@@ -6,16 +6,17 @@
 use std::time::Duration;
 
 use super::Subscriber;
-use super::event::Action;
-use super::link::{Link, Proven, Stream};
+use super::action::Action;
+use super::clock::Arrivals;
+use super::link::{Link, Stream};
 use super::timing::{KNOCK_BACKOFF, LOSSY_FOR, NEVER, Nanos, nanos};
-use crate::Rejection;
-use crate::wire::{
+use tickproof_core::wire::{
     DatagramTag, KNOCK_EVERY, MAX_DATAGRAM_BYTES, Method, Reply, Request, Ticket, Update, knock, split_frame,
 };
+use tickproof_core::{Rejection, SignedHead};
 
 #[derive(Debug)]
-pub(super) struct Datagrams {
+pub(crate) struct Datagrams {
     tag: DatagramTag,
     /// What to knock with.
     pub ticket: Option<Ticket>,
@@ -34,16 +35,16 @@ pub(super) struct Datagrams {
 
 impl Link {
     /// Whether some of its datagrams arrive and others do not.
-    pub(super) fn is_lossy(&self, now: Nanos) -> bool {
+    pub(crate) fn is_lossy(&self, now: Nanos) -> bool {
         self.datagrams.as_ref().is_some_and(|datagrams| now < datagrams.lossy_until)
     }
 
     /// Whether its updates have lately been late or lost.
-    pub(super) fn is_uneven(&self, now: Nanos) -> bool {
+    pub(crate) fn is_uneven(&self, now: Nanos) -> bool {
         self.leeway.at(now) > 0 || self.is_lossy(now)
     }
 
-    pub(super) fn takes_datagrams(&self) -> bool {
+    pub(crate) fn takes_datagrams(&self) -> bool {
         self.datagrams.as_ref().is_some_and(|datagrams| datagrams.confirmed)
     }
 }
@@ -79,7 +80,8 @@ impl Subscriber {
             frames = &frames[length..];
             match Reply::decode(frame).ok()? {
                 Reply::Head(signed) if head.is_none() => {
-                    head = Some(self.verify_head(link, &signed, now).ok()?)
+                    self.verify_head(link, &signed, now).ok()?;
+                    head = Some(signed);
                 }
                 Reply::Update(update) => {
                     if let Some(stream) = self.links[link].stream(update.id) {
@@ -109,18 +111,18 @@ impl Subscriber {
         if update.from > known {
             self.links[link].datagrams.iter_mut().for_each(|state| state.lossy_until = now + LOSSY_FOR);
         } else if update.from == known
-            && let Some(arrival) = slot.due().and_then(|due| self.clock.arrival(due, now))
+            && let Some(arrival) = slot.due().and_then(|due| self.verifier.clock().arrival(due, now))
         {
             self.links[link].leeway.note_datagram(now - arrival, slot.repairs.used_connection, now);
         }
     }
 
     /// Applies an update that came by either route on a link that takes datagrams.
-    pub(super) fn apply_unordered(
+    pub(crate) fn apply_unordered(
         &mut self,
         link: usize,
         stream: Stream,
-        head: &Proven,
+        head: &SignedHead,
         update: &Update<'_>,
         length: usize,
         now: Nanos,
@@ -141,7 +143,7 @@ impl Subscriber {
         Ok(())
     }
 
-    pub(super) fn plan_datagrams(&mut self, link: usize, knock_at: Nanos) {
+    pub(crate) fn plan_datagrams(&mut self, link: usize, knock_at: Nanos) {
         if self.datagrams {
             let tag = self.random.bytes();
             let state = Datagrams {
@@ -158,14 +160,14 @@ impl Subscriber {
         }
     }
 
-    pub(super) fn read_ticket(&mut self, link: usize, ticket: Ticket) {
+    pub(crate) fn read_ticket(&mut self, link: usize, ticket: Ticket) {
         if let Some(datagrams) = self.links[link].datagrams.as_mut().filter(|state| state.knock_at == NEVER) {
             (datagrams.ticket, datagrams.knock_at) = (Some(ticket), 0);
         }
     }
 
     /// Asks for a ticket and knocks when it is time, and asks again for results that are late.
-    pub(super) fn tend_datagrams(&mut self, link: usize, now: Nanos) {
+    pub(crate) fn tend_datagrams(&mut self, link: usize, now: Nanos) {
         let id = self.links[link].id;
         let Some(Datagrams { tag, ticket, knock_at: at, knocks, .. }) =
             self.links[link].datagrams.as_deref_mut()

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use super::action::LinkId;
 use super::datagram::Datagrams;
-use super::event::{LinkId, QueryId};
 use super::leeway::Leeway;
 use super::timing::{NEVER, Nanos};
 use super::waste::Waste;
-use crate::{Epoch, Nonce, VerifiedHead};
+use tickproof_core::QueryId;
+use tickproof_core::{Epoch, Nonce, SignedHead};
 
 #[derive(Debug)]
-pub(super) struct Link {
+pub(crate) struct Link {
     pub id: LinkId,
     pub relay: Arc<str>,
     /// Whether it carries the queries. Otherwise it is a probe, which carries at most one, on trial.
@@ -23,7 +24,7 @@ pub(super) struct Link {
     /// When bytes last came, or it was opened.
     pub heard_at: Nanos,
     /// What its next updates are proven against.
-    pub head: Option<Proven>,
+    pub head: Option<SignedHead>,
     /// The nonce that it has yet to answer.
     pub nonce: Option<Question>,
     /// Whether any byte has come.
@@ -46,16 +47,9 @@ pub(super) struct Link {
     next_stream: u32,
 }
 
-/// A verified head, with the signature that a recording needs.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Proven {
-    pub head: VerifiedHead,
-    pub signature: [u8; 64],
-}
-
 /// A nonce, and how things stood when it was made.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Question {
+pub(crate) struct Question {
     pub nonce: Nonce,
     pub made: Nanos,
     /// No older key can have signed the epoch that commits it.
@@ -64,7 +58,7 @@ pub(super) struct Question {
 
 /// A query as one relay knows it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Stream {
+pub(crate) struct Stream {
     pub id: u32,
     pub query: QueryId,
     /// On a probe, the first epoch that its relay will send.

@@ -1,4 +1,4 @@
-//! Nonces and jitter, hashed from the driver's seed.
+//! Tags and jitter, hashed from the driver's seed.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use sha2::{Digest as _, Sha256};
 
 use super::timing::{Backoff, Nanos};
 
-pub(super) struct Random {
+pub(crate) struct Random {
     seed: [u8; 32],
     drawn: u64,
 }

@@ -1,23 +1,22 @@
-//! One query: its verified state, and when it counts as overdue or stale.
+//! One query: how it stands with the current relay, and when it counts as overdue.
 
 use std::sync::Arc;
 
-use super::clock::Clock;
-use super::event::QueryId;
+use super::clock::Arrivals;
 use super::repair::Repairs;
 use super::timing::{
     CATCH_UP_PACE, FIRST_WINDOW_PACE, FRESH_FOR, JOIN_GRACE, NEVER, Nanos, REPAIR_AFTER, RESUME_GRACE,
-    STALE_PAST_STEP,
 };
-use crate::proof::plan::Plan;
-use crate::{Epoch, Feed, Query, QueryError, Subscription};
+use tickproof_core::Clock;
+use tickproof_core::QueryId;
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::{Epoch, Progress, Verifier};
 
 #[derive(Debug)]
-pub(super) struct Slot {
+pub(crate) struct Slot {
     pub id: QueryId,
-    pub query: Arc<Query>,
     /// `None` until signed time has shown where the present is.
-    pub subscription: Option<Subscription>,
+    pub progress: Option<Progress>,
     /// Epochs between results.
     pub step: u64,
     pub standing: Standing,
@@ -25,8 +24,6 @@ pub(super) struct Slot {
     pub stale: bool,
     /// Since the last update.
     pub repairs: Repairs,
-    /// The bytes of its updates since its last result.
-    pub bytes: u32,
     /// Refusals since the last update.
     pub refusals: u8,
     /// Of the relays that refused, those which said that waiting will not help.
@@ -40,55 +37,42 @@ pub(super) struct Slot {
 
 /// How a query stands with the current relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(crate) enum Standing {
     Unasked,
     Asked,
     Refused { retry_at: Nanos },
 }
 
 impl Slot {
-    pub fn new(
-        id: QueryId,
-        query: Arc<Query>,
-        feed: &Feed,
-        now: Nanos,
-        clock: &Clock,
-    ) -> Result<Self, QueryError> {
-        Ok(Self {
+    pub fn new(id: QueryId, verifier: &Verifier, now: Nanos) -> Self {
+        let query = verifier.query(id).expect("it was just added");
+        Self {
             id,
-            step: Plan::new(feed, &query)?.step,
-            query,
-            subscription: None,
+            step: Plan::new(verifier.keyring().feed(), query).expect("the verifier took it").step,
+            progress: verifier.progress(id),
             standing: Standing::Unasked,
             stale: false,
             repairs: Repairs::default(),
-            bytes: 0,
             refusals: 0,
             refused_for_good: Vec::new(),
             added_at: now,
             streamed_at: now,
-            grace: now + clock.prompt(),
-        })
-    }
-
-    /// Returns the epoch of the first result.
-    pub fn start(&mut self, feed: &Feed, first: Epoch) -> Epoch {
-        let subscription = Subscription::new(feed, &self.query, first).expect("its plan was made before");
-        self.subscription.insert(subscription).due()
+            grace: now + verifier.clock().prompt(),
+        }
     }
 
     pub fn due(&self) -> Option<Epoch> {
-        self.subscription.as_ref().map(Subscription::due)
+        self.progress.map(|progress| progress.due)
     }
 
     pub fn is_joining(&self) -> bool {
-        self.subscription.as_ref().map(Subscription::cursor).is_none_or(|cursor| cursor.known <= cursor.first)
+        self.progress.is_none_or(|progress| progress.is_joining())
     }
 
     /// When to ask the current relay for it.
     pub fn ask_at(&self, clock: &Clock, now: Nanos) -> Nanos {
         match self.standing {
-            Standing::Unasked if self.subscription.is_none() => NEVER,
+            Standing::Unasked if self.progress.is_none() => NEVER,
             // With no bound its first results could not be shown fresh, so it waits a little for one.
             Standing::Unasked if now >= clock.expiry() => self.added_at + clock.prompt(),
             Standing::Unasked => now,
@@ -121,7 +105,7 @@ impl Slot {
         match (self.standing, self.due().and_then(|due| clock.arrival(due, now))) {
             (Standing::Refused { .. }, _) => 0,
             // It waits for a nonce, which has its own timer.
-            _ if self.subscription.is_none() => NEVER,
+            _ if self.progress.is_none() => NEVER,
             (_, Some(arrival)) => self.grace.max(arrival + patience),
             (_, None) => self.grace,
         }
@@ -135,10 +119,7 @@ impl Slot {
     }
 
     /// When it turns stale, unless a result comes first.
-    pub fn stale_at(&self, clock: &Clock, now: Nanos) -> Nanos {
-        let due_end = self.due().and_then(|due| clock.earliest_end(due, now));
-        let allowed = (FRESH_FOR - clock.span(self.step)).max(STALE_PAST_STEP);
-        let stale_at = due_end.map_or(0, |end| (end + allowed).min(clock.expiry()));
-        if self.is_joining() { stale_at.max(self.added_at + FRESH_FOR) } else { stale_at }
+    pub fn stale_at(&self, verifier: &Verifier) -> Nanos {
+        verifier.progress(self.id).map_or(self.added_at + FRESH_FOR, |progress| progress.stale_at)
     }
 }

@@ -3,8 +3,8 @@
 //! Genuine heads, or any other harmless frames, could otherwise be sent without end beside results that are on time.
 
 use super::Subscriber;
+use super::action::LinkId;
 use super::connect::Fault;
-use super::event::LinkId;
 use super::timing::{Nanos, SECOND};
 
 /// Each cost is some tens of times the real one, so a relay can waste a few hundredths of a core.
@@ -16,7 +16,7 @@ const BURST: Nanos = 8 * SECOND;
 
 /// When a link's work so far will have been paid for.
 #[derive(Debug, Default)]
-pub(super) struct Waste(Nanos);
+pub(crate) struct Waste(Nanos);
 
 impl Waste {
     pub fn frame(&mut self, length: usize, now: Nanos) {
@@ -36,7 +36,7 @@ impl Waste {
 
 impl Subscriber {
     /// Nothing that it sent was false, so the relay is left and not reported.
-    pub(super) fn leave_if_wasteful(&mut self, link: LinkId, now: Nanos) {
+    pub(crate) fn leave_if_wasteful(&mut self, link: LinkId, now: Nanos) {
         if let Some(link) = self.find(link).filter(|link| self.links[*link].waste.0 > now + BURST) {
             self.give_up(link, Fault::Failed, "it sends far more than the queries need", now);
             self.tick_soon();

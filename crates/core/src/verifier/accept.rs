@@ -1,0 +1,125 @@
+//! The one way in which a result, or a bound on time, comes to be.
+
+use std::sync::Arc;
+
+use super::Verifier;
+use super::clock::{Nanos, SECOND};
+use super::event::{Event, QueryId};
+use crate::evidence::{Claim, Update};
+use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof, VerifiedHead};
+
+/// What came of a claim that was not found to be false.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// An update verified, and moved its query's cursor.
+    Advanced {
+        /// How many results it completed. A piece of a first window completes none.
+        results: usize,
+    },
+    /// An update does not start at its query's cursor, and was not checked.
+    OutOfPlace {
+        /// The first epoch that the query lacks.
+        known: Epoch,
+    },
+    /// An update was not checked, since too many events wait for the application.
+    Full,
+    /// An outstanding nonce was answered.
+    Time {
+        /// The epoch that committed it.
+        epoch: Epoch,
+        /// When it was made.
+        made: Nanos,
+    },
+    /// There is nothing to act on: a delegation, an update for no started query, or an answer to no outstanding nonce.
+    Ignored,
+}
+
+impl Verifier {
+    /// Checks a claim, whoever sent it and however late or often. Its results are credited to `relay`.
+    pub fn accept(&mut self, claim: &Claim<'_>, relay: &Arc<str>, now: Nanos) -> Result<Outcome, Rejection> {
+        let now = self.clock.advance(now);
+        match claim {
+            Claim::Delegation(delegation) => self.accept_delegation(delegation).map(|()| Outcome::Ignored),
+            Claim::Update { head, update, bytes } => self.accept_update(head, update, *bytes, relay, now),
+            Claim::Time { spread, proof } => self.accept_time(*spread, proof, now),
+        }
+    }
+
+    /// Checks a head, and learns from it how late it is. The same head again costs no signature.
+    pub fn verify_head(&mut self, signed: &SignedHead, now: Nanos) -> Result<VerifiedHead, Rejection> {
+        let now = self.clock.advance(now);
+        let head = self.keyring.verify(signed)?;
+        let bound = self.clock.bound();
+        self.clock.saw_head(head.epoch());
+        if self.clock.bound() != bound {
+            self.set_timers(now);
+        }
+        Ok(head)
+    }
+
+    fn accept_delegation(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
+        if delegation.serial >= self.keyring.lowest_serial() {
+            self.keyring.admit(delegation)?;
+            if let Some(recorder) = &mut self.recorder {
+                recorder.delegation(delegation);
+            }
+        }
+        Ok(())
+    }
+
+    fn accept_update(
+        &mut self,
+        signed: &SignedHead,
+        update: &Update<'_>,
+        bytes: usize,
+        relay: &Arc<str>,
+        now: Nanos,
+    ) -> Result<Outcome, Rejection> {
+        let query = QueryId(update.id);
+        // A head from beyond the bound shows that the local clock has stood still, whatever becomes of its update.
+        if self.clock.age(signed.head.epoch, now).is_some_and(|age| age < 0) {
+            self.verify_head(signed, now)?;
+        }
+        let Some(known) = self.progress(query).map(|progress| progress.cursor.known) else {
+            return Ok(Outcome::Ignored);
+        };
+        if update.from != known {
+            return Ok(Outcome::OutOfPlace { known });
+        } else if self.queue.is_full() {
+            return Ok(Outcome::Full);
+        }
+        let head = self.verify_head(signed, now)?;
+        let slot = self.queries.get_mut(query).expect("it has progress");
+        let answers = slot.subscription.as_mut().expect("it has progress").apply(&head, update)?;
+
+        if let Some(recorder) = &mut self.recorder {
+            recorder.update(signed, *update);
+        }
+        let results = answers.len();
+        slot.bytes = slot.bytes.saturating_add(bytes as u32);
+        self.queue.push_results(answers.into_iter().map(|answer| {
+            let bytes = std::mem::take(&mut slot.bytes);
+            Event::Result { query, answer, fresh: false, relay: relay.clone(), bytes }
+        }));
+        self.queries.set_timer(query, &self.clock, now);
+        Ok(Outcome::Advanced { results })
+    }
+
+    fn accept_time(&mut self, spread: u8, proof: &TimeProof, now: Nanos) -> Result<Outcome, Rejection> {
+        let Some((nonce, made)) = self.nonces.find(proof) else { return Ok(Outcome::Ignored) };
+        let epoch = proof.verify(&mut self.keyring, nonce)?.epoch();
+        self.nonces.answered(nonce);
+        self.clock.saw_nonce(epoch, made);
+
+        // The advice is unproven, so it may delay a first result by less than a step and a second.
+        let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
+        for query in self.queries().collect::<Vec<_>>() {
+            if let Some(slot) = self.queries.get(query).filter(|slot| slot.subscription.is_none()) {
+                let phase = self.nonces.below(spread.min(slot.step));
+                self.start(query, Epoch(epoch.0 + phase), now);
+            }
+        }
+        self.set_timers(now);
+        Ok(Outcome::Time { epoch, made })
+    }
+}

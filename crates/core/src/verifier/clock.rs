@@ -1,0 +1,150 @@
+//! What a subscriber knows of exchange time.
+//!
+//! If a nonce made at local time `t0` is committed in the epoch that ends at `T`, exchange time was before `T`
+//! at `t0`, and so is before `T + (now − t0)` now. That *bound* alone decides freshness, and a relay can only
+//! make it too high. Each verified head shows that exchange time is at least its end. That *floor* tells where the
+//! present is. Both are kept as offsets: exchange time less local time.
+
+use std::time::Duration;
+
+use crate::{Epoch, Feed};
+
+/// A reading of the driver's clock, a span, or exchange time since the genesis.
+pub type Nanos = i64;
+
+/// Later than any real time, and small enough that a few can be added.
+pub const NEVER: Nanos = 1 << 61;
+/// A millisecond.
+pub const MS: Nanos = 1_000_000;
+/// A second.
+pub const SECOND: Nanos = 1000 * MS;
+/// The promise: a fresh result's window ended at most this long ago.
+pub const FRESH_FOR: Nanos = 2 * SECOND;
+
+/// How long a nonce's bound holds.
+const BOUND_LASTS: Nanos = 240 * SECOND;
+/// How far two clocks may drift apart in that time: 250 parts in a million.
+const DRIFT: Nanos = BOUND_LASTS / 4000;
+/// The age at which a bound gives way to a higher one from a prompt answer.
+const BOUND_YIELDS: Nanos = 100 * SECOND;
+/// The age at which it gives way to any, so that a slow link is never left without.
+const BOUND_YIELDS_TO_ANY: Nanos = 170 * SECOND;
+/// Beyond two epochs, the round trip of a nonce that still counts as prompt.
+const PROMPT: Nanos = 300 * MS;
+
+/// `time` in nanoseconds, up to [`NEVER`].
+pub fn nanos(time: Duration) -> Nanos {
+    time.as_nanos().min(NEVER as u128) as Nanos
+}
+
+/// Exchange time, as nonces and heads have proven it.
+#[derive(Debug)]
+pub struct Clock {
+    epoch: Nanos,
+    /// The latest local time that has been seen. An earlier reading counts as this one.
+    now: Nanos,
+    bound: Option<Bound>,
+    floor: Option<Nanos>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Bound {
+    /// When its nonce was made.
+    made: Nanos,
+    offset: Nanos,
+}
+
+impl Clock {
+    pub(super) fn new(feed: &Feed) -> Self {
+        Self { epoch: feed.epoch_ns.min(NEVER as u64 >> 2).cast_signed(), now: 0, bound: None, floor: None }
+    }
+
+    /// How long this many epochs last.
+    pub fn span(&self, epochs: u64) -> Nanos {
+        epochs.saturating_mul(self.epoch.cast_unsigned()).min(NEVER.cast_unsigned()).cast_signed()
+    }
+
+    /// The longest round trip of a nonce through an honest, healthy relay.
+    pub fn prompt(&self) -> Nanos {
+        PROMPT + 2 * self.epoch
+    }
+
+    /// When the bound stops holding, unless another nonce is answered first.
+    pub fn expiry(&self) -> Nanos {
+        self.bound.map_or(0, |bound| bound.made + BOUND_LASTS)
+    }
+
+    /// The earliest local time at which `epoch` can have ended, if a bound holds.
+    pub fn earliest_end(&self, epoch: Epoch, now: Nanos) -> Option<Nanos> {
+        Some(self.end(epoch) - self.offset(now)?)
+    }
+
+    /// The latest local time at which `epoch` can end, by the head that came soonest after its own end.
+    pub fn latest_end(&self, epoch: Epoch) -> Option<Nanos> {
+        Some(self.end(epoch) - self.floor?)
+    }
+
+    /// The longest that `epoch` can have been over, if a bound holds.
+    pub fn age(&self, epoch: Epoch, now: Nanos) -> Option<Nanos> {
+        Some(self.latest(now) - self.earliest_end(epoch, now)?)
+    }
+
+    /// Whether `epoch` provably ended at most [`FRESH_FOR`] ago.
+    pub fn is_fresh(&self, epoch: Epoch, now: Nanos) -> bool {
+        self.age(epoch, now).is_some_and(|age| age <= FRESH_FOR)
+    }
+
+    /// The epoch in progress, if bound and floor are close enough to tell.
+    pub fn present(&self, now: Nanos) -> Option<Epoch> {
+        let (bound, floor) = (self.offset(now)?, self.floor?);
+        (bound - floor <= self.prompt() + DRIFT)
+            .then(|| Epoch(((self.latest(now) + floor) / self.epoch).cast_unsigned()))
+    }
+
+    /// Takes a reading of the driver's clock, and returns the time to go by.
+    pub(super) fn advance(&mut self, now: Nanos) -> Nanos {
+        self.now = self.latest(now);
+        self.now
+    }
+
+    pub(super) fn bound(&self) -> Option<Bound> {
+        self.bound
+    }
+
+    /// Takes in a verified head.
+    pub(super) fn saw_head(&mut self, epoch: Epoch) {
+        let offset = self.end(epoch) - self.now;
+        self.floor = self.floor.max(Some(offset));
+        if let Some(bound) = &mut self.bound {
+            bound.offset = bound.offset.max(offset);
+        }
+    }
+
+    /// Takes in a verified proof that `epoch` committed the nonce that was `made` then.
+    pub(super) fn saw_nonce(&mut self, epoch: Epoch, made: Nanos) {
+        let new = Bound { made, offset: self.end(epoch) - made + DRIFT };
+        let yields_at = if self.now - made <= self.prompt() { BOUND_YIELDS } else { BOUND_YIELDS_TO_ANY };
+        if self.bound.is_none_or(|old| new.offset <= old.offset || made - old.made >= yields_at) {
+            // The floor starts afresh too, or drift would build up in it.
+            (self.bound, self.floor) = (Some(new), None);
+        }
+        self.saw_head(epoch);
+    }
+
+    /// Starts over, after local time has jumped.
+    pub(super) fn forget(&mut self) {
+        (self.bound, self.floor) = (None, None);
+    }
+
+    fn latest(&self, now: Nanos) -> Nanos {
+        now.clamp(self.now, NEVER)
+    }
+
+    fn end(&self, epoch: Epoch) -> Nanos {
+        self.span(epoch.0.saturating_add(1))
+    }
+
+    fn offset(&self, now: Nanos) -> Option<Nanos> {
+        self.bound.filter(|_| self.latest(now) < self.expiry()).map(|bound| bound.offset)
+    }
+}

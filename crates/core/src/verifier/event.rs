@@ -1,0 +1,102 @@
+//! What a subscriber tells its application.
+
+use std::sync::Arc;
+
+use crate::{Answer, Rejection};
+
+/// Names a query. A subscriber counts its queries from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct QueryId(pub u32);
+
+/// For the application.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A query's next result. Each comes once and in order, however late. Only the verifier makes one.
+    #[non_exhaustive]
+    Result {
+        /// The query.
+        query: QueryId,
+        /// The verified result.
+        answer: Answer,
+        /// Whether its window provably ended at most 2 s before this event was taken.
+        fresh: bool,
+        /// Who delivered it.
+        relay: Arc<str>,
+        /// The bytes of the query's updates since its last result.
+        bytes: u32,
+    },
+    /// A query's last result has grown too old. It is fresh again with its next fresh result.
+    Stale {
+        /// The query.
+        query: QueryId,
+    },
+    /// No relay will serve a query. This is its last event.
+    Ended {
+        /// The query.
+        query: QueryId,
+        /// Why, partly in a relay's untrusted words.
+        reason: String,
+    },
+    /// A message failed verification and changed nothing.
+    Rejected {
+        /// Who sent it.
+        relay: Arc<str>,
+        /// What was wrong.
+        rejection: Rejection,
+    },
+    /// A relay declined.
+    Refused {
+        /// The relay.
+        relay: Arc<str>,
+        /// The query, unless it declined all.
+        query: Option<QueryId>,
+        /// The kind of reason.
+        refusal: Refusal,
+        /// The reason, in the relay's untrusted words.
+        reason: String,
+    },
+    /// A connection failed before it brought anything. Failures in a row at one relay are reported once.
+    Unreachable {
+        /// The relay.
+        relay: Arc<str>,
+        /// What the driver said.
+        reason: String,
+    },
+    /// Results come by another way from here on.
+    Switched {
+        /// The relay that was left.
+        from: Arc<str>,
+        /// The relay now in use, which may be the same.
+        to: Arc<str>,
+        /// Why, perhaps partly in a relay's untrusted words.
+        reason: String,
+    },
+}
+
+/// Why a relay declines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// It is full or still starting. Later may do.
+    Busy,
+    /// The query is past one of its published limits.
+    OverLimit,
+    /// The history that the cursor needs has expired there.
+    HistoryGone,
+    /// It cannot read the request, or serves another feed.
+    Invalid,
+    /// It is about to stop, and goes on serving until the subscriber has moved.
+    Draining,
+    /// Its link or processor is full, and each try adds to that. Much later may do.
+    Congested,
+}
+
+impl Event {
+    /// The query that this is about, if it is about one.
+    pub fn query(&self) -> Option<QueryId> {
+        match self {
+            Self::Result { query, .. } | Self::Stale { query } | Self::Ended { query, .. } => Some(*query),
+            Self::Refused { query, .. } => *query,
+            Self::Rejected { .. } | Self::Unreachable { .. } | Self::Switched { .. } => None,
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Keeps the promises of exactness, order and freshness, whatever is asked of it.
+
+mod accept;
+mod clock;
+mod event;
+mod nonces;
+mod queries;
+mod queue;
+
+use std::sync::Arc;
+
+pub use accept::Outcome;
+pub use clock::{Clock, FRESH_FOR, MS, NEVER, Nanos, SECOND, nanos};
+pub use event::{Event, QueryId, Refusal};
+pub use queries::Progress;
+
+use self::nonces::Nonces;
+use self::queries::Queries;
+use self::queue::Queue;
+use crate::proof::plan::Plan;
+use crate::recording::Recorder;
+use crate::{Epoch, Keyring, Nonce, Query, QueryError, Subscription};
+
+/// Where a query's results begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// At the present, as the exchange's signed time shows it.
+    Now,
+    /// At this epoch, or at the next that `ALIGNED` allows.
+    At(Epoch),
+}
+
+/// One subscriber's queries, keys, nonces and waiting results.
+///
+/// It knows nothing of relays or transports. Its caller decides whom to ask and when, sends each query's
+/// [cursor](Self::progress) and a [nonce](Self::nonce) now and then, and hands what comes back to [`Self::accept`].
+/// A mistake there can cost time, and never gives a wrong, skipped, repeated or falsely fresh result.
+///
+/// Two things are taken on trust: that the seed is secret, and that `now` rises at least as fast as real time.
+#[derive(Debug)]
+pub struct Verifier {
+    keyring: Keyring,
+    clock: Clock,
+    nonces: Nonces,
+    queries: Queries,
+    queue: Queue,
+    recorder: Option<Box<Recorder>>,
+}
+
+impl Verifier {
+    /// Nonces derive from `seed`, so it must be new and secret. With `record` it keeps evidence for
+    /// [`Self::take_recording`].
+    pub fn new(keyring: Keyring, seed: [u8; 32], record: bool) -> Self {
+        Self {
+            clock: Clock::new(keyring.feed()),
+            nonces: Nonces::new(seed),
+            queries: Queries::default(),
+            queue: Queue::default(),
+            recorder: record.then(|| Box::new(Recorder::new(keyring.feed()))),
+            keyring,
+        }
+    }
+
+    /// Adds a query. Fails if its durations do not fit the feed's epochs.
+    ///
+    /// If it is to start now and the [present](Clock::present) is not known, it starts when a nonce is answered.
+    pub fn subscribe(&mut self, query: Arc<Query>, start: Start, now: Nanos) -> Result<QueryId, QueryError> {
+        let (step, now) = (Plan::new(self.keyring.feed(), &query)?.step, self.clock.advance(now));
+        let id = self.queries.add(query, step, now);
+        if let (Start::At(first), _) | (Start::Now, Some(first)) = (start, self.clock.present(now)) {
+            self.start(id, first, now);
+        }
+        Ok(id)
+    }
+
+    /// Ends a query, and drops its events that have not been taken.
+    pub fn unsubscribe(&mut self, query: QueryId) {
+        self.queries.remove(query);
+        self.queue.forget(query);
+    }
+
+    /// Ends a query that no relay will serve. [`Event::Ended`] follows its last result.
+    pub fn end(&mut self, query: QueryId, reason: String) {
+        if self.queries.remove(query) {
+            self.queue.push(Event::Ended { query, reason });
+        }
+    }
+
+    /// Queues news of a relay among the results. An [`Event::Switched`] goes ahead of the results of the update that
+    /// was just accepted from its new relay.
+    ///
+    /// # Panics
+    ///
+    /// If the event is one that only the verifier makes.
+    pub fn notify(&mut self, event: Event) {
+        match event {
+            Event::Rejected { .. }
+            | Event::Refused { .. }
+            | Event::Unreachable { .. }
+            | Event::Switched { .. } => self.queue.push(event),
+            _ => panic!("only the verifier tells of results"),
+        }
+    }
+
+    /// Makes a nonce, to be sent to any number of relays. The newest 16 await their first answer.
+    pub fn nonce(&mut self, now: Nanos) -> Nonce {
+        self.nonces.make(self.clock.advance(now))
+    }
+
+    /// For a driver that finds that its clock may have stood still. No result is fresh until a nonce that is made
+    /// from here on has been answered.
+    pub fn handle_clock_jump(&mut self, now: Nanos) {
+        let now = self.clock.advance(now);
+        self.clock.forget();
+        self.nonces.forget();
+        self.set_timers(now);
+    }
+
+    /// Reports each query that has turned stale.
+    pub fn handle_timeout(&mut self, now: Nanos) {
+        let now = self.clock.advance(now);
+        while let Some(query) = self.queries.pop_stale(now) {
+            self.queue.push(Event::Stale { query });
+        }
+    }
+
+    /// When the next query turns stale, unless a result comes first.
+    pub fn poll_timeout(&self) -> Option<Nanos> {
+        self.queries.next_timer()
+    }
+
+    /// The next event. A result's freshness is judged at this `now`, so call it only when the application is
+    /// about to use the result.
+    pub fn poll_event(&mut self, now: Nanos) -> Option<Event> {
+        if self.queue.is_empty() {
+            self.handle_timeout(now);
+        }
+        let mut event = self.queue.pop()?;
+        if let Event::Result { query, answer, fresh, .. } = &mut event {
+            *fresh = self.clock.is_fresh(answer.epoch(), now);
+            if let Some(recorder) = &mut self.recorder {
+                recorder.delivered(query.0, answer.epoch());
+            }
+        }
+        Some(event)
+    }
+
+    /// Whether so many events wait that updates are turned away, until half have been taken.
+    pub fn is_full(&self) -> bool {
+        self.queue.is_full()
+    }
+
+    /// Whether no query and no event is left.
+    pub fn is_idle(&self) -> bool {
+        self.queries().len() == 0 && self.queue.is_empty()
+    }
+
+    /// The queries that have not ended, in order.
+    pub fn queries(&self) -> impl ExactSizeIterator<Item = QueryId> {
+        self.queries.ids()
+    }
+
+    /// A query that has not ended.
+    pub fn query(&self, query: QueryId) -> Option<&Arc<Query>> {
+        Some(&self.queries.get(query)?.query)
+    }
+
+    /// How far a query has come, if it has started and not ended.
+    pub fn progress(&self, query: QueryId) -> Option<Progress> {
+        self.queries.get(query)?.progress()
+    }
+
+    /// What is known of exchange time.
+    pub fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    /// The feed, and the keys that are accepted.
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
+    /// The next bytes of the [recording](crate::recording), which prove every result taken so far.
+    pub fn take_recording(&mut self) -> Vec<u8> {
+        self.recorder.as_mut().map(|recorder| recorder.take()).unwrap_or_default()
+    }
+
+    /// Fixes a query's first epoch.
+    fn start(&mut self, id: QueryId, first: Epoch, now: Nanos) {
+        let slot = self.queries.get_mut(id).expect("only live queries start");
+        let subscription = Subscription::new(self.keyring.feed(), &slot.query, first);
+        let first = slot.subscription.insert(subscription.expect("its plan was made before")).due();
+        if let Some(recorder) = &mut self.recorder {
+            recorder.query(id.0, first, &slot.query.text);
+        }
+        self.queries.set_timer(id, &self.clock, now);
+    }
+
+    /// For a bound that has moved.
+    fn set_timers(&mut self, now: Nanos) {
+        for query in self.queries().collect::<Vec<_>>() {
+            self.queries.set_timer(query, &self.clock, now);
+        }
+    }
+}

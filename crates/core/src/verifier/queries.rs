@@ -1,0 +1,116 @@
+//! A subscriber's queries, and when each turns stale.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::clock::{Clock, FRESH_FOR, Nanos, SECOND};
+use super::event::QueryId;
+use crate::{Cursor, Epoch, Query, Subscription};
+
+/// How long a query with a long step may be overdue before it is stale.
+const STALE_PAST_STEP: Nanos = SECOND;
+
+/// How far a started query has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// What a relay needs to carry on.
+    pub cursor: Cursor,
+    /// The epoch of its next result.
+    pub due: Epoch,
+    /// Epochs between results.
+    pub step: u64,
+    /// When it turns or turned stale, unless a result comes first.
+    pub stale_at: Nanos,
+}
+
+impl Progress {
+    /// Whether it has yet to have a result.
+    pub fn is_joining(&self) -> bool {
+        self.cursor.known <= self.cursor.first
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Slot {
+    pub query: Arc<Query>,
+    /// `None` until signed time has shown where the present is.
+    pub subscription: Option<Subscription>,
+    pub step: u64,
+    /// The bytes of its updates since its last result.
+    pub bytes: u32,
+    added_at: Nanos,
+    stale_at: Nanos,
+}
+
+impl Slot {
+    pub fn progress(&self) -> Option<Progress> {
+        let (subscription, step, stale_at) = (self.subscription.as_ref()?, self.step, self.stale_at);
+        Some(Progress { cursor: subscription.cursor(), due: subscription.due(), step, stale_at })
+    }
+
+    fn turns_stale(&self, clock: &Clock, now: Nanos) -> Nanos {
+        let progress = self.progress();
+        let due_end = progress.and_then(|progress| clock.earliest_end(progress.due, now));
+        let allowed = (FRESH_FOR - clock.span(self.step)).max(STALE_PAST_STEP);
+        let at = due_end.map_or(0, |end| (end + allowed).min(clock.expiry()));
+        let is_joining = progress.is_none_or(|progress| progress.is_joining());
+        if is_joining { at.max(self.added_at + FRESH_FOR) } else { at }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Queries {
+    slots: BTreeMap<QueryId, Box<Slot>>,
+    /// Each query that has not been reported as stale, by its `stale_at`.
+    timers: BTreeSet<(Nanos, QueryId)>,
+    added: u32,
+}
+
+impl Queries {
+    pub fn add(&mut self, query: Arc<Query>, step: u64, now: Nanos) -> QueryId {
+        let (id, stale_at) = (QueryId(self.added), now + FRESH_FOR);
+        self.added = self.added.checked_add(1).expect("no subscriber adds four billion queries");
+        self.slots.insert(
+            id,
+            Box::new(Slot { query, subscription: None, step, bytes: 0, added_at: now, stale_at }),
+        );
+        self.timers.insert((stale_at, id));
+        id
+    }
+
+    /// Returns whether there was such a query.
+    pub fn remove(&mut self, id: QueryId) -> bool {
+        self.slots.remove(&id).inspect(|slot| _ = self.timers.remove(&(slot.stale_at, id))).is_some()
+    }
+
+    pub fn get(&self, id: QueryId) -> Option<&Slot> {
+        self.slots.get(&id).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, id: QueryId) -> Option<&mut Slot> {
+        self.slots.get_mut(&id).map(Box::as_mut)
+    }
+
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = QueryId> {
+        self.slots.keys().copied()
+    }
+
+    /// Sets a query's timer, after it or the bound has moved. One that was reported as stale and still is gets none.
+    pub fn set_timer(&mut self, id: QueryId, clock: &Clock, now: Nanos) {
+        let Some(slot) = self.slots.get_mut(&id) else { return };
+        let was_set = self.timers.remove(&(slot.stale_at, id));
+        slot.stale_at = slot.turns_stale(clock, now);
+        if was_set || now < slot.stale_at {
+            self.timers.insert((slot.stale_at, id));
+        }
+    }
+
+    pub fn next_timer(&self) -> Option<Nanos> {
+        self.timers.first().map(|(at, _)| *at)
+    }
+
+    /// A query that has turned stale since it was last reported.
+    pub fn pop_stale(&mut self, now: Nanos) -> Option<QueryId> {
+        self.next_timer().filter(|at| *at <= now).and_then(|_| self.timers.pop_first()).map(|(_, id)| id)
+    }
+}

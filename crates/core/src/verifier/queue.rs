@@ -1,0 +1,76 @@
+//! The events that the application has not taken.
+
+use std::collections::VecDeque;
+
+use super::event::{Event, QueryId};
+use crate::Content;
+
+/// The weight at which no further update is accepted: a few megabytes. One update may overshoot it.
+const MAX_WEIGHT: usize = 32 * 1024;
+/// What an event weighs, where each of its rows or trades weighs 1.
+const EVENT_WEIGHT: usize = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Queue {
+    events: VecDeque<Event>,
+    weight: usize,
+    /// From when the limit is reached until half of it has drained.
+    full: bool,
+    /// How many events at the back are results of the last update.
+    newest: usize,
+}
+
+impl Queue {
+    pub fn push(&mut self, event: Event) {
+        let newest = std::mem::take(&mut self.newest).min(self.events.len());
+        let ahead_of = match (&event, self.events.back()) {
+            (Event::Switched { to, .. }, Some(Event::Result { relay, .. })) if to == relay => newest,
+            _ => 0,
+        };
+        self.weight += weight(&event);
+        self.full |= self.weight >= MAX_WEIGHT;
+        if self.events.capacity() == 0 {
+            self.events.reserve_exact(1);
+        }
+        self.events.insert(self.events.len() - ahead_of, event);
+    }
+
+    pub fn push_results(&mut self, results: impl ExactSizeIterator<Item = Event>) {
+        let count = results.len();
+        results.for_each(|result| self.push(result));
+        self.newest = count;
+    }
+
+    pub fn pop(&mut self) -> Option<Event> {
+        self.events.pop_front().inspect(|event| self.lighten(weight(event)))
+    }
+
+    pub fn forget(&mut self, query: QueryId) {
+        let dropped = self.events.iter().filter(|event| event.query() == Some(query)).map(weight).sum();
+        self.events.retain(|event| event.query() != Some(query));
+        self.lighten(dropped);
+        self.newest = 0;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.events.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.full
+    }
+
+    fn lighten(&mut self, by: usize) {
+        self.weight -= by;
+        self.full &= self.weight > MAX_WEIGHT / 2;
+    }
+}
+
+fn weight(event: &Event) -> usize {
+    let Event::Result { answer, .. } = event else { return EVENT_WEIGHT };
+    EVENT_WEIGHT
+        + match answer.content() {
+            Content::Trades(change) => change.added.len(),
+            Content::Rows(rows) => rows.iter().len(),
+        }
+}
