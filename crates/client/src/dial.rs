@@ -68,8 +68,7 @@ impl Dialer {
 }
 
 async fn connect(address: &str) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
+    let stream = tickproof_dial::connect(address).await?;
     // Nothing unsent matters once a link is dropped, and the kernel would go on repeating it into a full network.
     stream.set_zero_linger()?;
     Ok(stream)

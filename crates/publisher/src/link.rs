@@ -6,7 +6,6 @@ use futures_util::{SinkExt, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 /// The largest message that a link takes until [`Incoming::allow`] says otherwise: a full batch, with room.
@@ -19,9 +18,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
 
 /// Opens a TCP connection to `host:port` that sends small messages at once.
 pub async fn connect_tcp(address: &str) -> io::Result<Box<dyn Socket>> {
-    let socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
-    Ok(Box::new(socket))
+    Ok(Box::new(tickproof_dial::connect(address).await?))
 }
 
 /// Both directions of a connection, which can be driven separately.

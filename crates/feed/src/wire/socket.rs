@@ -27,7 +27,7 @@ pub fn endpoint(address: &str) -> &str {
 
 /// Opens a connection and says hello.
 pub async fn connect(address: &str, hello: Hello) -> io::Result<TcpStream> {
-    let mut socket = timeout(CONNECT_TIME, TcpStream::connect(endpoint(address))).await??;
+    let mut socket = timeout(CONNECT_TIME, tickproof_dial::connect(endpoint(address))).await??;
     hasten(&socket)?;
     write_frame(&mut socket, &[&PREAMBLE[..], &Request::Hello(hello).frame()].concat()).await?;
     Ok(socket)
