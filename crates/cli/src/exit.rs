@@ -21,6 +21,14 @@ pub fn bad_input(error: impl Display) -> anyhow::Error {
 #[error("interrupted")]
 pub struct Interrupted;
 
+/// All of the input was dealt with but a last line that may still be being written. Exits with 3.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "line {0} has no line end, so it may be cut short, and is not published; \
+     it will be once it has its end, or with --finished if it is whole"
+)]
+pub struct UnendedLine(pub u64);
+
 /// Prints an error with its causes. Errors of no special type exit with 1.
 pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     match outcome {
@@ -28,6 +36,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
             errln!("error: {error:#}");
             ExitCode::from(match error {
                 _ if error.is::<BadInput>() => 2,
+                _ if error.is::<UnendedLine>() => 3,
                 _ if error.is::<Interrupted>() => 130,
                 _ => 1,
             })

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
 use tickproof_publisher::protocol::{KEEPALIVE, MAX_BATCH_BYTES, Mode, Open, Reply, Rows};
+use tickproof_publisher::{Fingerprint, TradeBatch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -65,9 +66,10 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     let door = wait_to_lead(shared, &mut link.outgoing).await?;
     let invalid = Mutex::new(None);
     let session = async {
-        let next_row = open_stream(shared, publisher, &open, link).await?;
-        link.outgoing.send(&Reply::Opened { next_row }).await?;
-        let acknowledger = Acknowledger { shared, publisher, writer: open.writer, invalid: &invalid };
+        let (next_row, fingerprint) = open_stream(shared, publisher, &open, link).await?;
+        link.outgoing.send(&Reply::Opened { next_row, fingerprint }).await?;
+        let acknowledger =
+            Acknowledger { shared, door: &door, publisher, writer: open.writer, invalid: &invalid };
         tokio::select! {
             end = take_rows(&mut link.incoming, &door, open.writer, &invalid) => end,
             end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row)) => end,
@@ -101,8 +103,13 @@ async fn wait_to_lead(shared: &Shared, outgoing: &mut Outgoing) -> io::Result<Do
     }
 }
 
-/// Returns the first row that the stream lacks. Going through the log makes the answer current.
-async fn open_stream(shared: &Shared, publisher: u64, open: &Open, link: &mut Link) -> Result<u64, End> {
+/// Returns the first row that the stream lacks, and the fingerprint of those before. Going through the log makes the answer current.
+async fn open_stream(
+    shared: &Shared,
+    publisher: u64,
+    open: &Open,
+    link: &mut Link,
+) -> Result<(u64, Option<Fingerprint>), End> {
     shared.ledger.lock().streams.may_open(publisher, open).map_err(End::Refused)?;
     let writer = || shared.ledger.lock().streams.writer_of(publisher, &open.stream);
     // Noted before the publisher shows that it is alive, so it replaces no writer that came after its death.
@@ -111,11 +118,13 @@ async fn open_stream(shared: &Shared, publisher: u64, open: &Open, link: &mut Li
         link.outgoing.send(&Reply::Repeat).await?;
         timeout(GREETING_TIME, link.incoming.receive::<Open>()).await.map_err(io::Error::from)??;
     }
-    let outcome = shared.consensus.commit(Command::Open { publisher, open: open.clone(), replaces }).await;
+    let starts = open.mode == Mode::Resume && shared.ledger.lock().streams.is_unused(publisher, &open.stream);
+    let logged = Open { mode: if starts { Mode::New } else { open.mode }, ..open.clone() };
+    let outcome = shared.consensus.commit(Command::Open { publisher, open: logged, replaces }).await;
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
         return Err(if writer() == replaces { End::Refused(reason) } else { End::Dropped });
     }
-    let (next_row, last_ack) = {
+    let (next_row, fingerprint, last_ack) = {
         let ledger = shared.ledger.lock();
         let stream = ledger.streams.get(publisher, open.writer).map_err(End::Refused)?;
         let kept_from = stream.acks.front().map_or(stream.next_row, |ack| ack.first_row);
@@ -125,13 +134,13 @@ async fn open_stream(shared: &Shared, publisher: u64, open: &Open, link: &mut Li
                 "rows to {last} are published, and their acknowledgements are no longer kept"
             )));
         }
-        (stream.next_row, stream.acks.back().copied())
+        (stream.next_row, ledger.streams.fingerprint(open.writer), stream.acks.back().copied())
     };
     // A new writer takes the rows before `next_row` as acknowledged, so they must be signed first.
     if let Some(ack) = last_ack.filter(|_| open.mode == Mode::Resume) {
         shared.signed.subscribe().wait_for(|end| end.0 > ack.epoch).await.ok();
     }
-    Ok(next_row)
+    Ok((next_row, fingerprint))
 }
 
 /// The first row of a batch that failed its check, and what was wrong.
@@ -160,6 +169,7 @@ async fn take_rows(
 
 struct Acknowledger<'a> {
     shared: &'a Shared,
+    door: &'a Door,
     publisher: u64,
     writer: u64,
     invalid: &'a Invalid,
@@ -179,6 +189,10 @@ impl Acknowledger<'_> {
                 let refusal = stream.refusal.clone().map(|reason| (stream.next_row, reason)).or(invalid);
                 if let Some((_, reason)) = refusal.filter(|(refused_row, _)| *refused_row <= row) {
                     return Err(End::Refused(reason));
+                }
+                if ledger.streams.is_fading(stream) {
+                    // No stream expects row 0, so this adds nothing, and only counts as a use.
+                    self.door.rows.try_send((self.writer, TradeBatch::default().into_rows(0))).ok();
                 }
                 let unsent = stream.acks.range(stream.acks.partition_point(|ack| ack.end_row() <= row)..);
                 unsent.take_while(|ack| ack.epoch < end).copied().collect()

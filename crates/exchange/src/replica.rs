@@ -135,7 +135,7 @@ impl Replica {
             self.sealer.sign(ClosedEpoch { epoch, trades, nonce_roots, signer: signer.clone() }).await?;
         }
         if until == page_end(first) {
-            let ledger = postcard::to_stdvec(&*self.ledger.lock())?.into();
+            let ledger = self.ledger.lock().encode()?.into();
             self.image = Some(PendingImage { ledger, checkpoint: self.sealer.checkpoint().await? });
         }
         Ok(Outcome::Done)
@@ -169,7 +169,7 @@ impl Replica {
     /// Replaces all state by that of an [`image`].
     pub(crate) async fn restore(&mut self, image: &[u8]) -> Result<()> {
         let (ledger, checkpoint): (&[u8], Option<&[u8]>) = postcard::from_bytes(image)?;
-        let mut ledger: Ledger = postcard::from_bytes(ledger)?;
+        let mut ledger = Ledger::decode(ledger)?;
         let signer =
             ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault_key)?;
         ledger.delegation = Some(*signer.delegation());

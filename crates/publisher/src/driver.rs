@@ -14,7 +14,7 @@ use crate::link::{Link, connect_tcp};
 use crate::protocol::{Ack, Mode, Open, Reply, Rows};
 use crate::publisher::Slot;
 use crate::tls::{Caller, Identity};
-use crate::{PublishError, PublisherFile};
+use crate::{PublishError, Published, PublisherFile};
 
 /// A leader that is silent this long is left. It is about what the others need to replace it, and
 /// leaving a live one costs only a handshake.
@@ -42,7 +42,7 @@ pub(crate) struct Driver {
 /// How a call to one node is going.
 enum Progress {
     Waiting { address: String, reason: String, members: Vec<String> },
-    Opened(Box<Link>, u64),
+    Opened(Box<Link>, Published),
     Refused(String),
 }
 
@@ -71,8 +71,8 @@ impl Driver {
     }
 
     /// Asks all nodes at once, so that a frozen one delays nothing and a new leader answers the moment
-    /// that it is elected. Returns the leader's link and the first row that it lacks.
-    pub(crate) async fn find_leader(&mut self) -> Result<(Link, u64), PublishError> {
+    /// that it is elected. Returns the leader's link and the rows that it has.
+    pub(crate) async fn find_leader(&mut self) -> Result<(Link, Published), PublishError> {
         let deadline = Instant::now() + self.patience;
         let (report, mut reports) = mpsc::channel(self.nodes.len());
         let mut calls = JoinSet::new();
@@ -86,7 +86,7 @@ impl Driver {
                 () = sleep_until(deadline) => break,
             };
             match progress {
-                Progress::Opened(link, next_row) => return Ok((*link, next_row)),
+                Progress::Opened(link, published) => return Ok((*link, published)),
                 Progress::Refused(reason) => return Err(PublishError::Refused(reason)),
                 Progress::Waiting { address, reason, members } => {
                     self.nodes.insert(address, reason);
@@ -110,7 +110,8 @@ impl Driver {
         self.open.first_unseen_row = self.open.first_unseen_row.min(next_row);
         while let Some(cause) = self.converse(link, next_row).await? {
             tracing::debug!(%cause, "lost the exchange's leader");
-            (link, next_row) = self.find_leader().await?;
+            let (leader, published) = self.find_leader().await?;
+            (link, next_row) = (leader, published.rows() + 1);
         }
         Ok(())
     }
@@ -197,7 +198,9 @@ async fn call(
     link.outgoing.send(open).await?;
     loop {
         match timeout(CALL_TIMEOUT, link.incoming.receive()).await?? {
-            Reply::Opened { next_row } => return Ok(Progress::Opened(Box::new(link), next_row)),
+            Reply::Opened { next_row, fingerprint } => {
+                return Ok(Progress::Opened(Box::new(link), Published::new(next_row - 1, fingerprint)));
+            }
             Reply::Refused(reason) => return Ok(Progress::Refused(reason)),
             Reply::Waiting { reason, members } => {
                 report.send(Progress::Waiting { address: address.into(), reason, members }).await.ok();

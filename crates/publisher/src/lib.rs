@@ -19,12 +19,16 @@
 mod batch;
 mod driver;
 mod file;
+mod fingerprint;
 pub mod link;
 pub mod protocol;
 mod publisher;
+mod symbol;
 pub mod tls;
 
 pub use batch::TradeBatch;
 pub use file::PublisherFile;
+pub use fingerprint::{Fingerprint, Mismatch, Published};
 pub use protocol::Ack;
 pub use publisher::{Acks, PublishError, Publisher, Start};
+pub use symbol::{Invisible, clean_symbol};

@@ -9,6 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Fingerprint;
+
 /// Batches that may be sent and not yet taken from [`Acks`](crate::Acks). It bounds a publisher's
 /// memory, and is a second of batches sent every millisecond.
 pub const WINDOW_BATCHES: usize = 1024;
@@ -100,6 +102,8 @@ pub enum Reply {
     Opened {
         /// The first row that the exchange lacks.
         next_row: u64,
+        /// Of the rows before it, unless the stream is older than fingerprints.
+        fingerprint: Option<Fingerprint>,
     },
     /// The next acknowledgements in order, or none as a sign of life.
     Acks(Vec<Ack>),

@@ -6,7 +6,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::driver::Driver;
 use crate::protocol::{Ack, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, WINDOW_BATCHES};
-use crate::{PublisherFile, TradeBatch};
+use crate::{Published, PublisherFile, TradeBatch};
 
 /// Why publishing stopped. Rows sent and not acknowledged may or may not have become trades;
 /// [`Start::Resume`] finds out.
@@ -56,6 +56,7 @@ impl Outcome {
 
 /// Sends the batches of one stream. Dropping it ends the stream once all of them are acknowledged.
 pub struct Publisher {
+    published: Published,
     next_row: u64,
     window: Arc<Semaphore>,
     batches: mpsc::UnboundedSender<(Rows, Slot)>,
@@ -88,17 +89,24 @@ impl Publisher {
         let (batches, batches_in) = mpsc::unbounded_channel();
         let (acks_out, acks) = mpsc::unbounded_channel();
         let mut driver = Driver::new(file, open, batches_in, acks_out)?;
-        let (link, next_row) = driver.find_leader().await?;
+        let (link, published) = driver.find_leader().await?;
+        let next_row = published.rows() + 1;
 
         let window = Arc::new(Semaphore::new(WINDOW_BATCHES));
         let outcome = Outcome::default();
-        let publisher = Self { next_row, window: window.clone(), batches, outcome: outcome.clone() };
+        let publisher =
+            Self { published, next_row, window: window.clone(), batches, outcome: outcome.clone() };
         let acks = Acks { acks, outcome: outcome.clone() };
         tokio::spawn(async move {
             outcome.0.set(driver.run(link, next_row).await).ok();
             window.close();
         });
         Ok((publisher, acks))
+    }
+
+    /// The rows that the stream had when it was opened.
+    pub fn published(&self) -> Published {
+        self.published.clone()
     }
 
     /// The row that the next trade sent will have.

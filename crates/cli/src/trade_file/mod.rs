@@ -3,6 +3,7 @@
 //! Whatever has one meaning is read: other separators and line ends, a title above the header, blank rows,
 //! decimal commas. Whatever has two is an error that names the line and the flag that settles it.
 
+mod format;
 mod header;
 mod numbers;
 mod records;
@@ -15,38 +16,23 @@ use std::io::Read;
 use std::str::FromStr;
 
 use anyhow::Result;
-use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use tickproof_core::{NumberError, Qty, Side, Submission};
+use tickproof_core::{NumberError, Qty, Submission};
+use tickproof_publisher::clean_symbol;
 
-use self::header::{ColumnNames, Header, PARTS};
-use self::numbers::{Mark, Notation, Problem};
+use self::format::PARTS;
+pub use self::format::{Compression, Format};
+use self::header::Header;
+use self::numbers::{Notation, Problem};
 use self::records::{Lines, Record};
 pub use self::writer::Writer;
 use crate::exit::BadInput;
 
-/// What a file cannot say about itself.
-#[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Reading the file")]
-pub struct Format {
-    /// The header's names for symbol, price, qty, side and ref, where they differ. `side=` ignores a column
-    #[arg(long, value_name = "symbol=A,price=B,...")]
-    columns: Option<ColumnNames>,
-    /// The decimal mark, for a file whose numbers can all be read both ways, as 1,500 can
-    #[arg(long, value_name = "MARK")]
-    decimal: Option<Mark>,
-    /// The text's encoding, such as windows-1252 [default: UTF-8, or what a byte-order mark says]
-    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
-    encoding: Option<&'static Encoding>,
-}
-
-fn parse_encoding(name: &str) -> Result<&'static Encoding, &'static str> {
-    Encoding::for_label_no_replacement(name.as_bytes())
-        .ok_or("expected a name such as windows-1252 or shift_jis")
-}
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Yields a file's trades in order, each as soon as its line has arrived.
 pub struct Reader {
+    format: Format,
     lines: Lines,
     line: Vec<u8>,
     header: Header,
@@ -64,13 +50,19 @@ pub struct Reader {
 impl Reader {
     /// Reads as far as the header.
     pub fn new(source: impl Read + Send + 'static, format: &Format) -> Result<Self> {
+        let source: Box<dyn Read + Send> = match format.compression {
+            None => Box::new(source),
+            Some(Compression::Gzip) => Box::new(flate2::read::MultiGzDecoder::new(source)),
+            Some(Compression::Zstd) => Box::new(zstd::Decoder::new(source)?),
+        };
         // Unless asked to transcode, bytes pass unchanged, so damage in UTF-8 is reported and not replaced.
         let encoding = format.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);
         let mut decoder = DecodeReaderBytesBuilder::new();
         decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).bom_override(true);
-        let mut lines = Lines::new(Box::new(decoder.build(source)));
-        let header = Header::find(&mut lines, &format.columns.clone().unwrap_or_default())?;
+        let mut lines = Lines::new(Box::new(decoder.build(source)), format.finished);
+        let header = Header::find(&mut lines, format)?;
         Ok(Self {
+            format: format.clone(),
             lines,
             line: Vec::new(),
             record: Record::new(header.separator),
@@ -112,26 +104,35 @@ impl Reader {
         }
     }
 
+    /// The columns that give no part of a trade, as they are to be shown.
+    pub fn ignored(&self) -> &[String] {
+        &self.header.ignored
+    }
+
+    /// At the end, the number of a last line that was left out because it has no line end.
+    pub fn unended(&self) -> Option<u64> {
+        self.lines.unended
+    }
+
     /// The next trade, or `None` at the end.
     pub fn next(&mut self) -> Result<Option<Submission<'_>>> {
         let Some(line) = self.next_record()? else { return Ok(None) };
-        let (price, qty) = (self.number(line, 1), self.number::<Qty>(line, 2));
+        let (price, qty) = (
+            self.number(line, 1, self.format.price_scale),
+            self.number::<Qty>(line, 2, self.format.qty_scale),
+        );
         let (price, qty) = (price?, qty?);
         let text = |part| text(&self.record, &self.header, line, part);
-        let side = match unpadded(text(3)?) {
-            "" => Side::Unknown,
-            side if side.eq_ignore_ascii_case("buy") => Side::Buy,
-            side if side.eq_ignore_ascii_case("sell") => Side::Sell,
-            side => {
-                let advice = "--columns side= leaves that column out";
-                return Err(bad_line(
-                    line,
-                    format!("side {} is not buy, sell or empty; {advice}", quoted(side)),
-                ));
-            }
-        };
+        let word = unpadded(text(3)?);
+        let side = self.format.sides.side(word).ok_or_else(|| {
+            let advice =
+                "say what it means, as in --sides buy=B,sell=A,none=N, or ignore it with --columns side=";
+            bad_line(line, format!("side {} is not buy, sell or empty; {advice}", quoted(word)))
+        })?;
         let reference = if self.header.padded { unpadded(text(4)?) } else { text(4)? };
-        let trade = Submission { symbol: unpadded(text(0)?), price, qty, side, reference };
+        let symbol = self.format.symbol.as_deref().map_or_else(|| text(0).map(unpadded), Ok)?;
+        let symbol = clean_symbol(symbol).map_err(|error| bad_line(line, error))?;
+        let trade = Submission { symbol, price, qty, side, reference };
         trade.check().map_err(|error| bad_line(line, error))?;
         if u128::from(qty.0) == self.volume && self.rows > 1 && is_total(trade.symbol) {
             return Err(bad_line(line, "this is the total of the rows above, and no trade; remove it"));
@@ -144,6 +145,10 @@ impl Reader {
     fn next_record(&mut self) -> Result<Option<u64>> {
         while self.lines.next(&mut self.line)? {
             let (line, Header { separator, named_width, width, .. }) = (self.lines.number, &self.header);
+            // Files that were joined have a mark each, and it would hide a quote behind it.
+            if self.line.starts_with(BYTE_ORDER_MARK) {
+                self.line.drain(..BYTE_ORDER_MARK.len());
+            }
             let closed = self.record.split(&mut self.line, Some(&mut self.lines))?;
             // Two stray quotes would otherwise hide the rows between them inside one field.
             let hides_rows = |field: &[u8]| {
@@ -171,12 +176,23 @@ impl Reader {
         Ok(None)
     }
 
-    fn number<T: FromStr<Err = NumberError>>(&mut self, line: u64, part: usize) -> Result<T> {
+    fn number<T: FromStr<Err = NumberError>>(
+        &mut self,
+        line: u64,
+        part: usize,
+        scale: Option<u8>,
+    ) -> Result<T> {
         let text = unpadded(text(&self.record, &self.header, line, part)?);
         let cause = match self.notation.read(text, self.header.separator == b',', &mut self.digits) {
-            Ok(digits) => match digits.parse() {
-                Ok(number) => return Ok(number),
-                Err(error) => error.to_string(),
+            Ok(digits) => match numbers::scaled(digits, scale).map(|digits| digits.parse()) {
+                Some(Ok(number)) => return Ok(number),
+                Some(Err(error @ (NumberError::PriceRange | NumberError::QtyRange)))
+                    if scale.is_none() && digits.bytes().all(|byte| byte.is_ascii_digit()) =>
+                {
+                    format!("{error}; if it counts units of 10^-N, give --{}-scale N", PARTS[part])
+                }
+                Some(Err(error)) => error.to_string(),
+                None => format!("is not the integer that --{}-scale expects", PARTS[part]),
             },
             Err(Problem::NoNumber) => NumberError::Syntax.to_string(),
             Err(Problem::OtherMark(mark)) => format!("does not fit a file with a decimal {}", mark.name()),

@@ -3,6 +3,8 @@
 //! `1,500` may be one and a half or fifteen hundred. It is read only once the user or another number in the
 //! file has shown what that mark is for.
 
+use std::borrow::Cow;
+
 /// Exponents beyond this give no price or quantity, and would only make long strings.
 const MAX_EXPONENT: u32 = 40;
 
@@ -92,6 +94,22 @@ impl Notation {
         reading.write(out);
         Ok(out)
     }
+}
+
+/// Plain `digits` that count units of 10<sup>−`scale`</sup>, as a decimal. `None` if they are no integer.
+pub fn scaled(digits: &str, scale: Option<u8>) -> Option<Cow<'_, str>> {
+    let Some(scale) = scale.map(usize::from) else { return Some(digits.into()) };
+    let (sign, digits) = digits.split_at(usize::from(digits.starts_with('-')));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let padded = format!("{whole:0>scale$}");
+    let (before, after) = padded.split_at(padded.len() - scale);
+    (!whole.is_empty() && fraction.bytes().all(|digit| digit == b'0'))
+        .then(|| format!("{sign}{before}.{after}").into())
+}
+
+/// Whether `text` is a number under either decimal mark.
+pub fn is_number(text: &str) -> bool {
+    [Mark::Point, Mark::Comma].into_iter().any(|mark| Reading::of(text, mark).is_some())
 }
 
 /// A number's parts, given its decimal mark.

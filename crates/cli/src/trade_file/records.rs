@@ -6,6 +6,7 @@ use anyhow::Result;
 use csv_core::{ReadRecordResult, ReaderBuilder};
 
 use super::bad_line;
+use crate::exit::bad_input;
 
 /// Far more than any trade file's row. It bounds what a binary file or an unclosed quote makes us hold.
 const MAX_RECORD_BYTES: usize = 1 << 20;
@@ -17,19 +18,31 @@ pub struct Lines {
     pub number: u64,
     /// The last line ended in CR, so a LF that follows is no line. Looking ahead for it would stall a pipe.
     after_cr: bool,
+    /// Whether the text's end also ends its last line.
+    finished: bool,
+    /// The number of a last line that was left out for want of its end.
+    pub unended: Option<u64>,
+    /// A line that was read, and is to come again.
+    pub again: Option<Vec<u8>>,
 }
 
 impl Lines {
-    pub fn new(source: Box<dyn Read + Send>) -> Self {
-        Self { source: BufReader::with_capacity(1 << 16, source), number: 0, after_cr: false }
+    pub fn new(source: Box<dyn Read + Send>, finished: bool) -> Self {
+        let source = BufReader::with_capacity(1 << 16, source);
+        Self { source, number: 0, after_cr: false, finished, unended: None, again: None }
     }
 
     /// Replaces `line` with the next one, ended by LF whatever ended it. False at the end of the text.
     pub fn next(&mut self, line: &mut Vec<u8>) -> Result<bool> {
+        if let Some(again) = self.again.take() {
+            *line = again;
+            return Ok(true);
+        }
         line.clear();
         loop {
-            let available = self.source.fill_buf()?;
-            if available.is_empty() && line.is_empty() {
+            let available = self.source.fill_buf().map_err(bad_input)?;
+            if available.is_empty() && (line.is_empty() || !self.finished) {
+                self.unended = self.unended.or((!line.trim_ascii().is_empty()).then_some(self.number + 1));
                 return Ok(false);
             }
             if std::mem::take(&mut self.after_cr) && available.starts_with(b"\n") {
@@ -56,7 +69,6 @@ impl Lines {
 /// The fields of one record.
 pub struct Record {
     parser: csv_core::Reader,
-    separator: u8,
     bytes: Vec<u8>,
     /// Where each field ends in `bytes`.
     ends: Vec<usize>,
@@ -66,11 +78,7 @@ pub struct Record {
 impl Record {
     pub fn new(separator: u8) -> Self {
         let parser = ReaderBuilder::new().delimiter(separator).build();
-        Self { parser, separator, bytes: Vec::new(), ends: Vec::new(), width: 0 }
-    }
-
-    pub fn separator(&self) -> u8 {
-        self.separator
+        Self { parser, bytes: Vec::new(), ends: Vec::new(), width: 0 }
     }
 
     pub fn width(&self) -> usize {

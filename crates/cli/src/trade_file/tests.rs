@@ -1,11 +1,15 @@
 use std::io::Cursor;
 
+use clap::Parser;
+
+use super::numbers::Mark;
 use super::*;
 
 const CLEAN: &str = "symbol,price,qty,side,ref\nCOPPER,9101.5,1500,buy,a 1\nOIL,-37.63,0.125,,Zürich\n";
 
 /// The file's trades as standard CSV, or the error.
 fn read(file: impl AsRef<[u8]>, format: &Format) -> String {
+    let format = &Format { finished: true, ..format.clone() };
     let rewrite = || -> Result<Vec<u8>> {
         let ((), mut reader) = Reader::check(|| Ok(Cursor::new(file.as_ref().to_vec())), format, |(), _| {})?;
         let mut out = Vec::new();
@@ -94,7 +98,7 @@ fn an_ambiguous_number_is_settled_by_the_file_or_the_user() {
 
 #[test]
 fn columns_can_be_renamed_or_left_out() {
-    let format = |names: &str| Format { columns: Some(names.parse().unwrap()), ..Format::default() };
+    let format = |names: &str| Format { columns: names.parse().unwrap(), ..Format::default() };
     let file = "Ticker,Px,qty,side,id\nA,1,2,B,7\n";
     assert!(read(file, &format("symbol=ticker,price=Px,side=,ref=id")).ends_with("\nA,1,2,,7\n"));
     assert!(read(file, &format("symbol=ticker,price=Px,ref=time")).contains("no column is named \"time\""));
@@ -133,5 +137,73 @@ fn a_file_without_one_clear_header_is_refused() {
         ("A,1,2\nsymbol,price,qty\nB,1,2\n", "line 1: this looks like a trade"),
     ] {
         assert!(read(file, &Format::default()).contains(cause), "{file:?}");
+    }
+}
+
+/// Reads a file under these flags, and leaves out the header of the answer.
+fn read_with(file: impl AsRef<[u8]>, flags: &str) -> String {
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        format: Format,
+    }
+    let Flags { format } = Flags::parse_from(format!("publish {flags}").split_whitespace());
+    read(file, &format).replace("symbol,price,qty,side,ref\n", "")
+}
+
+#[test]
+fn a_first_trade_is_never_taken_for_the_header() {
+    let file = "TIN,100,7\nTIN,101,2\nTIN,102,3\n";
+    for flags in ["", "--columns symbol=TIN,price=100,qty=7", "--columns symbol=TIN,price=101,qty=2"] {
+        let message = read_with(file, flags);
+        assert!(message.contains("no header") && message.contains("--no-header"), "{message}");
+    }
+    let all = "TIN,100,7,,\nTIN,101,2,,\nTIN,102,3,,\n";
+    assert_eq!(read_with(file, "--no-header"), all);
+    assert_eq!(read_with(format!("0,1,2\n{file}"), "--columns symbol=0,price=1,qty=2"), all);
+    assert!(read_with(format!("0,1,2\n{file}"), "--no-header").contains("line 1"));
+    assert!(read_with(format!("symbol,price,qty\n{file}"), "--no-header").contains("leave out --no-header"));
+    let flags = "--no-header --symbol X --columns price=2,qty=3,ref=1";
+    assert_eq!(read_with("\n17;1,5;2,25\n18;2;1\n", flags), "X,1.5,2.25,,17\nX,2,1,,18\n");
+}
+
+#[test]
+fn unseen_characters_never_split_a_symbol() {
+    let file = "symbol,price,qty\nTIN,10,1\n\u{feff}TIN,20,1\nTIN\0\0,30,1\n TIN\u{a0} ,100,1\n\u{feff}\"TIN\",5,1\n";
+    assert_eq!(read_with(file, ""), "TIN,10,1,,\nTIN,20,1,,\nTIN,30,1,,\nTIN,100,1,,\nTIN,5,1,,\n");
+    for symbol in ["\0\0TIN", "T\u{200b}IN", "TIN\u{200e}", "T\u{a0}IN", "TIN\u{1b}"] {
+        let message = read_with(format!("symbol,price,qty\n{symbol},1,1\n"), "");
+        assert!(message.starts_with("line 2: the symbol has the invisible character U+"), "{message}");
+    }
+}
+
+#[test]
+fn a_venue_s_own_conventions_take_flags_that_the_refusals_name() {
+    let file = "px,size,aggressor\n9101500000000,15,B\n-5,1,a\n0,200,N\n";
+    let mut flags = "--columns price=px,qty=size,side=aggressor".to_string();
+    for (named, given) in [
+        ("--symbol NAME", " --symbol ES"),
+        ("--price-scale N", " --price-scale 9 --qty-scale 1"),
+        ("--sides", " --sides buy=B,sell=A,none=N"),
+    ] {
+        assert!(read_with(file, &flags).contains(named), "{}", read_with(file, &flags));
+        flags += given;
+    }
+    assert_eq!(read_with(file, &flags), "ES,9101.5,1.5,buy,\nES,-0.000000005,0.1,sell,\nES,0,20,,\n");
+    assert!(read_with(CLEAN, "--price-scale 2").contains("is not the integer"));
+    assert!(read_with(CLEAN, "--symbol ES").contains("--columns symbol="));
+    let makers = "symbol,price,qty,side\nA,1,1,buy\nA,1,1,sell\n";
+    assert_eq!(read_with(makers, "--sides buy=sell,sell=buy"), "A,1,1,sell,\nA,1,1,buy,\n");
+}
+
+#[test]
+fn a_compressed_file_is_read_whole_or_refused() {
+    let mut gzip = Vec::new();
+    flate2::read::GzEncoder::new(CLEAN.as_bytes(), Default::default()).read_to_end(&mut gzip).unwrap();
+    for (file, kind) in [(gzip, "gzip"), (zstd::encode_all(CLEAN.as_bytes(), 0).unwrap(), "zstd")] {
+        let flag = format!("--compression {kind}");
+        assert_eq!(read_with(&file, &flag), read_with(CLEAN, ""));
+        assert!(read_with(&file, "").contains("--compression"), "{}", read_with(&file, ""));
+        assert!((1..file.len()).all(|cut| !read_with(&file[..cut], &flag).contains("COPPER,")));
     }
 }

@@ -138,3 +138,74 @@ fn a_spreadsheet_export_is_read_with_columns() {
     let clean = run(&["--columns", "symbol=código,price=Preço,qty=Qtd"]).succeeds().stdout();
     assert_eq!(clean, "symbol,price,qty,side,ref\nDI1,14.89,50,,\nETR,4399,1,,\n");
 }
+
+#[test]
+fn a_growing_file_s_unfinished_line_waits() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 20);
+    let publish = |text: &str, flags: &[&str]| {
+        fs::write(network.dir().join("day.csv"), text).unwrap();
+        ledger.publish(&[&["--stream", "day", "--resume"], flags, &["day.csv"]].concat())
+    };
+    // `row 12` is cut to `row 1`, which would make a valid trade.
+    let cut = publish(ledger.csv(12).strip_suffix("2\n").unwrap(), &[]).ends_with(3);
+    assert!(cut.stderr().contains("line 13 has no line end"));
+    assert_eq!(ledger.acks().len(), 11);
+    publish(&ledger.csv(15), &[]).succeeds();
+    publish(ledger.csv(20).trim_end(), &["--finished"]).succeeds();
+    check_feed(&network, &ledger, 20);
+}
+
+#[test]
+fn a_pipe_s_last_line_is_not_published_without_its_end() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 12);
+    let mut cut = ledger.publish(&["-"]);
+    cut.write(ledger.csv(12).strip_suffix("2\n").unwrap());
+    let message = cut.ends_with(3).stderr();
+    assert!(message.contains("line 13 has no line end") && message.contains("--resume"), "{message}");
+    assert_eq!(ledger.acks().len(), 11);
+    let mut whole = ledger.publish(&["--resume", "-"]);
+    whole.write(&ledger.csv(12));
+    whole.succeeds();
+    check_feed(&network, &ledger, 12);
+}
+
+#[test]
+fn resuming_skips_only_the_rows_that_were_published() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 7);
+    let pipe = |text: &str, flags: &[&str]| {
+        let mut run = ledger.publish(&[&["--stream", "day"], flags, &["-"]].concat());
+        run.write(text);
+        run
+    };
+    pipe(&ledger.csv(3), &[]).succeeds();
+    // The fingerprint outlives the leader that took the rows.
+    network.kill(network.leader().unwrap()).unwrap();
+    let only_new = ledger.csv(0) + &ledger.csv(7)[ledger.csv(3).len()..];
+    pipe(&only_new, &["--resume"]).refuses("first 3 rows are not the ones that were published");
+    fs::write(network.dir().join("day.csv"), ledger.csv(7).replace("row 2", "row X")).unwrap();
+    ledger.publish(&["--stream", "day", "--resume", "day.csv"]).refuses("leave out --resume");
+    pipe(&ledger.csv(7), &["--resume"]).succeeds();
+    check_feed(&network, &ledger, 7);
+}
+
+#[test]
+fn a_pipe_that_does_not_block_is_waited_for() {
+    use std::io::Write;
+    let dir = tempfile::tempdir().unwrap();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&reader, true).unwrap();
+    let mut command = crate::support::command(dir.path(), &["publish", "--dry-run", "-"]);
+    let piped = std::process::Stdio::piped;
+    let mut child = command.stdin(reader).stdout(piped()).stderr(piped()).spawn().unwrap();
+    writer.write_all(b"symbol,price,qty,cancelled\n").unwrap();
+    let mut notice = String::new();
+    std::io::BufRead::read_line(&mut std::io::BufReader::new(child.stderr.take().unwrap()), &mut notice)
+        .unwrap();
+    assert_eq!(notice, "standard input: ignoring the columns \"cancelled\"\n");
+    writer.write_all(b"TIN,1,2,no\n").unwrap();
+    drop(writer);
+    assert_eq!(child.wait_with_output().unwrap().stdout, b"symbol,price,qty,side,ref\nTIN,1,2,,\n");
+}

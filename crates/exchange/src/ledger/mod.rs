@@ -67,6 +67,19 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
+    /// The fields of version 1, and then those added since.
+    pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
+        postcard::to_stdvec(&(self, &self.streams.hints))
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut ledger, added): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if !added.is_empty() {
+            ledger.streams.hints = postcard::from_bytes(added)?;
+        }
+        Ok(ledger)
+    }
+
     /// Gives a batch the next sequence numbers and returns its time, unless its stream does not take it.
     pub(crate) fn add(&mut self, feed: &Feed, batch: &Stamped, symbols_fit: bool) -> Option<u64> {
         let Stamped { time_ns, writer, rows } = batch;
@@ -82,6 +95,7 @@ impl Ledger {
         }
         let time_ns = (*time_ns).max(self.last_time_ns).clamp(feed.start_ns(epoch), feed.end_ns(epoch) - 1);
         stream.record(Ack { first_row, count, first_seq: self.trades + 1, time_ns, epoch: epoch.0 });
+        self.streams.took(*writer, &rows.trades);
         self.trades += count;
         self.last_time_ns = time_ns;
         Some(time_ns)

@@ -1,8 +1,9 @@
 //! Publishers and their streams: what makes a retried batch one trade with one acknowledgement.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use tickproof_publisher::Fingerprint;
 use tickproof_publisher::protocol::{Ack, KEPT_ACKS, MAX_STREAM_NAME_BYTES, Mode, Open};
 
 /// Publishers at one time. With the two limits below, it bounds the replicated state.
@@ -42,6 +43,18 @@ pub(crate) struct Streams {
     accounts: BTreeMap<u64, Account>,
     by_writer: BTreeMap<u64, Stream>,
     uses: u64,
+    #[serde(skip)]
+    pub(super) hints: Hints,
+}
+
+/// What the leader tells publishers. It decides nothing when the log is applied, since a node that started
+/// from a snapshot of version 1 knows less than one that did not.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Hints {
+    /// By writer.
+    fingerprints: BTreeMap<u64, Fingerprint>,
+    /// By publisher, the checksums of the names of all its forgotten streams, if all are known.
+    forgotten: BTreeMap<u64, BTreeSet<u32>>,
 }
 
 impl Streams {
@@ -63,6 +76,8 @@ impl Streams {
         let removed = self.accounts.extract_if(.., |_, account| account.name == name).next();
         let (id, _) = removed.ok_or_else(|| format!("there is no publisher {name:?}"))?;
         self.by_writer.retain(|_, stream| stream.publisher != id);
+        self.hints.fingerprints.retain(|writer, _| self.by_writer.contains_key(writer));
+        self.hints.forgotten.remove(&id);
         Ok(())
     }
 
@@ -97,6 +112,23 @@ impl Streams {
         named.map(|(writer, _)| *writer)
     }
 
+    /// Whether the publisher has forgotten streams, and this name is provably neither one of them nor in use.
+    /// Resuming it is then starting it.
+    pub(crate) fn is_unused(&self, publisher: u64, name: &str) -> bool {
+        let forgotten = self.hints.forgotten.get(&publisher);
+        forgotten.is_some_and(|names| !names.contains(&crc32fast::hash(name.as_bytes())))
+            && self.writer_of(publisher, name).is_none()
+    }
+
+    pub(crate) fn fingerprint(&self, writer: u64) -> Option<Fingerprint> {
+        self.hints.fingerprints.get(&writer).copied()
+    }
+
+    /// Whether the stream has been quiet for so long that others may soon push it out.
+    pub(crate) fn is_fading(&self, stream: &Stream) -> bool {
+        self.uses - stream.used >= MAX_STREAMS as u64 / 2
+    }
+
     /// Gives a stream to a new writer, unless its writer is no longer `replaces`.
     pub(crate) fn open(&mut self, publisher: u64, open: Open, replaces: Option<u64>) -> Result<(), String> {
         let forgot_a_stream = self.account(publisher)?.forgot_a_stream;
@@ -106,6 +138,7 @@ impl Streams {
         if self.writer_of(publisher, &open.stream) != replaces {
             return Err(TAKEN_OVER.into());
         }
+        let fingerprint = replaces.and_then(|writer| self.hints.fingerprints.remove(&writer));
         let (next_row, acks) = match (open.mode, replaces.and_then(|writer| self.by_writer.remove(&writer))) {
             (Mode::Resume, Some(earlier)) => (earlier.next_row, earlier.acks),
             (Mode::Resume, None) if forgot_a_stream => {
@@ -116,6 +149,8 @@ impl Streams {
             }
             _ => (1, VecDeque::new()),
         };
+        let fingerprint = if next_row == 1 { Some(Fingerprint::default()) } else { fingerprint };
+        self.hints.fingerprints.extend(fingerprint.map(|fingerprint| (open.writer, fingerprint)));
         self.uses += 1;
         let stream = Stream { publisher, name: open.stream, next_row, acks, refusal: None, used: self.uses };
         self.by_writer.insert(open.writer, stream);
@@ -129,10 +164,20 @@ impl Streams {
             self.by_writer.iter_mut().filter(|(_, stream)| stream.publisher == publisher).collect();
         own.sort_unstable_by_key(|(_, stream)| std::cmp::Reverse(stream.used));
         own.iter_mut().skip(MAX_LIVE_STREAMS).for_each(|(_, stream)| stream.acks = VecDeque::new());
-        if let Some(oldest) = own.get(MAX_STREAMS).map(|(writer, _)| **writer) {
-            self.by_writer.remove(&oldest);
-            self.accounts.entry(publisher).and_modify(|account| account.forgot_a_stream = true);
+        let Some((oldest, stream)) = own.get(MAX_STREAMS) else { return };
+        let (oldest, name) = (**oldest, crc32fast::hash(stream.name.as_bytes()));
+        self.by_writer.remove(&oldest);
+        self.hints.fingerprints.remove(&oldest);
+        let account = self.accounts.get_mut(&publisher).expect("only a publisher opens streams");
+        if !std::mem::replace(&mut account.forgot_a_stream, true) {
+            self.hints.forgotten.insert(publisher, BTreeSet::new());
         }
+        self.hints.forgotten.entry(publisher).and_modify(|names| _ = names.insert(name));
+    }
+
+    /// Notes the encoded rows that the writer's stream has just taken.
+    pub(super) fn took(&mut self, writer: u64, trades: &[u8]) {
+        self.hints.fingerprints.entry(writer).and_modify(|fingerprint| fingerprint.add(trades));
     }
 
     /// The stream whose next rows these are. Any other batch is a repeat, follows a lost one, or comes
@@ -212,5 +257,6 @@ mod tests {
         assert_eq!(acks, KEPT_ACKS + MAX_LIVE_STREAMS - 1);
         assert!(open(&mut streams, "0", 5000, Mode::Resume).is_err());
         assert_eq!(open(&mut streams, "1", 5001, Mode::Resume), Ok(2));
+        assert_eq!(["0", "1", "new"].map(|name| streams.is_unused(1, name)), [false, false, true]);
     }
 }

@@ -206,3 +206,24 @@ fn a_publisher_that_gives_up_says_what_each_node_waits_for() {
     let error = opening_error(&cluster, &PublisherFile { patience_s: 2, ..cluster.publisher_file() });
     assert!(error.contains("refused") && error.contains("no answer from exchange-0"), "{error}");
 }
+
+#[test]
+fn a_publisher_of_many_files_can_resume_new_ones_and_keeps_its_quiet_stream() {
+    let cluster = Cluster::start(1);
+    let (file, resume) = (cluster.publisher_file(), Start::Resume { first_unseen_row: 1 });
+    let mut quiet = cluster.stream("quiet");
+    quiet.publish(1);
+    cluster.open(&file, "first", resume).publish(1);
+    for number in 0..1100 {
+        drop(cluster.open(&file, &number.to_string(), resume));
+        if number % 256 == 0 {
+            // The leader looks at a quiet stream at least once for each epoch.
+            let mut pause = cluster.stream(&format!("pause {number}"));
+            (0..2).for_each(|_| _ = pause.publish(1));
+        }
+    }
+    assert_eq!(cluster.open(&file, "last", resume).publish(1).first_row, 1);
+    assert_eq!(quiet.publish(1).first_row, 2);
+    let forgotten = cluster.runtime.block_on(Publisher::open(&file, "first", resume)).err().unwrap();
+    assert!(forgotten.to_string().contains("cannot be resumed"), "{forgotten}");
+}

@@ -1,16 +1,23 @@
 //! The trades to publish: a file that has been checked whole, or a pipe.
 
-use std::fs::{self, File};
-use std::io;
+use std::fs::{self, File, Metadata};
+use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use sha2::{Digest, Sha256};
 use tickproof_core::Submission;
 
-use crate::exit::bad_input;
+use super::stdin::Stdin;
+use crate::exit::{BadInput, UnendedLine, bad_input};
 use crate::progress;
-use crate::trade_file::{Format, Reader};
+use crate::trade_file::{Compression, Format, Reader};
+
+/// How long a file must have been left alone for its end to count as a line end.
+const REST: Duration = Duration::from_secs(1);
 
 /// What identifies a list of trades, however its file is named or spelled.
 #[derive(Default)]
@@ -43,20 +50,38 @@ pub struct Input {
 }
 
 impl Input {
-    pub fn open(path: &Path, format: &Format) -> Result<Self> {
+    /// `may_grow` says that a file may still be being written.
+    pub fn open(path: &Path, format: &Format, may_grow: bool) -> Result<Self> {
         let is_stdin = path == Path::new("-");
         let name = if is_stdin { "standard input".into() } else { path.display().to_string() };
+        let metadata = if is_stdin { Stdin::metadata() } else { fs::metadata(path) };
+        let file = metadata.ok().filter(Metadata::is_file);
+        let mut format = format.clone();
+        format.compression = format.compression.or(Compression::of(path));
+        // A compressed text that was cut short does not unpack.
+        format.finished |= file.is_some() && !may_grow || format.compression.is_some();
         let open = || File::open(path).map_err(bad_input);
-        let opened = if is_stdin {
-            Reader::new(io::stdin(), format).map(|reader| (None, reader))
-        } else if fs::metadata(path).is_ok_and(|metadata| metadata.is_file()) {
-            let _spinner = progress::checking();
-            Reader::check(open, format, Contents::add).map(|(contents, reader)| (Some(contents), reader))
-        } else {
-            open().and_then(|pipe| Ok((None, Reader::new(pipe, format)?)))
+        let opened = match file {
+            _ if is_stdin => Reader::new(Stdin, &format).map(|reader| (None, reader)),
+            None => open().and_then(|pipe| Ok((None, Reader::new(pipe, &format)?))),
+            Some(file) => {
+                let _spinner = progress::checking();
+                // What is appended from now on is the next run's.
+                let checked = Reader::check(|| Ok(open()?.take(file.len())), &format, Contents::add);
+                let at_rest = if may_grow { Ok(()) } else { check_at_rest(path, &file) };
+                at_rest.and(checked).map(|(contents, reader)| (Some(contents), reader))
+            }
         };
         let (checked, reader) = opened.with_context(|| name.clone())?;
+        if !reader.ignored().is_empty() {
+            errln!("{name}: ignoring the columns {}", reader.ignored().join(", "));
+        }
         Ok(Self { name, reader, checked, read: Contents::default() })
+    }
+
+    /// Call it after the last trade.
+    pub fn finish(&self) -> Result<()> {
+        self.reader.unended().map_or(Ok(()), |line| Err(UnendedLine(line))).with_context(|| self.name.clone())
     }
 
     /// How many trades a file has.
@@ -84,4 +109,18 @@ impl Input {
         }
         Ok(trade)
     }
+}
+
+/// Refuses a file that has grown since `before`. One that was just written, and ends within a line, gets a
+/// moment to show it.
+fn check_at_rest(path: &Path, before: &Metadata) -> Result<()> {
+    let mut last = [b'\n'];
+    File::open(path)?.read_at(&mut last, before.len().saturating_sub(1))?;
+    if !b"\r\n".contains(&last[0]) {
+        thread::sleep(REST.saturating_sub(before.modified()?.elapsed().unwrap_or(REST)));
+    }
+    if fs::metadata(path)?.len() != before.len() {
+        bail!(BadInput("it is being written; publish a growing file with --stream NAME --resume".into()));
+    }
+    Ok(())
 }

@@ -6,6 +6,7 @@
 mod ack_file;
 mod input;
 mod outbox;
+mod stdin;
 mod unfinished;
 
 use std::num::NonZeroU64;
@@ -17,8 +18,9 @@ use tickproof_publisher::{Acks, Publisher, PublisherFile, Start};
 
 use self::ack_file::AckFile;
 use self::input::Input;
+use self::outbox::OtherRows;
 use self::unfinished::Unfinished;
-use crate::exit::{BadInput, Interrupted};
+use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::trade_file::{Format, Writer};
 use crate::{output, progress, signals};
 
@@ -43,7 +45,7 @@ pub struct Args {
     /// Continue an interrupted run of the same command, without duplicates
     #[arg(long)]
     resume: bool,
-    /// The name by which --resume finds the run [default: a hash of the file's trades]
+    /// The name by which --resume finds the run. Give one for a file that is still growing [default: a hash of the file's trades]
     #[arg(long, value_name = "NAME")]
     stream: Option<String>,
     /// Publish nothing, and print the trades as they are understood
@@ -57,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
     match &args.to {
         Some(to) if !args.dry_run => {
             let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
-            let input = Input::open(&args.file, &args.format)?;
+            let input = Input::open(&args.file, &args.format, args.stream.is_some())?;
             let stream = stream_name(&args, &input)?;
             let unfinished = Unfinished::new(to, &args.file);
             if args.resume && args.stream.is_none() {
@@ -68,12 +70,13 @@ pub fn run(args: Args) -> Result<()> {
             Ok(())
         }
         _ => {
-            let mut input = Input::open(&args.file, &args.format)?;
+            let mut input = Input::open(&args.file, &args.format, args.stream.is_some())?;
             let mut out = Writer::new(output::Stdout)?;
             while let Some(trade) = input.next()? {
                 out.write(&trade)?;
             }
-            Ok(out.flush()?)
+            out.flush()?;
+            input.finish()
         }
     }
 }
@@ -123,7 +126,7 @@ async fn publish(
     let stop = signals::stop()?;
     let mut acknowledged = recorded.unwrap_or(earlier);
     let bar = progress::acknowledged(acknowledged, input.rows());
-    let sending = async { Ok(outbox::send(input, publisher, args.rate).await) };
+    let sending = async { Ok(outbox::send(input, publisher, args.rate, args.stream.is_none()).await) };
     let receiving = receive(acks, &mut ack_file, |rows| {
         acknowledged = rows;
         bar.set_position(rows);
@@ -135,6 +138,9 @@ async fn publish(
     };
     drop(bar);
     ack_file.as_mut().map(AckFile::sync).transpose()?;
+    if outcome.as_ref().is_err_and(|error| error.is::<OtherRows>()) {
+        return outcome.map(|()| 0).map_err(bad_input);
+    }
     outcome.with_context(|| {
         let named = args.stream.is_some() || args.acks.is_some() || stream.starts_with("file-");
         let name = if named { String::new() } else { format!(" --stream {stream}") };

@@ -8,19 +8,26 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
-use tickproof_publisher::{Publisher, TradeBatch};
+use tickproof_publisher::{Mismatch, Published, Publisher, TradeBatch};
 use tokio::sync::Notify;
 
 use super::input::Input;
-use crate::exit::BadInput;
 
 /// How long a part-filled batch gathers. The publisher's window of batches then covers a second or more.
 const GATHER: Duration = Duration::from_millis(1);
 
 /// How much lost time `--rate` makes up. More would let a quiet pipe or a failover save up for a burst.
 const MAX_CATCH_UP: Duration = Duration::from_millis(250);
+
+/// The input does not continue the stream that it was to resume.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0}, so nothing was published; to continue that run, give it from its first row. \
+     To publish rows as new trades, give only those, and leave out --resume or name another --stream"
+)]
+pub struct OtherRows(Mismatch);
 
 #[derive(Default)]
 struct Outbox {
@@ -37,12 +44,21 @@ struct State {
 }
 
 /// Sends the rows that the exchange lacks. If the input fails, the rows before that are sent first.
-pub async fn send(input: Input, mut publisher: Publisher, rate: Option<NonZeroU64>) -> Result<()> {
+/// `default_name` says that the user did not name the stream.
+pub async fn send(
+    input: Input,
+    mut publisher: Publisher,
+    rate: Option<NonZeroU64>,
+    default_name: bool,
+) -> Result<()> {
     let outbox = Arc::new(Outbox::default());
-    let (shared, skip) = (outbox.clone(), publisher.next_row() - 1);
+    let (shared, mut published) = (outbox.clone(), publisher.published());
+    if default_name && input.fingerprint().is_some() {
+        published.vouch();
+    }
     // Never joined: it may be blocked on a pipe when the command ends.
     thread::spawn(move || {
-        let end = shared.fill(input, skip, rate);
+        let end = shared.fill(input, published, rate);
         shared.state.lock().end = Some(end);
         shared.filled.notify_one();
     });
@@ -64,15 +80,12 @@ pub async fn send(input: Input, mut publisher: Publisher, rate: Option<NonZeroU6
 }
 
 impl Outbox {
-    fn fill(&self, mut input: Input, skip: u64, rate: Option<NonZeroU64>) -> Result<()> {
-        for row in 0..skip {
-            if input.next()?.is_none() {
-                let problem = format!("the input has {row} rows, but {skip} were published before");
-                bail!(BadInput(format!("{problem}; to resume, give it from its first row")));
-            }
-        }
+    fn fill(&self, mut input: Input, mut published: Published, rate: Option<NonZeroU64>) -> Result<()> {
         let mut pace = rate.map(Pace::new);
         while let Some(trade) = input.next()? {
+            if published.skips(&trade).map_err(OtherRows)? {
+                continue;
+            }
             pace.iter_mut().for_each(Pace::wait);
             let mut state = self.state.lock();
             self.emptied.wait_while(&mut state, |state| state.batch.is_full());
@@ -81,7 +94,8 @@ impl Outbox {
                 self.filled.notify_one();
             }
         }
-        Ok(())
+        published.finish().map_err(OtherRows)?;
+        input.finish()
     }
 }
 

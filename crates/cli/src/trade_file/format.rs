@@ -1,0 +1,126 @@
+//! What a file cannot say about itself, and the user says with flags.
+
+use std::path::Path;
+use std::str::FromStr;
+
+use encoding_rs::Encoding;
+use tickproof_core::Side;
+
+use super::numbers::Mark;
+
+/// The parts of a trade.
+pub const PARTS: [&str; 5] = ["symbol", "price", "qty", "side", "ref"];
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Reading the file")]
+pub struct Format {
+    /// The header's names for symbol, price, qty, side and ref, where they differ. `side=` ignores a column
+    #[arg(long, value_name = "symbol=A,price=B,...", default_value = "", hide_default_value = true)]
+    pub(super) columns: ColumnNames,
+    /// The first line is a trade. --columns then takes positions, from 1 [default: symbol=1,price=2,qty=3]
+    #[arg(long)]
+    pub(super) no_header: bool,
+    /// The symbol of every trade, for a file without such a column
+    #[arg(long, value_name = "NAME")]
+    pub(super) symbol: Option<String>,
+    /// What the side column's other words mean. A side is that of the party who took the other's price
+    #[arg(long, value_name = "buy=B,sell=A,none=N", default_value = "", hide_default_value = true)]
+    pub(super) sides: Sides,
+    /// Prices are integers in units of 10^-N
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=18))]
+    pub(super) price_scale: Option<u8>,
+    /// Quantities are integers in units of 10^-N
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..=18))]
+    pub(super) qty_scale: Option<u8>,
+    /// The decimal mark, for a file whose numbers can all be read both ways, as 1,500 can
+    #[arg(long, value_name = "MARK")]
+    pub(super) decimal: Option<Mark>,
+    /// The text's encoding, such as windows-1252 [default: UTF-8, or what a byte-order mark says]
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    pub(super) encoding: Option<&'static Encoding>,
+    /// How the text is packed [default: by the name's ending, .gz or .zst]
+    #[arg(long, value_name = "KIND")]
+    pub compression: Option<Compression>,
+    /// The last line of this pipe or named stream is whole, even without a line end
+    #[arg(long)]
+    pub finished: bool,
+}
+
+fn parse_encoding(name: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(name.as_bytes())
+        .ok_or("expected a name such as windows-1252 or shift_jis")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Compression {
+    Gzip,
+    Zstd,
+}
+
+impl Compression {
+    pub fn of(path: &Path) -> Option<Self> {
+        match path.extension()?.to_str()? {
+            "gz" => Some(Self::Gzip),
+            "zst" => Some(Self::Zstd),
+            _ => None,
+        }
+    }
+}
+
+/// The `key=value` pairs of a flag, each with its key's place among `keys`.
+fn pairs<'a>(text: &'a str, keys: &[&str], example: &str) -> Result<Vec<(usize, &'a str)>, String> {
+    let pair = |pair: &'a str| {
+        let (key, value) = pair.split_once('=').ok_or_else(|| format!("expected pairs such as {example}"))?;
+        let index = keys.iter().position(|known| key.trim().eq_ignore_ascii_case(known));
+        Ok((index.ok_or_else(|| format!("{key:?} is none of {}", keys.join(", ")))?, value.trim()))
+    };
+    text.split_terminator(',').map(pair).collect()
+}
+
+/// `--columns`: for each of [`PARTS`], the column's name if it has another. An empty name is no column.
+#[derive(Clone, Debug, Default)]
+pub(super) struct ColumnNames(pub [Option<String>; 5]);
+
+impl FromStr for ColumnNames {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut names = Self::default();
+        for (part, name) in pairs(text, &PARTS, "symbol=Ticker,qty=Size")? {
+            if name.is_empty() && matches!(PARTS[part], "price" | "qty") {
+                return Err(format!("{} needs a column", PARTS[part]));
+            }
+            if names.0[part].replace(name.into()).is_some() {
+                return Err(format!("{} is given twice", PARTS[part]));
+            }
+        }
+        Ok(names)
+    }
+}
+
+/// `--sides`: words and what they mean. A side may have several.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sides(Vec<(String, Side)>);
+
+impl FromStr for Sides {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut words: Vec<(String, Side)> = Vec::new();
+        for (side, word) in pairs(text, &["none", "buy", "sell"], "buy=B,sell=A")? {
+            if words.iter().any(|(earlier, _)| earlier.eq_ignore_ascii_case(word)) {
+                return Err(format!("{word:?} is given twice"));
+            }
+            words.push((word.into(), Side::ALL[side]));
+        }
+        Ok(Self(words))
+    }
+}
+
+impl Sides {
+    pub fn side(&self, word: &str) -> Option<Side> {
+        let given = self.0.iter().map(|(word, side)| (word.as_str(), *side));
+        let mut words = given.chain(Side::ALL.map(|side| (side.name().unwrap_or(""), side)));
+        words.find(|(known, _)| known.eq_ignore_ascii_case(word)).map(|(_, side)| side)
+    }
+}
