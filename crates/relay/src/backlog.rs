@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tickproof_core::wire::{MAX_REPLY_BYTES, Refusal};
+use tickproof_core::{Delegation, SignedHead};
 use tickproof_forest::{Prover, Stream, Unavailable, View};
 
 use crate::admission::{Class, Declined};
@@ -41,8 +42,8 @@ pub(crate) struct Job {
 /// A finished [`Job`].
 pub(crate) struct Piece {
     pub job: Job,
-    /// What `update` is proven against.
-    pub view: Arc<View>,
+    /// What `update` is proven against. A piece may wait long for the link, so it must not hold the view.
+    pub head: Option<(Delegation, SignedHead)>,
     pub update: Result<Vec<u8>, Failure>,
     pub cost: Duration,
     _memory: Claim,
@@ -154,7 +155,8 @@ pub(crate) fn run(shared: &Shared) {
         }
         let _memory = shared.admission.buffered.claim(update.as_ref().map_or(0, Vec::len));
         let mailbox = &shared.mailboxes[usize::from(job.key.worker)];
-        mailbox.post(Mail::Piece(Box::new(Piece { job, view, update, cost, _memory })));
+        let head = view.latest().map(|latest| (latest.delegation, latest.head));
+        mailbox.post(Mail::Piece(Box::new(Piece { job, head, update, cost, _memory })));
     }
 }
 

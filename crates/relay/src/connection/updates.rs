@@ -174,19 +174,19 @@ impl Connection {
 
     /// Sends a piece from the backlog, and whatever else is due after it.
     pub fn deliver(&mut self, piece: Piece, cx: &mut Context) -> Result<(), End> {
-        let Piece { job, view, update, cost, .. } = piece;
+        let Piece { job, head, update, cost, .. } = piece;
         self.cold.job = None;
         self.cold.cost += cost;
-        let latest = view.latest().filter(|latest| cx.is_current(&latest.delegation));
+        let head = head.filter(|(delegation, _)| cx.is_current(delegation));
         if let Some(query) = self.queries.iter_mut().find(|query| query.id == job.id && query.away) {
             query.away = false;
-            let outcome = match (update, latest) {
+            let outcome = match (update, head) {
                 (Err(failure), _) => postpone(self.key.slot, query, failure, cx),
                 // Try again: the key changed meanwhile, and a subscriber that has seen the new one rejects
                 // the old. Or the backlog had not been given this worker's view yet.
                 (Ok(_), None) => Ok(()),
                 (Ok(update), _) if update.is_empty() => Ok(()),
-                (Ok(update), Some(latest)) => {
+                (Ok(update), Some((_, head))) => {
                     let before = std::mem::replace(&mut query.stream, job.stream).cursor();
                     let reliable = std::mem::take(&mut query.reliable) || before.known <= before.first;
                     query.note_proven(before, cx.now);
@@ -196,7 +196,7 @@ impl Connection {
                     cx.pacer.sent_bytes(update.len(), job.class == Class::Live, cx.now);
                     self.put_delegation(cx);
                     let reliable = reliable || !cx.out.is_empty();
-                    Reply::Head(latest.head).encode(&mut cx.out);
+                    Reply::Head(head).encode(&mut cx.out);
                     cx.out.extend_from_slice(&update);
                     self.choose_route(reliable, cx);
                     if !cx.out.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::peer::{EVERYTHING, Note, Peer, VWAP, hold};
@@ -79,6 +80,25 @@ fn first_windows_get_only_the_bandwidth_that_live_updates_leave() {
     let allowed = limit as f64 * (start.elapsed().as_secs_f64() + 0.5) + 300e3;
     wait_until("the bytes were counted", || relay.metric("sent_bytes_total") > 1.5e6);
     assert!(relay.metric("sent_bytes_total") < allowed);
+}
+
+#[test]
+fn first_windows_that_wait_for_the_link_hold_only_their_own_bytes() {
+    let mut source = Source::new(2000);
+    source.step(20);
+    let relay = source.relay(|config| (config.threads, config.limits.bytes_per_second) = (1, Some(1000)));
+    let (mut joiners, mut views) = (Vec::new(), Vec::new());
+    for _ in 0..30 {
+        joiners.push(Peer::join(&source, &relay, EVERYTHING));
+        // All but the first wait.
+        let least = (joiners.len() - 1) as f64 * 100e3;
+        wait_until("its first piece was counted", || relay.metric("buffered_bytes") >= least);
+        views.push(Arc::downgrade(&relay.view().unwrap()));
+        source.step(1);
+        relay.catch_up(&source);
+    }
+    source.step(100);
+    wait_until("the old views were freed", || views.iter().all(|view| view.strong_count() == 0));
 }
 
 #[test]
