@@ -11,6 +11,7 @@ use hyper::service::service_fn;
 use hyper::{Response, StatusCode, header::CONTENT_TYPE};
 use hyper_util::rt::TokioIo;
 use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::info::Info;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -43,9 +44,11 @@ impl Endpoint {
     /// Listens on `address`. `ready` says whether the node should be given work, or why not.
     pub fn start(
         address: &str,
-        registry: Registry,
+        mut registry: Registry,
         ready: impl Fn() -> Result<(), String> + Send + Sync + 'static,
     ) -> io::Result<Self> {
+        let version = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+        registry.register("build", "The version of the program, as a label", version);
         let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
@@ -133,6 +136,8 @@ mod tests {
         epochs.store(7, Relaxed);
         assert!(get("/readyz").starts_with("HTTP/1.1 200"));
         assert!(get("/metrics").contains("\ntickproof_epochs_total 7\n"));
+        let version = format!("\ntickproof_build_info{{version=\"{}\"}} 1\n", env!("CARGO_PKG_VERSION"));
+        assert!(get("/metrics").contains(&version));
         assert!(get("/other").starts_with("HTTP/1.1 404"));
     }
 }

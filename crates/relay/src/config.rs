@@ -1,12 +1,13 @@
 //! A relay's settings.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tickproof_core::FeedFile;
 use tickproof_forest::Retention;
 
-use crate::TlsIdentity;
+use crate::Certificate;
 
 /// Subscribers take a result that is much later than this for lost, and ask for it again.
 pub const MAX_LINGER: Duration = Duration::from_millis(100);
@@ -35,7 +36,9 @@ pub struct Config {
     /// How long a result may wait to share a packet with the next of its query. At most [`MAX_LINGER`].
     pub linger: Duration,
     /// Lets subscribers use TLS on the listener's port.
-    pub tls: Option<TlsIdentity>,
+    pub certificate: Option<Arc<Certificate>>,
+    /// Refuses subscribers who do not use TLS, which leaves out datagrams too.
+    pub tls_only: bool,
     /// What subscribers may use.
     pub limits: Limits,
 }
@@ -97,7 +100,8 @@ impl Config {
             datagrams: true,
             pace: 200_000,
             linger: Duration::ZERO,
-            tls: None,
+            certificate: None,
+            tls_only: false,
             limits: Limits::default(),
         }
     }

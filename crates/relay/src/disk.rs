@@ -1,51 +1,65 @@
-//! Keeps history within its limit on disk by letting the oldest go early.
+//! Keeps history within its limit on disk by letting the oldest go early, and says how much more it will take.
 
-use tickproof_forest::{PAGE_EPOCHS, Retention, View};
+use tickproof_forest::{Kind, PAGE_EPOCHS, Retention, View};
 
-/// Epochs between looks: a page, since the archive changes only at a page's end.
-const LOOK_EVERY: u64 = PAGE_EPOCHS;
 /// Never less is kept than this, which live steps and a downstream relay's restart need.
-const MIN_EPOCHS: u64 = 4 * LOOK_EVERY;
-/// History lengthens again while it takes less than this share of the limit.
-const ROOMY: f64 = 0.9;
+const MIN_EPOCHS: u64 = 4 * PAGE_EPOCHS;
+/// The share of the limit to aim for, since pages differ in size.
+const AIM: f64 = 0.9;
 
+/// The bytes that an epoch takes, judged by the files that are held.
+#[derive(Clone, Copy)]
+pub(crate) struct EpochBytes {
+    trades: f64,
+    pages: f64,
+}
+
+impl EpochBytes {
+    pub fn of(view: &View) -> Self {
+        let [trades, pages] = [Kind::Trades, Kind::Page].map(|kind| {
+            let (files, bytes) = view.archive().usage(kind);
+            bytes as f64 / (files.max(1) * PAGE_EPOCHS) as f64
+        });
+        Self { trades, pages }
+    }
+
+    /// What a history of `epochs` takes under a retention.
+    pub fn history(self, epochs: u64, kept: Retention) -> f64 {
+        self.trades * kept.trades_epochs.min(epochs) as f64
+            + self.pages * kept.pages_epochs.min(epochs) as f64
+    }
+}
+
+/// It goes by what the whole retention would take, and not by what is there, so that a relay which starts
+/// fetches no more than it can keep.
 pub(crate) struct DiskLimit {
     bytes: u64,
     wanted: Retention,
     kept: Retention,
-    next_look: u64,
+    /// The view's end at the last look.
+    looked_at: u64,
 }
 
 impl DiskLimit {
     pub fn new(bytes: u64, wanted: Retention) -> Self {
-        Self { bytes, wanted, kept: wanted, next_look: 0 }
+        Self { bytes, wanted, kept: wanted, looked_at: 0 }
     }
 
+    /// Shortens both horizons in proportion. They lengthen only as time passes, so nothing is fetched twice.
     pub fn enforce(&mut self, view: &View) {
-        let end = view.end().0;
-        if end >= self.next_look {
-            self.next_look = end + LOOK_EVERY;
-            let before = self.kept;
-            self.adjust(view.archive().bytes_on_disk() as f64 / self.bytes as f64, end);
-            if self.kept != before {
-                tracing::debug!(kept = ?self.kept, "the limit on disk sets how much history is kept");
-                view.archive().set_retention(self.kept);
-            }
-        }
-    }
-
-    /// Shortens both horizons in proportion while the disk is `fullness` times too full.
-    fn adjust(&mut self, fullness: f64, end: u64) {
-        let horizons = [
+        let (end, before) = (view.end().0, self.kept);
+        let passed = end.saturating_sub(std::mem::replace(&mut self.looked_at, end));
+        let share = AIM * self.bytes as f64 / EpochBytes::of(view).history(end, self.wanted);
+        for (kept, wanted) in [
             (&mut self.kept.trades_epochs, self.wanted.trades_epochs),
             (&mut self.kept.pages_epochs, self.wanted.pages_epochs),
-        ];
-        for (kept, wanted) in horizons {
-            if fullness > 1.0 {
-                *kept = (((*kept).min(end) as f64 * ROOMY / fullness) as u64).max(MIN_EPOCHS).min(wanted);
-            } else if fullness < ROOMY {
-                *kept = kept.saturating_add(LOOK_EVERY).min(wanted);
-            }
+        ] {
+            let fitting = if share < 1.0 { (wanted.min(end) as f64 * share) as u64 } else { wanted };
+            *kept = fitting.min(kept.saturating_add(passed)).max(MIN_EPOCHS).min(wanted);
+        }
+        if self.kept != before {
+            tracing::debug!(kept = ?self.kept, "the limit on disk sets how much history is kept");
+            view.archive().set_retention(self.kept);
         }
     }
 }

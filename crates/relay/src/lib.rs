@@ -7,12 +7,14 @@
 mod admission;
 mod backlog;
 mod budget;
+mod certificate;
 mod config;
 mod congestion;
 mod connection;
 mod datagram;
 mod disk;
 mod door;
+mod health;
 mod link;
 mod load;
 mod mail;
@@ -20,9 +22,10 @@ mod metrics;
 mod pace;
 mod quota;
 mod relay;
+mod upkeep;
 pub mod websocket;
 mod worker;
 
+pub use certificate::Certificate;
 pub use config::{Config, Limits, MAX_LINGER};
-pub use link::TlsIdentity;
 pub use relay::Relay;

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::UNIX_EPOCH;
 
 use tickproof_core::wire::Refusal;
 use tickproof_ops::Registry;
 
+use crate::health;
 use crate::relay::Shared;
 
 /// What a worker counts.
@@ -34,8 +36,15 @@ const COUNTS: [(&str, &str); 9] = [
     ("evicted", "Connections closed for being silent, idle, too slow or congested"),
     ("pings", "Datagrams that asked whether to connect"),
 ];
-/// The name of each [`Refusal`].
-const REFUSALS: [&str; 6] = ["busy", "over_limit", "history_gone", "invalid", "draining", "congested"];
+/// The name and help of each [`Refusal`].
+const REFUSALS: [(&str, &str); 6] = [
+    ("busy", "Refusals for want of a seat"),
+    ("over_limit", "Refusals of a query that needs more than a limit allows"),
+    ("history_gone", "Refusals of a query that needs history which is no longer kept"),
+    ("invalid", "Refusals of a request that makes no sense here"),
+    ("draining", "Notices that the relay is about to stop"),
+    ("congested", "Refusals while the link or the processor is full"),
+];
 
 /// A worker's own counts, so that sending touches no shared memory.
 #[derive(Default)]
@@ -90,13 +99,28 @@ pub(crate) fn register(shared: &Arc<Shared>, registry: &mut Registry) {
         "How long live updates wait because the link or the processor is full",
         |shared| shared.admission.highest_pressure().delay.as_secs_f64(),
     );
+    gauge("disk_free_bytes", "Room on the disk that holds history", |shared| {
+        health::free_bytes(&shared.config).unwrap_or(0) as f64
+    });
+    gauge("faults", "Things that keep it from serving, which /readyz and the log name", |shared| {
+        shared.health.lock().faults.len() as f64
+    });
+    gauge("warnings", "Things that need attention soon, which the log names", |shared| {
+        shared.health.lock().warnings.len() as f64
+    });
+    if let Some(certificate) = shared.config.certificate.clone() {
+        let help = "Unix time at which the TLS certificate in use expires";
+        tickproof_ops::gauge(registry, "certificate_end_seconds", help, move || {
+            certificate.validity().until.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+        });
+    }
     for (index, (name, help)) in COUNTS.into_iter().enumerate() {
         let shared = shared.clone();
         tickproof_ops::counter(registry, name, help, move || shared.metrics.counts[index].load(Relaxed));
     }
-    for (index, kind) in REFUSALS.into_iter().enumerate() {
+    for (index, (kind, help)) in REFUSALS.into_iter().enumerate() {
         let (shared, name) = (shared.clone(), format!("refused_{kind}"));
         let read = move || shared.metrics.refused[index].load(Relaxed);
-        tickproof_ops::counter(registry, &name, "Refusals of this kind", read);
+        tickproof_ops::counter(registry, &name, help, read);
     }
 }

@@ -1,8 +1,9 @@
 //! Starts, drains and stops a relay.
 
+use std::fs;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
@@ -10,8 +11,9 @@ use anyhow::{Context, Result, ensure};
 use mio::{Poll, Waker};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use tickproof_disk::Lock;
 use tickproof_feed::{Event, Follower};
-use tickproof_forest::View;
+use tickproof_forest::{PAGE_EPOCHS, View};
 use tickproof_ops::Registry;
 
 use crate::admission::Admission;
@@ -20,10 +22,11 @@ use crate::budget::Budget;
 use crate::config::MAX_LINGER;
 use crate::disk::DiskLimit;
 use crate::door::Door;
+use crate::health::Health;
 use crate::mail::{Mail, Mailbox};
 use crate::metrics::{self, Metrics};
 use crate::worker::Worker;
-use crate::{Config, datagram};
+use crate::{Config, datagram, upkeep};
 
 /// A running relay, on threads of its own. Dropping it stops it at once.
 pub struct Relay {
@@ -32,7 +35,11 @@ pub struct Relay {
     follower: Arc<Follower>,
     /// They end the threads that read no mail.
     closers: [Waker; 2],
+    /// Wakes the upkeep thread, and ends it when dropped.
+    upkeep: Option<mpsc::Sender<()>>,
     threads: Vec<JoinHandle<()>>,
+    /// Last, so that it outlasts whatever writes to the folder.
+    _lock: Lock,
 }
 
 /// What all of a relay's threads see.
@@ -45,6 +52,7 @@ pub(crate) struct Shared {
     /// One for each worker, or none.
     pub udp: Vec<UdpSocket>,
     pub metrics: Metrics,
+    pub health: Mutex<Health>,
     stalled: AtomicBool,
 }
 
@@ -53,6 +61,13 @@ impl Relay {
     pub fn start(config: Config, listener: TcpListener) -> Result<Self> {
         ensure!((1..=255).contains(&config.threads), "a relay takes 1 to 255 threads");
         ensure!(config.linger <= MAX_LINGER, "a relay lingers for at most {MAX_LINGER:?}");
+        ensure!(
+            config.certificate.is_some() || !config.tls_only,
+            "a relay needs a certificate to use only TLS"
+        );
+        let _lock = fs::create_dir_all(&config.dir)
+            .and_then(|()| Lock::folder(&config.dir))
+            .with_context(|| format!("cannot use {}", config.dir.display()))?;
         let address = listener.local_addr()?;
         let polls = (0..config.threads).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
         let shared = Arc::new(Shared::new(config, address, &polls)?);
@@ -61,7 +76,12 @@ impl Relay {
         let (inbox, close_inbox) = datagram::Inbox::new(&shared.udp)?;
         let closers = [close_door, close_inbox];
         let follower = Arc::new(follow(&shared, address.port())?);
-        let mut relay = Self { address, shared, follower, closers, threads: Vec::new() };
+        let (upkeep, asked) = mpsc::channel();
+        let mut relay =
+            Self { address, shared, follower, closers, upkeep: Some(upkeep), threads: Vec::new(), _lock };
+        let follower = relay.follower.clone();
+        upkeep::look(&relay.shared, &follower);
+        relay.spawn("relay-upkeep", move |shared| upkeep::run(shared, &follower, &asked))?;
         for (index, poll) in polls.into_iter().enumerate() {
             let follower = relay.follower.clone();
             relay
@@ -96,6 +116,11 @@ impl Relay {
         self.shared.tell_workers(|| Mail::Drain);
     }
 
+    /// Reads the certificate's files now, without waiting for its next look at them.
+    pub fn reload(&self) {
+        self.upkeep.iter().for_each(|upkeep| _ = upkeep.send(()));
+    }
+
     /// Adds its metrics.
     pub fn register(&self, registry: &mut Registry) {
         self.follower.register(registry);
@@ -106,7 +131,10 @@ impl Relay {
     pub fn readiness(&self) -> impl Fn() -> Result<(), String> + Send + Sync + use<> {
         let (shared, follower) = (self.shared.clone(), self.follower.clone());
         move || {
-            if shared.admission.draining.load(Relaxed) { Err("draining".into()) } else { follower.ready() }
+            let draining = shared.admission.draining.load(Relaxed).then(|| "draining".into());
+            draining
+                .or_else(|| shared.health.lock().faults.first().cloned())
+                .map_or_else(|| follower.ready(), Err)
         }
     }
 
@@ -122,6 +150,7 @@ impl Drop for Relay {
         self.closers.iter().for_each(|closer| drop(closer.wake()));
         self.shared.tell_workers(|| Mail::Stop);
         self.shared.backlog.stop();
+        self.upkeep = None;
         for thread in self.threads.drain(..) {
             if thread.join().is_err() && !thread::panicking() {
                 panic!("a thread of the relay panicked");
@@ -145,8 +174,9 @@ impl Shared {
                 .iter()
                 .map(|poll| Mailbox::new(poll.registry()).map(Arc::new))
                 .collect::<Result<_, _>>()?,
-            udp: config.datagrams.then(bind).flatten().unwrap_or_default(),
+            udp: (config.datagrams && !config.tls_only).then(bind).flatten().unwrap_or_default(),
             metrics: Metrics::default(),
+            health: Mutex::default(),
             stalled: AtomicBool::new(false),
             config,
         })
@@ -171,12 +201,16 @@ fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
         limits: tickproof_feed::Limits { slots: config.feed_slots, ..tickproof_feed::Limits::RELAY },
         ..tickproof_feed::Config::new(config.feed.clone(), config.dir.clone(), port)
     };
+    let limit_disk = move |view: &View| disk.iter().for_each(|disk| disk.lock().enforce(view));
     let shared = shared.clone();
     let handle = move |event| match event {
         Event::View(view) => {
             shared.tell_workers(|| Mail::View(view.clone(), Instant::now()));
+            let first = shared.backlog.view().is_none();
             shared.backlog.set_view(view.clone());
-            disk.iter().for_each(|disk| disk.lock().enforce(&view));
+            if first || view.end().0.is_multiple_of(PAGE_EPOCHS) {
+                limit_disk(&view);
+            }
         }
         Event::Stalled(stalled) => {
             shared.stalled.store(stalled, Relaxed);
@@ -186,7 +220,7 @@ fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
         }
         Event::Relays(list) => shared.tell_workers(|| Mail::Relays(list.clone())),
         // A query that lacks a file tries again at every tick.
-        Event::Filled => {}
+        Event::Filled => shared.backlog.view().iter().for_each(|view| limit_disk(view)),
     };
     Ok(Follower::start(following, handle)?)
 }

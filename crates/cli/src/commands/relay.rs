@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use tickproof_ops::{Endpoint, Registry};
-use tickproof_relay::{Config, Relay, TlsIdentity};
+use tickproof_relay::{Certificate, Config, Relay};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::exit::bad_input;
 use crate::listen::bind;
 use crate::signals;
 
@@ -69,12 +70,15 @@ pub struct Args {
     /// Send every update by TCP, and leave the UDP port closed
     #[arg(long)]
     no_datagrams: bool,
-    /// Also accept TLS, with this PEM certificate chain
+    /// Also accept TLS, with this PEM certificate chain. A renewed one is taken up without a restart
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The certificate's PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// Refuse subscribers who do not use TLS
+    #[arg(long, requires = "tls_cert")]
+    tls_only: bool,
     /// How long SIGTERM waits for subscribers to move to other relays. Ctrl-C stops at once
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration)]
     drain: Duration,
@@ -83,7 +87,8 @@ pub struct Args {
 impl Args {
     /// The relay's settings.
     pub fn config(&self) -> Result<Config> {
-        let mut config = Config::new(tickproof_client::load_feed(&self.feed)?, self.dir.clone());
+        let mut config =
+            Config::new(tickproof_client::load_feed(&self.feed).map_err(bad_input)?, self.dir.clone());
         config.upstreams = self.upstream.clone();
         config.feed_slots = self.feed_slots.unwrap_or(config.feed_slots);
         config.keep_trades = self.keep_trades.unwrap_or(config.keep_trades);
@@ -93,8 +98,9 @@ impl Args {
         config.linger = self.linger;
         config.datagrams = !self.no_datagrams;
         if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
-            config.tls = Some(TlsIdentity::load(chain, key)?);
+            config.certificate = Some(Certificate::load(chain, key).map_err(bad_input)?.into());
         }
+        config.tls_only = self.tls_only;
         let limits = &mut config.limits;
         limits.subscribers = self.max_subscribers.unwrap_or(limits.subscribers);
         limits.query_bytes_per_second = self.max_query_bytes.unwrap_or(limits.query_bytes_per_second);
@@ -105,13 +111,18 @@ impl Args {
     }
 
     /// Serves the relay's metrics until a signal asks it to stop, and drains it if that was SIGTERM.
+    /// SIGHUP has it read its certificate again.
     pub async fn supervise(&self, relay: &Relay) -> Result<()> {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut hangup = signal(SignalKind::hangup())?;
         let _endpoint = self.metrics.as_ref().map(|address| serve_metrics(address, relay)).transpose()?;
-        tokio::select! {
-            _ = interrupt.recv() => return Ok(()),
-            _ = terminate.recv() => relay.drain(),
+        loop {
+            tokio::select! {
+                _ = interrupt.recv() => return Ok(()),
+                _ = hangup.recv() => relay.reload(),
+                _ = terminate.recv() => break relay.drain(),
+            }
         }
         tracing::info!(subscribers = relay.subscribers(), "draining");
         let empty = async {

@@ -11,6 +11,7 @@ mod generate;
 mod lies;
 mod operator;
 mod publish;
+mod relay;
 mod resume;
 mod status;
 mod up;

@@ -118,6 +118,13 @@ impl Archive {
         self.shelf.lock().files.values().map(|stored| stored.bytes).sum()
     }
 
+    /// How many files of one kind it holds, and their size.
+    pub fn usage(&self, kind: Kind) -> (u64, u64) {
+        let shelf = self.shelf.lock();
+        let stored = shelf.files.range(FileId { kind, page: 0 }..=FileId { kind, page: u64::MAX });
+        stored.fold((0, 0), |(files, bytes), (_, stored)| (files + 1, bytes + stored.bytes))
+    }
+
     /// Changes how much is kept, from the next page's end on.
     pub fn set_retention(&self, retention: Retention) {
         self.shelf.lock().retention = retention;

@@ -28,6 +28,7 @@ use crate::link::Link;
 use crate::mail::Key;
 use crate::metrics::Count;
 use crate::quota::Claim;
+use crate::websocket::CloseCode;
 use crate::worker::Context;
 
 /// How long a connection may take to say hello, TLS and WebSocket included.
@@ -299,7 +300,7 @@ impl Connection {
             }
         }
         // The reason is a courtesy, and the connection ends whether or not it fits.
-        let _ = self.link.send(&cx.out);
+        let _ = self.link.send(&cx.out).and_then(|()| self.link.close(CloseCode::Policy, "refused"));
         cx.out.clear();
     }
 }

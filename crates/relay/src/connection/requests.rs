@@ -26,13 +26,16 @@ const GUESSED_SHARED_RESULT_COST: Duration = Duration::from_micros(2);
 impl Connection {
     /// Reads once and handles the requests that are complete. Says whether more may wait.
     pub(super) fn read_requests(&mut self, cx: &mut Context) -> Result<bool, End> {
-        let tls = cx.shared.config.tls.as_ref().map(|identity| &identity.0);
+        let tls = cx.shared.config.certificate.as_deref();
         let more = self.link.receive(&mut cx.scratch[..], &mut self.cold.partial, tls)? || self.cold.hung_up;
         let mut used = 0;
         if self.cold.stage == Stage::Preamble {
             match self.cold.partial.first_chunk() {
                 None => return Ok(more),
                 Some(&tickproof_feed::PREAMBLE) if self.link.is_bare() => return Err(End::Feed),
+                Some(_) if cx.shared.config.tls_only && !self.link.is_encrypted() => {
+                    return Err(Declined::invalid("this relay serves subscribers only over TLS").into());
+                }
                 Some(&wire::PREAMBLE) => (self.cold.stage, used) = (Stage::Hello, wire::PREAMBLE.len()),
                 Some(_) => {
                     return Err(Declined::invalid("this relay speaks another protocol or version").into());

@@ -234,6 +234,9 @@ fn prove(query: &mut Served, clock: &mut Instant, cx: &mut Context) -> Result<()
 fn postpone(slot: u32, query: &mut Served, failure: Failure, cx: &mut Context) -> Result<(), Declined> {
     match failure {
         Failure::Declined(declined) => Err(declined),
+        Failure::Unavailable(Unavailable::Missing(_)) if cx.shared.health.lock().disk_is_full => {
+            Err(Declined::busy("this relay's disk is full, so it lacks the history that the query needs"))
+        }
         Failure::Unavailable(Unavailable::Missing(file)) if cx.follower.want(file) => {
             query.lacks_file = true;
             cx.lacking.insert(slot);

@@ -3,14 +3,11 @@
 mod tls;
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::sync::Arc;
 
 use mio::net::TcpStream;
-use rustls::ServerConfig;
 
-pub use tls::TlsIdentity;
-
-use crate::websocket::{self, WebSocket};
+use crate::Certificate;
+use crate::websocket::{self, CloseCode, WebSocket};
 
 /// The first byte of a TLS handshake.
 const TLS_HANDSHAKE: u8 = 0x16;
@@ -36,7 +33,7 @@ struct Layers {
 enum Framing {
     Unknown,
     Bare,
-    WebSocket(WebSocket),
+    WebSocket(Box<WebSocket>),
 }
 
 impl Link {
@@ -47,6 +44,23 @@ impl Link {
     /// Whether frames travel as they are, with neither TLS nor WebSocket.
     pub fn is_bare(&self) -> bool {
         self.layers.is_none()
+    }
+
+    /// Whether the network cannot read it.
+    pub fn is_encrypted(&self) -> bool {
+        self.layers.as_ref().is_some_and(|layers| layers.tls.is_some())
+    }
+
+    /// Says goodbye, if it is a WebSocket.
+    pub fn close(&mut self, code: CloseCode, reason: &str) -> io::Result<()> {
+        let Some(Layers { tls, framing: Framing::WebSocket(socket) }) = self.layers.as_deref_mut() else {
+            return Ok(());
+        };
+        let (mut frame, mut wire) = (Vec::new(), Vec::new());
+        socket.close(code, reason, &mut frame);
+        let Some(tls) = tls else { return self.write(&frame) };
+        tls.seal(&frame, &mut wire)?;
+        self.write(&wire)
     }
 
     /// Whether the kernel has refused bytes that are still waiting.
@@ -64,7 +78,7 @@ impl Link {
         &mut self,
         scratch: &mut [u8],
         plain: &mut Vec<u8>,
-        tls: Option<&Arc<ServerConfig>>,
+        tls: Option<&Certificate>,
     ) -> io::Result<bool> {
         let count = match self.socket.read(scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),

@@ -1,41 +1,17 @@
-//! TLS towards subscribers. It hides queries from the network; no promise depends on it.
+//! TLS towards subscribers, without I/O.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::path::Path;
-use std::sync::Arc;
 
-use anyhow::Context;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ServerConfig, ServerConnection};
+use rustls::ServerConnection;
 
-/// A relay's own certificate and key, which have nothing to do with the exchange's.
-#[derive(Clone, Debug)]
-pub struct TlsIdentity(pub(crate) Arc<ServerConfig>);
-
-impl TlsIdentity {
-    /// Reads a certificate chain and its private key from PEM files.
-    pub fn load(chain: &Path, key: &Path) -> anyhow::Result<Self> {
-        let chain = CertificateDer::pem_file_iter(chain)
-            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-            .with_context(|| format!("cannot read certificates from {}", chain.display()))?;
-        let key = PrivateKeyDer::from_pem_file(key)
-            .with_context(|| format!("cannot read a private key from {}", key.display()))?;
-        let config = ServerConfig::builder_with_provider(tickproof_publisher::tls::provider())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .context("the TLS certificate and key cannot be used together")?;
-        Ok(Self(Arc::new(config)))
-    }
-}
+use crate::Certificate;
 
 pub(super) struct Tls(ServerConnection);
 
 impl Tls {
-    pub fn accept(config: Option<&Arc<ServerConfig>>) -> io::Result<Self> {
-        let config = config.ok_or_else(|| io::Error::other("this relay has no TLS certificate"))?;
-        let mut connection = ServerConnection::new(config.clone()).map_err(io::Error::other)?;
+    pub fn accept(certificate: Option<&Certificate>) -> io::Result<Self> {
+        let certificate = certificate.ok_or_else(|| io::Error::other("this relay has no TLS certificate"))?;
+        let mut connection = ServerConnection::new(certificate.server()).map_err(io::Error::other)?;
         // `seal` empties the buffer at once, so the link's limit is the only one needed.
         connection.set_buffer_limit(None);
         Ok(Self(connection))

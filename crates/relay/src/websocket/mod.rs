@@ -4,12 +4,15 @@
 
 mod upgraded;
 
-use std::io::{self, Cursor, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
 
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
-use tungstenite::protocol::frame::FrameHeader;
-use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+pub use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::protocol::frame::coding::{Data, OpCode};
+use tungstenite::protocol::frame::{CloseFrame, FrameHeader};
+use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
+use tungstenite::{Bytes, Error, Message};
 
 pub use self::upgraded::Upgraded;
 
@@ -18,22 +21,30 @@ pub const OPENING: [u8; 4] = *b"GET ";
 
 /// The longest HTTP request, which has room for the cookies of a shared domain.
 const MAX_HANDSHAKE_BYTES: usize = 16 * 1024;
-/// RFC 6455's limit on a control frame.
-const MAX_CONTROL_BYTES: u64 = 125;
+/// The longest message from a subscriber, which is held until it is whole.
+const MAX_MESSAGE_BYTES: usize = 256 * 1024;
+/// What every connection keeps for reading. Subscribers send little.
+const READ_BYTES: usize = 256;
+/// RFC 6455's limit on a control frame, less the code.
+const MAX_REASON_BYTES: usize = 123;
 
 /// All that any other request gets. A page from a relay could show anything, so a relay serves none.
 const NO_PAGE: &[u8] = b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\nConnection: close\r\n\
     Content-Type: text/plain\r\n\r\nThis is a tickproof relay. It speaks WebSocket and serves no pages.\n";
 
-/// The server's side of one connection, without I/O. It buffers no message, so their size needs no limit.
+/// The server's side of one connection, without I/O.
 #[derive(Debug, Default)]
 pub struct WebSocket {
-    open: bool,
-    /// The start of a request, a frame header or a control frame.
-    partial: Vec<u8>,
-    /// The bytes that the current data frame still has, and their mask.
-    remaining: u64,
-    mask: [u8; 4],
+    /// The start of the HTTP request.
+    request: Vec<u8>,
+    /// There once the request has been answered.
+    protocol: Option<WebSocketContext>,
+}
+
+/// Stands in for the socket.
+struct Buffers<'a> {
+    unread: &'a [u8],
+    out: &'a mut Vec<u8>,
 }
 
 impl WebSocket {
@@ -42,88 +53,91 @@ impl WebSocket {
     ///
     /// After an error, write `out` and close. [`ErrorKind::ConnectionAborted`] means that the peer said goodbye.
     pub fn receive(&mut self, bytes: &[u8], plain: &mut Vec<u8>, out: &mut Vec<u8>) -> io::Result<()> {
-        let joined = [&std::mem::take(&mut self.partial), bytes].concat();
-        let mut rest = joined.as_slice();
-        while !rest.is_empty() {
-            let used = match (self.open, self.remaining) {
-                (false, _) => self.read_request(rest, out).inspect_err(|_| out.extend_from_slice(NO_PAGE))?,
-                (true, 0) => self.read_header(rest, out)?,
-                (true, _) => Some(self.read_payload(rest, plain)),
-            };
-            let Some(used) = used else { break };
-            rest = &rest[used..];
-        }
-        self.partial = rest.to_vec();
-        Ok(())
+        let Some(protocol) = &mut self.protocol else {
+            let rest = self.read_request(bytes, out).inspect_err(|_| out.extend_from_slice(NO_PAGE))?;
+            return rest.map_or(Ok(()), |rest| self.receive(&rest, plain, out));
+        };
+        let mut buffers = Buffers { unread: bytes, out };
+        let (code, reason) = loop {
+            match protocol.read(&mut buffers) {
+                Ok(Message::Binary(message)) => plain.extend_from_slice(&message),
+                Ok(Message::Text(_)) => break (CloseCode::Unsupported, "only binary is understood".into()),
+                Ok(_) => {}
+                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(Error::ConnectionClosed) => return Err(ErrorKind::ConnectionAborted.into()),
+                Err(error @ Error::Capacity(_)) => break (CloseCode::Size, error.to_string()),
+                Err(error @ Error::Utf8(_)) => break (CloseCode::Invalid, error.to_string()),
+                Err(error) => break (CloseCode::Protocol, error.to_string()),
+            }
+        };
+        self.close(code, &reason, out);
+        Err(invalid(reason))
     }
 
-    /// Whether the handshake has been answered. No message may be sent before.
+    /// Whether messages may be sent: the handshake has been answered, and neither end has closed.
     pub fn is_open(&self) -> bool {
-        self.open
+        self.protocol.as_ref().is_some_and(WebSocketContext::can_write)
     }
 
-    fn read_request(&mut self, bytes: &[u8], out: &mut Vec<u8>) -> io::Result<Option<usize>> {
-        let allowed = &bytes[..bytes.len().min(MAX_HANDSHAKE_BYTES)];
+    /// Appends a ping, which keeps a proxy from taking the connection for idle.
+    pub fn ping(&mut self, out: &mut Vec<u8>) {
+        self.send(Message::Ping(Bytes::new()), out);
+    }
+
+    /// Appends the last frame, unless one has been sent.
+    pub fn close(&mut self, code: CloseCode, reason: &str, out: &mut Vec<u8>) {
+        let reason = reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into();
+        self.send(Message::Close(Some(CloseFrame { code, reason })), out);
+    }
+
+    fn send(&mut self, message: Message, out: &mut Vec<u8>) {
+        if let Some(protocol) = &mut self.protocol {
+            let mut buffers = Buffers { unread: &[], out };
+            // It fails only after a close, when nothing more is owed.
+            _ = protocol.write(&mut buffers, message).and_then(|()| protocol.flush(&mut buffers));
+        }
+    }
+
+    /// Answers the request once it is whole, and returns what followed it.
+    fn read_request(&mut self, bytes: &[u8], out: &mut Vec<u8>) -> io::Result<Option<Vec<u8>>> {
+        self.request.extend_from_slice(bytes);
+        let allowed = &self.request[..self.request.len().min(MAX_HANDSHAKE_BYTES)];
         let Some((length, request)) = Request::try_parse(allowed).map_err(invalid)? else {
             return if allowed.len() < MAX_HANDSHAKE_BYTES { Ok(None) } else { Err(invalid("long request")) };
         };
         write_response(out, &create_response(&request).map_err(invalid)?).map_err(invalid)?;
-        self.open = true;
-        Ok(Some(length))
-    }
-
-    fn read_header(&mut self, bytes: &[u8], out: &mut Vec<u8>) -> io::Result<Option<usize>> {
-        let mut cursor = Cursor::new(bytes);
-        let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(invalid)? else {
-            return Ok(None);
-        };
-        let start = cursor.position() as usize;
-        self.mask = header.mask.ok_or_else(|| invalid("an unmasked frame"))?;
-        let control = match header.opcode {
-            OpCode::Data(Data::Binary | Data::Continue) => {
-                self.remaining = length;
-                return Ok(Some(start));
-            }
-            OpCode::Control(control) if length <= MAX_CONTROL_BYTES => control,
-            _ => return Err(invalid("only binary messages are understood")),
-        };
-        let Some(payload) = bytes[start..].get(..length as usize) else { return Ok(None) };
-        match control {
-            Control::Ping => {
-                put_header(OpCode::Control(Control::Pong), payload.len(), out);
-                out.extend(unmask(payload, self.mask));
-            }
-            Control::Close => {
-                put_header(header.opcode, 0, out);
-                return Err(ErrorKind::ConnectionAborted.into());
-            }
-            _ => {}
-        }
-        Ok(Some(start + payload.len()))
-    }
-
-    fn read_payload(&mut self, bytes: &[u8], plain: &mut Vec<u8>) -> usize {
-        let length = self.remaining.min(bytes.len() as u64) as usize;
-        plain.extend(unmask(&bytes[..length], self.mask));
-        self.remaining -= length as u64;
-        self.mask.rotate_left(length % 4);
-        length
+        let config = WebSocketConfig::default()
+            .read_buffer_size(READ_BYTES)
+            .max_message_size(Some(MAX_MESSAGE_BYTES))
+            .max_frame_size(Some(MAX_MESSAGE_BYTES));
+        self.protocol = Some(WebSocketContext::new(Role::Server, Some(config)));
+        Ok(Some(std::mem::take(&mut self.request).split_off(length)))
     }
 }
 
 /// Appends the header of a binary message. Its `length` bytes must be written next, with nothing between.
+///
+/// The library would copy them, and keep a buffer as large as the largest for each connection.
 pub fn start_message(length: usize, out: &mut Vec<u8>) {
-    put_header(OpCode::Data(Data::Binary), length, out);
-}
-
-fn put_header(opcode: OpCode, length: usize, out: &mut Vec<u8>) {
-    FrameHeader { opcode, ..FrameHeader::default() }
+    FrameHeader { opcode: OpCode::Data(Data::Binary), ..FrameHeader::default() }
         .format(length as u64, out)
         .expect("a vector takes any bytes");
 }
 
-fn unmask(bytes: &[u8], mask: [u8; 4]) -> impl Iterator<Item = u8> {
-    bytes.iter().enumerate().map(move |(index, byte)| byte ^ mask[index % 4])
+impl Read for Buffers<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.is_empty() { Err(ErrorKind::WouldBlock.into()) } else { self.unread.read(buffer) }
+    }
+}
+
+impl Write for Buffers<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.out.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 fn invalid(error: impl ToString) -> io::Error {
@@ -146,12 +160,16 @@ mod tests {
         bytes
     }
 
+    fn binary(bytes: &[u8], last: bool) -> Vec<u8> {
+        masked(Frame::message(bytes.to_vec(), OpCode::Data(Data::Binary), last))
+    }
+
     #[test]
     fn the_stream_is_the_same_however_it_is_cut() {
         let stream: Vec<u8> = (0..=255).cycle().take(700).collect();
-        let first = masked(Frame::message(stream[..301].to_vec(), OpCode::Data(Data::Binary), false));
         let last = masked(Frame::message(stream[301..].to_vec(), OpCode::Data(Data::Continue), true));
-        let wire = [REQUEST, &first, &masked(Frame::ping(&b"hi"[..])), &last].concat();
+        let wire =
+            [REQUEST, &binary(&stream[..301], false), &masked(Frame::ping(&b"hi"[..])), &last].concat();
         for size in 1..=wire.len() {
             let (mut socket, mut plain, mut out) = (WebSocket::default(), Vec::new(), Vec::new());
             wire.chunks(size).for_each(|bytes| socket.receive(bytes, &mut plain, &mut out).unwrap());
@@ -161,18 +179,36 @@ mod tests {
     }
 
     #[test]
-    fn anything_else_is_refused() {
-        let refusal = |wire: &[&[u8]]| {
+    fn other_http_gets_no_page() {
+        let long = [&b"GET /"[..], &[b'a'; MAX_HANDSHAKE_BYTES]].concat();
+        for wire in [&b"GET / HTTP/1.1\r\nHost: relay\r\n\r\n"[..], &long] {
             let mut out = Vec::new();
-            (WebSocket::default().receive(&wire.concat(), &mut Vec::new(), &mut out).unwrap_err().kind(), out)
-        };
-        let no_page = (ErrorKind::InvalidData, NO_PAGE.to_vec());
-        assert_eq!(refusal(&[b"GET / HTTP/1.1\r\nHost: relay\r\n\r\n"]), no_page);
-        assert_eq!(refusal(&[b"GET /", &[b'a'; MAX_HANDSHAKE_BYTES]]), no_page);
-        let text = masked(Frame::message("a", OpCode::Data(Data::Text), true));
-        for frame in [&text[..], b"\x82\x01a", &masked(Frame::ping(vec![0; 126]))] {
-            assert_eq!(refusal(&[REQUEST, frame]).0, ErrorKind::InvalidData);
+            let error = WebSocket::default().receive(wire, &mut Vec::new(), &mut out).unwrap_err();
+            assert_eq!((error.kind(), &out[..]), (ErrorKind::InvalidData, NO_PAGE));
         }
-        assert_eq!(refusal(&[REQUEST, &masked(Frame::close(None))]).0, ErrorKind::ConnectionAborted);
+    }
+
+    #[test]
+    fn a_close_carries_the_code_for_its_cause() {
+        let reserved = |bit: u8| [&[0x82 | bit], &binary(b"a", true)[1..]].concat();
+        let goodbye = masked(Frame::close(Some(CloseFrame { code: CloseCode::Away, reason: "".into() })));
+        let bad = ErrorKind::InvalidData;
+        for (frame, kind, code) in [
+            (masked(Frame::message("a", OpCode::Data(Data::Text), true)), bad, 1003),
+            (b"\x82\x01a".to_vec(), bad, 1002),
+            (masked(Frame::ping(vec![0; 126])), bad, 1002),
+            (masked(Frame::message("a", OpCode::Data(Data::Continue), true)), bad, 1002),
+            (reserved(0x10), bad, 1002),
+            (reserved(0x20), bad, 1002),
+            (reserved(0x40), bad, 1002),
+            (binary(&vec![0; MAX_MESSAGE_BYTES + 1], true), bad, 1009),
+            (goodbye, ErrorKind::ConnectionAborted, 1001u16),
+        ] {
+            let (mut socket, mut plain, mut out) = (WebSocket::default(), Vec::new(), Vec::new());
+            socket.receive(REQUEST, &mut plain, &mut Vec::new()).unwrap();
+            assert_eq!(socket.receive(&frame, &mut plain, &mut out).unwrap_err().kind(), kind);
+            assert_eq!((out[0], out[1] as usize, &out[2..4]), (0x88, out.len() - 2, &code.to_be_bytes()[..]));
+            assert!(plain.is_empty() && !socket.is_open());
+        }
     }
 }

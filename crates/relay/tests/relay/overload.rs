@@ -167,4 +167,16 @@ fn the_limit_on_disk_lets_the_oldest_history_go() {
     let used = |index: usize| relays[index].view().unwrap().archive().bytes_on_disk();
     assert!(used(0) > 2 * limit, "only {} bytes were written", used(0));
     assert!((limit / 2..limit * 5 / 4).contains(&used(1)), "{} bytes are kept", used(1));
+
+    // Neither a restart nor an empty disk makes it fetch more than it can keep.
+    let [_, limited] = relays;
+    for dir in [limited.stop(), tempfile::tempdir().unwrap()] {
+        let relay = source.relay_in(dir, |config| config.limits.disk_bytes = Some(limit));
+        wait_until("it had fetched its history", || {
+            let view = relay.view().unwrap();
+            let (complete, used) = (view.archive().missing(&view).is_empty(), view.archive().bytes_on_disk());
+            assert!(used < limit * 5 / 4, "{used} bytes are kept");
+            complete && used > limit / 2
+        });
+    }
 }

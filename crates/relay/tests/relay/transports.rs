@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
-use tickproof_relay::TlsIdentity;
+use tickproof_relay::Certificate;
 use tungstenite::{Bytes, Message, WebSocket};
 
 use crate::peer::{EVERYTHING, Note, Peer, Pipe, VWAP, dial, hold};
@@ -69,13 +69,13 @@ impl<S: Write> Write for Trickle<S> {
 }
 
 /// A relay's identity, and a way to dial that trusts it.
-fn certificate() -> (TlsIdentity, impl Fn(&TestRelay) -> Box<dyn Pipe>) {
+fn certificate() -> (Arc<Certificate>, impl Fn(&TestRelay) -> Box<dyn Pipe>) {
     let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let dir = tempfile::tempdir().unwrap();
     let (chain, key) = (dir.path().join("chain.pem"), dir.path().join("key.pem"));
     std::fs::write(&chain, made.cert.pem()).unwrap();
     std::fs::write(&key, made.signing_key.serialize_pem()).unwrap();
-    assert!(format!("{:#}", TlsIdentity::load(&chain, &chain).unwrap_err()).contains("private key from"));
+    assert!(format!("{:#}", Certificate::load(&chain, &chain).unwrap_err()).contains("private key from"));
     let mut roots = RootCertStore::empty();
     roots.add(made.cert.der().clone()).unwrap();
     let builder = ClientConfig::builder_with_provider(tickproof_publisher::tls::provider());
@@ -90,7 +90,7 @@ fn certificate() -> (TlsIdentity, impl Fn(&TestRelay) -> Box<dyn Pipe>) {
         let connection = ClientConnection::new(config.clone(), "localhost".try_into().unwrap()).unwrap();
         Box::new(StreamOwned::new(connection, dial(relay))) as _
     };
-    (TlsIdentity::load(&chain, &key).unwrap(), dial)
+    (Certificate::load(&chain, &key).unwrap().into(), dial)
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn every_transport_carries_small_and_large_results() {
     let mut source = Source::new(2000);
     source.step(50);
     let (identity, dial_tls) = certificate();
-    let relay = source.relay(|config| config.tls = Some(identity));
+    let relay = source.relay(|config| config.certificate = Some(identity));
     let mut peers = [
         Peer::over(&source, dial(&relay)),
         Peer::over(&source, dial_tls(&relay)),

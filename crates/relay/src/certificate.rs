@@ -1,0 +1,79 @@
+//! A relay's own TLS certificate. It hides queries from the network; no promise depends on it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use parking_lot::RwLock;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+/// A certificate chain and its key, as their PEM files held them when they were last read.
+#[derive(Debug)]
+pub struct Certificate {
+    chain_path: PathBuf,
+    key_path: PathBuf,
+    loaded: RwLock<Loaded>,
+}
+
+#[derive(Debug)]
+struct Loaded {
+    chain: Vec<CertificateDer<'static>>,
+    server: Arc<ServerConfig>,
+    validity: Validity,
+}
+
+/// When a certificate holds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Validity {
+    pub from: SystemTime,
+    pub until: SystemTime,
+}
+
+impl Certificate {
+    /// Reads a certificate chain and its private key from PEM files.
+    pub fn load(chain: &Path, key: &Path) -> Result<Self> {
+        Ok(Self { chain_path: chain.into(), key_path: key.into(), loaded: Loaded::read(chain, key)?.into() })
+    }
+
+    /// Reads the files again, for connections from now on. After an error the certificate stays as it was.
+    pub(crate) fn reload(&self) -> Result<()> {
+        let new = Loaded::read(&self.chain_path, &self.key_path)?;
+        if new.chain != self.loaded.read().chain {
+            *self.loaded.write() = new;
+            tracing::info!(file = %self.chain_path.display(), "took up a new TLS certificate");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn server(&self) -> Arc<ServerConfig> {
+        self.loaded.read().server.clone()
+    }
+
+    pub(crate) fn validity(&self) -> Validity {
+        self.loaded.read().validity
+    }
+}
+
+impl Loaded {
+    fn read(chain_path: &Path, key_path: &Path) -> Result<Self> {
+        let unreadable = || format!("cannot read certificates from {}", chain_path.display());
+        let chain = CertificateDer::pem_file_iter(chain_path)
+            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+            .with_context(unreadable)?;
+        let (_, own) = x509_parser::parse_x509_certificate(chain.first().with_context(unreadable)?)
+            .with_context(unreadable)?;
+        let [from, until] = [own.validity.not_before, own.validity.not_after]
+            .map(|time| SystemTime::UNIX_EPOCH + Duration::from_secs(time.timestamp().max(0) as u64));
+        let key = PrivateKeyDer::from_pem_file(key_path)
+            .with_context(|| format!("cannot read a private key from {}", key_path.display()))?;
+        let server = ServerConfig::builder_with_provider(tickproof_publisher::tls::provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain.clone(), key)
+            .context("the TLS certificate and key cannot be used together")?;
+        Ok(Self { chain, server: server.into(), validity: Validity { from, until } })
+    }
+}

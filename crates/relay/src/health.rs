@@ -1,0 +1,95 @@
+//! What is wrong with a relay's disk or certificate, or soon will be.
+
+use std::time::{Duration, SystemTime};
+
+use bytesize::ByteSize;
+use tickproof_forest::{PAGE_EPOCHS, View};
+
+use crate::Config;
+use crate::certificate::Validity;
+use crate::disk::EpochBytes;
+
+/// How far ahead a full disk is foreseen.
+const DISK_NOTICE: Duration = Duration::from_secs(6 * 3600);
+/// A disk is full with less room than two pages and this, which is for a checkpoint.
+const SPARE_BYTES: u64 = 1 << 20;
+/// The longest notice of a certificate's end. A short-lived one gets a sixth of its life, as it is renewed at a third.
+const CERTIFICATE_NOTICE: Duration = Duration::from_secs(14 * 24 * 3600);
+
+/// A relay's state at one moment.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Health {
+    /// What keeps it from serving.
+    pub faults: Vec<String>,
+    /// What will, unless somebody acts.
+    pub warnings: Vec<String>,
+    pub disk_is_full: bool,
+}
+
+impl Health {
+    pub fn check(config: &Config, view: Option<&View>) -> Self {
+        let mut health = Self::default();
+        if let Some(certificate) = &config.certificate {
+            health.judge_certificate(certificate.validity(), SystemTime::now());
+        }
+        match (free_bytes(config), view) {
+            (Err(error), _) => health.faults.push(format!("its folder cannot be used: {error}")),
+            (Ok(free), Some(view)) => health.judge_disk(free, config, view),
+            (Ok(_), None) => {}
+        }
+        health
+    }
+
+    fn judge_certificate(&mut self, Validity { from, until }: Validity, now: SystemTime) {
+        let notice = CERTIFICATE_NOTICE.min(until.duration_since(from).unwrap_or_default() / 6);
+        match until.duration_since(now) {
+            Err(_) => self.faults.push("its TLS certificate has expired".into()),
+            Ok(_) if now < from => self.faults.push("its TLS certificate is not valid yet".into()),
+            Ok(left) if left < notice => {
+                let hours = left.as_secs().div_ceil(3600);
+                self.warnings.push(format!("its TLS certificate expires within {hours} h"));
+            }
+            Ok(_) => {}
+        }
+    }
+
+    fn judge_disk(&mut self, free: u64, config: &Config, view: &View) {
+        let (epoch_bytes, kept) = (EpochBytes::of(view), config.retention());
+        let soon = epoch_bytes.history(view.end().0 + config.epochs_in(DISK_NOTICE), kept) as u64;
+        let soon = soon.min(config.limits.disk_bytes.unwrap_or(u64::MAX));
+        let growth = soon.saturating_sub(view.archive().bytes_on_disk());
+        let advice = "make room, or lower --max-disk";
+        self.disk_is_full = free < SPARE_BYTES + 2 * epoch_bytes.history(PAGE_EPOCHS, kept) as u64;
+        if self.disk_is_full {
+            self.faults.push(format!("its disk is full: {advice}"));
+        } else if free < growth {
+            // Rounded, so that the log does not repeat it with every page.
+            let (hours, needed) = (DISK_NOTICE.as_secs() / 3600, ByteSize(growth.next_power_of_two()));
+            let warning = format!("its disk will fill within {hours} h, as history grows by up to {needed}");
+            self.warnings.push(format!("{warning}: {advice}"));
+        }
+    }
+}
+
+/// The room on the disk, which is none once it can take no more files.
+pub(crate) fn free_bytes(config: &Config) -> std::io::Result<u64> {
+    let disk = rustix::fs::statvfs(&config.dir)?;
+    Ok(if disk.f_files > 0 && disk.f_favail == 0 { 0 } else { disk.f_bavail * disk.f_frsize })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_is_warned_of_only_once_its_renewal_is_overdue() {
+        let day = |days: f64| SystemTime::UNIX_EPOCH + Duration::from_secs_f64(days * 86_400.0);
+        let judge = |life: f64, age: f64| {
+            let mut health = Health::default();
+            health.judge_certificate(Validity { from: day(1.0), until: day(1.0 + life) }, day(1.0 + age));
+            (health.warnings.len(), health.faults.len())
+        };
+        assert_eq!([-0.5, 70.0, 80.0, 91.0].map(|age| judge(90.0, age)), [(0, 1), (0, 0), (1, 0), (0, 1)]);
+        assert_eq!([4.5, 5.5].map(|age| judge(6.0, age)), [(0, 0), (1, 0)]);
+    }
+}
