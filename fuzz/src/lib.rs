@@ -1,8 +1,8 @@
 //! A genuine feed for the targets to start from, since random bytes alone never get past a hash.
 
-#[path = "../../crates/lab/tests/proofs/random.rs"]
+#[path = "../../crates/core/tests/proofs/random.rs"]
 pub mod random;
-#[path = "../../crates/lab/tests/proofs/world.rs"]
+#[path = "../../crates/core/tests/proofs/world.rs"]
 pub mod world;
 
 use std::sync::LazyLock;

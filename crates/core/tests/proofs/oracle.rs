@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use tickproof_core::{Column, Decimal, Epoch, I256, Query, Trade};
-use tickproof_lab::oracle::{Cell, Oracle, Outcome, TradeMark};
+use tickproof_oracle::{Cell, Oracle, Outcome, TradeMark};
 
 use crate::random;
 

@@ -1,8 +1,8 @@
 //! Forest, prover and verifier together, without sockets: honest proofs give exact results, and no lie verifies.
 
 mod damage;
-mod datagrams;
 mod exact;
+mod history;
 mod keys;
 mod liars;
 mod lies;

@@ -5,8 +5,8 @@ use tickproof_core::proof::node::Node;
 use tickproof_core::wire::{MAX_REPLY_BYTES, Method, Reply, Update, split_frame};
 use tickproof_core::{Content, Epoch, Rejection, Tag};
 
-use crate::exact::trades;
-use crate::lies::{EPOCHS, FIRST, MOMENTS, QUERIES, Trial, history};
+use crate::history::{EPOCHS, FIRST, MOMENTS, QUERIES, history, trades};
+use crate::lies::Trial;
 use crate::world::{World, update};
 
 /// Every change of one bit, every truncation, and every byte inserted, removed or appended.

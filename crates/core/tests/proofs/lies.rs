@@ -6,73 +6,9 @@ use tickproof_core::codec::Encoded;
 use tickproof_core::wire::{Method, Update};
 use tickproof_core::{Digest, Epoch, Feed, Price, Qty, Rejection, Seq, Side, Trade};
 
-use crate::exact::trades;
+use crate::history::{EPOCHS, FIRST, MOMENTS, QUERIES, TARGET, history, trades};
 use crate::random::{self, EPOCH_NS};
 use crate::world::{Client, World, update};
-
-pub const EPOCHS: u64 = 200;
-/// The first result. Its window starts inside the second page, and holds the third and fourth whole.
-pub const FIRST: u64 = 149;
-
-/// One of each kind of window, method, scope and set of columns. Each wants [`TARGET`]'s trades.
-pub const QUERIES: [&str; 10] = [
-    "SELECT * FROM trades WHERE symbol = 'B' AND price > 101 WINDOW 10s",
-    "SELECT * FROM trades WHERE qty >= 7 WINDOW 10s EVERY 300ms",
-    "SELECT count, vwap FROM trades WHERE symbol IN ('AA', 'B') WINDOW 10s",
-    "SELECT count, turnover FROM trades WINDOW 10s EVERY 500ms",
-    "SELECT open, high, low, close, volume FROM trades WHERE symbol = 'B' WINDOW 10s",
-    "SELECT count, vwap FROM trades WHERE symbol = 'B' AND side = 'buy' AND price > 101 WINDOW 10s",
-    "SELECT open, close FROM trades WHERE symbol IN ('A', 'B') WINDOW 10s EVERY 300ms",
-    "SELECT symbol, count, vwap FROM trades GROUP BY symbol WINDOW 10s EVERY 500ms",
-    "SELECT symbol, high, volume FROM trades GROUP BY symbol WINDOW 10s EVERY 300ms",
-    "SELECT symbol, count, vwap FROM trades WHERE qty >= 7 GROUP BY symbol WINDOW 10s",
-];
-const TARGET: &str = "B";
-
-/// Where a lie is told: an epoch that the update is about, and the heads before and of that update.
-#[derive(Clone, Copy, Debug)]
-pub struct Moment {
-    pub epoch: u64,
-    caught_up_to: Option<u64>,
-    pub head: u64,
-}
-
-/// In the first window, in a live step, at a leaving edge with a filter and without, and in the middle of a catch-up.
-pub const MOMENTS: [Moment; 5] = [
-    Moment { epoch: 100, caught_up_to: None, head: FIRST },
-    Moment { epoch: 164, caught_up_to: Some(163), head: 164 },
-    Moment { epoch: 64, caught_up_to: Some(163), head: 168 },
-    Moment { epoch: 100, caught_up_to: Some(177), head: 186 },
-    Moment { epoch: 170, caught_up_to: Some(155), head: 190 },
-];
-
-/// Three symbols that trade in most epochs, with a larger segment of the target's at each moment.
-pub fn history() -> Vec<Trade> {
-    let mut lines = Vec::new();
-    for epoch in 0..EPOCHS {
-        if MOMENTS.iter().any(|moment| moment.epoch == epoch) {
-            lines.extend((0..40).map(|n| format!("{epoch}+{n} {TARGET} {} {} buy", 102 + n % 5, 7 + n % 3)));
-        }
-        for (n, symbol) in (0..).zip(["A", TARGET, "C"]).filter(|(n, _)| (epoch + n) % 5 > 0) {
-            let side = ["buy", "sell"][(epoch / 2 % 2) as usize];
-            lines.push(format!(
-                "{epoch}+100 {symbol} {} {} {side}",
-                99 + (epoch + n) % 4,
-                1 + (epoch * 3 + n) % 7
-            ));
-        }
-    }
-    trades(&lines)
-}
-
-impl Moment {
-    /// A subscriber whose next update is the one to lie in.
-    pub fn subscriber<'a>(&self, world: &'a World, query: &'a str) -> Client<'a> {
-        let mut client = world.subscribe(query, FIRST);
-        self.caught_up_to.map(|last| client.follow(last));
-        client
-    }
-}
 
 /// Offers updates to one subscriber, which must reject each or still be exact to the end of the feed.
 pub struct Trial<'a> {

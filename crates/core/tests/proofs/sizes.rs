@@ -2,7 +2,7 @@
 
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
-use crate::exact::trades;
+use crate::history::trades;
 use crate::world::World;
 
 #[test]

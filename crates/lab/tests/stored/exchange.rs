@@ -14,8 +14,8 @@ use tickproof_lab::oracle::Oracle;
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 use tokio::sync::watch;
 
-use crate::lies::{QUERIES, history};
-use crate::vectors::stored;
+use crate::history::{QUERIES, history};
+use crate::stored::stored;
 use crate::world::update;
 
 /// An acknowledged batch: the next [`BATCH`] trades of [`history`].

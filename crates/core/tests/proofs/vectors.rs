@@ -1,24 +1,15 @@
 //! The stored test vectors, which every version that reads format 1 must go on passing.
 
 use std::fs;
-use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, Update, split_frame};
 use tickproof_core::{Answer, Epoch, Feed, Keyring, Rejection, Subscription};
 
-use crate::lies::{EPOCHS, FIRST, QUERIES, history};
+use crate::history::{EPOCHS, FIRST, QUERIES, history};
+use crate::stored::stored;
 use crate::world::{World, update};
-
-/// A stored file or folder. If `TICKPROOF_WRITE_VECTORS` is set, `write` makes it anew first.
-pub fn stored(name: &str, write: impl FnOnce(&Path)) -> PathBuf {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors/v1").join(name);
-    if std::env::var_os("TICKPROOF_WRITE_VECTORS").is_some() {
-        write(&path);
-    }
-    path
-}
 
 #[derive(Serialize, Deserialize)]
 struct Case {

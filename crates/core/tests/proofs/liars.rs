@@ -5,9 +5,9 @@ use std::time::Duration;
 use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, Request, split_frame};
 use tickproof_core::{Keyring, Rejection};
 use tickproof_forest::Prover;
-use tickproof_lab::liar::{Doctor, Mode, Session, Treatment};
+use tickproof_liar::{Doctor, Mode, Session, Treatment};
 
-use crate::lies::{EPOCHS, FIRST, QUERIES, history};
+use crate::history::{EPOCHS, FIRST, QUERIES, history};
 use crate::world::{Client, World};
 
 fn payloads(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

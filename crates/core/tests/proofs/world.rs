@@ -9,7 +9,7 @@ use tickproof_core::{
     VerifiedHead,
 };
 use tickproof_forest::{Batch, Forest, Prover, Retention, Stream, View};
-use tickproof_lab::oracle::Oracle;
+use tickproof_oracle::Oracle;
 
 use crate::random::{self, ROOT_SECRET};
 

@@ -1,31 +1,14 @@
 //! Edges, ties, emptiness and extremes, with results worked out by hand as well as by the oracle.
 
-use tickproof_core::{Answer, Content, Epoch, Price, Qty, Seq, Side, Trade, Value};
-use tickproof_lab::oracle::{Delivery, Seen, Verdict};
+use tickproof_core::{Answer, Content, Epoch, Price, Qty, Value};
+use tickproof_oracle::{Delivery, Seen, Verdict};
 
+use crate::history::trades;
 use crate::random::{self, EPOCH_NS};
 use crate::world::{World, update};
 
 const PRICES: &str = "open, high, low, close";
 const SUMS: &str = "count, volume, turnover, vwap";
-
-/// Trades from lines of `EPOCH[+NANOSECONDS] SYMBOL PRICE QTY [SIDE]`.
-pub fn trades(lines: &[impl AsRef<str>]) -> Vec<Trade> {
-    let trade = |(index, line): (usize, &str)| {
-        let words: Vec<&str> = line.split(' ').collect();
-        let (epoch, offset) = words[0].split_once('+').unwrap_or((words[0], "0"));
-        Trade {
-            seq: Seq(index as u64 + 1),
-            time_ns: random::feed().start_ns(Epoch(epoch.parse().unwrap())) + offset.parse::<u64>().unwrap(),
-            symbol: words[1].into(),
-            price: words[2].parse().unwrap(),
-            qty: words[3].parse().unwrap(),
-            side: Side::ALL.into_iter().find(|side| side.name() == words.get(4).copied()).unwrap(),
-            reference: "".into(),
-        }
-    };
-    lines.iter().map(AsRef::as_ref).enumerate().map(trade).collect()
-}
 
 /// Rows as `a b | c d`, and trades as `-EXPIRED +SEQ +SEQ =SIZE`.
 fn shown(answer: &Answer) -> String {

@@ -1,0 +1,15 @@
+//! The stored vectors that need more than the verifier.
+
+mod datagrams;
+mod exchange;
+#[allow(dead_code, reason = "shared with the verifier's tests")]
+#[path = "../../../core/tests/proofs/history.rs"]
+mod history;
+#[allow(dead_code, reason = "shared with the verifier's tests")]
+#[path = "../../../core/tests/proofs/random.rs"]
+mod random;
+#[path = "../../../core/tests/proofs/stored.rs"]
+mod stored;
+#[allow(dead_code, reason = "shared with the verifier's tests")]
+#[path = "../../../core/tests/proofs/world.rs"]
+mod world;
