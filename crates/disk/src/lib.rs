@@ -1,9 +1,12 @@
 //! Files that are written whole and survive a loss of power.
+//!
+//! After a failed sync, Linux keeps showing bytes that never reached the disk, and later syncs of that file succeed.
+//! So a file whose sync may have failed, in this process or an earlier one, is durable only once it is written again.
 
 mod lock;
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 pub use lock::{Lock, SoleFile};
@@ -11,6 +14,11 @@ pub use lock::{Lock, SoleFile};
 /// Every sync passes through here, so a test can make one hang or fail, and knows what a power cut may undo.
 /// The provided methods are the real thing.
 pub trait Disk: Send + Sync + 'static {
+    /// Adds a file's contents to `bytes`. After an error, `bytes` has those that came before it.
+    fn read(&self, path: &Path, bytes: &mut Vec<u8>) -> io::Result<()> {
+        File::open(path)?.read_to_end(bytes).map(drop)
+    }
+
     /// Appends to a file.
     fn write(&self, _path: &Path, mut file: &File, bytes: &[u8]) -> io::Result<()> {
         file.write_all(bytes)
@@ -32,6 +40,12 @@ pub trait Disk: Send + Sync + 'static {
 pub struct RealDisk;
 
 impl Disk for RealDisk {}
+
+/// Whether a read failed because the medium or the file system is damaged, which another copy can repair.
+pub fn is_damage(error: &io::Error) -> bool {
+    // Linux's EIO, and the EBADMSG and EUCLEAN with which file systems report a bad checksum or structure.
+    matches!(error.raw_os_error(), Some(5 | 74 | 117))
+}
 
 /// Who may read a new file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,9 +93,9 @@ fn write_new(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> io
         std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
     }
     let file = options.read(true).write(true).create_new(true).open(path)?;
-    disk.write(path, &file, bytes)?;
-    disk.sync(path, &file)?;
-    Ok(file)
+    let written = disk.write(path, &file, bytes).and_then(|()| disk.sync(path, &file));
+    // What is left would look stored.
+    written.map(|()| file).inspect_err(|_| _ = fs::remove_file(path))
 }
 
 #[cfg(test)]
@@ -102,10 +116,12 @@ mod tests {
     fn contents_that_are_not_durable_replace_nothing_and_their_draft_blocks_nothing() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("file");
+        create(&FailingDisk, &path, b"lost", Readers::All).unwrap_err();
         create(&RealDisk, &path, b"old", Readers::All).unwrap();
         create(&RealDisk, &path, b"again", Readers::All).unwrap_err();
         replace(&FailingDisk, &path, b"lost, and long", Readers::All).unwrap_err();
         assert_eq!(fs::read(&path).unwrap(), b"old");
+        fs::write(draft(&path), "left by a crash").unwrap();
         replace(&RealDisk, &path, b"new", Readers::All).unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"new");
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);

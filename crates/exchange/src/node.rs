@@ -1,12 +1,13 @@
 //! One exchange node: joins its parts, and starts and stops them in order.
 
-use std::fs::File;
+use std::fs;
 use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tickproof_core::{Epoch, Feed, FeedFile};
+use tickproof_disk::Lock;
 use tickproof_forest::{Location, View};
 use tickproof_ops::Endpoint;
 use tickproof_publisher::tls::{Answerer, Caller, Identity};
@@ -75,13 +76,15 @@ pub struct Node {
     membership: JoinSet<()>,
     sealer: thread::JoinHandle<()>,
     _metrics: Option<Endpoint>,
-    _data_lock: File,
+    _data_lock: Lock,
 }
 
 impl Node {
     /// Returns once the node answers on its TLS port. It then recovers, catches up and serves the feed.
     pub async fn start(file: NodeFile, options: Options) -> Result<Self> {
         let NodeFile { id, feed: FeedFile { feed, .. }, ref addresses, ref data_dir, .. } = file;
+        let data_lock = fs::create_dir_all(data_dir).and_then(|()| Lock::folder(data_dir));
+        let data_lock = data_lock.with_context(|| format!("cannot use {}", data_dir.display()))?;
         let answerer = Answerer::new(&file.tls)?;
         let dialer =
             Dialer { host: options.host.clone(), caller: Caller::new(&file.tls, Identity::Node(id))? };
@@ -89,10 +92,6 @@ impl Node {
         let listener =
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
         let folder = Folder::open(data_dir, &feed.id.0, options.host.clone())?;
-        let data_lock = File::open(data_dir)?;
-        data_lock
-            .try_lock()
-            .with_context(|| format!("{} is in use by another process", data_dir.display()))?;
 
         let halt = Halt::default();
         let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;

@@ -165,7 +165,10 @@ impl Grove {
     fn restore(&self, forest: Option<Forest>, checkpoint: Option<&Checkpoint>) -> Result<Forest> {
         let keyring = &mut Keyring::new(self.feed, 0);
         Ok(match (forest, checkpoint) {
-            (Some(mut forest), Some(checkpoint)) => forest.jump(checkpoint, keyring).map(|_| forest)?,
+            (Some(mut forest), Some(checkpoint)) => {
+                forest.flush()?;
+                forest.jump(checkpoint, keyring).map(|_| forest)?
+            }
             (None, Some(checkpoint)) => {
                 Forest::restore(self.location.clone(), self.retention, checkpoint, keyring)?
             }

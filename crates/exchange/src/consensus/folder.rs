@@ -1,6 +1,6 @@
 //! The `raft` folder of a node's data, and its small files that are replaced whole.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -37,19 +37,33 @@ impl Folder {
     pub(super) fn replace(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let mut bytes = postcard::to_extend(value, [FORMAT, self.feed_id.as_slice()].concat())?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        let path = self.path.join(name);
-        let written = tickproof_disk::replace(&*self.host, &path, &bytes, Readers::All);
-        written.map(drop).with_context(|| format!("cannot write {}", path.display()))
+        self.write(&self.path.join(name), &bytes).map(drop)
+    }
+
+    /// Replaces a file by exactly these bytes, and returns it open at its end.
+    pub(super) fn write(&self, path: &Path, bytes: &[u8]) -> Result<File> {
+        let written = tickproof_disk::replace(&*self.host, path, bytes, Readers::All);
+        written.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// A file's bytes up to the first that the disk cannot give, and whether those are all.
+    pub(super) fn readable(&self, path: &Path) -> Result<(Vec<u8>, bool)> {
+        let mut bytes = Vec::new();
+        match self.host.read(path, &mut bytes) {
+            Ok(()) => Ok((bytes, true)),
+            Err(error) if tickproof_disk::is_damage(&error) => Ok((bytes, false)),
+            Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        }
     }
 
     /// Reads a replaced file; `None` if it is missing or damaged. An intact file of another version or
     /// another feed is an error, since it is somebody's data.
     pub(super) fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let path = self.path.join(name);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            other => other.with_context(|| format!("cannot read {}", path.display()))?,
-        };
+        if !path.try_exists().unwrap_or(true) {
+            return Ok(None);
+        }
+        let (bytes, _) = self.readable(&path)?;
         let intact =
             bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
         let Some((body, _)) = intact.filter(|(body, _)| body.len() > FORMAT.len()) else {
@@ -59,15 +73,21 @@ impl Folder {
         ensure!(body.starts_with(FORMAT), "{} has a format that this version cannot read", path.display());
         let value = body[FORMAT.len()..].strip_prefix(self.feed_id.as_slice());
         let value = value.with_context(|| format!("{} belongs to another feed", path.display()))?;
-        Ok(Some(postcard::from_bytes(value).with_context(|| format!("cannot decode {}", path.display()))?))
+        let value =
+            postcard::from_bytes(value).with_context(|| format!("cannot decode {}", path.display()))?;
+        // The sync of its name may have failed in an earlier run.
+        self.write(&path, &bytes)?;
+        Ok(Some(value))
     }
 
-    /// Copies a file aside before it is cut or removed. If no other member has what it held, an
+    /// Keeps a file aside before it is replaced or removed. If no other member has what it held, an
     /// operator may still repair it.
     pub(super) fn keep_damaged(&self, path: &Path) -> io::Result<()> {
-        let aside = self.path.join(DAMAGED);
-        fs::create_dir_all(&aside)?;
-        fs::copy(path, aside.join(path.file_name().unwrap_or_default())).map(drop)
+        let aside = self.path.join(DAMAGED).join(path.file_name().unwrap_or_default());
+        fs::create_dir_all(self.path.join(DAMAGED))?;
+        fs::remove_file(&aside).ok();
+        // A link needs none of its sectors to be readable.
+        fs::hard_link(path, aside)
     }
 
     /// Makes the creation, renaming and removal of files durable.

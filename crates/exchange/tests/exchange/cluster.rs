@@ -170,6 +170,12 @@ impl Cluster {
         self.machines[&id].cut_power(names)
     }
 
+    /// Ends a node's process, and leaves its machine running.
+    pub fn crash(&mut self, id: NodeId) {
+        let Running { node, runtime } = self.running.remove(&id).unwrap();
+        runtime.block_on(node.abort());
+    }
+
     pub fn stop(&mut self, id: NodeId) {
         let Running { node, runtime } = self.running.remove(&id).unwrap();
         runtime.block_on(node.stop());

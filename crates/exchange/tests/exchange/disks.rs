@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use tickproof_exchange::{Node, NodeId, Options};
 
-use crate::cluster::{Cluster, copy_folder, eventually};
+use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
 use crate::machine::Disk;
 
 /// Keeps a copy of a node's disk, and returns what puts it back.
@@ -242,6 +242,33 @@ fn a_flipped_bit_is_repaired_from_the_others() {
         }
     });
     cluster.finish(rows);
+}
+
+#[test]
+fn an_unreadable_sector_is_repaired_from_the_others() {
+    let mut cluster = Cluster::start(3);
+    let rows = cluster.stream("a").during(|| {
+        for file in [LOG, "vote", "snapshot"] {
+            cluster.kill(&[0]);
+            *cluster.machines[&0].bad_sector.lock() = Some(raft_file(&cluster, 0, file));
+            cluster.restart(0);
+            assert_eq!(*cluster.machines[&0].bad_sector.lock(), None, "the sector was read");
+            cluster.wait_until_all_serve();
+        }
+    });
+    assert!(raft_file(&cluster, 0, "damaged").join(LOG).exists());
+    cluster.finish(rows);
+}
+
+#[test]
+fn a_second_node_on_a_folder_in_use_is_refused() {
+    let cluster = Cluster::start(1);
+    let (mut stream, mut file) = (cluster.stream("a"), cluster.node_file(0));
+    file.addresses = fresh_addresses();
+    let error = cluster.runtime.block_on(Node::start(file, Options::default())).err().unwrap();
+    assert!(format!("{error:#}").ends_with("data: another process is using it"), "{error:#}");
+    stream.publish(5);
+    cluster.finish(5);
 }
 
 #[test]

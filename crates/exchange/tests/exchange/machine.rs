@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -83,6 +85,13 @@ pub struct Machine {
     pub fuse: Mutex<Option<usize>>,
     /// They also all fail from the next sync of a path with this ending on, or if that one passes, from just after it.
     pub trip: Mutex<Option<(&'static str, bool)>>,
+    /// The next sync of a file whose name has this part fails, and the disk works again. As on Linux, what that sync
+    /// was for stays readable until [`Self::remount`], and no later one stores it.
+    pub hiccup: Mutex<Option<&'static str>>,
+    /// A file whose second half cannot be read.
+    pub bad_sector: Mutex<Option<PathBuf>>,
+    /// What only the page cache holds.
+    cached_only: Mutex<Vec<(File, Range<u64>)>>,
     pub on_write: Mutex<Option<OnWrite>>,
     pub muzzle: Mutex<Option<Muzzle>>,
     platter: Mutex<Platter>,
@@ -101,6 +110,9 @@ impl Machine {
             disk,
             fuse,
             trip,
+            hiccup: Mutex::default(),
+            bad_sector: Mutex::default(),
+            cached_only: Mutex::default(),
             on_write,
             muzzle: Mutex::default(),
             platter,
@@ -118,6 +130,13 @@ impl Machine {
     pub fn cut_power(&self, names: Names) -> BTreeSet<PathBuf> {
         self.synced.lock().clear();
         std::mem::take(&mut *self.platter.lock()).cut_power(names)
+    }
+
+    /// Empties the page cache under a stopped node.
+    pub fn remount(&self) {
+        for (file, lost) in self.cached_only.lock().drain(..) {
+            file.write_all_at(&vec![0; (lost.end - lost.start) as usize], lost.start).unwrap();
+        }
     }
 
     /// Lets the sync of `path` happen as the disk's state allows, and has `note` remember it.
@@ -174,6 +193,15 @@ impl Host for Machine {
 }
 
 impl tickproof_disk::Disk for Machine {
+    fn read(&self, path: &Path, bytes: &mut Vec<u8>) -> io::Result<()> {
+        RealHost.read(path, bytes)?;
+        if self.bad_sector.lock().take_if(|bad| bad == path).is_some() {
+            bytes.truncate(bytes.len() / 2);
+            return Err(io::Error::from_raw_os_error(5));
+        }
+        Ok(())
+    }
+
     fn write(&self, path: &Path, mut file: &File, bytes: &[u8]) -> io::Result<()> {
         self.on_write.lock().iter_mut().for_each(|on_write| on_write(bytes));
         if *self.disk.lock() == Disk::Full {
@@ -184,6 +212,12 @@ impl tickproof_disk::Disk for Machine {
     }
 
     fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        if self.hiccup.lock().take_if(|part| name.contains(*part)).is_some() {
+            let lost = self.platter.lock().durable_length(file)..file.metadata()?.len();
+            self.cached_only.lock().push((File::options().write(true).open(path)?, lost));
+            return Err(io::Error::other("input/output error"));
+        }
         self.attempt(path, |platter| platter.synced(file))?;
         self.synced.lock().insert(path.into(), file.metadata()?.len());
         std::thread::sleep(SYNC_TIME);

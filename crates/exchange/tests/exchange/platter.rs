@@ -51,6 +51,10 @@ impl Platter {
         self.lengths.insert(inode(file), (file.try_clone().unwrap(), file.metadata().unwrap().len()));
     }
 
+    pub fn durable_length(&self, file: &File) -> u64 {
+        self.lengths.get(&inode(file)).map_or(0, |(_, length)| *length)
+    }
+
     pub fn synced_folder(&mut self, folder: &Path) {
         self.folders.entry(folder.into()).and_modify(|listing| *listing = list(folder));
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 
 use tempfile::TempDir;
-use tickproof_core::{Digest, Epoch, Feed, PublicKey, RootKey, Seq, Signer};
+use tickproof_core::{Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Signer};
 use tickproof_forest::{Batch, FileId, Forest, Kind, Location, PAGE_EPOCHS, Retention};
 
 use crate::cluster::{Cluster, eventually};
@@ -13,7 +13,7 @@ use crate::machine::{Disk, Machine};
 use crate::platter::Names;
 
 /// Syncs other than the log's: those of a start, an election and a whole page.
-const SYNCS: usize = 16;
+const SYNCS: usize = 21;
 
 /// Reads every file that the folder's checkpoint stands on, and returns the checkpoint's end.
 #[track_caller]
@@ -49,8 +49,8 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
         for trip in [("snapshot.new", false), ("snapshot.new", true), (".tmp", true), (".page", false)] {
             changed.extend(cluster.cut_power(0, names));
             let machine = cluster.machines[&0].clone();
-            *machine.trip.lock() = Some(trip);
             cluster.launch(0, false);
+            *machine.trip.lock() = Some(trip);
             eventually("that sync comes", || (*machine.disk.lock() == Disk::SyncFails).then_some(()));
         }
         changed.extend(cluster.cut_power(0, names));
@@ -123,5 +123,51 @@ fn a_forest_reopens_at_a_checkpoint_whose_files_are_whole_and_no_earlier_than_it
             assert!(whole_pages(grower.dir.path(), grower.feed) >= promised);
         }
         assert!(promised > 2);
+    }
+}
+
+#[test]
+fn a_forest_stores_again_what_a_failed_sync_left_in_the_page_cache() {
+    // It goes on, as a relay does, or it is restarted and jumps over that page.
+    for goes_on in [true, false] {
+        let (grower, ahead) = (Grower::new(), Grower::new());
+        let mut forest = grower.open().unwrap();
+        *grower.machine.hiccup.lock() = Some(".trades");
+        grower.add_page(&mut forest);
+        forest.flush().unwrap_err();
+        if !goes_on {
+            drop(forest);
+            let mut other = ahead.open().unwrap();
+            ahead.add_page(&mut other);
+            forest = grower.open().unwrap();
+            forest.jump(&other.view().checkpoint().unwrap(), &mut Keyring::new(grower.feed, 0)).unwrap();
+        }
+        grower.add_page(&mut forest);
+        drop(forest);
+        grower.machine.remount();
+        assert_eq!(whole_pages(grower.dir.path(), grower.feed), 2);
+    }
+}
+
+#[test]
+fn a_restart_after_a_failed_sync_does_not_trust_the_page_cache() {
+    for file in ["log-", ".trades", ".page", "snapshot"] {
+        let mut cluster = Cluster::start(1);
+        let mut stream = cluster.stream("a");
+        let rows = stream.during(|| {
+            *cluster.machines[&0].hiccup.lock() = Some(file);
+            assert!(cluster.failure(0).contains("input/output error"));
+            cluster.crash(0);
+            cluster.restart(0);
+            cluster.wait_until_all_serve();
+            cluster.stop(0);
+            cluster.machines[&0].remount();
+            cluster.restart(0);
+            cluster.wait_for_compaction();
+        });
+        cluster.stop(0);
+        assert!(whole_pages(&cluster.data_dir(0).join("forest"), cluster.feed_file().feed) > 2);
+        cluster.restart(0);
+        cluster.finish(rows);
     }
 }

@@ -160,22 +160,25 @@ impl Archive {
         read.unwrap_or(0)
     }
 
-    /// Reads and syncs the newest files from `page` on, which a crash may have left torn or unsynced. A node
-    /// that jumps over those pages would neither write them again nor, perhaps, ever read them.
+    /// Stores again the newest files from `page` on, which an earlier run may have left torn, unsynced or only in
+    /// the page cache. A node that jumps over those pages would neither make them again nor, perhaps, ever read them.
     pub(crate) fn check_from(&self, page: u64) -> io::Result<()> {
         let mut ids: Vec<_> = self.shelf.lock().files.keys().copied().filter(|id| id.page >= page).collect();
         ids.sort_unstable_by_key(|id| std::cmp::Reverse(id.page));
-        let (mut sound, mut bytes) = (Vec::new(), 0);
+        let mut bytes = 0;
         for id in ids.into_iter().take(MAX_UNSYNCED_FILES) {
             // Twice, since the last page that waits for a sync may pass the limit.
-            if bytes <= 2 * MAX_UNSYNCED_BYTES
-                && let Ok(contents) = self.export(id)
-            {
-                bytes += contents.len();
-                sound.push(id);
+            if bytes <= 2 * MAX_UNSYNCED_BYTES {
+                bytes += self.rewrite(id)?;
             }
         }
-        if sound.is_empty() { Ok(()) } else { self.sync(&sound) }
+        if bytes == 0 { Ok(()) } else { self.sync(&[]) }
+    }
+
+    /// Writes and syncs a file anew, since another sync proves nothing after one has failed. Returns its length,
+    /// or 0 if it has expired or turns out to be [missing](Self::missing).
+    pub(super) fn rewrite(&self, id: FileId) -> io::Result<usize> {
+        self.export(id).map_or(Ok(0), |contents| self.write(id, &contents, true).map(|()| contents.len()))
     }
 
     pub(crate) fn page_file(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
@@ -262,6 +265,11 @@ impl Archive {
             match fs::File::open(&path) {
                 Err(_) if !self.shelf.lock().files.contains_key(id) => {}
                 file => disk.sync(&path, &file?)?,
+            }
+            // The kernel forgets a failed write when it drops the file from its cache, so only a read shows that.
+            (0..).take_while(|piece| self.scrub(*id, *piece) == SCRUB_BYTES).count();
+            if self.shelf.lock().files.get(id).is_some_and(|stored| !stored.sound) {
+                return Err(io::Error::other(format!("{id} did not reach the disk")));
             }
         }
         disk.sync_folder(dir)

@@ -162,11 +162,21 @@ impl Shared {
     }
 
     fn sync_all(&self) {
+        // The files of a sync that failed. No checkpoint may stand on them until they are written again.
+        let mut doubtful = Vec::new();
         while let Some((view, ids)) = self.next_sync() {
             let began = Instant::now();
             // The checkpoint goes last. A crash before it leaves the one before, and these pages are made again.
             let checkpoint = view.checkpoint().expect("the view has finished a page");
-            self.note(view.archive.sync(&ids).and_then(|()| view.archive.write_checkpoint(&checkpoint)));
+            let mut store = || {
+                view.archive.sync(&ids).inspect_err(|_| doubtful.extend(&ids))?;
+                while let Some(id) = doubtful.last() {
+                    view.archive.rewrite(*id).and_then(|_| view.archive.sync(&[]))?;
+                    doubtful.pop();
+                }
+                view.archive.write_checkpoint(&checkpoint)
+            };
+            self.note(store());
             if let Ok(durable) = &mut *self.progress.lock() {
                 *durable = view.end();
             }

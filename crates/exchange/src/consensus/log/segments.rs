@@ -39,8 +39,8 @@ pub(super) struct Scan {
     /// Set if records that were durable cannot be read.
     pub(super) damage: Option<String>,
     readable: Vec<Segment>,
-    /// The readable length of the last readable file.
-    length: u64,
+    /// The intact records of the last readable file.
+    tail: Vec<u8>,
     /// The files after the damage.
     unreadable: Vec<u64>,
 }
@@ -54,7 +54,7 @@ impl Scan {
         }
         numbers.sort_unstable();
         let mut scan =
-            Self { records: vec![], damage: None, readable: vec![], length: 0, unreadable: vec![] };
+            Self { records: vec![], damage: None, readable: vec![], tail: vec![], unreadable: vec![] };
         for &number in &numbers {
             if scan.damage.is_none() && scan.readable.last().is_some_and(|last| last.number + 1 != number) {
                 scan.damage = Some(format!("the file before {} is missing", path(folder, number).display()));
@@ -70,7 +70,7 @@ impl Scan {
 
     fn read_file(&mut self, folder: &Folder, number: u64, last: bool) -> Result<()> {
         let path = path(folder, number);
-        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let (mut bytes, is_all) = folder.readable(&path)?;
         let (mut offset, mut end_index) = (0, 0);
         while let Some(payload) = payload_at(&bytes, offset) {
             offset += HEADER_BYTES + payload.len();
@@ -82,11 +82,12 @@ impl Scan {
             }
         }
         let marked = |at| bytes[at..].starts_with(&[0; 4]) && payload_at(&bytes, at).is_some();
-        if offset < bytes.len() && (!last || (offset..bytes.len()).any(marked)) {
+        if !is_all || offset < bytes.len() && (!last || (offset..bytes.len()).any(marked)) {
             self.damage = Some(format!("{} is damaged at byte {offset}", path.display()));
         }
         self.readable.push(Segment { number, end_index });
-        self.length = offset as u64;
+        bytes.truncate(offset);
+        self.tail = bytes;
         Ok(())
     }
 
@@ -94,11 +95,11 @@ impl Scan {
     pub(super) fn condemn(&mut self, damage: String) {
         self.damage = Some(damage);
         self.unreadable.extend(self.readable.drain(..).map(|segment| segment.number));
-        self.length = 0;
+        self.tail.clear();
     }
 
     /// Cuts the files back to what was readable, and opens the last for appending.
-    pub(super) fn into_writer(mut self, folder: Folder) -> io::Result<Segments> {
+    pub(super) fn into_writer(mut self, folder: Folder) -> Result<Segments> {
         for &number in &self.unreadable {
             folder.keep_damaged(&path(&folder, number))?;
             fs::remove_file(path(&folder, number))?;
@@ -109,12 +110,11 @@ impl Scan {
             }
             other => other.unwrap_or(Segment { number: 0, end_index: 0 }),
         };
-        let file = open(&folder, current.number)?;
-        file.set_len(self.length)?;
-        // A process that crashed may have left records that only the page cache holds.
-        folder.host.sync(&path(&folder, current.number), &file)?;
-        let closed = self.readable.into();
-        Ok(Segments { folder, closed, current, file, length: self.length, unwritten: Vec::new() })
+        // An earlier run's last sync may have failed, and left records that only the page cache will ever hold. Each
+        // file before the last was synced before the next one was made.
+        let file = folder.write(&path(&folder, current.number), &self.tail)?;
+        let (closed, length) = (self.readable.into(), self.tail.len() as u64);
+        Ok(Segments { folder, closed, current, file, length, unwritten: Vec::new() })
     }
 }
 
