@@ -8,7 +8,7 @@ use tickproof_core::{Epoch, Feed, Keyring, Nonce, Signer};
 
 use crate::state::State;
 use crate::store::Writer;
-use crate::{Archive, Body, Checkpoint, ForestError, Location, Retention, SignedEpoch, View};
+use crate::{Archive, Body, Checkpoint, Draft, ForestError, Location, Retention, SignedEpoch, View};
 
 /// Grows by one epoch at a time. A restart resumes at the end of the last page that reached the disk.
 ///
@@ -81,6 +81,11 @@ impl Forest {
         signer: &Signer,
     ) -> Result<Arc<View>, ForestError> {
         Ok(self.adopt(self.view.extend(body, nonces, signer)?))
+    }
+
+    /// Signs and adds the next epoch, which was built from [`View::tip`].
+    pub fn sign(&mut self, draft: Draft, signer: &Signer) -> Result<Arc<View>, ForestError> {
+        Ok(self.adopt(self.view.sign(draft, signer)?))
     }
 
     /// Adds the next epoch, if it rebuilds to its signed head.

@@ -7,6 +7,7 @@
 mod batch;
 mod body;
 mod checkpoint;
+mod draft;
 mod error;
 mod forest;
 mod index;
@@ -23,6 +24,7 @@ mod view;
 pub use batch::Batch;
 pub use body::{Body, MAX_BODY_BYTES};
 pub use checkpoint::Checkpoint;
+pub use draft::{Draft, Tip};
 pub use error::{ForestError, Unavailable};
 pub use forest::Forest;
 pub use prove::{Estimate, Packed, Packing, Prover, Stream, StreamKey};

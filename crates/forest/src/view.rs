@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use tickproof_core::merkle::Tree;
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Details, Digest, Epoch, Feed, Head, Keyring, Nonce, Rejection, Signer, TimeProof};
+use tickproof_core::{Digest, Epoch, Feed, Keyring, Nonce, Rejection, Signer, TimeProof};
 
 use crate::state::{Finished, State};
 use crate::store::PageFile;
-use crate::{
-    Archive, Body, Checkpoint, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS, SignedEpoch, Unavailable,
-};
+use crate::{Archive, Body, Checkpoint, Draft, ForestError, SignedEpoch, Tip, Unavailable};
 
 /// A finished page that is still in memory.
 pub(crate) struct RecentPage {
@@ -96,19 +94,29 @@ impl View {
         self.archive.checked(file.id(), file.epoch(epoch.0)).map(Arc::new)
     }
 
+    /// What the next epoch is built on.
+    pub fn tip(&self) -> Tip {
+        let head = self.latest().map_or(Digest::default(), |latest| latest.head.head.digest(self.feed()));
+        Tip { feed: *self.feed(), state: self.state.clone(), head }
+    }
+
     /// The view after the exchange signs one more epoch. This changes nothing, on disk either.
     pub fn extend(&self, body: Body, nonces: Vec<Nonce>, signer: &Signer) -> Result<Self, ForestError> {
-        let delegation = *signer.delegation();
-        if !delegation.covers(self.end()) {
-            return Err(Rejection::KeyOutsideSpan(delegation.serial, self.end()).into());
+        self.sign(self.tip().draft(body, nonces, signer.delegation().serial)?, signer)
+    }
+
+    /// The same for an epoch that was built on this one.
+    pub(crate) fn sign(&self, draft: Draft, signer: &Signer) -> Result<Self, ForestError> {
+        let (Draft { state, finished, head, details, nonces, body }, delegation) =
+            (draft, *signer.delegation());
+        if details.previous != self.tip().head {
+            return Err(ForestError::OutOfOrder { expected: self.end(), got: head.epoch });
         }
-        if nonces.len() > MAX_NONCE_ROOTS {
-            return Err(ForestError::OverLimit("too many nonces"));
+        if delegation.serial != head.serial || !delegation.covers(head.epoch) {
+            return Err(Rejection::KeyOutsideSpan(delegation.serial, head.epoch).into());
         }
-        let root = Tree::new(nonces.iter().copied()).root();
-        let (state, finished, head, details) = self.rebuild(&body, root, delegation.serial)?;
         let signed = SignedEpoch { delegation, head: signer.sign(self.feed(), head), details, body };
-        Ok(Self { nonces: nonces.into(), ..self.with(state, finished, Arc::new(signed)) })
+        Ok(Self { nonces, ..self.with(state, finished, Arc::new(signed)) })
     }
 
     /// The view after the next epoch, if rebuilding it gives the head that the exchange signed.
@@ -117,48 +125,24 @@ impl View {
             return Err(ForestError::OutOfOrder { expected: self.end(), got: signed.epoch() });
         }
         let verified = signed.check_head(keyring)?;
-        let (state, finished, head, _) =
-            self.rebuild(&signed.body, signed.details.nonces, signed.delegation.serial)?;
-        if head != *verified.head() {
+        let draft =
+            self.tip().rebuild(signed.body.clone(), signed.details.nonces, signed.delegation.serial)?;
+        if draft.head != *verified.head() {
             return Err(Rejection::WrongRoot.into());
         }
-        Ok(self.with(state, finished, signed))
+        Ok(self.with(draft.state, draft.finished, signed))
     }
 
-    fn rebuild(
-        &self,
-        body: &Body,
-        nonces: Digest,
-        serial: u32,
-    ) -> Result<(State, Option<Finished>, Head, Details), ForestError> {
-        if body.bytes().len() > MAX_BODY_BYTES {
-            return Err(ForestError::OverLimit("too many trades"));
-        }
-        let body_digest = body.digest();
-        let (state, finished) = self.state.next(body, body_digest)?;
-        let details = Details {
-            trade_count: state.trade_count(),
-            previous: self
-                .latest
-                .as_ref()
-                .map_or(Digest::default(), |latest| latest.head.head.digest(self.feed())),
-            body: body_digest,
-            page: state.page,
-            tables: state.tables.root(),
-            nonces,
-        };
-        let (lanes, directory) = (state.lanes() as u32, state.directory.root());
-        Ok((
-            state,
-            finished,
-            Head { epoch: self.end(), serial, lanes, directory, details: details.digest() },
-            details,
-        ))
+    /// The view at another node's checkpoint, if that verifies, or without one at the genesis. This changes nothing.
+    pub fn at(&self, checkpoint: Option<&Checkpoint>, keyring: &mut Keyring) -> Result<Self, ForestError> {
+        let opened = checkpoint.map(|checkpoint| checkpoint.open(keyring)).transpose()?;
+        let (state, latest) =
+            opened.map_or_else(|| (State::genesis(), None), |(state, at)| (state, Some(at)));
+        Ok(Self::start(self.archive.clone(), state, latest))
     }
 
-    fn with(&self, state: State, finished: Option<Finished>, signed: Arc<SignedEpoch>) -> Self {
-        let (state, latest) = (Arc::new(state), Some(signed.clone()));
-        let mut next = Self { state, latest, nonces: Arc::default(), ..self.clone() };
+    fn with(&self, state: Arc<State>, finished: Option<Finished>, signed: Arc<SignedEpoch>) -> Self {
+        let mut next = Self { state, latest: Some(signed.clone()), nonces: Arc::default(), ..self.clone() };
         next.open.push(signed.clone());
         if let Some(finished) = finished {
             let page = RecentPage { finished, epochs: std::mem::take(&mut next.open) };

@@ -1,0 +1,66 @@
+//! Epochs that are built and not yet signed, so that an exchange's nodes can compare their heads first.
+
+use std::sync::Arc;
+
+use tickproof_core::merkle::Tree;
+use tickproof_core::{Details, Digest, Epoch, Feed, Head, Nonce};
+
+use crate::state::{Finished, State};
+use crate::{Body, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
+
+/// What the next epoch is built on: the newest view, or the newest [`Draft`] after it.
+pub struct Tip {
+    pub(crate) feed: Feed,
+    pub(crate) state: Arc<State>,
+    /// The digest of the newest head, or zeros.
+    pub(crate) head: Digest,
+}
+
+/// An epoch that lacks only its signature.
+pub struct Draft {
+    pub(crate) state: Arc<State>,
+    pub(crate) finished: Option<Finished>,
+    pub(crate) head: Head,
+    pub(crate) details: Details,
+    pub(crate) nonces: Arc<[Nonce]>,
+    pub(crate) body: Body,
+}
+
+impl Draft {
+    /// What would be signed.
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+}
+
+impl Tip {
+    /// Builds the next epoch for the key numbered `serial`, and moves on to it.
+    pub fn draft(&mut self, body: Body, nonces: Vec<Nonce>, serial: u32) -> Result<Draft, ForestError> {
+        if nonces.len() > MAX_NONCE_ROOTS {
+            return Err(ForestError::OverLimit("too many nonces"));
+        }
+        let draft = self.rebuild(body, Tree::new(nonces.iter().copied()).root(), serial)?;
+        (self.state, self.head) = (draft.state.clone(), draft.head.digest(&self.feed));
+        Ok(Draft { nonces: nonces.into(), ..draft })
+    }
+
+    /// The next epoch, given only the root of its nonces.
+    pub(crate) fn rebuild(&self, body: Body, nonces: Digest, serial: u32) -> Result<Draft, ForestError> {
+        if body.bytes().len() > MAX_BODY_BYTES {
+            return Err(ForestError::OverLimit("too many trades"));
+        }
+        let body_digest = body.digest();
+        let (state, finished) = self.state.next(&body, body_digest)?;
+        let details = Details {
+            trade_count: state.trade_count(),
+            previous: self.head,
+            body: body_digest,
+            page: state.page,
+            tables: state.tables.root(),
+            nonces,
+        };
+        let (lanes, directory) = (state.lanes() as u32, state.directory.root());
+        let head = Head { epoch: Epoch(self.state.end), serial, lanes, directory, details: details.digest() };
+        Ok(Draft { state: Arc::new(state), finished, head, details, nonces: Arc::default(), body })
+    }
+}
