@@ -1,0 +1,143 @@
+//! A crowd that has settled on its relays, at a known share of their capacity.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_failover::Choice;
+use tickproof_market::{Market, MarketSpec};
+
+use crate::net::{End, Link, Paths, Unit};
+use crate::{Mix, Trading, World, ms};
+
+/// What holds the relays back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    /// Each has a core, and its link has no limit.
+    None,
+    /// Packets in both directions, behind a queue of 100 ms.
+    Packets,
+    /// The same behind 13 ms, on one link that all relays share.
+    ShortQueue,
+    /// Bytes outwards, behind a queue of 300 ms.
+    Bytes,
+    /// Bytes outwards, with no queue and a burst of 5 ms or at least 64 KB.
+    Policer,
+    /// The processor.
+    Processor,
+}
+
+/// The conditions of a run.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    /// The kind of network.
+    pub paths: Paths,
+    /// Whether subscribers may take datagrams, or only streams.
+    pub datagrams: bool,
+    /// What holds the relays back.
+    pub limit: Limit,
+    /// How many relays are listed.
+    pub relays: usize,
+    /// How many subscribers are in before the trouble.
+    pub subscribers: usize,
+    /// The share of capacity that they take.
+    pub load: f64,
+    /// How many symbols trade, each 20 times a second on average.
+    pub symbols: u32,
+    /// Decides all else.
+    pub seed: u64,
+}
+
+/// A world with a crowd in it.
+pub struct Crowd {
+    /// The run.
+    pub world: World,
+    /// Its conditions.
+    pub setup: Setup,
+    mix: Mix,
+}
+
+impl Crowd {
+    /// Lets the crowd join, measures what it takes, and sets the limit from that.
+    pub fn settle(setup: Setup) -> Self {
+        let spec = MarketSpec {
+            rate: 20 * u64::from(setup.symbols),
+            symbols: setup.symbols,
+            ..MarketSpec::default()
+        };
+        let market = Arc::new(Market::new(&spec, setup.seed).expect("the market is sound"));
+        let mut world = World::new(setup.paths, setup.relays, setup.seed);
+        world.exchange.trading = Trading::Market(market.clone());
+        (world.options.choice, world.options.datagrams) = (Choice::Spread, setup.datagrams);
+        world.run(5000);
+        let mut crowd = Self { world, setup, mix: Mix::new(market) };
+        crowd.join(setup.subscribers, 2000);
+        crowd.world.run(3000);
+        let before = crowd.usage();
+        crowd.world.run(2000);
+        let after = crowd.usage();
+        crowd.limit([0, 1, 2].map(|kind| (after[kind] - before[kind]) / 2.0 / setup.load));
+        crowd.world.run(3000);
+        crowd
+    }
+
+    /// The numbers of those who were in before the trouble.
+    pub fn settled(&self) -> Range<usize> {
+        0..self.setup.subscribers
+    }
+
+    /// Lets `count` more join evenly over so many milliseconds, and returns their numbers.
+    pub fn join(&mut self, count: usize, milliseconds: u64) -> Range<usize> {
+        let first = self.world.users.len();
+        for passed in 1..=milliseconds as usize {
+            while self.world.users.len() < first + count * passed / milliseconds as usize {
+                let query = self.mix.draw(&mut self.world.random);
+                self.world.join(&[query]);
+            }
+            self.world.run(1);
+        }
+        first..first + count
+    }
+
+    /// Lets so many milliseconds pass and one second more, and returns the span without that second.
+    pub fn watch(&mut self, milliseconds: u64) -> Range<Duration> {
+        let start = self.world.now();
+        self.world.run(milliseconds + 1000);
+        start..start + ms(milliseconds)
+    }
+
+    /// The packets, bytes and processor's seconds that all relays have taken.
+    pub fn usage(&self) -> [f64; 3] {
+        let lines = || self.world.net.lines.iter();
+        [
+            lines()
+                .map(|line| line.packets[End::User as usize] + line.packets[End::Relay as usize])
+                .sum::<u64>() as f64,
+            lines().map(|line| line.bytes).sum::<u64>() as f64,
+            self.world.relays.iter().map(|relay| relay.processor.used).sum::<Duration>().as_secs_f64(),
+        ]
+    }
+
+    fn limit(&mut self, capacity: [f64; 3]) {
+        let World { net, relays, .. } = &mut self.world;
+        let [packets, bytes, cores] = capacity.map(|all| all / relays.len() as f64);
+        for (number, relay) in relays.iter_mut().enumerate() {
+            let link = match self.setup.limit {
+                Limit::None => continue,
+                Limit::Processor => {
+                    relay.processor.cores = cores;
+                    continue;
+                }
+                Limit::ShortQueue if number > 0 => {
+                    net.lines[number].link = net.lines[0].link;
+                    continue;
+                }
+                Limit::ShortQueue => Link::queueing(Unit::Packets, capacity[0], ms(13)),
+                Limit::Packets => Link::queueing(Unit::Packets, packets, ms(100)),
+                Limit::Bytes => Link::queueing(Unit::Bytes, bytes, ms(300)),
+                Limit::Policer => Link::policing(bytes, (bytes * 0.005).max(64e3)),
+            };
+            net.lines[number].link = Some(net.add_link(link));
+        }
+    }
+}

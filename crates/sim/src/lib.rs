@@ -1,0 +1,28 @@
+//! An exchange, relays and subscribers in one thread, on a modelled network. The same seed gives the same run.
+//!
+//! A [`World`] runs them, [`judge`] scores what the applications were given, and [`cases`] stages the troubles that
+//! the tests and the `table` example share.
+
+pub mod cases;
+mod exchange;
+pub mod judge;
+pub mod net;
+mod processor;
+mod relay;
+mod trading;
+mod user;
+mod world;
+
+use std::time::Duration;
+
+pub use exchange::{EPOCH, Exchange, end_of};
+pub use processor::Processor;
+pub use relay::{Conduct, Relay};
+pub use trading::{Mix, Trading};
+pub use user::{Asked, Taken, User};
+pub use world::World;
+
+/// So many milliseconds.
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}

@@ -1,0 +1,142 @@
+//! How each subscriber and each relay is attached to the network, and what can go wrong there.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use super::paths::Place;
+
+/// Subscribers' addresses start here. The next 24 bits are their number.
+const FIRST_NETWORK: u32 = 20;
+const RELAY_NETWORK: u8 = 10;
+const RELAY_PORT: u16 = 7100;
+
+/// A subscriber's attachment.
+pub struct Access {
+    /// Whether nothing passes towards the relays.
+    pub cut_up: bool,
+    /// Whether nothing passes from them.
+    pub cut_down: bool,
+    /// Whether a firewall drops all datagrams.
+    pub blocks_datagrams: bool,
+    /// Longer datagrams vanish, their headers counted.
+    pub mtu: usize,
+    /// How long after the last outgoing datagram a NAT forgets its binding. The next gets another port.
+    pub nat_timeout: Option<Duration>,
+    /// A bottleneck on the way to it, by its place in [`super::Net::links`].
+    pub link: Option<usize>,
+    /// Packets that any of the above dropped, but for the link.
+    pub dropped: u64,
+    pub(super) place: Place,
+    /// By [`super::End`], when the last packet arrives and the relay of its path. A path keeps packets in order.
+    pub(super) last: [(Duration, usize); 2],
+    number: u32,
+    moves: u8,
+    port: u16,
+    sent_at: Duration,
+}
+
+/// What a relay's machine does with packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kernel {
+    /// It takes them, whether or not the process runs.
+    Listening,
+    /// The process has gone, so connections are reset.
+    Refusing,
+    /// It has no power, or no line.
+    Off,
+}
+
+/// Trouble on the way to and from one relay, on top of the paths' own.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Impairment {
+    /// Added each way.
+    pub delay: Duration,
+    /// The chance that a datagram from the relay is lost.
+    pub loss: f64,
+    /// The chance that a datagram to it is lost.
+    pub request_loss: f64,
+    /// The chance that a datagram comes twice, either way.
+    pub repeats: f64,
+    /// The chance that a byte of one from the relay is changed.
+    pub damage: f64,
+    /// Each datagram takes up to this much longer, and so overtakes others.
+    pub jitter: Duration,
+}
+
+/// A relay's attachment.
+pub struct Line {
+    /// What goes wrong on it.
+    pub impairment: Impairment,
+    /// Its bottleneck, by its place in [`super::Net::links`].
+    pub link: Option<usize>,
+    /// By [`super::End`], the packets of any kind that it has sent to subscribers, and that have reached the relay.
+    pub packets: [u64; 2],
+    /// The bytes that it has sent, headers included.
+    pub bytes: u64,
+    pub(super) kernel: Kernel,
+    pub(super) place: Place,
+}
+
+impl Access {
+    pub(super) fn new(number: usize, place: Place, now: Duration) -> Self {
+        Self {
+            cut_up: false,
+            cut_down: false,
+            blocks_datagrams: false,
+            mtu: 1500,
+            nat_timeout: None,
+            link: None,
+            dropped: 0,
+            place,
+            last: [(Duration::ZERO, 0); 2],
+            number: number as u32,
+            moves: 0,
+            port: 1024,
+            sent_at: now,
+        }
+    }
+
+    /// Where relays see its datagrams come from.
+    pub fn address(&self) -> SocketAddr {
+        (Ipv4Addr::from_bits((FIRST_NETWORK + u32::from(self.moves)) << 24 | self.number), self.port).into()
+    }
+
+    /// Gives it another address without its knowing, as when a phone changes networks.
+    pub fn change_address(&mut self) {
+        self.moves = (self.moves + 1) % 100;
+    }
+
+    pub(super) fn number_of(address: SocketAddr) -> Option<usize> {
+        let SocketAddr::V4(address) = address else { return None };
+        Some((address.ip().to_bits() & 0xff_ffff) as usize)
+    }
+
+    /// The source of a datagram that leaves now.
+    pub(super) fn bind(&mut self, now: Duration) -> SocketAddr {
+        self.port += u16::from(!self.is_bound(now));
+        self.sent_at = now;
+        self.address()
+    }
+
+    pub(super) fn is_bound(&self, now: Duration) -> bool {
+        self.nat_timeout.is_none_or(|timeout| now < self.sent_at + timeout)
+    }
+}
+
+impl Line {
+    pub(super) fn new(place: Place) -> Self {
+        let impairment = Impairment::default();
+        Self { impairment, link: None, packets: [0; 2], bytes: 0, kernel: Kernel::Listening, place }
+    }
+
+    /// Where the relay with this number listens.
+    pub fn address(relay: usize) -> SocketAddr {
+        ([RELAY_NETWORK, 0, 0, relay as u8], RELAY_PORT).into()
+    }
+
+    /// The relay that listens at an address, given as text.
+    pub fn number_of(address: &str) -> usize {
+        let host = address.rsplit_once(':').and_then(|(host, _)| host.rsplit('.').next()?.parse().ok());
+        host.expect("only relays' addresses are listed")
+    }
+}

@@ -1,0 +1,284 @@
+//! One direction of a TCP connection, as Linux runs it: CUBIC, selective acknowledgements, a tail probe, and
+//! timeouts that double.
+//!
+//! Both ends' state is kept together, so packets carry numbers and no bytes. The sender acts only on what an
+//! acknowledgement could have told it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::ms;
+
+const SEGMENT_BYTES: u64 = 1448;
+const FIRST_WINDOW: f64 = 10.0;
+const MIN_TIMEOUT: Duration = ms(200);
+/// The most times that the timeout doubles, which brings it near Linux's two minutes.
+const MAX_DOUBLINGS: u32 = 9;
+const RECEIVE_BUFFER_BYTES: u64 = 1 << 20;
+/// CUBIC's constants, from RFC 9438.
+const BETA: f64 = 0.7;
+const C: f64 = 0.4;
+
+/// A packet with data.
+#[derive(Clone, Copy)]
+pub(super) struct Data {
+    index: u64,
+    pub bytes: usize,
+    /// The last that the sender can send for now, which is acknowledged at once.
+    push: bool,
+}
+
+/// Reports every segment that had come by `at`.
+#[derive(Clone, Copy)]
+pub(super) struct Ack {
+    at: Duration,
+    /// The offset up to which the receiver has room.
+    limit: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    InFlight,
+    Lost,
+    Acknowledged,
+}
+
+struct Segment {
+    bytes: u64,
+    state: State,
+    sent_at: Duration,
+    resent: bool,
+    received_at: Option<Duration>,
+}
+
+pub(super) struct Flow {
+    /// Written and not yet read. Empty in a flow that only fills a link.
+    buffer: VecDeque<u8>,
+    /// Offsets in the stream.
+    written: u64,
+    sent: u64,
+    arrived: u64,
+    read: u64,
+    limit: u64,
+    advertised: u64,
+    /// From the oldest that is unacknowledged, whose index is `first`.
+    segments: VecDeque<Segment>,
+    first: u64,
+    expected: u64,
+    in_flight: usize,
+    lost: usize,
+    window: f64,
+    threshold: f64,
+    /// The window before its last cut, and when that was.
+    peak: f64,
+    cut_at: Duration,
+    round_trip: Duration,
+    timeouts: u32,
+    probed: bool,
+    quiet_since: Duration,
+}
+
+impl Flow {
+    pub fn new(round_trip: Duration) -> Self {
+        Self {
+            buffer: VecDeque::new(),
+            written: 0,
+            sent: 0,
+            arrived: 0,
+            read: 0,
+            limit: RECEIVE_BUFFER_BYTES,
+            advertised: RECEIVE_BUFFER_BYTES,
+            segments: VecDeque::new(),
+            first: 0,
+            expected: 0,
+            in_flight: 0,
+            lost: 0,
+            window: FIRST_WINDOW,
+            threshold: f64::INFINITY,
+            peak: 0.0,
+            cut_at: Duration::ZERO,
+            round_trip,
+            timeouts: 0,
+            probed: false,
+            quiet_since: Duration::ZERO,
+        }
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) {
+        self.buffer.extend(bytes);
+        self.written += bytes.len() as u64;
+    }
+
+    /// Always has more to send, of no content.
+    pub fn flood(&mut self) {
+        self.written = u64::MAX;
+    }
+
+    pub fn unsent(&self) -> usize {
+        (self.written - self.sent) as usize
+    }
+
+    pub fn unread(&self) -> usize {
+        (self.arrived - self.read) as usize
+    }
+
+    pub fn arrived(&self) -> u64 {
+        self.arrived
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.segments.is_empty() && self.unsent() == 0
+    }
+
+    /// Up to `most` bytes, and the news of room if the sender may be short of it.
+    pub fn read(&mut self, most: usize, now: Duration) -> (Vec<u8>, Option<Ack>) {
+        let count = self.unread().min(most);
+        self.read += count as u64;
+        let bytes = self.buffer.drain(..count.min(self.buffer.len())).collect();
+        (bytes, (self.advertised < self.read + RECEIVE_BUFFER_BYTES / 2).then(|| self.ack(now)))
+    }
+
+    /// The next packet that the windows allow.
+    pub fn poll(&mut self, now: Duration) -> Option<Data> {
+        if self.segments.is_empty() && self.unsent() > 0 && self.timeouts == 0 {
+            if now > self.quiet_since + self.timeout() {
+                self.window = self.window.min(FIRST_WINDOW);
+            }
+            self.quiet_since = now;
+        }
+        self.may_send().then(|| self.send(now))
+    }
+
+    fn may_send(&self) -> bool {
+        (self.in_flight as f64) < self.window.floor()
+            && (self.lost > 0 || self.sent < self.written.min(self.limit))
+    }
+
+    fn send(&mut self, now: Duration) -> Data {
+        let lost =
+            (self.lost > 0).then(|| self.segments.iter().position(|segment| segment.state == State::Lost));
+        let place = if let Some(place) = lost.flatten() {
+            self.lost -= 1;
+            let segment = &mut self.segments[place];
+            (segment.state, segment.sent_at, segment.resent) = (State::InFlight, now, true);
+            place
+        } else {
+            let bytes = (self.written - self.sent).min(SEGMENT_BYTES);
+            self.sent += bytes;
+            let segment =
+                Segment { bytes, state: State::InFlight, sent_at: now, resent: false, received_at: None };
+            self.segments.push_back(segment);
+            self.segments.len() - 1
+        };
+        self.in_flight += 1;
+        Data {
+            index: self.first + place as u64,
+            bytes: self.segments[place].bytes as usize,
+            push: !self.may_send(),
+        }
+    }
+
+    /// Every second packet of a steady run goes unacknowledged.
+    pub fn receive(&mut self, data: Data, now: Duration) -> Option<Ack> {
+        let in_order = data.index == self.expected;
+        if let Some(place) = data.index.checked_sub(self.first) {
+            self.segments[place as usize].received_at.get_or_insert(now);
+        }
+        while let Some(Segment { bytes, received_at: Some(_), .. }) =
+            self.segments.get((self.expected - self.first) as usize)
+        {
+            (self.arrived, self.expected) = (self.arrived + bytes, self.expected + 1);
+        }
+        (data.push || !in_order || self.expected > data.index + 1 || data.index % 2 == 1)
+            .then(|| self.ack(now))
+    }
+
+    fn ack(&mut self, now: Duration) -> Ack {
+        self.advertised = self.read + RECEIVE_BUFFER_BYTES;
+        Ack { at: now, limit: self.advertised }
+    }
+
+    pub fn acknowledged(&mut self, ack: Ack, now: Duration) {
+        let (mut count, mut newest, was_limited) = (0, None, 2.0 * self.in_flight as f64 >= self.window);
+        self.limit = self.limit.max(ack.limit);
+        for segment in self.segments.iter_mut().filter(|segment| segment.state != State::Acknowledged) {
+            if segment.received_at.is_some_and(|at| at <= ack.at) {
+                *if segment.state == State::Lost { &mut self.lost } else { &mut self.in_flight } -= 1;
+                segment.state = State::Acknowledged;
+                (count, newest) = (count + 1, newest.max(Some((segment.sent_at, segment.resent))));
+            }
+        }
+        let Some((newest, resent)) = newest else { return };
+        if !resent {
+            self.round_trip = (self.round_trip * 7 + (now - newest)) / 8;
+        }
+        (self.timeouts, self.probed, self.quiet_since) = (0, false, now);
+        // Paths keep the order of a connection's packets, so whatever was sent before one that arrived is lost.
+        let last =
+            self.segments.iter().rposition(|segment| segment.state == State::Acknowledged).unwrap_or(0);
+        let mut cuts = false;
+        for segment in self.segments.range_mut(..last) {
+            if segment.state == State::InFlight && segment.sent_at <= newest {
+                (segment.state, cuts) = (State::Lost, cuts || segment.sent_at > self.cut_at);
+                (self.in_flight, self.lost) = (self.in_flight - 1, self.lost + 1);
+            }
+        }
+        while self.segments.pop_front_if(|segment| segment.state == State::Acknowledged).is_some() {
+            self.first += 1;
+        }
+        if cuts {
+            self.cut(now);
+        } else if was_limited {
+            self.grow(f64::from(count), now);
+        }
+    }
+
+    fn cut(&mut self, now: Duration) {
+        (self.peak, self.cut_at) = (self.window, now);
+        self.threshold = (self.window * BETA).max(2.0);
+        self.window = self.threshold;
+    }
+
+    fn grow(&mut self, acknowledged: f64, now: Duration) {
+        if self.window < self.threshold {
+            self.window += acknowledged;
+            return;
+        }
+        let past_peak = (now - self.cut_at).as_secs_f64() - (self.peak * (1.0 - BETA) / C).cbrt();
+        let cubic = C * past_peak.powi(3) + self.peak - self.window;
+        let reno = 3.0 * (1.0 - BETA) / (1.0 + BETA);
+        self.window += acknowledged * cubic.min(self.window / 2.0).max(reno) / self.window;
+    }
+
+    fn timeout(&self) -> Duration {
+        (self.round_trip + MIN_TIMEOUT.max(self.round_trip / 2)) * (1 << self.timeouts.min(MAX_DOUBLINGS))
+    }
+
+    fn may_probe(&self) -> bool {
+        !self.probed && self.timeouts == 0 && self.in_flight > 1
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        let wait =
+            if self.may_probe() { (2 * self.round_trip + ms(2)).min(self.timeout()) } else { self.timeout() };
+        (!self.is_drained()).then(|| self.quiet_since + wait)
+    }
+
+    /// The packet to send at the deadline. With nothing in flight it asks a full receiver for news.
+    pub fn expire(&mut self, now: Duration) -> Data {
+        let count = if self.may_probe() { 1 } else { usize::MAX };
+        let in_flight = self.segments.iter_mut().rev().filter(|segment| segment.state == State::InFlight);
+        for segment in in_flight.take(count) {
+            segment.state = State::Lost;
+            (self.in_flight, self.lost) = (self.in_flight - 1, self.lost + 1);
+        }
+        if count > 1 && self.lost > 0 {
+            if self.timeouts == 0 {
+                self.cut(now);
+            }
+            (self.window, self.timeouts) = (1.0, self.timeouts + 1);
+        }
+        (self.probed, self.quiet_since) = (true, now);
+        Data { push: true, ..self.send(now) }
+    }
+}

@@ -1,0 +1,115 @@
+//! Joins the exchange, the relays and the subscribers by the network, and lets time pass.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_core::{Keyring, SignatureCache};
+use tickproof_failover::{Choice, Options, QueryId, Start, Subscriber};
+use tickproof_market::Random;
+
+use crate::net::{Arrival, Kernel, Line, Net, Paths};
+use crate::{Conduct, Exchange, Relay, User, ms};
+
+/// How often the exchange and the relays look at the clock, as a timer in milliseconds lets them.
+pub(crate) const TICK: Duration = ms(1);
+
+/// One run.
+pub struct World {
+    /// The network, which also keeps the time.
+    pub net: Net,
+    /// The exchange.
+    pub exchange: Exchange,
+    /// The relays, by their numbers.
+    pub relays: Vec<Relay>,
+    /// The subscribers, by their numbers.
+    pub users: Vec<User>,
+    /// For the next subscribers. At first they try every relay in order.
+    pub options: Options,
+    /// For whoever stages the run.
+    pub random: Random,
+}
+
+impl World {
+    /// At the feed's genesis.
+    pub fn new(paths: Paths, relays: usize, seed: u64) -> Self {
+        let exchange = Exchange::new(seed);
+        let options = Options {
+            keyring: Keyring::new(exchange.feed, 0).sharing(Arc::new(SignatureCache::default())),
+            relays: (0..relays).map(|relay| Line::address(relay).to_string().into()).collect(),
+            follow_list: true,
+            choice: Choice::InOrder,
+            datagrams: true,
+            record: false,
+        };
+        let (net, random) = (Net::new(paths, relays, seed), Random::keyed(seed, 3));
+        Self {
+            net,
+            exchange,
+            relays: (0..relays).map(Relay::new).collect(),
+            users: Vec::new(),
+            options,
+            random,
+        }
+    }
+
+    /// True time, from the feed's genesis.
+    pub fn now(&self) -> Duration {
+        self.net.now()
+    }
+
+    /// How a relay behaves.
+    pub fn conduct(&mut self, relay: usize) -> &mut Conduct {
+        &mut self.relays[relay].conduct
+    }
+
+    /// Adds a subscriber whose queries start now, and returns its number.
+    pub fn join(&mut self, queries: &[impl AsRef<str>]) -> usize {
+        let (user, seed) = (self.net.add_access(), std::array::from_fn(|_| self.random.word() as u8));
+        self.users.push(User::new(user, Subscriber::new(self.options.clone(), seed)));
+        queries.iter().for_each(|query| _ = self.subscribe(user, query.as_ref(), Start::Now));
+        user
+    }
+
+    /// Adds a query.
+    pub fn subscribe(&mut self, user: usize, query: &str, start: Start) -> QueryId {
+        let step = self.exchange.oracle.step(query).expect("the oracle reads the query") as u32;
+        self.net.set_alarm(user, self.now());
+        self.users[user].subscribe(query, step, start, self.net.now())
+    }
+
+    /// Ends a relay's process. Its machine resets the connections.
+    pub fn kill(&mut self, relay: usize) {
+        self.net.set_kernel(relay, Kernel::Refusing);
+        self.relays[relay].stop();
+    }
+
+    /// Takes a relay's power away, so that nobody is told.
+    pub fn switch_off(&mut self, relay: usize) {
+        self.net.set_kernel(relay, Kernel::Off);
+        self.relays[relay].stop();
+    }
+
+    /// Starts a relay that had stopped. It knows no subscriber.
+    pub fn restart(&mut self, relay: usize) {
+        if self.relays[relay].start() {
+            self.net.set_kernel(relay, Kernel::Listening);
+        }
+    }
+
+    /// Lets this many milliseconds pass.
+    pub fn run(&mut self, milliseconds: u64) {
+        let Self { net, exchange, relays, users, .. } = self;
+        for _ in 0..milliseconds {
+            exchange.step(net.now());
+            relays.iter_mut().for_each(|relay| relay.tick(exchange, net));
+            let until = net.now() + TICK;
+            while let Some(arrival) = net.next(until) {
+                match arrival {
+                    Arrival::Relay(relay, notice) => relays[relay].receive(notice, exchange, net),
+                    Arrival::User(user, notice) => users[user].receive(notice, net),
+                    Arrival::Alarm(user) => users[user].drive(net),
+                }
+            }
+        }
+    }
+}
