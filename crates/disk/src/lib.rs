@@ -58,7 +58,9 @@ pub enum Readers {
 
 /// Writes a new file durably. It never overwrites one.
 pub fn create(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
-    write_new(disk, path, bytes, readers)?;
+    let file = open_new(path, readers)?;
+    // What a failure leaves would look stored.
+    fill(disk, path, file, bytes).inspect_err(|_| _ = fs::remove_file(path))?;
     disk.sync_folder(&folder(path))
 }
 
@@ -85,6 +87,10 @@ fn folder(path: &Path) -> PathBuf {
 }
 
 fn write_new(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> io::Result<File> {
+    fill(disk, path, open_new(path, readers)?, bytes)
+}
+
+fn open_new(path: &Path, readers: Readers) -> io::Result<File> {
     let mut options = File::options();
     #[cfg(not(unix))]
     let _ = readers;
@@ -92,10 +98,13 @@ fn write_new(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> io
     if readers == Readers::Owner {
         std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
     }
-    let file = options.read(true).write(true).create_new(true).open(path)?;
-    let written = disk.write(path, &file, bytes).and_then(|()| disk.sync(path, &file));
-    // What is left would look stored.
-    written.map(|()| file).inspect_err(|_| _ = fs::remove_file(path))
+    options.read(true).write(true).create_new(true).open(path)
+}
+
+fn fill(disk: &dyn Disk, path: &Path, file: File, bytes: &[u8]) -> io::Result<File> {
+    disk.write(path, &file, bytes)?;
+    disk.sync(path, &file)?;
+    Ok(file)
 }
 
 #[cfg(test)]
@@ -121,7 +130,6 @@ mod tests {
         create(&RealDisk, &path, b"again", Readers::All).unwrap_err();
         replace(&FailingDisk, &path, b"lost, and long", Readers::All).unwrap_err();
         assert_eq!(fs::read(&path).unwrap(), b"old");
-        fs::write(draft(&path), "left by a crash").unwrap();
         replace(&RealDisk, &path, b"new", Readers::All).unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"new");
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);

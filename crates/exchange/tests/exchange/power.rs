@@ -50,6 +50,8 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
             changed.extend(cluster.cut_power(0, names));
             let machine = cluster.machines[&0].clone();
             cluster.launch(0, false);
+            // A start stores files of the same names again.
+            cluster.wait_until_all_serve();
             *machine.trip.lock() = Some(trip);
             eventually("that sync comes", || (*machine.disk.lock() == Disk::SyncFails).then_some(()));
         }
