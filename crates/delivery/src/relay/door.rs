@@ -1,0 +1,160 @@
+//! Who gets a lease. Those already served come first, then those who resume, then joiners, then racers.
+
+use tickproof_core::{Nanos, Refusal};
+use tickproof_protocol::{Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want};
+
+use super::lease::{ByDatagram, Route};
+use super::limits::User;
+use super::queues::Queue;
+use super::{Declined, Path, Relay, Source, Wire};
+use crate::tuning::{BUSY_WAIT, FULL_WAIT, OPENING};
+
+/// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
+const MAX_STRANGERS: usize = 1 << 15;
+/// What a refusal's datagram takes beside its reason.
+const REFUSAL_BYTES: usize = 18;
+
+/// A Want by datagram from an address without a lease. It is answered when nothing more urgent waits, or not at all.
+pub(super) struct Stranger {
+    pub since: Nanos,
+    path: Path,
+    datagram: Box<[u8]>,
+}
+
+/// Why a stranger gets no lease. With no reason it gets no answer either, since a crowd that searches needs none.
+type TurnedAway = Option<Declined>;
+
+impl<S: Source> Relay<S> {
+    pub(super) fn is_full(&self) -> bool {
+        self.queues.wait() >= FULL_WAIT
+    }
+
+    pub(super) fn queue_stranger(&mut self, path: Path, datagram: &[u8], now: Nanos) {
+        if self.door.len() < MAX_STRANGERS {
+            self.door.push_back(Stranger { since: now, path, datagram: datagram.into() });
+        } else {
+            self.stats.ignored += 1;
+        }
+    }
+
+    /// Gives the first stranger its turn, and returns how many packets that sent.
+    pub(super) fn answer_stranger(&mut self, wire: &mut impl Wire, now: Nanos) -> usize {
+        let Some(Stranger { since, path, datagram }) = self.door.pop_front() else { return 0 };
+        let Ok((tag, Request::Want(want))) = Request::from_datagram(&datagram) else { return 0 };
+        let slot = self.by_tag.get(&tag).copied();
+        if slot.is_some_and(|slot| !self.is_new(slot, &want)) {
+            return 0;
+        }
+        let age = want.cookie.and_then(|cookie| self.cookies.age(cookie, path.remote, tag, since));
+        let round_trip = age.filter(|age| *age < OPENING);
+        let open = slot.filter(|slot| self.leases[*slot as usize].is_open);
+        let user = User::of(path.remote.ip());
+
+        let outcome = match (open, round_trip) {
+            (Some(_), None) => Ok(None),
+            // The subscriber has a new address, and keeps its rank.
+            (Some(slot), Some(_)) => Ok(Some(slot)),
+            (None, None) => self.judge(&want).and_then(|()| {
+                let seat = self.census.check_seat(&self.limits, user, false, want.intent);
+                seat.map(|()| None).map_err(|full| told(&want, full))
+            }),
+            (None, Some(_)) => self.take_seat(&want, user, false).map(|()| {
+                slot.inspect(|closed| self.remove(*closed));
+                let slot = self.insert(Route::Datagrams(ByDatagram::new(tag, path)), user, round_trip, now);
+                self.by_tag.insert(tag, slot);
+                self.open(slot);
+                Some(slot)
+            }),
+        };
+        self.packets.clear();
+        match outcome {
+            Ok(Some(slot)) => self.read_datagram_want(slot, path, &want, now),
+            Ok(None) => {
+                let cookie = self.cookies.issue(path.remote, tag, now);
+                Datagram::Cookie { counter: want.counter, cookie }.encode(tag, &mut self.packets);
+            }
+            Err(Some(declined)) => self.put_refusal(tag, &declined, datagram.len()),
+            Err(None) => self.stats.ignored += 1,
+        }
+        // An address that is not proven gets no more bytes than it sent.
+        if !(1..=datagram.len()).contains(&self.packets.len()) {
+            return 0;
+        }
+        wire.datagrams(&path, &self.packets, MAX_DATAGRAM_BYTES);
+        self.count_sent(1, self.packets.len(), true, now);
+        1
+    }
+
+    /// Opens a lease for a stream's first Want, or closes the stream. Says whether it opened one.
+    ///
+    /// The connection is paid for, so it does not queue: it is turned away if a datagram's turn would not come.
+    pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
+        let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
+        let outcome = match is_backed_up {
+            true => Err(Some(congested()).filter(|_| want.intent == Intent::Join)),
+            false => self.take_seat(want, self.leases[slot as usize].user, true),
+        };
+        match &outcome {
+            Ok(()) => self.open(slot),
+            Err(Some(declined)) => self.refuse_stream(slot, declined),
+            Err(None) => {
+                self.stats.ignored += 1;
+                self.dismiss(slot, &Reply::Bye);
+            }
+        }
+        outcome.is_ok()
+    }
+
+    pub(super) fn refuse_stream(&mut self, slot: u32, Declined(refusal, reason): &Declined) {
+        self.stats.refused += 1;
+        self.dismiss(slot, &Reply::Refused { id: None, refusal: *refusal, reason });
+    }
+
+    fn take_seat(&self, want: &Want<'_>, user: User, is_stream: bool) -> Result<(), TurnedAway> {
+        self.judge(want)?;
+        self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))
+    }
+
+    fn open(&mut self, slot: u32) {
+        self.leases[slot as usize].is_open = true;
+        self.stats.leases += 1;
+        self.stats.admitted += 1;
+    }
+
+    fn judge(&self, want: &Want<'_>) -> Result<(), TurnedAway> {
+        let (end, wait) = (self.queues.end(), if self.limits.admission { self.queues.wait() } else { 0 });
+        let joins = want.intent == Intent::Join;
+        if want.feed != self.feed {
+            Err(told(want, Declined::invalid("this relay serves another feed")))
+        } else if self.is_draining {
+            Err(joins.then(|| Declined::busy("this relay is about to stop")))
+        } else if end.0 == 0 || self.source.key_serial() < want.key_serial {
+            Err(joins.then(|| Declined::busy("this relay has not caught up with the feed")))
+        } else if end < want.needs || (want.intent == Intent::Race && wait >= BUSY_WAIT) {
+            Err(None)
+        } else if joins && wait >= FULL_WAIT {
+            Err(Some(congested()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Makes a datagram of at most `room` bytes that refuses a stranger.
+    fn put_refusal(&mut self, tag: Tag, Declined(refusal, reason): &Declined, room: usize) {
+        let reason = &reason[..reason.floor_char_boundary(room.saturating_sub(REFUSAL_BYTES))];
+        self.stats.refused += 1;
+        self.frames.clear();
+        Reply::Refused { id: None, refusal: *refusal, reason }.encode(&mut self.frames);
+        let train = Train { number: 0, bytes: &self.frames, datagram_bytes: MAX_DATAGRAM_BYTES };
+        train.encode(tag, 1, false, &mut self.packets);
+    }
+}
+
+/// A racer is served elsewhere, and needs no reason.
+fn told(want: &Want<'_>, declined: Declined) -> TurnedAway {
+    (want.intent != Intent::Race).then_some(declined)
+}
+
+fn congested() -> Declined {
+    Declined(Refusal::Congested, "this relay's link or processor is full".into())
+}

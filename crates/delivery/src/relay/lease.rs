@@ -1,0 +1,198 @@
+//! What a relay remembers of one subscriber on one transport. It is a cache: a Want makes it again.
+
+use std::num::NonZeroU64;
+
+use tickproof_core::{Epoch, NEVER, Nanos, SECOND};
+use tickproof_protocol::{Holes, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag};
+
+use super::limits::User;
+use super::marks::Marks;
+use super::queues::Filing;
+use super::recent::Kept;
+use super::{JobId, Path, Place, StreamId};
+
+/// Trains with a long datagram that are lost in a row before the path is taken to drop those.
+const LONG_LOSSES: u8 = 2;
+
+pub(super) struct Lease<T> {
+    pub route: Route,
+    pub user: User,
+    /// Counts the machine's leases. It tells this one from others that have had its slot, and is its rank.
+    pub birth: u64,
+    /// Whether it has a seat. If not, it is a stream that has yet to ask, or it is closed and repels replays.
+    pub is_open: bool,
+    pub until: Nanos,
+    pub filing: Filing,
+    /// In the order of their ids.
+    pub queries: Vec<Served<T>>,
+    /// What its queries count as together.
+    pub weight: u32,
+    pub jobs: u8,
+    /// Frames that wait for its turn.
+    pub outgoing: Vec<u8>,
+    /// The serial of the signing key that the subscriber has, or has been sent.
+    pub key_serial: Option<u32>,
+    /// The same for the list of relays, if it takes them.
+    pub list_serial: Option<u64>,
+    /// Whether its next update is a first or a repeated one.
+    pub resends: bool,
+    /// The source's end when it last sent a nonce.
+    pub nonce_end: Epoch,
+    pub marks: Marks,
+    usage: f32,
+    pub sent_at: Nanos,
+}
+
+pub(super) enum Route {
+    Datagrams(ByDatagram),
+    Stream(ByStream),
+}
+
+pub(super) struct ByDatagram {
+    pub tag: Tag,
+    pub path: Path,
+    pub counter: u32,
+    /// The number of the last train.
+    pub train: u8,
+    /// The last train of several fragments.
+    pub kept: Option<Kept>,
+    /// What to send again of that.
+    pub holes: Option<Holes>,
+    /// Whether a catch-up has gone, and the next piece must be asked for.
+    pub is_paused: bool,
+    /// Whether the last train had a long datagram, and has not been reported as lost.
+    was_long: bool,
+    long_losses: u8,
+}
+
+pub(super) struct ByStream {
+    pub id: StreamId,
+    /// The start of a request.
+    pub inbox: Vec<u8>,
+    pub has_preamble: bool,
+    pub is_blocked: bool,
+    /// How much of `outgoing` has been written.
+    pub written: usize,
+    pub knows_of_drain: bool,
+}
+
+/// One query of a lease.
+pub(super) struct Served<T> {
+    pub id: u32,
+    pub weight: u16,
+    /// Whether it takes part in the bundle that is being proven.
+    pub is_chosen: bool,
+    /// The stream's, or a later epoch in which to try again.
+    pub due: Epoch,
+    /// The number of the job that proves its next update.
+    pub job: Option<NonZeroU64>,
+    /// Where its last update started, and when that left.
+    pub sent: (Epoch, Nanos),
+    pub stream: T,
+}
+
+impl<T: Place> Lease<T> {
+    pub fn new(route: Route, user: User, birth: u64, until: Nanos, marks: Marks) -> Self {
+        Self {
+            route,
+            user,
+            birth,
+            is_open: false,
+            until,
+            filing: Filing::default(),
+            queries: Vec::new(),
+            weight: 0,
+            jobs: 0,
+            outgoing: Vec::new(),
+            key_serial: None,
+            list_serial: None,
+            resends: true,
+            nonce_end: Epoch(0),
+            marks,
+            usage: 0.0,
+            sent_at: -NEVER,
+        }
+    }
+
+    pub fn is_stream(&self) -> bool {
+        matches!(self.route, Route::Stream(_))
+    }
+
+    /// Where the query is, or where it would go.
+    pub fn find(&self, id: u32) -> Result<usize, usize> {
+        self.queries.binary_search_by_key(&id, |query| query.id)
+    }
+
+    /// The packets that it has had in about the last two seconds.
+    #[inline]
+    pub fn usage(&self, now: Nanos) -> f32 {
+        self.usage * (1.0 - (now - self.sent_at) as f32 / (2 * SECOND) as f32).max(0.0)
+    }
+
+    #[inline]
+    pub fn count(&mut self, packets: usize, now: Nanos) {
+        (self.usage, self.sent_at) = (self.usage(now) + packets as f32, now);
+    }
+
+    /// Disowns a query's job, if it has one.
+    pub fn take_job(&mut self, slot: u32, index: usize) -> Option<JobId> {
+        let query = &mut self.queries[index];
+        let job = JobId { number: query.job.take()?.get(), slot, query: query.id };
+        self.jobs -= 1;
+        Some(job)
+    }
+}
+
+impl ByDatagram {
+    pub fn new(tag: Tag, path: Path) -> Self {
+        Self {
+            tag,
+            path,
+            counter: 0,
+            train: 0,
+            kept: None,
+            holes: None,
+            is_paused: false,
+            was_long: false,
+            long_losses: 0,
+        }
+    }
+
+    /// The longest datagram that the path is thought to carry.
+    #[inline]
+    pub fn datagram_bytes(&self) -> usize {
+        if self.long_losses < LONG_LOSSES { MAX_DATAGRAM_BYTES } else { SAFE_DATAGRAM_BYTES }
+    }
+
+    /// Notes datagrams of this many bytes together. Long ones before them arrived, or the subscriber would have asked.
+    #[inline]
+    pub fn note_sent(&mut self, bytes: usize) {
+        if self.long_losses < LONG_LOSSES
+            && std::mem::replace(&mut self.was_long, bytes > SAFE_DATAGRAM_BYTES)
+        {
+            self.long_losses = 0;
+        }
+    }
+
+    /// Notes that the last train was lost, but for any fragments that `holes` shows to have come.
+    pub fn note_loss(&mut self, holes: Option<Holes>) {
+        let long_ones = self.kept.map_or(0, |kept| (1 << (kept.count - 1)) - 1);
+        let one_came = holes.is_some_and(|holes| long_ones & !holes.missing != 0);
+        if std::mem::take(&mut self.was_long) && self.long_losses < LONG_LOSSES {
+            self.long_losses = if one_came { 0 } else { self.long_losses + 1 };
+        }
+    }
+}
+
+impl ByStream {
+    pub fn new(id: StreamId) -> Self {
+        Self {
+            id,
+            inbox: Vec::new(),
+            has_preamble: false,
+            is_blocked: false,
+            written: 0,
+            knows_of_drain: false,
+        }
+    }
+}

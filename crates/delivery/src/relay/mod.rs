@@ -1,0 +1,334 @@
+//! The relay's end: leases, the order in which they are served, and the rate. One machine runs on each thread.
+//!
+//! A driver passes in what it reads, and calls [`Relay::work`] between reads, so that neither starves the other.
+
+mod door;
+mod lease;
+mod limits;
+mod marks;
+mod queues;
+mod rate;
+mod recent;
+mod requests;
+mod source;
+mod turn;
+
+use std::collections::{HashMap, VecDeque};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+pub use limits::{Census, Held, Limits};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+pub use source::{Asker, Declined, Job, JobId, Path, Place, Source, StreamId, Urgency, Wire};
+use tickproof_core::{Cursor, Epoch, Feed, MS, Nanos, SECOND};
+use tickproof_protocol::{CookieKey, FeedPrefix, Reply, Tag};
+
+use self::door::Stranger;
+use self::lease::{ByStream, Lease, Route};
+use self::limits::User;
+use self::marks::Marks;
+use self::queues::{Filing, Next, Queue, Queues, Rank};
+use self::rate::Rate;
+use self::recent::Recent;
+use crate::secret;
+use crate::tuning::{BEHIND, BUSY_WAIT, OPENING};
+
+/// What a [`Relay`] starts from.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The feed that it serves.
+    pub feed: Feed,
+    /// What subscribers may use.
+    pub limits: Limits,
+    /// Shared by all of a relay's machines.
+    pub census: Arc<Census>,
+    /// New and secret, or else strangers can forge cookies.
+    pub seed: [u8; 32],
+}
+
+/// What a machine has done, and how it stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Stats {
+    /// Bundles of updates sent.
+    pub bundles: u64,
+    /// Those of them that were proven as jobs.
+    pub pieces: u64,
+    /// Datagrams sent.
+    pub datagrams: u64,
+    /// Bytes sent, on all transports.
+    pub bytes: u64,
+    /// Requests that sent a lease back, or named holes.
+    pub repairs: u64,
+    /// Live updates that waited so long that they became catch-ups.
+    pub shed: u64,
+    /// Leases opened.
+    pub admitted: u64,
+    /// Subscribers and queries that were told no.
+    pub refused: u64,
+    /// Strangers that were not answered.
+    pub ignored: u64,
+    /// Leases that are open now.
+    pub leases: usize,
+    /// Leases that wait to catch up.
+    pub catch_ups: usize,
+    /// Bytes that wait for their subscribers.
+    pub buffered_bytes: usize,
+    /// The longest wait of a live update in the last one to two seconds.
+    pub wait: Nanos,
+    /// Whether that is so long that joins are refused.
+    pub is_full: bool,
+    /// The packets a second that the link is thought to take.
+    pub packets_per_second: f64,
+}
+
+/// Serves the subscribers of one thread.
+pub struct Relay<S: Source> {
+    source: S,
+    feed: FeedPrefix,
+    /// A query is behind once this many epochs have come since the one that it is due in.
+    behind_epochs: u64,
+    limits: Limits,
+    census: Arc<Census>,
+    cookies: CookieKey,
+    random: SmallRng,
+    leases: Slab<Lease<S::Stream>>,
+    /// Strangers choose the keys, so the hash is keyed.
+    by_tag: HashMap<Tag, u32>,
+    by_stream: FxHashMap<StreamId, u32>,
+    queues: Queues,
+    door: VecDeque<Stranger>,
+    /// Streams to close, each with its last words.
+    closing: Vec<(StreamId, Vec<u8>)>,
+    rate: Rate,
+    recent: Recent,
+    /// Counts leases and jobs.
+    numbers: u64,
+    is_draining: bool,
+    second_ends: Nanos,
+    /// The next slot to check for a lease that has run out.
+    swept: usize,
+    stats: Stats,
+    /// Scratch space: the frames of a turn, and their datagrams.
+    frames: Vec<u8>,
+    packets: Vec<u8>,
+    /// Scratch space: the queries in a bundle, by their place in the lease, and where each started.
+    cursors: Vec<(usize, Cursor)>,
+}
+
+impl<S: Source> Relay<S> {
+    /// A machine with no lease.
+    pub fn new(config: Config, source: S, now: Nanos) -> Self {
+        let mut random = secret::generator(&config.seed);
+        Self {
+            feed: FeedPrefix::of(&config.feed),
+            behind_epochs: 1 + BEHIND.cast_unsigned().div_ceil(config.feed.epoch_ns),
+            limits: config.limits,
+            census: config.census,
+            cookies: CookieKey::new(&secret::derive(&config.seed, "cookie", 0)),
+            leases: Slab::new(),
+            by_tag: HashMap::new(),
+            by_stream: FxHashMap::default(),
+            queues: Queues::new(source.end()),
+            door: VecDeque::new(),
+            closing: Vec::new(),
+            rate: Rate::new(&config.limits),
+            recent: Recent::default(),
+            numbers: 0,
+            is_draining: false,
+            second_ends: now + random.random_range(0..SECOND),
+            swept: 0,
+            stats: Stats::default(),
+            frames: Vec::new(),
+            packets: Vec::new(),
+            cursors: Vec::new(),
+            random,
+            source,
+        }
+    }
+
+    /// The source.
+    pub fn source(&self) -> &S {
+        &self.source
+    }
+
+    /// The source. Call [`Self::handle_epoch`] once its end has moved.
+    pub fn source_mut(&mut self) -> &mut S {
+        &mut self.source
+    }
+
+    /// Queues the leases that the source's new epochs make due.
+    pub fn handle_epoch(&mut self, now: Nanos) {
+        let end = self.source.end();
+        self.queues.advance(end, Epoch(end.0.saturating_sub(self.behind_epochs)), now);
+    }
+
+    /// Takes a new connection from `remote`. It is closed unless it soon asks for something.
+    pub fn handle_connect(&mut self, stream: StreamId, remote: IpAddr, now: Nanos) {
+        self.handle_closed(stream);
+        let slot = self.insert(Route::Stream(ByStream::new(stream)), User::of(remote), None, now);
+        self.by_stream.insert(stream, slot);
+    }
+
+    /// Says that a stream takes bytes again.
+    pub fn handle_writable(&mut self, stream: StreamId, now: Nanos) {
+        let Some(&slot) = self.by_stream.get(&stream) else { return };
+        if let Route::Stream(route) = &mut self.leases[slot as usize].route
+            && std::mem::take(&mut route.is_blocked)
+        {
+            self.file(slot, Queue::Live, now);
+        }
+    }
+
+    /// Forgets a connection that the driver has closed.
+    pub fn handle_closed(&mut self, stream: StreamId) {
+        self.closing.retain(|(other, _)| *other != stream);
+        if let Some(&slot) = self.by_stream.get(&stream) {
+            self.remove(slot);
+        }
+    }
+
+    /// Admits nobody from now on, and asks every subscriber to move. They are served until they have.
+    pub fn drain(&mut self, now: Nanos) {
+        self.is_draining = true;
+        let open: Vec<_> =
+            self.leases.iter().filter(|(_, lease)| lease.is_open).map(|(slot, _)| slot).collect();
+        open.into_iter().for_each(|slot| self.enqueue(slot as u32, Queue::Live, now));
+    }
+
+    /// Does what is most urgent, until about `max_packets` have been sent. Returns whether it could go on at once.
+    pub fn work(&mut self, now: Nanos, wire: &mut impl Wire, max_packets: usize) -> bool {
+        if now >= self.second_ends {
+            self.next_second(now);
+        }
+        while self.door.pop_front_if(|stranger| now - stranger.since > BUSY_WAIT).is_some() {
+            self.stats.ignored += 1;
+        }
+        let mut spent = 0;
+        let has_more = loop {
+            let leases = &self.leases;
+            let counts = |ticket: queues::Ticket| {
+                leases.get(ticket.slot as usize).is_some_and(|lease| lease.filing.has(ticket))
+            };
+            self.stats.shed += self.queues.tidy(counts, now);
+            let Some(next) = self.queues.next(!self.door.is_empty(), now) else { break false };
+            if self.rate.ready_at() > now {
+                self.rate.hold_back(now - self.waiting_since().unwrap_or(now));
+                break false;
+            } else if spent >= max_packets {
+                break true;
+            }
+            let packets = match next {
+                Next::Stranger => self.answer_stranger(wire, now),
+                Next::Lease(queue) => {
+                    self.queues.pop(queue).map_or(0, |ticket| self.serve(ticket.slot, wire, now))
+                }
+            };
+            spent += packets.max(1);
+        };
+        for (stream, last_words) in self.closing.drain(..) {
+            if !last_words.is_empty() {
+                wire.write(stream, &last_words);
+            }
+            wire.close(stream);
+        }
+        has_more
+    }
+
+    /// When to call [`Self::work`] if nothing arrives. It may have passed.
+    pub fn poll_timeout(&self) -> Option<Nanos> {
+        // Waiting a little beyond the rate's first packet lets several leave together.
+        let for_rate = self.waiting_since().map(|since| since.max(self.rate.ready_at() + MS / 2));
+        let for_closing = self.closing.first().map(|_| 0);
+        let for_second = (!self.leases.is_empty() || self.queues.wait() > 0).then_some(self.second_ends);
+        [for_rate, for_closing, for_second].into_iter().flatten().min()
+    }
+
+    /// What it has done, and how it stands.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            catch_ups: self.queues.catch_ups(),
+            wait: self.queues.wait(),
+            is_full: self.is_full(),
+            packets_per_second: self.rate.per_second(),
+            ..self.stats
+        }
+    }
+
+    fn waiting_since(&self) -> Option<Nanos> {
+        self.queues.earliest().into_iter().chain(self.door.front().map(|stranger| stranger.since)).min()
+    }
+
+    /// Moves the measures on, and ends leases that have run out. It looks at each within [`OPENING`].
+    fn next_second(&mut self, now: Nanos) {
+        self.second_ends = now + SECOND;
+        self.queues.next_second();
+        self.rate.next_second(self.stats.leases);
+        let slots = self.leases.capacity();
+        for _ in 0..slots.div_ceil((OPENING / SECOND) as usize) {
+            self.swept = (self.swept + 1) % slots;
+            if self.leases.get(self.swept).is_some_and(|lease| lease.until <= now) {
+                self.dismiss(self.swept as u32, &Reply::Bye);
+            }
+        }
+    }
+
+    fn insert(&mut self, route: Route, user: User, round_trip: Option<Nanos>, now: Nanos) -> u32 {
+        self.numbers += 1;
+        let marks = Marks::new(round_trip, self.random.random());
+        self.leases.insert(Lease::new(route, user, self.numbers, now + OPENING, marks)) as u32
+    }
+
+    /// Gives back all that a lease holds, and keeps only its name.
+    fn close(&mut self, slot: u32) {
+        let lease = &mut self.leases[slot as usize];
+        (0..lease.queries.len())
+            .filter_map(|index| lease.take_job(slot, index))
+            .for_each(|job| self.source.cancel(job));
+        self.stats.buffered_bytes -= std::mem::take(&mut lease.outgoing).len();
+        (lease.queries, lease.filing) = (Vec::new(), Filing::default());
+        if std::mem::take(&mut lease.is_open) {
+            let (streams, queries) = (lease.is_stream().into(), std::mem::take(&mut lease.weight));
+            self.census.give_back(lease.user, Held { subscribers: 1, streams, queries });
+            self.stats.leases -= 1;
+        }
+    }
+
+    fn remove(&mut self, slot: u32) {
+        self.close(slot);
+        match self.leases.remove(slot as usize).route {
+            Route::Datagrams(route) => self.by_tag.remove(&route.tag),
+            Route::Stream(route) => self.by_stream.remove(&route.id),
+        };
+    }
+
+    /// Removes a lease. A stream is closed, after `last_words` if it is between frames and has room.
+    fn dismiss(&mut self, slot: u32, last_words: &Reply<'_>) {
+        if let Route::Stream(route) = &self.leases[slot as usize].route {
+            let mut bytes = Vec::new();
+            if !route.is_blocked && route.written == 0 {
+                last_words.encode(&mut bytes);
+            }
+            self.closing.push((route.id, bytes));
+        }
+        self.remove(slot);
+    }
+
+    /// Gives a lease a turn in `queue`, unless it waits in one already.
+    fn enqueue(&mut self, slot: u32, queue: Queue, now: Nanos) {
+        let lease = &mut self.leases[slot as usize];
+        if lease.filing.queue(self.queues.end()).is_none() {
+            let rank = Rank { slot, birth: lease.birth, usage: lease.usage(now) };
+            self.queues.push(&mut lease.filing, rank, queue, now);
+        }
+    }
+}
+
+impl<S: Source> Drop for Relay<S> {
+    fn drop(&mut self) {
+        let slots: Vec<_> = self.leases.iter().map(|(slot, _)| slot as u32).collect();
+        slots.into_iter().for_each(|slot| self.close(slot));
+    }
+}

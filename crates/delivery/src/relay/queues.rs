@@ -1,0 +1,247 @@
+//! The order in which leases take turns.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use tickproof_core::{Epoch, Nanos};
+
+use crate::tuning::{BUSY_WAIT, HEAVY_PACKETS, SHED_WAIT};
+
+/// Epochs ahead that have a list of their own. A lease that is due later takes an idle turn on the way.
+const WHEEL_EPOCHS: u64 = 64;
+
+/// Where a lease waits for its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Queue {
+    /// Repairs, first updates and answers: small, and already late.
+    Repairs,
+    /// Updates of the newest epochs.
+    Live,
+    /// Leases that are behind.
+    CatchUps,
+    /// The heaviest users, whatever they wait for. They get what is left, the lightest first.
+    Bulk,
+}
+
+/// A lease's own note of where it waits. An entry of a queue counts only if it has the same ticket.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Filing {
+    ticket: u32,
+    place: Option<Waiting>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Waiting {
+    In(Queue),
+    For(Epoch),
+}
+
+/// A lease's place in a queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket {
+    pub slot: u32,
+    number: u32,
+}
+
+impl Filing {
+    #[inline]
+    pub fn has(self, ticket: Ticket) -> bool {
+        self.place.is_some() && self.ticket == ticket.number
+    }
+
+    /// The queue that it is in, now that the source ends at `end`.
+    pub fn queue(self, end: Epoch) -> Option<Queue> {
+        match self.place? {
+            Waiting::In(queue) => Some(queue),
+            Waiting::For(epoch) => (epoch < end).then_some(Queue::Live),
+        }
+    }
+}
+
+/// Whose turn it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Next {
+    Lease(Queue),
+    Stranger,
+}
+
+/// How a lease ranks among those that are due together.
+#[derive(Clone, Copy)]
+pub(super) struct Rank {
+    pub slot: u32,
+    pub birth: u64,
+    pub usage: f32,
+}
+
+pub(super) struct Queues {
+    /// By epoch, each with its order.
+    wheel: Vec<Vec<(u64, Ticket)>>,
+    /// The epochs before this have left the wheel.
+    end: Epoch,
+    /// Repairs, live updates and catch-ups, each with when it began to wait.
+    lines: [VecDeque<(Nanos, Ticket)>; 3],
+    bulk: BinaryHeap<Reverse<(u64, Nanos, Ticket)>>,
+    tickets: u32,
+    /// The longest wait of a live update, in this second and in the last.
+    longest_wait: [Nanos; 2],
+}
+
+impl Rank {
+    pub fn is_bulk(self) -> bool {
+        self.usage > HEAVY_PACKETS[1]
+    }
+
+    /// Light leases go first, and the oldest of them. So each has a steady lateness, and the newest are shed.
+    #[inline]
+    fn order(self) -> u64 {
+        if self.is_bulk() {
+            BULK | self.usage as u64
+        } else {
+            u64::from(self.usage > HEAVY_PACKETS[0]) << 62 | self.birth
+        }
+    }
+}
+
+const BULK: u64 = 1 << 63;
+
+impl Queues {
+    pub fn new(end: Epoch) -> Self {
+        Self {
+            wheel: (0..WHEEL_EPOCHS).map(|_| Vec::new()).collect(),
+            end,
+            lines: Default::default(),
+            bulk: BinaryHeap::new(),
+            tickets: 0,
+            longest_wait: [0; 2],
+        }
+    }
+
+    #[inline]
+    pub fn end(&self) -> Epoch {
+        self.end
+    }
+
+    /// Puts a lease at the back of a queue, and out of any other.
+    pub fn push(&mut self, filing: &mut Filing, rank: Rank, queue: Queue, now: Nanos) {
+        let queue = if rank.is_bulk() { Queue::Bulk } else { queue };
+        let ticket = self.issue(filing, rank.slot, Waiting::In(queue));
+        match queue {
+            Queue::Bulk => self.bulk.push(Reverse((rank.order(), now, ticket))),
+            _ => self.lines[queue as usize].push_back((now, ticket)),
+        }
+    }
+
+    /// Has a lease wait for the epoch `due`, which is still to come.
+    #[inline]
+    pub fn push_for(&mut self, filing: &mut Filing, rank: Rank, due: Epoch) {
+        let due = Epoch(due.0.clamp(self.end.0, self.end.0 + WHEEL_EPOCHS - 1));
+        if filing.place != Some(Waiting::For(due)) {
+            let ticket = self.issue(filing, rank.slot, Waiting::For(due));
+            self.wheel[(due.0 % WHEEL_EPOCHS) as usize].push((rank.order(), ticket));
+        }
+    }
+
+    /// Queues the leases that wait for epochs before `end`. Those whose epoch is before `behind` are catch-ups.
+    pub fn advance(&mut self, end: Epoch, behind: Epoch, now: Nanos) {
+        for epoch in self.end.0..end.0.min(self.end.0 + WHEEL_EPOCHS) {
+            let due = &mut self.wheel[(epoch % WHEEL_EPOCHS) as usize];
+            due.sort_unstable_by_key(|(order, _)| *order);
+            let (light, heavy) = due.split_at(due.partition_point(|(order, _)| *order < BULK));
+            let queue = if epoch < behind.0 { Queue::CatchUps } else { Queue::Live };
+            self.lines[queue as usize].extend(light.iter().map(|(_, ticket)| (now, *ticket)));
+            self.bulk.extend(heavy.iter().map(|(order, ticket)| Reverse((*order, now, *ticket))));
+            // The next to be filled takes over the memory, or each list of the wheel would grow to the longest.
+            let mut spare = std::mem::take(due);
+            spare.clear();
+            let unused = (end.0..end.0 + WHEEL_EPOCHS / 4).map(|epoch| (epoch % WHEEL_EPOCHS) as usize);
+            if let Some(index) = unused.into_iter().find(|index| self.wheel[*index].capacity() == 0) {
+                self.wheel[index] = spare;
+            }
+        }
+        self.end = self.end.max(end);
+    }
+
+    /// Drops void entries from the fronts, notes how long live updates wait, and sheds those that are late anyway.
+    #[inline]
+    pub fn tidy(&mut self, counts: impl Fn(Ticket) -> bool, now: Nanos) -> u64 {
+        let mut shed = 0;
+        while let Some(&(since, ticket)) = self.lines[Queue::Live as usize].front() {
+            if counts(ticket) {
+                self.longest_wait[0] = self.longest_wait[0].max(now - since);
+                if now - since < SHED_WAIT {
+                    break;
+                }
+                self.lines[Queue::CatchUps as usize].push_back((since, ticket));
+                shed += 1;
+            }
+            self.lines[Queue::Live as usize].pop_front();
+        }
+        for queue in [Queue::Repairs, Queue::CatchUps] {
+            while self.lines[queue as usize].pop_front_if(|(_, ticket)| !counts(*ticket)).is_some() {}
+        }
+        while self.bulk.peek().is_some_and(|Reverse((.., ticket))| !counts(*ticket)) {
+            self.bulk.pop();
+        }
+        shed
+    }
+
+    /// Whose turn it is, after [`Self::tidy`].
+    #[inline]
+    pub fn next(&self, has_stranger: bool, now: Nanos) -> Option<Next> {
+        let live = self.since(Queue::Live);
+        Some(match () {
+            () if self.since(Queue::Repairs).is_some() => Next::Lease(Queue::Repairs),
+            () if live.is_some_and(|since| now - since >= BUSY_WAIT) => Next::Lease(Queue::Live),
+            () if self.since(Queue::CatchUps).is_some() => Next::Lease(Queue::CatchUps),
+            () if has_stranger => Next::Stranger,
+            () if live.is_some() => Next::Lease(Queue::Live),
+            () => self.bulk.peek().map(|_| Next::Lease(Queue::Bulk))?,
+        })
+    }
+
+    #[inline]
+    pub fn pop(&mut self, queue: Queue) -> Option<Ticket> {
+        match queue {
+            Queue::Bulk => self.bulk.pop().map(|Reverse((.., ticket))| ticket),
+            _ => self.lines[queue as usize].pop_front().map(|(_, ticket)| ticket),
+        }
+    }
+
+    /// Since when the first of a queue has waited.
+    #[inline]
+    pub fn since(&self, queue: Queue) -> Option<Nanos> {
+        match queue {
+            Queue::Bulk => self.bulk.peek().map(|Reverse((_, since, _))| *since),
+            _ => self.lines[queue as usize].front().map(|(since, _)| *since),
+        }
+    }
+
+    /// Since when the first of any queue has waited.
+    pub fn earliest(&self) -> Option<Nanos> {
+        [Queue::Repairs, Queue::Live, Queue::CatchUps, Queue::Bulk]
+            .into_iter()
+            .filter_map(|queue| self.since(queue))
+            .min()
+    }
+
+    pub fn catch_ups(&self) -> usize {
+        self.lines[Queue::CatchUps as usize].len()
+    }
+
+    /// The longest wait of a live update in the last one to two seconds.
+    #[inline]
+    pub fn wait(&self) -> Nanos {
+        self.longest_wait[0].max(self.longest_wait[1])
+    }
+
+    pub fn next_second(&mut self) {
+        self.longest_wait = [0, self.longest_wait[0]];
+    }
+
+    #[inline]
+    fn issue(&mut self, filing: &mut Filing, slot: u32, place: Waiting) -> Ticket {
+        self.tickets = self.tickets.wrapping_add(1);
+        *filing = Filing { ticket: self.tickets, place: Some(place) };
+        Ticket { slot, number: self.tickets }
+    }
+}

@@ -1,0 +1,268 @@
+//! Reads subscribers' requests.
+
+use rand::Rng;
+use tickproof_core::evidence::split_frame;
+use tickproof_core::{Epoch, NEVER, Nanos, Refusal};
+use tickproof_protocol::{Entry, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, SAFE_DATAGRAM_BYTES, Want};
+
+use super::lease::{Route, Served};
+use super::marks::Marks;
+use super::queues::{Filing, Queue};
+use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId};
+use crate::tuning::{LEASE, MARGIN, OPENING, RENEWAL};
+
+/// A query counts once more for each this many bytes of its text, which are mostly symbols.
+const BYTES_PER_WEIGHT: usize = 256;
+
+impl<S: Source> Relay<S> {
+    /// Takes a datagram from anyone.
+    pub fn handle_datagram(&mut self, path: Path, bytes: &[u8], now: Nanos) {
+        let request =
+            Some(bytes).filter(|bytes| bytes.len() <= SAFE_DATAGRAM_BYTES).map(Request::from_datagram);
+        let Some(Ok((tag, request))) = request else { return };
+        let slot = self.by_tag.get(&tag).copied().filter(|slot| {
+            let lease = &self.leases[*slot as usize];
+            lease.is_open
+                && matches!(&lease.route, Route::Datagrams(route) if route.path.remote == path.remote)
+        });
+        match (request, slot) {
+            (Request::Want(want), Some(slot)) if self.is_new(slot, &want) => {
+                self.read_datagram_want(slot, path, &want, now)
+            }
+            (Request::Want(_), None) => self.queue_stranger(path, bytes, now),
+            (Request::Echo(number), Some(slot)) => self.read_echo(slot, number, now),
+            (Request::Bye, Some(slot)) => {
+                self.close(slot);
+                self.leases[slot as usize].until = now + OPENING;
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes the next bytes of a stream, cut anywhere.
+    pub fn handle_bytes(&mut self, stream: StreamId, bytes: &[u8], now: Nanos) {
+        let Some(&slot) = self.by_stream.get(&stream) else { return };
+        let Route::Stream(route) = &mut self.leases[slot as usize].route else { return };
+        let mut inbox = std::mem::take(&mut route.inbox);
+        inbox.extend_from_slice(bytes);
+        let mut rest = &inbox[..];
+        if !route.has_preamble && rest.len() >= PREAMBLE.len() {
+            let Some(frames) = rest.strip_prefix(&PREAMBLE) else {
+                let reason = "this relay speaks version 2 of the protocol; use a client of the same release";
+                return self.refuse_stream(slot, &Declined::invalid(reason));
+            };
+            (route.has_preamble, rest) = (true, frames);
+        }
+        if route.has_preamble
+            && let Err(declined) = self.read_frames(stream, slot, &mut rest, now)
+        {
+            self.refuse_stream(slot, &declined);
+        }
+        if self.by_stream.contains_key(&stream) {
+            if let Route::Stream(route) = &mut self.leases[slot as usize].route {
+                route.inbox = rest.to_vec();
+            }
+            self.file(slot, Queue::Repairs, now);
+            self.limit_memory();
+        }
+    }
+
+    /// Whether a Want by datagram is later than any that the lease has had.
+    pub(super) fn is_new(&self, slot: u32, want: &Want<'_>) -> bool {
+        matches!(&self.leases[slot as usize].route, Route::Datagrams(route) if route.counter < want.counter)
+    }
+
+    pub(super) fn read_datagram_want(&mut self, slot: u32, path: Path, want: &Want<'_>, now: Nanos) {
+        for index in (0..self.leases[slot as usize].queries.len()).rev() {
+            let id = self.leases[slot as usize].queries[index].id;
+            if want.entries.iter().all(|entry| entry.id != id) {
+                self.drop_query(slot, id);
+            }
+        }
+        let lease = &mut self.leases[slot as usize];
+        let in_flight = lease.marks.baseline().unwrap_or(0) + self.rate.queue() + MARGIN / 2;
+        // A request that crossed its update on the way needs no answer.
+        let has_crossed = |entry: &Entry<'_>| {
+            let sent = lease.find(entry.id).map(|index| lease.queries[index].sent);
+            want.holes.is_none()
+                && sent.is_ok_and(|(from, at)| from == entry.cursor.known && now - at < in_flight)
+        };
+        let mut lacking: Vec<bool> =
+            want.entries.iter().map(|entry| entry.lacking && !has_crossed(entry)).collect();
+        let was_sent = |entry: &Entry<'_>| {
+            lease
+                .find(entry.id)
+                .is_ok_and(|index| entry.cursor.known < lease.queries[index].stream.cursor().known)
+        };
+        let is_loss = want.holes.is_some()
+            || want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_sent(entry));
+
+        let Route::Datagrams(route) = &mut lease.route else { return };
+        (route.counter, route.path) = (want.counter, path);
+        route.is_paused &= !lacking.contains(&true);
+        if is_loss {
+            route.note_loss(want.holes);
+            let kept = route.kept.filter(|kept| {
+                kept.number == route.train
+                    && usize::from(kept.datagram_bytes) == route.datagram_bytes()
+                    && self.recent.has(*kept)
+            });
+            route.holes = want.holes.filter(|holes| kept.is_some_and(|kept| kept.number == holes.train));
+            if route.holes.is_some() {
+                lacking.fill(false);
+            }
+            self.stats.repairs += 1;
+            // The repair does not wait behind the live updates.
+            if lease.filing.queue(self.queues.end()) == Some(Queue::Live) {
+                lease.filing = Filing::default();
+            }
+            lease.marks.repair(in_flight, now).inspect(|lost| self.rate.take_in(*lost, self.stats.leases));
+        }
+        self.renew(slot, want, now);
+        for (entry, lacks) in want.entries.iter().zip(lacking) {
+            self.read_entry(slot, &Entry { lacking: lacks, ..*entry });
+        }
+        self.file(slot, Queue::Repairs, now);
+    }
+
+    /// Handles the whole frames of `rest`, while the stream stays open.
+    fn read_frames(
+        &mut self,
+        stream: StreamId,
+        slot: u32,
+        rest: &mut &[u8],
+        now: Nanos,
+    ) -> Result<(), Declined> {
+        while self.by_stream.contains_key(&stream)
+            && let Some((frame, length)) = split_frame(rest, MAX_REQUEST_BYTES).map_err(Declined::invalid)?
+        {
+            *rest = &rest[length..];
+            match Request::decode(frame).map_err(Declined::invalid)? {
+                Request::Want(want) => {
+                    if self.leases[slot as usize].is_open || self.admit_stream(slot, &want, now) {
+                        self.read_stream_want(slot, &want, now);
+                    }
+                }
+                Request::Echo(number) => self.read_echo(slot, number, now),
+                Request::Drop(id) => self.drop_query(slot, id),
+                Request::Bye => self.dismiss(slot, &Reply::Bye),
+            }
+        }
+        Ok(())
+    }
+
+    fn read_stream_want(&mut self, slot: u32, want: &Want<'_>, now: Nanos) {
+        self.renew(slot, want, now);
+        want.entries.iter().for_each(|entry| self.read_entry(slot, entry));
+        // Proxies cut a connection on which the relay says nothing.
+        let lease = &self.leases[slot as usize];
+        if want.entries.is_empty()
+            && want.nonce.is_none()
+            && lease.outgoing.is_empty()
+            && now - lease.sent_at > RENEWAL / 2
+        {
+            self.tell(slot, &Reply::Mark(Marks::number(now)));
+        }
+    }
+
+    /// Takes in all of a Want but its queries.
+    fn renew(&mut self, slot: u32, want: &Want<'_>, now: Nanos) {
+        let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
+        lease.until = now + LEASE;
+        // A stream loses nothing, so what was sent on it counts even if it has not arrived yet.
+        if !lease.is_stream() || lease.key_serial.is_none() {
+            lease.key_serial = want.has_key.then_some(want.key_serial);
+        }
+        if !lease.is_stream() || lease.list_serial.is_none() {
+            lease.list_serial = want.list_serial;
+        }
+        if want.entries.iter().all(|entry| !entry.lacking) {
+            lease.marks.lot = self.random.random();
+        }
+        // A second nonce in one epoch would prove nothing more.
+        if let Some(nonce) = want.nonce
+            && std::mem::replace(&mut lease.nonce_end, end) < end
+        {
+            self.source.ask_time(
+                Asker::new(slot, lease.birth, want.entries.is_empty() && lease.queries.is_empty()),
+                nonce,
+            );
+        }
+    }
+
+    fn read_entry(&mut self, slot: u32, entry: &Entry<'_>) {
+        let outcome = match self.leases[slot as usize].find(entry.id) {
+            Ok(index) => self.rewind(slot, index, entry),
+            Err(index) => self.add_query(slot, index, entry),
+        };
+        if let Err(declined) = outcome {
+            self.refuse_query(slot, entry.id, &declined);
+        }
+    }
+
+    /// Moves a query to the subscriber's cursor, unless it is only ahead by what is on its way.
+    fn rewind(&mut self, slot: u32, index: usize, entry: &Entry<'_>) -> Result<(), Declined> {
+        let lease = &mut self.leases[slot as usize];
+        let (ours, theirs) = (lease.queries[index].stream.cursor(), entry.cursor);
+        if ours.first == theirs.first
+            && (ours.known == theirs.known || (ours.known > theirs.known && !entry.lacking))
+        {
+            return Ok(());
+        }
+        lease.take_job(slot, index).inspect(|job| self.source.cancel(*job));
+        lease.resends = true;
+        let query = &mut lease.queries[index];
+        self.source.rewind(&mut query.stream, theirs)?;
+        query.due = query.stream.due();
+        Ok(())
+    }
+
+    fn add_query(&mut self, slot: u32, index: usize, entry: &Entry<'_>) -> Result<(), Declined> {
+        let (lease, most) = (&mut self.leases[slot as usize], self.limits.queries_per_subscriber);
+        if lease.queries.len() >= most {
+            return Err(Declined(
+                Refusal::OverLimit,
+                format!("this relay serves at most {most} queries to one subscriber"),
+            ));
+        }
+        let weight = (1 + entry.text.len() / BYTES_PER_WEIGHT) as u16;
+        self.census.take_query(&self.limits, lease.user, lease.weight, weight.into())?;
+        let stream = self.source.open(entry.text, entry.cursor).inspect_err(|_| {
+            self.census.give_back(lease.user, Held { queries: weight.into(), ..Held::default() });
+        })?;
+        if lease.queries.is_empty() {
+            lease.queries.reserve_exact(1);
+        }
+        let (id, due, sent) = (entry.id, stream.due(), (Epoch::MAX, -NEVER));
+        lease.queries.insert(index, Served { id, weight, is_chosen: false, due, job: None, sent, stream });
+        lease.weight += u32::from(weight);
+        Ok(())
+    }
+
+    pub(super) fn drop_query(&mut self, slot: u32, id: u32) {
+        let lease = &mut self.leases[slot as usize];
+        let Ok(index) = lease.find(id) else { return };
+        lease.take_job(slot, index).inspect(|job| self.source.cancel(*job));
+        let queries = lease.queries.remove(index).weight.into();
+        lease.weight -= queries;
+        self.census.give_back(lease.user, Held { queries, ..Held::default() });
+    }
+
+    pub(super) fn refuse_query(&mut self, slot: u32, id: u32, Declined(refusal, reason): &Declined) {
+        /// An error may quote a long query, and many must fit a train.
+        const MAX_REASON_BYTES: usize = 300;
+        self.drop_query(slot, id);
+        self.stats.refused += 1;
+        let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
+        self.tell(slot, &Reply::Refused { id: Some(id), refusal: *refusal, reason });
+    }
+
+    fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
+        let lease = &mut self.leases[slot as usize];
+        let is_stream = lease.is_stream();
+        lease
+            .marks
+            .echo(number, is_stream, now)
+            .inspect(|outcome| self.rate.take_in(*outcome, self.stats.leases));
+    }
+}

@@ -1,0 +1,162 @@
+//! What a driver gives the relay's machine: evidence to send, and a way to send it.
+
+use std::net::{IpAddr, SocketAddr};
+
+use tickproof_core::{Cursor, Epoch, Nonce, Refusal, RelayList};
+
+/// Where the evidence comes from. Its bytes are opaque here.
+pub trait Source {
+    /// The relay's place in one query.
+    type Stream: Place;
+
+    /// The first epoch that it lacks. It never falls.
+    fn end(&self) -> Epoch;
+
+    /// The serial of the key that signed the newest epoch.
+    fn key_serial(&self) -> u32;
+
+    /// Appends that key's delegation, as evidence.
+    fn put_key(&self, out: &mut Vec<u8>);
+
+    /// The operator's newest list of relays.
+    fn relays(&self) -> Option<&RelayList>;
+
+    /// Starts a query at a cursor. Both come from a stranger.
+    fn open(&mut self, text: &str, cursor: Cursor) -> Result<Self::Stream, Declined>;
+
+    /// Moves a stream back or ahead to another cursor.
+    fn rewind(&mut self, stream: &mut Self::Stream, cursor: Cursor) -> Result<(), Declined>;
+
+    /// Whether a due stream's next update is cheap enough to prove while others wait.
+    fn is_quick(&self, stream: &Self::Stream) -> bool;
+
+    /// Appends one bundle of about `budget_bytes` at most, which advances due streams of one subscriber, and returns
+    /// those that it gives up. If it appends nothing, it is asked again in the next epoch.
+    fn prove<'a>(
+        &mut self,
+        streams: impl Iterator<Item = (u32, &'a mut Self::Stream)>,
+        budget_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> Vec<(u32, Declined)>
+    where
+        Self::Stream: 'a;
+
+    /// Has a copy of `stream` proven elsewhere. Unless cancelled, the job must end in
+    /// [`Relay::handle_proved`](super::Relay::handle_proved).
+    fn prove_later(&mut self, job: Job, stream: &Self::Stream);
+
+    /// Says that a job's outcome will be ignored.
+    fn cancel(&mut self, job: JobId);
+
+    /// Has a nonce committed. Its proof goes to [`Relay::handle_time`](super::Relay::handle_time), once
+    /// [`Self::end`] is past its epoch. A nonce may be dropped, since the subscriber asks again.
+    fn ask_time(&mut self, asker: Asker, nonce: Nonce);
+
+    /// Sees the frames of replies that are about to leave, on any transport. Only a liar changes them.
+    #[inline]
+    fn amend(&mut self, _replies: &mut Vec<u8>) {}
+}
+
+/// Where a query stands.
+pub trait Place {
+    /// Where the subscriber will be once it has all that was proven.
+    fn cursor(&self) -> Cursor;
+
+    /// There is more to prove once the source has this epoch.
+    fn due(&self) -> Epoch;
+}
+
+/// Where packets go.
+pub trait Wire {
+    /// Sends datagrams that lie end to end. Each but the last is `segment_bytes` long.
+    fn datagrams(&mut self, path: &Path, bytes: &[u8], segment_bytes: usize);
+
+    /// Takes all of `bytes` for a stream. After a false, nothing more is written until
+    /// [`Relay::handle_writable`](super::Relay::handle_writable).
+    fn write(&mut self, stream: StreamId, bytes: &[u8]) -> bool;
+
+    /// Closes a stream, which the machine has forgotten.
+    fn close(&mut self, stream: StreamId);
+}
+
+/// The two ends of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Path {
+    /// The subscriber's.
+    pub remote: SocketAddr,
+    /// The address that it reached, which replies must come from, if the socket has several.
+    pub local: Option<IpAddr>,
+}
+
+/// The driver's name for a connection. It may be used again once the connection has closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct StreamId(pub usize);
+
+/// Whom a time proof is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Asker {
+    pub(super) slot: u32,
+    pub(super) birth: u64,
+    joins: bool,
+}
+
+impl Asker {
+    pub(super) fn new(slot: u32, birth: u64, joins: bool) -> Self {
+        Self { slot, birth, joins }
+    }
+
+    /// Whether it waits for the proof to start its queries, and so will follow advice on spreading them.
+    pub fn joins(self) -> bool {
+        self.joins
+    }
+}
+
+/// Names a [`Job`]. One machine uses none twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct JobId {
+    pub(super) number: u64,
+    pub(super) slot: u32,
+    pub(super) query: u32,
+}
+
+/// One bundle of one query, to be proven away from the machine's thread.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Job {
+    /// Its name.
+    pub id: JobId,
+    /// The id that the subscriber knows the query by.
+    pub query: u32,
+    /// What the bundle should aim at.
+    pub budget_bytes: usize,
+    /// What it is for.
+    pub urgency: Urgency,
+    /// The packets that its subscriber has had in about the last two seconds. The heaviest should yield first.
+    pub weight: f32,
+}
+
+/// Why a job is wanted, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A costly step of a query that is on time.
+    Live,
+    /// A query is behind.
+    CatchUp,
+    /// A query has had no result.
+    FirstWindow,
+}
+
+/// A refusal, and its reason for people. A lasting kind must not have a passing cause, since it may end the query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Declined(pub Refusal, pub String);
+
+impl Declined {
+    /// A request that no relay could serve.
+    pub fn invalid(reason: impl ToString) -> Self {
+        Self(Refusal::Invalid, reason.to_string())
+    }
+
+    /// A refusal that later may not hold.
+    pub fn busy(reason: impl ToString) -> Self {
+        Self(Refusal::Busy, reason.to_string())
+    }
+}

@@ -1,0 +1,449 @@
+//! A lease's turn: what is proven, what is sent, and where it waits next.
+
+use std::num::NonZeroU64;
+
+use tickproof_core::codec::Put;
+use tickproof_core::{Cursor, Epoch, NEVER, Nanos, Refusal};
+use tickproof_protocol::{Advice, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, Reply, SAFE_DATAGRAM_BYTES, Train};
+
+use super::lease::{Lease, Route, Served};
+use super::marks::Marks;
+use super::queues::{Filing, Queue, Rank};
+use super::{Asker, Declined, Job, JobId, Place, Relay, Source, Urgency, Wire};
+use crate::tuning::{MAX_JOBS, PIECE_BYTES, TRAIN_BYTES, TURN_BYTES};
+
+/// The most that a train's frames take, whatever the path. It leaves room for a key and a few notices.
+const TRAIN_ROOM: usize = Train::capacity(SAFE_DATAGRAM_BYTES) - 1024;
+
+impl<S: Source> Relay<S> {
+    /// Takes the outcome of a job: its copy of the stream, and the bundle that advanced that. With an empty bundle the
+    /// job is tried again in the next epoch.
+    pub fn handle_proved(&mut self, job: JobId, outcome: Result<(S::Stream, Vec<u8>), Declined>, now: Nanos) {
+        let (slot, end) = (job.slot, self.queues.end());
+        let Some(lease) = self.leases.get_mut(slot as usize) else { return };
+        let is_awaited = |index: &usize| lease.queries[*index].job == NonZeroU64::new(job.number);
+        let Some(index) = lease.find(job.query).ok().filter(is_awaited) else { return };
+        lease.take_job(slot, index);
+        match outcome {
+            Err(declined) => self.refuse_query(slot, job.query, &declined),
+            Ok((_, bundle)) if bundle.is_empty() => lease.queries[index].due = end,
+            Ok((_, bundle)) if bundle.len() >= MAX_REPLY_BYTES => {
+                let reason = format!(
+                    "one update of this query takes {} bytes, and a frame holds {MAX_REPLY_BYTES}; \
+                     name fewer symbols or shorten the window",
+                    bundle.len()
+                );
+                self.refuse_query(slot, job.query, &Declined(Refusal::OverLimit, reason));
+            }
+            Ok((_, bundle)) if !lease.is_stream() && lease.outgoing.len() + bundle.len() > TRAIN_ROOM => {
+                self.refer_to_stream(slot, job.query);
+            }
+            Ok((stream, bundle)) => {
+                let query = &mut lease.queries[index];
+                (query.sent, query.due) = ((query.stream.cursor().known, NEVER), stream.due());
+                query.stream = stream;
+                let more = has_more(query, bundle.len(), end, self.behind_epochs);
+                let advice = self.advise(slot, more);
+                self.tell_evidence(slot, advice, &bundle);
+                self.stats.bundles += 1;
+                self.stats.pieces += 1;
+            }
+        }
+        self.file(slot, Queue::Repairs, now);
+        self.limit_memory();
+    }
+
+    /// Takes the time proof, as evidence, that answers a [nonce](Source::ask_time).
+    pub fn handle_time(&mut self, asker: Asker, evidence: &[u8], now: Nanos) {
+        if self
+            .leases
+            .get(asker.slot as usize)
+            .is_some_and(|lease| lease.is_open && lease.birth == asker.birth)
+        {
+            self.tell_evidence(
+                asker.slot,
+                Advice { resent: true, more: false, full: self.is_full() },
+                evidence,
+            );
+            self.file(asker.slot, Queue::Repairs, now);
+        }
+    }
+
+    /// Adds a frame to what a lease is sent in its next turn. If no train would hold it, it is as good as lost.
+    pub(super) fn tell(&mut self, slot: u32, reply: &Reply<'_>) {
+        let lease = &mut self.leases[slot as usize];
+        let before = lease.outgoing.len();
+        reply.encode(&mut lease.outgoing);
+        if !lease.is_stream() && lease.outgoing.len() > TRAIN_ROOM + 512 {
+            lease.outgoing.truncate(before);
+        }
+        self.stats.buffered_bytes += lease.outgoing.len() - before;
+    }
+
+    /// Has a lease wait where it should. If it has something to send now, that is in `queue`, unless it is behind.
+    #[inline]
+    pub(super) fn file(&mut self, slot: u32, queue: Queue, now: Nanos) {
+        let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
+        let (is_paused, has_holes, max_jobs) = match &lease.route {
+            Route::Stream(route) if route.is_blocked => return,
+            Route::Stream(_) => (false, false, MAX_JOBS),
+            Route::Datagrams(route) => (route.is_paused, route.holes.is_some(), 1),
+        };
+        // One that waits for a job, or for room for one, is filed again when a job ends.
+        let can_go = |query: &&Served<S::Stream>| {
+            !is_paused
+                && query.job.is_none()
+                && (query.due >= end || lease.jobs < max_jobs || self.source.is_quick(&query.stream))
+        };
+        let due = lease.queries.iter().filter(can_go).map(|query| query.due).min();
+        if has_holes || (1..=TRAIN_BYTES).contains(&lease.outgoing.len()) {
+            self.enqueue(slot, queue, now);
+        } else if !lease.outgoing.is_empty() || due.is_some_and(|due| due.0 + self.behind_epochs < end.0) {
+            self.enqueue(slot, Queue::CatchUps, now);
+        } else if due.is_some_and(|due| due < end) {
+            self.enqueue(slot, queue, now);
+        } else if let Some(due) = due.filter(|_| lease.filing.queue(end).is_none()) {
+            let rank = Rank { slot, birth: lease.birth, usage: lease.usage(now) };
+            self.queues.push_for(&mut lease.filing, rank, due);
+        }
+    }
+
+    /// Ends the leases that hold most, while unsent proofs take more memory than they may.
+    pub(super) fn limit_memory(&mut self) {
+        while self.stats.buffered_bytes > self.limits.buffered_bytes
+            && let Some((slot, _)) = self.leases.iter().max_by_key(|(_, lease)| lease.outgoing.len())
+        {
+            self.refuse_stream(
+                slot as u32,
+                &Declined::busy("this relay has no room for what you have yet to read"),
+            );
+        }
+    }
+
+    /// Gives a lease its turn, and returns how many packets that sent.
+    #[inline]
+    pub(super) fn serve(&mut self, slot: u32, wire: &mut impl Wire, now: Nanos) -> usize {
+        let lease = &mut self.leases[slot as usize];
+        lease.filing = Filing::default();
+        self.frames.clear();
+        let packets = match &lease.route {
+            Route::Stream(route) if route.is_blocked => 0,
+            Route::Stream(route) if route.written > 0 => self.write_more(slot, wire, now),
+            Route::Datagrams(route) if route.holes.is_some() => self.fill_holes(slot, wire, now),
+            route => {
+                let is_paused = matches!(route, Route::Datagrams(route) if route.is_paused);
+                self.gather_notices(slot, now);
+                if !is_paused {
+                    self.prove(slot, now);
+                }
+                self.source.amend(&mut self.frames);
+                self.send(slot, wire, now)
+            }
+        };
+        self.file(slot, Queue::Live, now);
+        packets
+    }
+
+    pub(super) fn count_sent(&mut self, packets: usize, bytes: usize, by_datagram: bool, now: Nanos) {
+        self.rate.spend(packets, bytes, now);
+        self.stats.bytes += bytes as u64;
+        self.stats.datagrams += if by_datagram { packets as u64 } else { 0 };
+    }
+
+    fn tell_evidence(&mut self, slot: u32, advice: Advice, evidence: &[u8]) {
+        let lease = &mut self.leases[slot as usize];
+        let before = lease.outgoing.len();
+        put_key(&self.source, &mut lease.key_serial, &mut lease.outgoing);
+        self.stats.buffered_bytes += lease.outgoing.len() - before;
+        self.tell(slot, &Reply::Evidence(advice, evidence));
+    }
+
+    fn refer_to_stream(&mut self, slot: u32, id: u32) {
+        self.drop_query(slot, id);
+        self.tell(slot, &Reply::Large(id));
+    }
+
+    /// The advice for a lease's next bundle. By datagram, one with `more` after it pauses the lease.
+    #[inline]
+    fn advise(&mut self, slot: u32, more: bool) -> Advice {
+        let (full, lease) = (self.is_full(), &mut self.leases[slot as usize]);
+        let more = match &mut lease.route {
+            Route::Datagrams(route) => {
+                route.is_paused |= more;
+                more
+            }
+            Route::Stream(_) => false,
+        };
+        Advice { resent: std::mem::take(&mut lease.resends), more, full }
+    }
+
+    /// Starts the turn's frames with what has waited, any newer list of relays, and word of a drain.
+    #[inline]
+    fn gather_notices(&mut self, slot: u32, now: Nanos) {
+        let lease = &mut self.leases[slot as usize];
+        if !lease.outgoing.is_empty() {
+            self.stats.buffered_bytes -= lease.outgoing.len();
+            self.frames.append(&mut std::mem::take(&mut lease.outgoing));
+            lease.queries.iter_mut().for_each(|query| query.sent.1 = query.sent.1.min(now));
+        }
+        if let (Some(known), Some(list)) = (lease.list_serial, self.source.relays())
+            && known < list.serial
+        {
+            let before = self.frames.len();
+            Reply::Relays(Box::new(list.clone())).encode(&mut self.frames);
+            lease.list_serial = Some(list.serial);
+            if !lease.is_stream() && self.frames.len() > TRAIN_ROOM {
+                self.frames.truncate(before);
+            }
+        }
+        // A datagram may be lost, so each says it again.
+        if self.is_draining && !matches!(&lease.route, Route::Stream(route) if route.knows_of_drain) {
+            let reason = "this relay is about to stop";
+            Reply::Refused { id: None, refusal: Refusal::Draining, reason }.encode(&mut self.frames);
+            if let Route::Stream(route) = &mut lease.route {
+                route.knows_of_drain = true;
+            }
+        }
+    }
+
+    /// Adds a bundle of the quick queries that are due, and starts jobs for the others.
+    #[inline]
+    fn prove(&mut self, slot: u32, now: Nanos) {
+        let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
+        let (mut quick, mut slow) = (0, 0);
+        for query in &mut lease.queries {
+            let is_due = query.due < end && query.job.is_none();
+            query.is_chosen = is_due && self.source.is_quick(&query.stream);
+            quick += usize::from(query.is_chosen);
+            slow += usize::from(is_due && !query.is_chosen);
+        }
+        let budget_bytes = if lease.is_stream() { TURN_BYTES } else { TRAIN_BYTES };
+        if slow > 0 {
+            self.start_jobs(slot, slow, now);
+        }
+        if quick > 0 && self.frames.len() < budget_bytes {
+            self.prove_quick(slot, budget_bytes - self.frames.len(), now);
+        }
+    }
+
+    #[inline]
+    fn prove_quick(&mut self, slot: u32, budget_bytes: usize, now: Nanos) {
+        let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
+        let (key_serial, before) = (lease.key_serial, self.frames.len());
+        put_key(&self.source, &mut lease.key_serial, &mut self.frames);
+        let start = self.frames.len();
+        self.frames.push(0);
+        self.cursors.clear();
+        let cursors = &mut self.cursors;
+        let chosen = lease.queries.iter_mut().enumerate().filter(|(_, query)| query.is_chosen).map(
+            |(index, query)| {
+                cursors.push((index, query.stream.cursor()));
+                (query.id, &mut query.stream)
+            },
+        );
+        let mut refused = self.source.prove(chosen, budget_bytes, &mut self.frames);
+        let bytes = self.frames.len() - start - 1;
+
+        let mut large = None;
+        if bytes == 0 || (!lease.is_stream() && self.frames.len() > TRAIN_ROOM) {
+            self.frames.truncate(before);
+            lease.key_serial = key_serial;
+            large = self.take_back(slot, &mut refused);
+        } else {
+            let mut more = false;
+            for &(index, cursor) in &self.cursors {
+                let query = &mut lease.queries[index];
+                query.due = query.stream.due();
+                if query.stream.cursor().known != cursor.known {
+                    query.sent = (cursor.known, now);
+                    more |= has_more(query, bytes, end, self.behind_epochs);
+                }
+            }
+            self.frames[start] = self.advise(slot, more).kind();
+            self.frames.close_blob(start);
+            self.stats.bundles += 1;
+        }
+        // These go in the next turn.
+        large.inspect(|id| self.refer_to_stream(slot, *id));
+        refused.iter().for_each(|(id, declined)| self.refuse_query(slot, *id, declined));
+    }
+
+    /// Undoes a bundle that is not sent, and returns the query that made it too large. If it was empty, its queries
+    /// wait for the next epoch.
+    fn take_back(&mut self, slot: u32, refused: &mut Vec<(u32, Declined)>) -> Option<u32> {
+        let (queries, mut last) = (&mut self.leases[slot as usize].queries, None);
+        for &(index, cursor) in &self.cursors {
+            let query = &mut queries[index];
+            if query.stream.cursor().known != cursor.known {
+                last = Some(query.id);
+                refused.extend(
+                    self.source.rewind(&mut query.stream, cursor).err().map(|declined| (query.id, declined)),
+                );
+            }
+        }
+        if last.is_none() {
+            let end = self.queues.end();
+            queries
+                .iter_mut()
+                .filter(|query| query.is_chosen)
+                .for_each(|query| query.due = query.stream.due().max(end));
+        }
+        last
+    }
+
+    /// Hands over the most urgent of the `slow` queries that are due and not quick.
+    fn start_jobs(&mut self, slot: u32, slow: usize, now: Nanos) {
+        let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
+        let (max_jobs, budget_bytes) = match lease.is_stream() {
+            true => (MAX_JOBS, (PIECE_BYTES / (slow + usize::from(lease.jobs))).max(TRAIN_BYTES / 2)),
+            false => (1, TRAIN_BYTES),
+        };
+        let weight = lease.usage(now);
+        // The heaviest leave half of the memory to the others.
+        let must_yield = Rank { slot, birth: lease.birth, usage: weight }.is_bulk()
+            && self.stats.buffered_bytes > self.limits.buffered_bytes / 2;
+        let Lease { queries, jobs, .. } = lease;
+        for urgency in [Urgency::Live, Urgency::CatchUp, Urgency::FirstWindow] {
+            for query in
+                queries.iter_mut().filter(|query| query.due < end && query.job.is_none() && !query.is_chosen)
+            {
+                if *jobs == max_jobs {
+                    return;
+                } else if must_yield {
+                    query.due = end;
+                } else if urgency_of(query, end, self.behind_epochs) == urgency {
+                    self.numbers += 1;
+                    (query.job, *jobs) = (NonZeroU64::new(self.numbers), *jobs + 1);
+                    let id = JobId { number: self.numbers, slot, query: query.id };
+                    self.source.prove_later(
+                        Job { id, query: query.id, budget_bytes, urgency, weight },
+                        &query.stream,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Sends the turn's frames, as a train or to the stream.
+    #[inline]
+    fn send(&mut self, slot: u32, wire: &mut impl Wire, now: Nanos) -> usize {
+        let lease = &mut self.leases[slot as usize];
+        if self.frames.is_empty() {
+            return 0;
+        }
+        let is_marked = self.frames.len() <= TURN_BYTES
+            && lease.marks.is_rested(now)
+            && self.rate.wants_mark(lease.marks.lot, self.stats.leases, now);
+        let (packets, bytes) = match &mut lease.route {
+            Route::Datagrams(route) => {
+                let datagram_bytes = route.datagram_bytes();
+                // Only a liar's frames can be too long.
+                self.frames.truncate(Train::capacity(datagram_bytes));
+                route.train = route.train.wrapping_add(1);
+                let train = Train { number: route.train, bytes: &self.frames, datagram_bytes };
+                route.kept = (train.count() > 1).then(|| self.recent.keep(&train));
+                if is_marked {
+                    lease.marks.mark(train.number, self.rate.per_second(), now);
+                }
+                self.packets.clear();
+                train.encode(route.tag, u64::MAX, is_marked, &mut self.packets);
+                route.note_sent(self.packets.len());
+                wire.datagrams(&route.path, &self.packets, datagram_bytes);
+                (train.count(), self.packets.len())
+            }
+            Route::Stream(route) => {
+                if is_marked {
+                    lease.marks.mark(Marks::number(now), self.rate.per_second(), now);
+                    Reply::Mark(Marks::number(now)).encode(&mut self.frames);
+                }
+                let bytes = self.frames.len().min(TURN_BYTES);
+                route.is_blocked = !wire.write(route.id, &self.frames[..bytes]);
+                if bytes < self.frames.len() {
+                    // What was told during this turn follows.
+                    self.stats.buffered_bytes += self.frames.len();
+                    self.frames.append(&mut lease.outgoing);
+                    (lease.outgoing, route.written) = (std::mem::take(&mut self.frames), bytes);
+                }
+                (bytes.div_ceil(MAX_DATAGRAM_BYTES), bytes)
+            }
+        };
+        // All that it has been promised counts at once, so that the rest waits behind lighter leases.
+        lease.count(packets + lease.outgoing.len() / MAX_DATAGRAM_BYTES, now);
+        let by_datagram = !lease.is_stream();
+        self.count_sent(packets, bytes, by_datagram, now);
+        packets
+    }
+
+    /// Writes the next part of frames that one turn did not hold.
+    fn write_more(&mut self, slot: u32, wire: &mut impl Wire, now: Nanos) -> usize {
+        let lease = &mut self.leases[slot as usize];
+        let Route::Stream(route) = &mut lease.route else { return 0 };
+        let rest = &lease.outgoing[route.written..];
+        let bytes = rest.len().min(TURN_BYTES);
+        route.is_blocked = !wire.write(route.id, &rest[..bytes]);
+        route.written += bytes;
+        if route.written == lease.outgoing.len() {
+            route.written = 0;
+            self.stats.buffered_bytes -= std::mem::take(&mut lease.outgoing).len();
+        }
+        let packets = bytes.div_ceil(MAX_DATAGRAM_BYTES);
+        self.count_sent(packets, bytes, false, now);
+        packets
+    }
+
+    fn fill_holes(&mut self, slot: u32, wire: &mut impl Wire, now: Nanos) -> usize {
+        let lease = &mut self.leases[slot as usize];
+        let Route::Datagrams(route) = &mut lease.route else { return 0 };
+        let (Some(holes), Some(kept)) = (route.holes.take(), route.kept) else { return 0 };
+        self.recent.copy(kept, &mut self.frames);
+        self.packets.clear();
+        let datagram_bytes = kept.datagram_bytes.into();
+        Train { number: kept.number, bytes: &self.frames, datagram_bytes }.encode(
+            route.tag,
+            holes.missing,
+            false,
+            &mut self.packets,
+        );
+        let packets = self.packets.len().div_ceil(datagram_bytes);
+        if packets > 0 {
+            route.note_sent(self.packets.len());
+            wire.datagrams(&route.path, &self.packets, datagram_bytes);
+            // A request that has crossed these is as idle as one that crossed the train.
+            let train_left = lease.sent_at;
+            lease
+                .queries
+                .iter_mut()
+                .filter(|query| query.sent.1 == train_left)
+                .for_each(|query| query.sent.1 = now);
+            lease.count(packets, now);
+            self.count_sent(packets, self.packets.len(), true, now);
+        }
+        packets
+    }
+}
+
+/// Appends the source's delegation as a frame, unless the subscriber is `known` to have it.
+#[inline]
+fn put_key(source: &impl Source, known: &mut Option<u32>, out: &mut Vec<u8>) {
+    if known.replace(source.key_serial()) != *known {
+        let start = out.len();
+        out.push(Advice { resent: true, ..Advice::default() }.kind());
+        source.put_key(out);
+        out.close_blob(start);
+    }
+}
+
+fn urgency_of<T: Place>(query: &Served<T>, end: Epoch, behind_epochs: u64) -> Urgency {
+    let Cursor { first, known, .. } = query.stream.cursor();
+    match () {
+        () if known <= first => Urgency::FirstWindow,
+        () if query.due.0 + behind_epochs < end.0 => Urgency::CatchUp,
+        () => Urgency::Live,
+    }
+}
+
+/// Whether a bundle of `bytes` left a query with so much to go that the subscriber must ask for it.
+#[inline]
+fn has_more<T: Place>(query: &Served<T>, bytes: usize, end: Epoch, behind_epochs: u64) -> bool {
+    query.due < end && (bytes >= TRAIN_BYTES || urgency_of(query, end, behind_epochs) != Urgency::Live)
+}

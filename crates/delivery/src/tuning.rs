@@ -1,0 +1,116 @@
+//! Every tuning constant of both ends, each with its reason.
+
+use tickproof_core::{MS, Nanos, SECOND};
+use tickproof_protocol::{Allowance, Backoff, SAFE_DATAGRAM_BYTES, Train};
+
+// Both ends.
+
+/// Jitter that is waited out before a packet counts as lost.
+pub const MARGIN: Nanos = 30 * MS;
+/// Beyond an epoch, the lateness from which a subscriber is behind. It leaves time to move before turning stale.
+pub const BEHIND: Nanos = 400 * MS;
+/// Between renewals of a lease: within the 30 s for which NATs commonly remember a port.
+pub const RENEWAL: Nanos = 20 * SECOND;
+
+// The subscriber's deadline.
+
+/// How fast the remembered peak of lateness falls, as a share of the time that passes. Stalls recur within seconds.
+pub const PEAK_FADE: Nanos = 50;
+/// The lateness, by the signed bound and beyond a round trip, that a new relay is allowed at first.
+pub const FIRST_PEAK: Nanos = 220 * MS;
+/// No longer round trip is believed, since a relay could feign one to buy time.
+pub const LONGEST_ROUND_TRIP: Nanos = 300 * MS;
+/// Beyond a round trip, what a relay gets to answer: it may be sending an epoch's updates.
+pub const ANSWER_TIME: Nanos = 80 * MS;
+/// What a relay gets for each piece of a first window, which may have to come from disk.
+pub const PIECE_TIME: Nanos = 600 * MS;
+/// A first window must advance this many times as fast as the feed: five minutes of it in three seconds.
+pub const FIRST_WINDOW_SPEED: Nanos = 100;
+/// A catch-up holds off the search for one part in this many of the time that it gains.
+pub const CATCH_UP_SPEED: Nanos = 4;
+/// Beyond two epochs, a nonce that takes longer makes a bound so loose that honest relays look late.
+pub const TIGHT_NONCE: Nanos = 150 * MS;
+/// Between nonces: a quarter of a bound's life, so that several may be lost.
+pub const NONCE_EVERY: Nanos = 50 * SECOND;
+
+// The subscriber's requests.
+
+/// Packets that nothing prompted. More than this from a crowd costs a relay as much as serving it.
+pub const UNPROMPTED: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
+/// What opening and closing a connection takes of that.
+pub const CONNECTION_PACKETS: f64 = 4.0;
+/// The pause after the first step of a search: two round trips on a far network, in which most searches end.
+pub const FIRST_STEP: Nanos = 160 * MS;
+/// Packets a second for a search that has asked every relay twice. The trouble is then everywhere.
+pub const LONG_SEARCH_RATE: f64 = 0.5;
+/// A shorter list is searched as long as one of this length, which outlasts a brief outage.
+pub const SHORTEST_ROUND: usize = 16;
+/// Between a joiner's first steps, in which a nonce is answered.
+pub const JOIN_STEP: Nanos = 400 * MS;
+/// Between tries that are unlikely to help. A crowd that is turned away must leave room for those who are served.
+pub const PATIENT: Backoff = Backoff { first: SECOND, longest: 8 * SECOND };
+/// Between races. It moves about half of an even share to an empty relay in a minute.
+pub const RACE_EVERY: Nanos = 40 * SECOND;
+/// Between tries of a preferred relay that is not in use.
+pub const PREFERRED: Backoff = Backoff { first: 2 * SECOND, longest: 30 * SECOND };
+/// Subscribers leave a draining relay at a random time within this, so that the others are not rushed.
+pub const DRAIN_SPREAD: Nanos = 2 * SECOND;
+/// How long a proven liar is not asked, unless every relay is one.
+pub const SHUN: Nanos = 30 * SECOND;
+/// Relays other than home whose answers are awaited: two seconds of a search.
+pub const MAX_CANDIDATES: usize = 8;
+/// After so many trains in a row that had to be asked for, a stream is quicker.
+pub const MAX_PULLS: u8 = 8;
+/// Bytes that move no query on. The burst covers what is under way when thousands of queries end.
+pub const WASTE: Allowance = Allowance { per_second: 1e6, burst: 8e6 };
+/// What a useless frame counts as beside its bytes. It may have cost a signature.
+pub const WASTED_FRAME_BYTES: usize = 500;
+
+// The relay's leases.
+
+/// How long a lease lasts: two renewals may be lost.
+pub const LEASE: Nanos = 3 * RENEWAL + RENEWAL / 2;
+/// How long a cookie or a silent connection may take to open a lease, and how long a closed one repels replays.
+pub const OPENING: Nanos = 5 * SECOND;
+/// What a train aims at. One that passes it by as much again still fits.
+pub const TRAIN_BYTES: usize = Train::capacity(SAFE_DATAGRAM_BYTES) / 2;
+/// The most that is written to a stream in a turn, so that the next lease waits for little.
+pub const TURN_BYTES: usize = 64 << 10;
+/// What a stream's jobs aim at together. Each piece has a cost of its own, and a move loses the one under way.
+pub const PIECE_BYTES: usize = 256 << 10;
+/// Jobs that a stream may have at once, so that thousands of first windows do not wait for each other's handovers.
+pub const MAX_JOBS: u8 = 64;
+/// Recent trains kept for their holes: some hundreds of milliseconds of what a thread can send.
+pub const RECENT_BYTES: usize = 16 << 20;
+
+// The relay's order.
+
+/// Live updates yield until they have waited this long: just under an epoch. It is a stranger's patience too.
+pub const BUSY_WAIT: Nanos = 90 * MS;
+/// From this wait the relay is full: an epoch's updates no longer leave within an epoch.
+pub const FULL_WAIT: Nanos = 110 * MS;
+/// A live update that has waited this long is late anyway, and becomes a catch-up.
+pub const SHED_WAIT: Nanos = 200 * MS;
+/// Packets in about two seconds from which a lease goes after the small ones, and after everything.
+pub const HEAVY_PACKETS: [f32; 2] = [64.0, 512.0];
+/// An address, and a lease, may hold this many times what it leaves free. So no few can take all.
+pub const SHARES: [usize; 2] = [16, 4];
+
+// The relay's rate.
+
+/// Leases that are marked each second: eight rounds, at a cost that does not grow with the crowd.
+pub const MARKS_PER_SECOND: u32 = 128;
+/// Marks in a round. No subscriber has more than one a second, so none can sway it.
+pub const ROUND: usize = 16;
+/// The link is full from this many losses in a round, which 1% of random loss gives once in 2,000 rounds.
+pub const ROUND_LOSSES: usize = 3;
+/// It is also full if even the quicker marks of a round queued this long.
+pub const STANDING_QUEUE: Nanos = 8 * MS;
+/// What a cut leaves of the rate.
+pub const CUT: f64 = 0.8;
+/// The rate grows fast once work waits this long for it, so that a burst has room before updates are late.
+pub const GROW_WAIT: Nanos = 60 * MS;
+/// The least and the most that it grows by in a round.
+pub const GROWTH: [f64; 2] = [0.005, 0.125];
+/// Packets a second that it never falls below, in all and for each lease, so that marks keep coming.
+pub const LOWEST_RATE: [f64; 2] = [200.0, 0.5];

@@ -1,0 +1,23 @@
+//! The messages between a subscriber and a relay, and the tools that pace them.
+//!
+//! A subscriber sends [`Request`]s and a relay sends [`Reply`]s. On a stream each is a frame, and the subscriber
+//! starts with [`PREAMBLE`]. By datagram each request travels alone, and the replies that leave together are a
+//! *train*, cut into [`Fragment`]s. Evidence is opaque here: only the verifier reads it.
+#![forbid(unsafe_code)]
+
+mod backoff;
+mod bucket;
+mod cookie;
+mod datagram;
+mod reply;
+mod request;
+
+pub use backoff::Backoff;
+pub use bucket::{Allowance, TokenBucket};
+pub use cookie::{Cookie, CookieKey};
+pub use datagram::{Datagram, Fragment, MAX_DATAGRAM_BYTES, MAX_FRAGMENTS, SAFE_DATAGRAM_BYTES, Tag, Train};
+pub use reply::{Advice, MAX_REPLY_BYTES, Reply};
+pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want};
+
+/// A subscriber's first bytes on a stream and in each datagram. They end in the protocol's version.
+pub const PREAMBLE: [u8; 4] = *b"TPS2";

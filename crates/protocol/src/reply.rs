@@ -1,0 +1,145 @@
+//! From a relay to a subscriber.
+
+use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::evidence::{MAX_FRAME_BYTES, put_frame};
+use tickproof_core::{Refusal, RelayList};
+
+/// The longest frame from a relay: one epoch of a very busy market, or a page of every symbol.
+pub const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES;
+
+/// A refusal has this kind and one layout in every version, so that any peer can read why it is turned away.
+const REFUSED: u8 = 6;
+const REFUSALS: [Refusal; 6] = [
+    Refusal::Busy,
+    Refusal::OverLimit,
+    Refusal::HistoryGone,
+    Refusal::Invalid,
+    Refusal::Draining,
+    Refusal::Congested,
+];
+const RELAYS: u8 = 9;
+const LARGE: u8 = 11;
+const MARK: u8 = 12;
+const BYE: u8 = 13;
+/// The low bits hold the [`Advice`].
+const EVIDENCE: u8 = 16;
+
+/// One frame.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply<'a> {
+    /// Bytes for the verifier: a delegation, a time proof, or a bundle of updates.
+    Evidence(Advice, &'a [u8]),
+    /// The relay declines a query, or with no id the subscriber.
+    Refused {
+        /// The query.
+        id: Option<u32>,
+        /// The kind of reason.
+        refusal: Refusal,
+        /// The reason, in the relay's own untrusted words.
+        reason: &'a str,
+    },
+    /// The operator's list of relays.
+    Relays(Box<RelayList>),
+    /// This query's next update fits no train. The relay has dropped the query, and will serve it on a stream.
+    Large(u32),
+    /// On a stream, asks for an [echo](crate::Request::Echo) of this number.
+    Mark(u8),
+    /// On a stream, the relay closes it with nothing to report, where it would have ignored a datagram.
+    Bye,
+}
+
+/// What a relay says about its evidence. None of it is proven.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Advice {
+    /// It is a repair or a catch-up, so its lateness says nothing of the next update's.
+    pub resent: bool,
+    /// More is due, and waits to be asked for.
+    pub more: bool,
+    /// The relay is at its capacity, so updates may come late without being lost.
+    pub full: bool,
+}
+
+impl Advice {
+    /// The kind of a frame of evidence with this advice, for a writer that proves straight into the frame.
+    #[inline]
+    pub fn kind(self) -> u8 {
+        EVIDENCE | u8::from(self.resent) | u8::from(self.more) << 1 | u8::from(self.full) << 2
+    }
+}
+
+impl<'a> Reply<'a> {
+    /// Appends this as a frame.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Evidence(advice, bytes) => {
+                out.put_varint(bytes.len() as u64 + 1);
+                out.push(advice.kind());
+                out.extend_from_slice(bytes);
+            }
+            Self::Refused { id, refusal, reason } => put_frame(out, REFUSED, |out| {
+                out.put_varint(id.map_or(0, |id| u64::from(id) + 1));
+                out.extend(
+                    (0..).zip(REFUSALS).filter(|(_, one)| one == refusal).map(|(code, _): (u8, _)| code),
+                );
+                out.put_blob(reason.as_bytes());
+            }),
+            Self::Relays(list) => put_frame(out, RELAYS, |out| list.encode(out)),
+            Self::Large(id) => put_frame(out, LARGE, |out| out.put_varint((*id).into())),
+            Self::Mark(number) => put_frame(out, MARK, |out| out.push(*number)),
+            Self::Bye => put_frame(out, BYE, |_| {}),
+        }
+    }
+
+    /// Reads a frame, without its length.
+    #[inline]
+    pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
+        let reader = &mut Reader::new(frame);
+        let reply = match reader.byte()? {
+            kind if kind & !7 == EVIDENCE => {
+                let advice = Advice { resent: kind & 1 != 0, more: kind & 2 != 0, full: kind & 4 != 0 };
+                return Ok(Self::Evidence(advice, reader.rest()));
+            }
+            REFUSED => Self::Refused {
+                id: reader.varint32()?.checked_sub(1),
+                refusal: *REFUSALS.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown refusal"))?,
+                reason: reader.text()?,
+            },
+            RELAYS => Self::Relays(Box::new(RelayList::decode(reader)?)),
+            LARGE => Self::Large(reader.varint32()?),
+            MARK => Self::Mark(reader.byte()?),
+            BYE => Self::Bye,
+            _ => return Err(Malformed("unknown reply")),
+        };
+        reader.finish().map(|()| reply)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_round_trip() {
+        let refusals = REFUSALS.map(|refusal| Reply::Refused { id: Some(3), refusal, reason: "no" });
+        let others = [
+            Reply::Evidence(Advice { resent: true, more: false, full: true }, b"proof"),
+            Reply::Evidence(Advice { more: true, ..Advice::default() }, b""),
+            Reply::Relays(Box::new(RelayList { serial: 2, relays: vec!["a:1".into()], signature: [1; 64] })),
+            Reply::Large(300),
+            Reply::Mark(7),
+            Reply::Bye,
+        ];
+        for reply in refusals.into_iter().chain(others) {
+            let mut out = Vec::new();
+            reply.encode(&mut out);
+            assert_eq!(Reply::decode(Reader::new(&out).blob().unwrap()), Ok(reply));
+        }
+    }
+
+    #[test]
+    fn a_refusal_is_laid_out_as_in_the_first_version() {
+        let mut out = Vec::new();
+        Reply::Refused { id: None, refusal: Refusal::Invalid, reason: "no" }.encode(&mut out);
+        assert_eq!(out, [6, 6, 0, 3, 2, b'n', b'o']);
+    }
+}

@@ -1,0 +1,270 @@
+//! From a subscriber to a relay.
+
+use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::query::MAX_QUERY_BYTES;
+use tickproof_core::{Cursor, Epoch, Feed, Nonce};
+
+use crate::{Cookie, PREAMBLE, Tag};
+
+/// The longest frame from a subscriber, which holds the longest query with room to spare.
+pub const MAX_REQUEST_BYTES: usize = 2 * MAX_QUERY_BYTES;
+/// A Want by datagram is padded to this, since no longer answer goes to an address that is not proven.
+const LEAST_WANT_BYTES: usize = 96;
+
+/// One datagram, or one frame of a stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request<'a> {
+    /// Opens or renews a lease.
+    Want(Want<'a>),
+    /// Answers a mark: the number of a marked train, or of a [`Reply::Mark`](crate::Reply::Mark).
+    Echo(u8),
+    /// Ends a lease.
+    Bye,
+    /// On a stream, ends the query with this id.
+    Drop(u32),
+}
+
+/// What a subscriber wants of a relay. By datagram it lists all of the lease's queries. On a stream it adds to them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Want<'a> {
+    /// Rises with each Want under one tag, so that a replay draws nothing.
+    pub counter: u32,
+    /// The feed that the subscriber expects.
+    pub feed: FeedPrefix,
+    /// Why it asks, should the relay not know it.
+    pub intent: Intent,
+    /// A relay that has not reached this edge is of no use, and opens no lease.
+    pub needs: Epoch,
+    /// The oldest signing key that it accepts.
+    pub key_serial: u32,
+    /// Whether it holds that key's delegation.
+    pub has_key: bool,
+    /// The serial of its list of relays, if it takes newer ones.
+    pub list_serial: Option<u64>,
+    /// Asks for a time proof.
+    pub nonce: Option<Nonce>,
+    /// The cookie that answered the Want before.
+    pub cookie: Option<Cookie>,
+    /// What is missing of the last train.
+    pub holes: Option<Holes>,
+    /// The queries.
+    pub entries: Vec<Entry<'a>>,
+}
+
+/// The start of a feed's id: enough to tell a relay of another feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedPrefix(pub [u8; 8]);
+
+impl FeedPrefix {
+    /// That of `feed`.
+    pub fn of(feed: &Feed) -> Self {
+        Self(std::array::from_fn(|index| feed.id.0[index]))
+    }
+}
+
+/// Why a stranger asks. A loaded relay drops the last first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// It has a place to carry on from.
+    Resume,
+    /// It is new.
+    Join,
+    /// It is served on time elsewhere, and will move if this relay is quicker.
+    Race,
+}
+
+/// The fragments that a train lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holes {
+    /// The train's number.
+    pub train: u8,
+    /// A bit for each, with the first fragment's lowest.
+    pub missing: u64,
+}
+
+/// One query of a [`Want`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    /// Names the query in replies.
+    pub id: u32,
+    /// Whether the update from `cursor` should have come, so that the relay must go back there.
+    pub lacking: bool,
+    /// Where the subscriber is.
+    pub cursor: Cursor,
+    /// The query.
+    pub text: &'a str,
+}
+
+impl Want<'_> {
+    /// The most that a datagram takes beside its entries.
+    pub const MAX_HEADER_BYTES: usize = 112;
+}
+
+impl Entry<'_> {
+    /// The most that one takes beside its text.
+    pub const MAX_HEADER_BYTES: usize = 28;
+}
+
+impl<'a> Request<'a> {
+    /// Appends this as a frame.
+    pub fn encode_frame(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        self.encode(out);
+        out.close_blob(start);
+    }
+
+    /// This as a datagram.
+    pub fn to_datagram(&self, tag: Tag) -> Vec<u8> {
+        let mut out = [&PREAMBLE[..], &tag.0.to_le_bytes()].concat();
+        self.encode(&mut out);
+        if matches!(self, Self::Want(_)) {
+            out.resize(out.len().max(LEAST_WANT_BYTES), 0);
+        }
+        out
+    }
+
+    /// Reads a datagram.
+    pub fn from_datagram(bytes: &'a [u8]) -> Result<(Tag, Self), Malformed> {
+        let reader = &mut Reader::new(bytes.strip_prefix(&PREAMBLE).ok_or(Malformed("another protocol"))?);
+        Ok((Tag(u64::from_le_bytes(reader.array()?)), Self::decode(reader.rest())?))
+    }
+
+    /// Reads a frame, without its length. Zeros may follow as padding.
+    pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
+        let reader = &mut Reader::new(frame);
+        let request = match reader.byte()? {
+            0 => Self::Want(Want::decode(reader)?),
+            1 => Self::Echo(reader.byte()?),
+            2 => Self::Bye,
+            3 => Self::Drop(reader.varint32()?),
+            _ => return Err(Malformed("unknown request")),
+        };
+        if reader.rest().iter().all(|byte| *byte == 0) {
+            Ok(request)
+        } else {
+            Err(Malformed("bytes left over"))
+        }
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Want(want) => {
+                out.push(0);
+                want.encode(out);
+            }
+            Self::Echo(number) => out.extend_from_slice(&[1, *number]),
+            Self::Bye => out.push(2),
+            Self::Drop(id) => {
+                out.push(3);
+                out.put_varint((*id).into());
+            }
+        }
+    }
+}
+
+impl<'a> Want<'a> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let flags = [
+            self.has_key,
+            self.list_serial.is_some(),
+            self.nonce.is_some(),
+            self.cookie.is_some(),
+            self.holes.is_some(),
+        ];
+        out.put_varint(self.counter.into());
+        out.extend_from_slice(&self.feed.0);
+        out.push(self.intent as u8);
+        self.needs.encode(out);
+        out.put_varint(self.key_serial.into());
+        out.push(flags.iter().rfold(0, |bits, flag| bits << 1 | u8::from(*flag)));
+        self.list_serial.inspect(|serial| out.put_varint(*serial));
+        self.nonce.inspect(|nonce| nonce.encode(out));
+        self.cookie.inspect(|cookie| out.extend_from_slice(&cookie.0));
+        if let Some(Holes { train, missing }) = self.holes {
+            out.push(train);
+            out.put_varint(missing);
+        }
+        out.put_varint(self.entries.len() as u64);
+        for entry in &self.entries {
+            out.put_varint(u64::from(entry.id) << 1 | u64::from(entry.lacking));
+            entry.cursor.encode(out);
+            out.put_blob(entry.text.as_bytes());
+        }
+    }
+
+    fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let (counter, feed) = (reader.varint32()?, FeedPrefix(reader.array()?));
+        let intents = [Intent::Resume, Intent::Join, Intent::Race];
+        let intent = *intents.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown intent"))?;
+        let (needs, key_serial, flags) = (Epoch::decode(reader)?, reader.varint32()?, reader.byte()?);
+        let has = |bit: u8| flags >> bit & 1 == 1;
+        let list_serial = has(1).then(|| reader.varint()).transpose()?;
+        let nonce = has(2).then(|| Nonce::decode(reader)).transpose()?;
+        let cookie = has(3).then(|| reader.array().map(Cookie)).transpose()?;
+        let holes =
+            has(4).then(|| Ok(Holes { train: reader.byte()?, missing: reader.varint()? })).transpose()?;
+        let count = reader.length()?;
+        let entry = |_| {
+            let head = reader.varint()?;
+            let id = u32::try_from(head >> 1).map_err(|_| Malformed("integer out of range"))?;
+            Ok(Entry { id, lacking: head & 1 == 1, cursor: Cursor::decode(reader)?, text: reader.text()? })
+        };
+        let entries = (0..count).map(entry).collect::<Result<_, _>>()?;
+        Ok(Self {
+            counter,
+            feed,
+            intent,
+            needs,
+            key_serial,
+            has_key: has(0),
+            list_serial,
+            nonce,
+            cookie,
+            holes,
+            entries,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MAX_FRAGMENTS;
+
+    fn longest_want() -> Want<'static> {
+        Want {
+            counter: u32::MAX,
+            feed: FeedPrefix([1; 8]),
+            intent: Intent::Race,
+            needs: Epoch::MAX,
+            key_serial: u32::MAX,
+            has_key: true,
+            list_serial: Some(u64::MAX),
+            nonce: Some(Nonce::default()),
+            cookie: Some(Cookie([2; 12])),
+            holes: Some(Holes { train: 3, missing: (1 << MAX_FRAGMENTS) - 1 }),
+            entries: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn requests_round_trip_and_no_prefix_is_read() {
+        let cursor = Cursor::from_bytes(&[5, 9]).unwrap();
+        let entries = vec![Entry { id: u32::MAX, lacking: true, cursor, text: "SELECT" }];
+        for request in [
+            Request::Want(Want { entries, ..longest_want() }),
+            Request::Echo(4),
+            Request::Bye,
+            Request::Drop(999),
+        ] {
+            let bytes = request.to_datagram(Tag(6));
+            assert_eq!(Request::from_datagram(&bytes), Ok((Tag(6), request)));
+            assert!((0..bytes.len()).all(|length| Request::from_datagram(&bytes[..length]).is_err()));
+        }
+    }
+
+    #[test]
+    fn a_header_keeps_to_its_limit() {
+        assert!(Request::Want(longest_want()).to_datagram(Tag(6)).len() <= Want::MAX_HEADER_BYTES);
+    }
+}
