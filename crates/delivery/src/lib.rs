@@ -7,4 +7,8 @@
 
 pub mod relay;
 mod secret;
+mod subscriber;
 mod tuning;
+
+pub use subscriber::{Action, Choice, Counts, LinkId, Options, Shunned, Stats, Subscriber};
+pub use tickproof_core::{Event, QueryId, Start};

@@ -16,22 +16,24 @@ pub const RENEWAL: Nanos = 20 * SECOND;
 
 /// How fast the remembered peak of lateness falls, as a share of the time that passes. Stalls recur within seconds.
 pub const PEAK_FADE: Nanos = 50;
-/// The lateness, by the signed bound and beyond a round trip, that a new relay is allowed at first.
-pub const FIRST_PEAK: Nanos = 220 * MS;
+/// The lateness that a new home is allowed at first, by the signed bound and beyond an epoch and a round trip.
+pub const FIRST_PEAK: Nanos = 120 * MS;
 /// No longer round trip is believed, since a relay could feign one to buy time.
 pub const LONGEST_ROUND_TRIP: Nanos = 300 * MS;
 /// Beyond a round trip, what a relay gets to answer: it may be sending an epoch's updates.
 pub const ANSWER_TIME: Nanos = 80 * MS;
 /// What a relay gets for each piece of a first window, which may have to come from disk.
 pub const PIECE_TIME: Nanos = 600 * MS;
+/// What each further query that is sent with it adds to that, and a fifth as much to a resume.
+pub const QUERY_TIME: Nanos = 5 * MS;
 /// A first window must advance this many times as fast as the feed: five minutes of it in three seconds.
 pub const FIRST_WINDOW_SPEED: Nanos = 100;
 /// A catch-up holds off the search for one part in this many of the time that it gains.
 pub const CATCH_UP_SPEED: Nanos = 4;
 /// Beyond two epochs, a nonce that takes longer makes a bound so loose that honest relays look late.
 pub const TIGHT_NONCE: Nanos = 150 * MS;
-/// Between nonces: a quarter of a bound's life, so that several may be lost.
-pub const NONCE_EVERY: Nanos = 50 * SECOND;
+/// Between nonces, at most. They ride on every third renewal, and a bound outlives two that are lost.
+pub const NONCE_EVERY: Nanos = 70 * SECOND;
 
 // The subscriber's requests.
 

@@ -1,0 +1,114 @@
+//! What a subscriber knows of one relay that it has asked.
+
+use std::sync::Arc;
+
+use tickproof_core::{NEVER, Nanos, QueryId};
+use tickproof_protocol::{Tag, TokenBucket};
+
+use super::LinkId;
+use super::train::Partial;
+use crate::tuning::{ANSWER_TIME, LONGEST_ROUND_TRIP};
+
+/// How messages travel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Transport {
+    Datagrams,
+    Stream,
+}
+
+/// What a relay is to the subscriber.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// It has all the queries.
+    Home,
+    /// It was asked for what is overdue, and becomes home by delivering that.
+    Candidate,
+    /// It was asked for what is due next, and becomes home by delivering that first.
+    Rival,
+    /// It would be better than home, and becomes home by answering a nonce promptly.
+    Successor,
+    /// It was told to stop, and is told again if it does not.
+    Dismissed,
+}
+
+#[derive(Debug)]
+pub(super) struct Contact {
+    pub relay: Arc<str>,
+    pub role: Role,
+    /// With datagrams, it gets a connection only for queries that need one.
+    pub transport: Transport,
+    pub tag: Tag,
+    /// Of the last Want by datagram.
+    pub counter: u32,
+    /// When that left, if a cookie may answer it.
+    pub cookie_since: Option<Nanos>,
+    /// Whether the relay may hold a lease for the tag.
+    pub has_lease: bool,
+    /// Whether its last Want had a nonce.
+    pub has_nonce: bool,
+    pub partial: Option<Box<Partial>>,
+    pub link: Option<Box<Link>>,
+    /// Unless it is home, the queries that it was asked for.
+    pub asked: Vec<QueryId>,
+    pub round_trip: Nanos,
+    /// When it was last asked for something new, or brought something that may be of use.
+    pub active_at: Nanos,
+    /// How often it has been asked again for an update that missed the cursor.
+    pub retries: u8,
+    /// The oldest signing key that was accepted when it was first asked.
+    pub key_serial: u32,
+    /// When a train of its last failed to verify and was taken for lost, and the counter then.
+    pub failed_at: Nanos,
+    pub failed_under: u32,
+    pub waste: TokenBucket,
+}
+
+/// A connection.
+#[derive(Debug)]
+pub(super) struct Link {
+    pub id: LinkId,
+    /// What has not been read: the start of a frame, or more while the application is behind.
+    pub inbox: Vec<u8>,
+    pub opened_at: Nanos,
+    pub has_spoken: bool,
+}
+
+impl Contact {
+    /// `round_trip` is a guess, until an answer measures it.
+    pub fn new(relay: Arc<str>, role: Role, transport: Transport, tag: Tag, round_trip: Nanos, key_serial: u32, now: Nanos) -> Self {
+        Self {
+            relay,
+            role,
+            transport,
+            tag,
+            counter: 0,
+            cookie_since: None,
+            has_lease: false,
+            has_nonce: false,
+            partial: None,
+            link: None,
+            asked: Vec::new(),
+            round_trip,
+            active_at: now,
+            retries: 0,
+            key_serial,
+            failed_at: -NEVER,
+            failed_under: 0,
+            waste: TokenBucket::default(),
+        }
+    }
+
+    pub fn measure(&mut self, round_trip: Nanos) {
+        self.round_trip = round_trip.clamp(0, LONGEST_ROUND_TRIP);
+    }
+
+    /// How long a request may go unanswered.
+    pub fn timeout(&self) -> Nanos {
+        self.round_trip + ANSWER_TIME
+    }
+
+    /// How much of a frame its connection has brought.
+    pub fn unread_bytes(&self) -> usize {
+        self.link.as_ref().map_or(0, |link| link.inbox.len())
+    }
+}

@@ -1,0 +1,67 @@
+//! When an epoch's result should have come from home.
+
+use tickproof_core::{Clock, Epoch, Nanos};
+
+use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE};
+
+/// What home's recent updates have shown. Lateness is kept as local time less exchange time, so that a new bound
+/// does not move it.
+#[derive(Debug, Default)]
+pub(super) struct Deadline {
+    /// The greatest recent lateness, and when it last faded.
+    peak: Option<(Nanos, Nanos)>,
+    /// Whether home says that it is full, and so is late without having lost anything.
+    pub is_full: bool,
+}
+
+/// The local times at which epoch 0's result would have been overdue.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    epoch: Nanos,
+    /// By what is usual for home.
+    deadline: Nanos,
+    /// By the signed bound, whatever home says or does.
+    cap: Nanos,
+}
+
+impl Deadline {
+    /// There are none without a bound on exchange time.
+    #[inline]
+    pub fn limits(&self, clock: &Clock, round_trip: Nanos, now: Nanos) -> Option<Limits> {
+        let (end, epoch) = (clock.earliest_end(Epoch(0), now)?, clock.span(1));
+        let cap = end + epoch + BEHIND + round_trip;
+        let usual = self.peak.map_or(end + first_peak(epoch, round_trip), |(peak, _)| peak) + MARGIN;
+        Some(Limits { epoch, deadline: if self.is_full { cap } else { usual.min(cap) }, cap })
+    }
+
+    /// Takes in that the result for `epoch` has come from home at the first try.
+    pub fn note(&mut self, clock: &Clock, round_trip: Nanos, epoch: Epoch, now: Nanos) {
+        let (Some(limits), Some(end)) = (self.limits(clock, round_trip, now), clock.earliest_end(Epoch(0), now)) else { return };
+        if now < limits.cap(epoch) {
+            let (peak, at) = self.peak.unwrap_or((end + first_peak(limits.epoch, round_trip), now));
+            self.peak = Some(((peak - (now - at) / PEAK_FADE).max(now - clock.span(epoch.0)), now));
+        }
+    }
+}
+
+/// The bound is high by up to an epoch.
+fn first_peak(epoch: Nanos, round_trip: Nanos) -> Nanos {
+    epoch + FIRST_PEAK + round_trip
+}
+
+impl Limits {
+    #[inline]
+    pub fn deadline(self, epoch: Epoch) -> Nanos {
+        self.deadline + self.start(epoch)
+    }
+
+    #[inline]
+    pub fn cap(self, epoch: Epoch) -> Nanos {
+        self.cap + self.start(epoch)
+    }
+
+    #[inline]
+    fn start(self, epoch: Epoch) -> Nanos {
+        epoch.0.cast_signed().saturating_mul(self.epoch).min(tickproof_core::NEVER)
+    }
+}

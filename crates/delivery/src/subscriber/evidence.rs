@@ -1,0 +1,185 @@
+//! Hands evidence to the verifier, and acts on what comes of it.
+
+use rand::Rng;
+use tickproof_core::evidence::{Bundle, Place};
+use tickproof_core::{Epoch, Nanos, Outcome, Rejection};
+use tickproof_protocol::Advice;
+
+use super::Subscriber;
+use super::contact::{Role, Transport};
+use super::query::AtHome;
+use super::receive::{Effect, Origin};
+use crate::tuning::{PIECE_TIME, RENEWAL, TRAIN_BYTES};
+
+/// How often a candidate that is ahead of home is asked again. Its claim is not proven, and holds up other updates.
+const MAX_RETRIES: u8 = 2;
+
+impl Subscriber {
+    pub(super) fn read_evidence(&mut self, origin: Origin, advice: Advice, bytes: &[u8], now: Nanos) -> Result<Effect, Rejection> {
+        let (relay, mut effect) = (self.contacts[origin.contact].relay.clone(), Effect::Useless);
+        let is_large = origin.transport == Transport::Stream
+            && self.datagrams
+            && bytes.len() > TRAIN_BYTES
+            && bytes.len() / Bundle::new(bytes).count().max(1) > TRAIN_BYTES;
+        for (count, claim) in Bundle::new(bytes).enumerate() {
+            let claim = claim?;
+            let place = claim.place();
+            // A bundle has one delegation or time proof at most, and each costs a signature.
+            if (place.is_none() && count > 1) || place.is_some_and(|place| self.is_held_back(origin, &place, now)) {
+                continue;
+            }
+            let first = place.and_then(|place| self.verifier.progress(place.query)).map(|progress| progress.cursor.first);
+            match (self.verifier.accept(&claim, &relay, now)?, place) {
+                (Outcome::Advanced { results }, Some(place)) => {
+                    self.counts.results += results as u64;
+                    self.note_service(origin, now);
+                    self.note_update(origin, advice, &place, first, is_large && results == 1, now);
+                    effect = Effect::Useful;
+                }
+                (Outcome::Time { made, .. }, _) => {
+                    self.note_time(origin, made, now);
+                    effect = Effect::Useful;
+                }
+                (Outcome::Full, _) if origin.transport == Transport::Stream => return Ok(Effect::Blocked),
+                (Outcome::Full, Some(place)) => self.note_gap(origin, &place, now),
+                (Outcome::OutOfPlace { known }, Some(place)) => self.note_misfit(origin, advice, &place, known, now),
+                (Outcome::Ignored, Some(_)) if origin.transport == Transport::Datagrams => {
+                    self.home.is_confused |= self.contacts[origin.contact].role == Role::Home && !self.home.is_outdated;
+                }
+                _ => {}
+            }
+            if self.contacts[origin.contact].role == Role::Dismissed {
+                return Ok(effect);
+            }
+        }
+        if self.contacts[origin.contact].role == Role::Home {
+            self.home.deadline.is_full = advice.full;
+            if advice.more && effect == Effect::Useful && origin.transport == Transport::Datagrams {
+                self.pull(origin.contact, now);
+            }
+        }
+        Ok(effect)
+    }
+
+    /// Whether an update must be dropped, since it is late and would move the cursor from under a better one.
+    fn is_held_back(&mut self, origin: Origin, place: &Place, now: Nanos) -> bool {
+        let is_held = now < self.search.holds_until && self.contacts[origin.contact].retries == 0 && self.leaves_late(place, now);
+        if let Some(index) = self.find(place.query).filter(|_| is_held) {
+            // A stream is sent back when the next update shows the gap.
+            self.queries[index].rewound_to = None;
+        }
+        is_held
+    }
+
+    /// Whether the result after an update would be past the cap already.
+    fn leaves_late(&self, place: &Place, now: Nanos) -> bool {
+        let step = self.verifier.progress(place.query).map_or(1, |progress| progress.step);
+        self.limits(now).is_some_and(|limits| limits.cap(Epoch(place.to.0 + step - 1)) < now)
+    }
+
+    /// Call when an update has verified. The relay that delivers first becomes home.
+    fn note_service(&mut self, origin: Origin, now: Nanos) {
+        match self.contacts[origin.contact].role {
+            Role::Candidate => {
+                let is_declined = self.queries.iter().any(|query| matches!(query.at_home, AtHome::Declined(_)));
+                self.move_to(origin.contact, if is_declined { "it refused a query" } else { "a result was overdue" }, now);
+            }
+            Role::Rival => self.move_to(origin.contact, "another relay is quicker", now),
+            _ => {}
+        }
+        (self.has_key, self.contacts[origin.contact].active_at) = (true, now);
+        if self.contacts[origin.contact].role == Role::Home {
+            self.contacts[origin.contact].retries = 0;
+            self.announce(origin.contact);
+        }
+    }
+
+    /// Moves a query on. `first` is what its cursor had before.
+    fn note_update(&mut self, origin: Origin, advice: Advice, place: &Place, first: Option<Epoch>, is_large: bool, now: Nanos) {
+        let Some(index) = self.find(place.query) else { return };
+        // A query over a fixed interval is over.
+        let Some(progress) = self.verifier.progress(place.query) else { return self.forget(place.query) };
+        let (round_trip, clock, query) = (self.round_trip(), self.verifier.clock(), &mut self.queries[index]);
+        let (was_joining, due) = (query.is_joining, query.due);
+        query.advance(&progress, clock.span(place.to.0 - place.from.0), now);
+        query.has_gap = advice.more;
+        if !was_joining && is_large {
+            query.large_until = now + RENEWAL;
+        }
+        if let Some(due) = due.filter(|_| !was_joining && !advice.resent && !origin.was_repaired) {
+            self.home.deadline.note(clock, round_trip, due, now);
+        }
+        // A train that this has overtaken is of no more use.
+        if origin.transport == Transport::Datagrams && self.queries.len() == 1 {
+            self.contacts[origin.contact].partial.take_if(|partial| partial.is_due(now));
+        }
+
+        let (limits, query) = (self.limits(now), &mut self.queries[index]);
+        let is_small = query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
+        if is_small && now < query.late_at(limits) {
+            (query.streamed_until, self.home.is_outdated) = (None, true);
+        }
+        // Its windows have moved, as daily bars do when the clocks change.
+        if first != Some(progress.cursor.first) {
+            self.note_gap(origin, place, now);
+        }
+    }
+
+    fn note_time(&mut self, origin: Origin, made: Nanos, now: Nanos) {
+        let was_awaited = self.nonces.overdue_at() <= now && self.contacts[origin.contact].asked.is_empty();
+        self.nonces.note_answered(self.verifier.clock(), made, self.random.random(), now);
+        self.nonces.review(self.verifier.clock().is_doubtful(now), now);
+        self.has_key = true;
+        match self.contacts[origin.contact].role {
+            Role::Candidate if was_awaited => self.move_to(origin.contact, "it did not answer a nonce", now),
+            Role::Successor if now - made <= self.verifier.clock().prompt() + self.contacts[origin.contact].round_trip => {
+                self.move_to(origin.contact, self.reason_to_succeed(), now);
+            }
+            Role::Successor => self.dismiss(origin.contact, now),
+            _ => {}
+        }
+        if self.contacts[origin.contact].role == Role::Home {
+            self.announce(origin.contact);
+        }
+        self.home.is_outdated |= self.queries.iter().any(|query| query.due.is_none());
+    }
+
+    /// Takes in an update that does not start at the cursor, which is at `known`.
+    fn note_misfit(&mut self, origin: Origin, advice: Advice, place: &Place, known: Epoch, now: Nanos) {
+        let (contact, is_ahead) = (&self.contacts[origin.contact], place.to > known);
+        match contact.role {
+            Role::Home if is_ahead || advice.more => self.note_gap(origin, place, now),
+            Role::Candidate => {
+                let is_stuck = self.find(place.query).is_some_and(|index| self.queries[index].grace <= now);
+                let is_better = (is_ahead && !self.leaves_late(place, now)) || (advice.more && is_stuck);
+                if is_better && contact.retries < MAX_RETRIES && now >= self.search.holds_until {
+                    // A stream's first answer shows how long a large one takes.
+                    let took = contact.link.as_ref().map_or(0, |link| (now - link.opened_at).min(PIECE_TIME));
+                    self.search.holds_until = now + contact.timeout().max(took);
+                    self.contacts[origin.contact].retries += 1;
+                    self.ask(origin.contact, now);
+                } else if !is_ahead && contact.asked.len() == 1 {
+                    self.dismiss(origin.contact, now);
+                }
+            }
+            Role::Rival => self.dismiss(origin.contact, now),
+            _ => {}
+        }
+    }
+
+    /// Has home sent back to a query's cursor.
+    fn note_gap(&mut self, origin: Origin, place: &Place, now: Nanos) {
+        let Some(index) = self.find(place.query).filter(|_| self.contacts[origin.contact].role == Role::Home) else { return };
+        let (query, known) = (&mut self.queries[index], self.verifier.progress(place.query).map(|progress| progress.cursor.known));
+        if query.at_home != AtHome::Asked(origin.transport) {
+            self.home.is_confused |= origin.transport == Transport::Datagrams && self.contacts[origin.contact].has_lease;
+        } else if origin.transport == Transport::Datagrams {
+            query.has_gap = true;
+        } else if std::mem::replace(&mut query.rewound_to, known) != known {
+            query.has_gap = true;
+            self.counts.repairs += 1;
+            self.write_wants(origin.contact, Vec::new(), &[place.query], now);
+            self.queries[index].has_gap = false;
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The relay that serves the subscriber: what it is told, and how it is taken and left.
+
+use rand::Rng;
+use tickproof_core::{Event, Nanos, QueryId};
+use tickproof_protocol::{Backoff, Request};
+
+use super::contact::{Role, Transport};
+use super::deadline::Deadline;
+use super::query::AtHome;
+use super::send::Room;
+use super::timers::Survey;
+use super::Subscriber;
+use crate::tuning::{CONNECTION_PACKETS, DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL};
+
+/// Beside its contact, what is known of home.
+#[derive(Debug, Default)]
+pub(super) struct Home {
+    pub deadline: Deadline,
+    /// Whether the queries that it should have may have changed.
+    pub is_outdated: bool,
+    /// Queries to end on its stream, and whether one has ended that it serves by datagram.
+    dropped: Vec<QueryId>,
+    has_dropped_datagrams: bool,
+    pub renew_at: Nanos,
+    /// Repairs since it was last on time, and when the next may go: after a gap, and otherwise.
+    pub repairs: u32,
+    next_repair: [Nanos; 2],
+    /// Whether it sends what was not asked for, so that a Want must have been lost.
+    pub is_confused: bool,
+    /// Trains in a row that had to be asked for.
+    pulls: u8,
+    /// Whether anything from it has verified.
+    pub has_served: bool,
+    /// Whether it is to be left although it serves.
+    pub is_leaving: bool,
+}
+
+impl Home {
+    pub fn repair_at(&self, survey: &Survey) -> Nanos {
+        let [after_gap, otherwise] = self.next_repair;
+        if survey.has_gap || self.is_confused { after_gap } else { survey.lost_at.max(otherwise) }
+    }
+
+    pub fn calm(&mut self) {
+        (self.repairs, self.pulls, self.next_repair[1]) = (0, 0, self.next_repair[0]);
+    }
+
+    /// Notes a Want by datagram, which may take `timeout` to answer, and is not repeated before `pause`.
+    pub fn note_asked(&mut self, timeout: Nanos, pause: Nanos, now: Nanos) {
+        (self.next_repair, self.is_confused) = ([now + timeout, now + pause], false);
+    }
+}
+
+impl Subscriber {
+    /// Stops tracking a query that the verifier no longer has.
+    pub(super) fn forget(&mut self, query: QueryId) {
+        let Some(index) = self.find(query) else { return };
+        match self.queries.remove(index).at_home {
+            AtHome::Asked(Transport::Stream) => self.home.dropped.push(query),
+            AtHome::Asked(Transport::Datagrams) => self.home.has_dropped_datagrams = true,
+            _ => {}
+        }
+        self.home.is_outdated = true;
+    }
+
+    /// Whether telling home of changes takes no datagram and no new connection.
+    pub(super) fn edit_is_free(&self) -> bool {
+        self.home().is_some_and(|home| self.contacts[home].transport == Transport::Stream)
+    }
+
+    /// Gives home each query that it lacks, on the transport that suits it, and takes back those that have ended.
+    pub(super) fn update_home(&mut self, is_prompted: bool, now: Nanos) {
+        let Some(home) = self.home() else { return };
+        let (transport, timeout) = (self.contacts[home].transport, self.contacts[home].timeout());
+        let (mut room, mut streamed, mut counts) = (Room::default(), Vec::new(), [0; 2]);
+        let mut datagrams_changed = std::mem::take(&mut self.home.has_dropped_datagrams);
+        for query in self.queries.iter_mut().filter(|query| !matches!(query.at_home, AtHome::Declined(_))) {
+            // One that has started meanwhile.
+            if query.due.is_none() {
+                let Some(progress) = self.verifier.progress(query.id) else { continue };
+                query.follow(&progress);
+            }
+            let fits = transport == Transport::Datagrams && query.streamed_until.is_none() && room.take(query);
+            let wanted = if fits { Transport::Datagrams } else { Transport::Stream };
+            counts[wanted as usize] += 1;
+            let before = std::mem::replace(&mut query.at_home, AtHome::Asked(wanted));
+            if before == query.at_home {
+                continue;
+            } else if before == AtHome::Asked(Transport::Stream) {
+                self.home.dropped.push(query.id);
+            }
+            datagrams_changed |= fits || before == AtHome::Asked(Transport::Datagrams);
+            streamed.extend((!fits).then_some(query.id));
+            let ahead = streamed.len() as Nanos * QUERY_TIME;
+            let allowed = if query.is_joining { PIECE_TIME + ahead } else { timeout + ahead / 5 };
+            query.grace = query.grace.max(now + timeout + allowed);
+            self.contacts[home].active_at = now;
+        }
+        self.home.is_outdated = false;
+
+        let (dropped, mut packets) = (std::mem::take(&mut self.home.dropped), 0.0);
+        if transport == Transport::Datagrams && counts[Transport::Stream as usize] == 0 {
+            self.close_link(home);
+        } else if !streamed.is_empty() || !dropped.is_empty() || self.contacts[home].link.is_none() {
+            packets += if self.contacts[home].link.is_none() { CONNECTION_PACKETS } else { 0.0 };
+            let mut frames = Vec::new();
+            dropped.iter().for_each(|query| Request::Drop(query.0).encode_frame(&mut frames));
+            self.write_wants(home, frames, &streamed, now);
+        }
+        if counts[Transport::Datagrams as usize] == 0 && self.contacts[home].link.is_some() {
+            self.say_bye(home);
+        } else if datagrams_changed || self.contacts[home].counter == 0 {
+            packets += 1.0;
+            self.send_want(home, None, now);
+        }
+        if !is_prompted {
+            self.spend(packets, now);
+        }
+    }
+
+    /// Asks home by datagram for what is overdue.
+    pub(super) fn repair(&mut self, now: Nanos) {
+        let Some(home) = self.home() else { return };
+        self.spend(1.0, now);
+        self.send_want(home, None, now);
+        let timeout = self.contacts[home].timeout();
+        let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
+        self.home.note_asked(timeout, pause, now);
+        self.home.repairs = self.home.repairs.saturating_add(1);
+        self.counts.repairs += 1;
+    }
+
+    /// Asks for the next train of a catch-up, or for a stream if there have been many.
+    pub(super) fn pull(&mut self, home: usize, now: Nanos) {
+        self.home.pulls = self.home.pulls.saturating_add(1);
+        self.home.repairs = 0;
+        if self.home.pulls > MAX_PULLS {
+            for query in self.queries.iter_mut().filter(|query| query.has_gap) {
+                query.streamed_until.get_or_insert(now);
+            }
+            (self.home.pulls, self.home.is_outdated) = (0, true);
+        }
+        if self.home.is_outdated {
+            self.home.has_dropped_datagrams = true;
+        } else {
+            self.send_want(home, None, now);
+        }
+    }
+
+    pub(super) fn renew(&mut self, now: Nanos) {
+        let Some(home) = self.home() else { return };
+        let (is_due, has_link) = (now >= self.home.renew_at, self.contacts[home].link.is_some());
+        let by_datagram = !has_link || self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
+        if by_datagram {
+            self.spend(1.0, now);
+            self.send_want(home, None, now);
+        }
+        if has_link && (is_due || !by_datagram) {
+            self.spend(1.0, now);
+            self.write_wants(home, Vec::new(), &[], now);
+        }
+        if is_due {
+            self.home.renew_at = now + self.pause(Backoff::steady(RENEWAL), 0);
+        }
+    }
+
+    /// Makes a contact home. It keeps the queries that it was asked for, and is about to be sent the others.
+    pub(super) fn move_to(&mut self, contact: usize, reason: &str, now: Nanos) {
+        if let Some(home) = self.home() {
+            if self.contacts[home].relay != self.contacts[contact].relay {
+                self.left_because.get_or_insert_with(|| reason.into());
+            }
+            self.dismiss(home, now);
+        }
+        let renew_at = now + self.pause(Backoff::steady(RENEWAL), 0);
+        self.home = Home { is_outdated: true, renew_at, ..Home::default() };
+        let contact = &mut self.contacts[contact];
+        contact.role = Role::Home;
+        let (asked, has_link) = (std::mem::take(&mut contact.asked), contact.link.is_some());
+        for query in &mut self.queries {
+            let was_asked = asked.contains(&query.id);
+            query.at_home = match (was_asked, has_link) {
+                (false, _) => AtHome::Unasked,
+                (true, false) => AtHome::Asked(Transport::Datagrams),
+                (true, true) => AtHome::Asked(Transport::Stream),
+            };
+            let is_referred = was_asked && has_link && contact.transport == Transport::Datagrams;
+            query.streamed_until = (is_referred || now < query.large_until).then_some(now);
+            (query.has_gap, query.rewound_to) = (false, None);
+        }
+        self.nonces.hurry(now);
+        self.plan_race(now);
+    }
+
+    /// Gives up on a contact. If it is home, the next relay is asked for everything: at once if a result is near, and
+    /// otherwise after those subscribers whose result is.
+    pub(super) fn leave(&mut self, contact: usize, reason: &str, now: Nanos) {
+        if self.contacts[contact].role == Role::Home {
+            let due = self.queries.iter().map(|query| query.due.unwrap_or_default()).min().unwrap_or_default();
+            let ends_at = self.verifier.clock().earliest_end(due, now).unwrap_or(now);
+            let spare = (ends_at - now - self.contacts[contact].timeout()).clamp(0, PATIENT.first);
+            self.search.not_before = now + self.random.random_range(spare / 2..=spare);
+            self.left_because = Some(reason.into());
+            self.queries.iter_mut().for_each(|query| query.at_home = AtHome::Unasked);
+        }
+        self.dismiss(contact, now);
+    }
+
+    /// Has the subscriber move soon, before a result is late.
+    pub(super) fn plan_to_leave(&mut self, reason: &str, now: Nanos) {
+        if !std::mem::replace(&mut self.home.is_leaving, true) {
+            self.left_because = Some(reason.into());
+            self.search.hurry_race(now + self.random.random_range(0..DRAIN_SPREAD));
+        }
+    }
+
+    /// Call when home has sent something that verified. Tells the application if home has changed.
+    pub(super) fn announce(&mut self, home: usize) {
+        self.home.has_served = true;
+        let relay = &self.contacts[home].relay;
+        if self.home.is_leaving || (self.left_because.is_none() && self.announced.as_ref() == Some(relay)) {
+            return;
+        }
+        let reason = self.left_because.take().unwrap_or_default().into();
+        if let Some(from) = self.announced.replace(relay.clone()) {
+            self.counts.moves += 1;
+            self.verifier.notify(Event::Switched { from, to: relay.clone(), reason });
+        }
+    }
+
+    /// Marks the queries on home's stream as declined, now that it has closed.
+    pub(super) fn lose_stream(&mut self, now: Nanos) {
+        for query in self.queries.iter_mut().filter(|query| query.at_home == AtHome::Asked(Transport::Stream)) {
+            query.at_home = AtHome::Declined(now);
+        }
+        self.home.dropped.clear();
+    }
+}

@@ -1,0 +1,254 @@
+//! The subscriber's end: one home relay, a deadline, and a search of the others when that passes.
+
+mod contact;
+mod deadline;
+mod evidence;
+mod home;
+mod nonces;
+mod options;
+mod query;
+mod receive;
+mod relays;
+mod search;
+mod send;
+mod timers;
+mod train;
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use options::{Action, Choice, Counts, LinkId, Options, Shunned, Stats};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tickproof_core::{Epoch, Event, NEVER, Nanos, Query, QueryError, QueryId, Start, Verifier, nanos};
+use tickproof_protocol::{Backoff, TokenBucket};
+
+use self::contact::{Contact, Role};
+use self::deadline::Limits;
+use self::home::Home;
+use self::nonces::Nonces;
+use self::query::Tracked;
+use self::relays::Relays;
+use self::search::Search;
+use crate::secret;
+use crate::tuning::FIRST_STEP;
+
+/// Keeps any number of queries answered through untrusted relays.
+///
+/// Timers run only in [`Self::handle_timeout`]. A driver reads what has arrived first, so that no relay is blamed for
+/// what waits in a socket.
+pub struct Subscriber {
+    verifier: Verifier,
+    /// In the order of their ids.
+    queries: Vec<Tracked>,
+    relays: Relays,
+    /// At most one is home.
+    contacts: Vec<Contact>,
+    home: Home,
+    search: Search,
+    nonces: Nonces,
+    /// For packets that nothing prompted.
+    budget: TokenBucket,
+    datagrams: bool,
+    /// When a relay's datagram last came.
+    heard_at: Nanos,
+    /// Whether the verifier holds the delegation of its lowest serial.
+    has_key: bool,
+    /// The relay that the application was last told of, and why it has been left if it has.
+    announced: Option<Arc<str>>,
+    left_because: Option<Box<str>>,
+    /// When the next timer is due. Each result puts it off, so that a healthy subscriber never wakes for one.
+    wake_at: Nanos,
+    actions: VecDeque<Action>,
+    counts: Counts,
+    seed: [u8; 32],
+    random: SmallRng,
+    /// Counts contacts and connections.
+    numbers: u32,
+}
+
+impl Subscriber {
+    /// Nonces and tags derive from `seed`, so freshness is proven only if no relay can guess it.
+    pub fn new(options: Options, seed: [u8; 32]) -> Self {
+        let Options { keyring, relays, choice, prefer, datagrams, record } = options;
+        let mut random = secret::generator(&seed);
+        Self {
+            verifier: Verifier::new(keyring, seed, record),
+            queries: Vec::new(),
+            relays: Relays::new(relays, choice, prefer, &mut random),
+            contacts: Vec::new(),
+            home: Home::default(),
+            search: Search::default(),
+            nonces: Nonces::default(),
+            budget: TokenBucket::default(),
+            datagrams,
+            heard_at: -NEVER,
+            has_key: false,
+            announced: None,
+            left_because: None,
+            wake_at: NEVER,
+            actions: VecDeque::new(),
+            counts: Counts::default(),
+            seed,
+            random,
+            numbers: 0,
+        }
+    }
+
+    /// Adds a query. Fails if its durations do not fit the feed's epochs.
+    ///
+    /// Changes to the queries are sent together, at the next [timeout](Self::poll_timeout), which is at once.
+    pub fn subscribe(&mut self, query: Arc<Query>, start: Start, now: Duration) -> Result<QueryId, QueryError> {
+        let (text_bytes, now) = (query.text.len(), nanos(now));
+        let id = self.verifier.subscribe(query, start, now)?;
+        let mut tracked = Tracked::new(id, text_bytes, !matches!(start, Start::At(_)), now);
+        self.verifier.progress(id).inspect(|progress| tracked.follow(progress));
+        if self.queries.is_empty() {
+            self.queries.reserve_exact(1);
+        }
+        self.queries.push(tracked);
+        (self.home.is_outdated, self.wake_at) = (true, now);
+        Ok(id)
+    }
+
+    /// Ends a query, and drops its events that have not been taken.
+    pub fn unsubscribe(&mut self, query: QueryId, now: Duration) {
+        let was_full = self.verifier.is_full();
+        self.verifier.unsubscribe(query);
+        self.forget(query);
+        if self.queries.is_empty() {
+            // A driver may stop polling once there is no query.
+            self.review(nanos(now));
+        } else {
+            self.resume(was_full, nanos(now));
+            self.wake_at = nanos(now);
+        }
+    }
+
+    /// Runs the timers.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        if nanos(now) >= self.wake_at {
+            self.run_timers(nanos(now));
+        }
+    }
+
+    /// For a driver whose clock stops in suspend, once it sees that it may have. No result is fresh until a new
+    /// nonce has been answered. `now` must include the longest time that can have been missed.
+    pub fn handle_clock_jump(&mut self, now: Duration) {
+        self.verifier.handle_clock_jump(nanos(now));
+        (self.nonces, self.home.deadline) = Default::default();
+        self.review(nanos(now));
+    }
+
+    /// The next event. A result's freshness is judged at this `now`, so call it only when the application is
+    /// about to use the result.
+    pub fn poll_event(&mut self, now: Duration) -> Option<Event> {
+        let was_full = self.verifier.is_full();
+        let event = self.verifier.poll_event(nanos(now));
+        self.resume(was_full, nanos(now));
+        event
+    }
+
+    /// Whether a result for `epoch` is fresh at `now`, for an application that has held one for a while.
+    pub fn is_fresh(&self, epoch: Epoch, now: Duration) -> bool {
+        self.verifier.clock().is_fresh(epoch, nanos(now))
+    }
+
+    /// The longest that `epoch` can have been over, if a signed bound holds.
+    pub fn age(&self, epoch: Epoch, now: Duration) -> Option<Duration> {
+        self.verifier.clock().age(epoch, nanos(now)).map(duration)
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        let action = self.actions.pop_front();
+        if action.is_none() {
+            self.actions.shrink_to_fit();
+        }
+        action
+    }
+
+    /// When to call [`Self::handle_timeout`]. Any other call may change it.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        (self.wake_at < NEVER).then(|| duration(self.wake_at))
+    }
+
+    /// False while too many events wait. The driver should then stop reading, which pushes back on the relay.
+    pub fn wants_bytes(&self) -> bool {
+        !self.verifier.is_full()
+    }
+
+    /// Whether no query and no event is left.
+    pub fn is_idle(&self) -> bool {
+        self.verifier.is_idle()
+    }
+
+    /// The relay that last served as home.
+    pub fn relay(&self) -> Option<&Arc<str>> {
+        self.announced.as_ref()
+    }
+
+    /// Signing keys below this serial are retired. Carry it over a restart, so that they stay so.
+    pub fn lowest_serial(&self) -> u32 {
+        self.verifier.keyring().lowest_serial()
+    }
+
+    /// The next bytes of the [recording](tickproof_core::recording), which prove every result taken so far.
+    pub fn take_recording(&mut self) -> Vec<u8> {
+        self.verifier.take_recording()
+    }
+
+    /// How it stands, and what it has done.
+    pub fn stats(&self, now: Duration) -> Stats {
+        let age = |query: &Tracked| {
+            let progress = self.verifier.progress(query.id).filter(|progress| !progress.is_joining())?;
+            self.age(Epoch(progress.due.0.saturating_sub(progress.step)), now)
+        };
+        Stats {
+            relay: self.announced.clone(),
+            shunned: self.relays.shunned(nanos(now)),
+            ages: self.queries.iter().map(|query| (query.id, age(query))).collect(),
+            counts: self.counts,
+        }
+    }
+
+    fn home(&self) -> Option<usize> {
+        self.contacts.iter().position(|contact| contact.role == Role::Home)
+    }
+
+    fn find(&self, query: QueryId) -> Option<usize> {
+        self.queries.binary_search_by_key(&query, |query| query.id).ok()
+    }
+
+    /// Home's round trip, or a guess.
+    fn round_trip(&self) -> Nanos {
+        self.home().map_or(FIRST_STEP / 2, |home| self.contacts[home].round_trip)
+    }
+
+    fn limits(&self, now: Nanos) -> Option<Limits> {
+        self.home.deadline.limits(self.verifier.clock(), self.round_trip(), now)
+    }
+
+    fn pause(&mut self, backoff: Backoff, earlier: u32) -> Nanos {
+        backoff.pause(earlier, self.random.random())
+    }
+}
+
+impl fmt::Debug for Subscriber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { queries, contacts, home, search, nonces, .. } = self;
+        f.debug_struct("Subscriber")
+            .field("queries", queries)
+            .field("contacts", contacts)
+            .field("home", home)
+            .field("search", search)
+            .field("nonces", nonces)
+            .finish_non_exhaustive()
+    }
+}
+
+fn duration(time: Nanos) -> Duration {
+    Duration::from_nanos(time.max(0).cast_unsigned())
+}

@@ -1,0 +1,77 @@
+//! When a subscriber asks for the time.
+
+use tickproof_core::{Clock, NEVER, Nanos};
+use tickproof_protocol::Backoff;
+
+use crate::tuning::{NONCE_EVERY, PATIENT, RENEWAL, TIGHT_NONCE};
+
+#[derive(Debug, Default)]
+pub(super) struct Nonces {
+    /// When to ask home, if no Want has carried one by then.
+    ask_at: Nanos,
+    /// Whether nothing can be fresh or start without an answer.
+    is_urgent: bool,
+    /// Since when one has been unanswered.
+    asked_at: Option<Nanos>,
+    /// Tries since the last good answer.
+    tries: u32,
+    /// Whether the last answer was slow. Honest relays may then look late, and only a better answer can show it.
+    is_loose: bool,
+}
+
+impl Nonces {
+    /// Call after anything that may have changed whether an answer `is_urgent`.
+    pub fn review(&mut self, is_urgent: bool, now: Nanos) {
+        if is_urgent && !self.is_urgent && self.tries == 0 {
+            self.ask_at = now;
+        }
+        self.is_urgent = is_urgent;
+    }
+
+    /// Whether lateness by the bound cannot be relied on.
+    pub fn is_unsure(&self) -> bool {
+        self.is_urgent || self.is_loose
+    }
+
+    /// Whether a Want should carry one. Home's carry one that would otherwise need a packet before the next renewal.
+    pub fn is_wanted(&self, by_home: bool, now: Nanos) -> bool {
+        match by_home {
+            true => now + if self.tries == 0 { RENEWAL } else { 0 } >= self.ask_at,
+            false => self.is_unsure() || self.asked_at.is_some(),
+        }
+    }
+
+    pub fn ask_at(&self) -> Nanos {
+        self.ask_at
+    }
+
+    /// A new home is asked at once for what is unanswered.
+    pub fn hurry(&mut self, now: Nanos) {
+        if self.is_urgent || self.asked_at.is_some() {
+            self.ask_at = now;
+        }
+    }
+
+    /// Notes that home was sent one.
+    pub fn note_asked(&mut self, random: u32, now: Nanos) {
+        self.asked_at.get_or_insert(now);
+        self.ask_at = now + PATIENT.pause(self.tries, random);
+        self.tries = self.tries.saturating_add(1);
+    }
+
+    /// When other relays are asked. A bound that still holds can wait for a few tries.
+    pub fn overdue_at(&self) -> Nanos {
+        self.asked_at.map_or(NEVER, |at| at + if self.is_urgent { 0 } else { PATIENT.longest / 2 })
+    }
+
+    /// Takes in the answer to a nonce that was `made` then.
+    pub fn note_answered(&mut self, clock: &Clock, made: Nanos, random: u32, now: Nanos) {
+        (self.asked_at, self.is_loose) = (None, now - made > clock.span(2) + TIGHT_NONCE);
+        if self.is_loose || clock.is_doubtful(now) {
+            self.ask_at = now + Backoff { longest: NONCE_EVERY, ..PATIENT }.pause(self.tries, random);
+            self.tries = self.tries.max(1);
+        } else {
+            (self.ask_at, self.tries) = (now + NONCE_EVERY, 0);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What a subscriber starts from, and what it tells its driver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_core::{FeedFile, Keyring, KnownRelays, QueryId};
+
+/// What a [`Subscriber`](super::Subscriber) starts from.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The feed and the keys to trust.
+    pub keyring: Keyring,
+    /// The relays. Their addresses mean something only to the driver, except that one with `://` takes no datagrams.
+    pub relays: KnownRelays,
+    /// The order in which they are asked.
+    pub choice: Choice,
+    /// A relay, listed or not, to use whenever it serves on time.
+    pub prefer: Option<Arc<str>>,
+    /// Whether to use datagrams where they work. The driver must then carry out [`Action::Datagram`].
+    pub datagrams: bool,
+    /// Whether to keep evidence for [`Subscriber::take_recording`](super::Subscriber::take_recording).
+    pub record: bool,
+}
+
+impl Options {
+    /// The operator's relays, chosen at random, with no datagrams and no recording.
+    pub fn new(file: &FeedFile) -> Self {
+        Self {
+            keyring: Keyring::new(file.feed, file.lowest_serial),
+            relays: KnownRelays::listed(file),
+            choice: Choice::Spread,
+            prefer: None,
+            datagrams: false,
+            record: false,
+        }
+    }
+}
+
+/// The order in which relays are asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    /// That of the list, from its start. A relay is kept for as long as it serves.
+    InOrder,
+    /// A random one, with a race now and then. That spreads subscribers evenly with no coordinator.
+    Spread,
+}
+
+/// Names one connection to a relay. None is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u32);
+
+/// For the driver.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Open a connection, and report a failure as its closing.
+    Connect {
+        /// Its name from now on.
+        link: LinkId,
+        /// Where to.
+        relay: Arc<str>,
+    },
+    /// Write bytes, as soon as the connection is open.
+    Send {
+        /// The connection.
+        link: LinkId,
+        /// The bytes.
+        bytes: Vec<u8>,
+    },
+    /// Drop a connection, with whatever is unread or unwritten.
+    Close {
+        /// The connection.
+        link: LinkId,
+    },
+    /// Send a datagram. All go from one socket, and whatever comes to it is passed on.
+    Datagram {
+        /// Where to.
+        relay: Arc<str>,
+        /// The datagram.
+        bytes: Vec<u8>,
+    },
+}
+
+/// How a subscriber stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stats {
+    /// The relay in use.
+    pub relay: Option<Arc<str>>,
+    /// Relays that are not asked, for a lie.
+    pub shunned: Vec<Shunned>,
+    /// Each query, and the longest that its last result's window can have been over, by the signed bound. There is
+    /// no age before its first result, or without a bound.
+    pub ages: Vec<(QueryId, Option<Duration>)>,
+    /// What it has done so far.
+    pub counts: Counts,
+}
+
+/// A relay that sent something false.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shunned {
+    /// The relay.
+    pub relay: Arc<str>,
+    /// What was wrong.
+    pub reason: String,
+    /// How much longer it is not asked.
+    pub remaining: Duration,
+}
+
+/// What a subscriber has done so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    /// Bytes from relays.
+    pub bytes: u64,
+    /// Results verified.
+    pub results: u64,
+    /// Requests for what was lost or late.
+    pub repairs: u64,
+    /// Changes of relay.
+    pub moves: u64,
+    /// Packets that nothing prompted, where a connection counts as four.
+    pub unprompted: u64,
+}

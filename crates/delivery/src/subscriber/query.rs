@@ -1,0 +1,106 @@
+//! How one query stands with the relays.
+
+use std::sync::Arc;
+
+use tickproof_core::{Epoch, NEVER, Nanos, Progress, QueryId};
+
+use super::contact::Transport;
+use super::deadline::Limits;
+use crate::tuning::{CATCH_UP_SPEED, FIRST_WINDOW_SPEED, PIECE_TIME};
+
+#[derive(Debug)]
+pub(super) struct Tracked {
+    pub id: QueryId,
+    /// The length of its text.
+    pub text_bytes: usize,
+    /// The epoch of its next result, once it has started.
+    pub due: Option<Epoch>,
+    /// Whether it has yet to have a result.
+    pub is_joining: bool,
+    /// Whether it is new, and does not carry on from a place.
+    pub starts_now: bool,
+    pub at_home: AtHome,
+    /// Whether home serves it on a stream although datagrams work, and for how long at least.
+    pub streamed_until: Option<Nanos>,
+    /// Until when its verified steps count as too large for a train.
+    pub large_until: Nanos,
+    /// Whether home is known to be past its cursor, or waits to be asked.
+    pub has_gap: bool,
+    /// The cursor that home's stream was last sent back to. A stream loses nothing, so once is enough.
+    pub rewound_to: Option<Epoch>,
+    /// However late it is, it is not overdue before this while home is active.
+    pub grace: Nanos,
+    advanced_at: Nanos,
+    /// The relays that have said, since its last update, that waiting will not help.
+    pub refused_by: Vec<Arc<str>>,
+}
+
+/// What home has of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum AtHome {
+    Unasked,
+    Asked(Transport),
+    /// It has declined since then.
+    Declined(Nanos),
+}
+
+impl Tracked {
+    pub fn new(id: QueryId, text_bytes: usize, starts_now: bool, now: Nanos) -> Self {
+        Self {
+            id,
+            text_bytes,
+            due: None,
+            is_joining: true,
+            starts_now,
+            at_home: AtHome::Unasked,
+            streamed_until: None,
+            large_until: 0,
+            has_gap: false,
+            rewound_to: None,
+            grace: 0,
+            advanced_at: now,
+            refused_by: Vec::new(),
+        }
+    }
+
+    pub fn follow(&mut self, progress: &Progress) {
+        (self.due, self.is_joining) = (Some(progress.due), progress.is_joining());
+    }
+
+    /// Takes in an update that covered `span` of the feed. A relay that gains on the feed quickly earns grace faster
+    /// than it uses it up, and one that only keeps pace or trickles does not.
+    pub fn advance(&mut self, progress: &Progress, span: Nanos, now: Nanos) {
+        let earned = match self.is_joining {
+            true => self.grace.max(now - PIECE_TIME) + span / FIRST_WINDOW_SPEED,
+            false => now + (span - (now - self.advanced_at)) / CATCH_UP_SPEED,
+        };
+        self.follow(progress);
+        self.grace = earned.min(now + PIECE_TIME).max(if self.is_joining { self.grace } else { 0 });
+        (self.advanced_at, self.has_gap, self.rewound_to) = (now, false, None);
+        self.refused_by = Vec::new();
+    }
+
+    /// When its next update is late. Without a bound that is known only from its grace.
+    #[inline]
+    pub fn late_at(&self, limits: Option<Limits>) -> Nanos {
+        let Some(due) = self.due else { return NEVER };
+        match (self.at_home, limits) {
+            (AtHome::Declined(since), _) => since,
+            (_, Some(limits)) if self.is_joining => self.grace.max(limits.deadline(due) + PIECE_TIME / 2),
+            (_, Some(limits)) => limits.deadline(due),
+            (_, None) => self.grace.max(self.advanced_at + PIECE_TIME),
+        }
+    }
+
+    /// When to act on that. Grace ends early if home has been silent since `active_at`.
+    #[inline]
+    pub fn overdue_at(&self, limits: Option<Limits>, active_at: Nanos, timeout: Nanos) -> Nanos {
+        match (self.at_home, limits.zip(self.due)) {
+            (AtHome::Declined(_), _) | (_, None) => self.late_at(limits),
+            (_, Some((limits, due))) if self.is_joining => {
+                self.grace.min(active_at + timeout + PIECE_TIME).max(limits.deadline(due) + PIECE_TIME / 2)
+            }
+            (_, Some((limits, due))) => self.grace.min(active_at + 2 * timeout).max(limits.deadline(due)),
+        }
+    }
+}

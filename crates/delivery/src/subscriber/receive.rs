@@ -1,0 +1,338 @@
+//! Takes in what relays send.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_core::codec::Malformed;
+use tickproof_core::evidence::split_frame;
+use tickproof_core::{Event, Nanos, QueryId, Refusal, Rejection, nanos};
+use tickproof_protocol::{Cookie, Datagram, Fragment, MAX_REPLY_BYTES, Reply, Request};
+
+use super::contact::{Role, Transport};
+use super::query::AtHome;
+use super::train::Partial;
+use super::{LinkId, Subscriber};
+use crate::tuning::{ANSWER_TIME, LEASE, RENEWAL, WASTE, WASTED_FRAME_BYTES};
+
+/// How much of a relay's reason is kept.
+const MAX_REASON_BYTES: usize = 300;
+
+/// Where frames came from.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub contact: usize,
+    pub transport: Transport,
+    /// Whether some of their bytes had to be asked for.
+    pub was_repaired: bool,
+}
+
+/// What a frame did.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Effect {
+    /// It moved a query on, or answered a nonce.
+    Useful,
+    Useless,
+    /// It must be read again once the application has caught up.
+    Blocked,
+}
+
+impl Subscriber {
+    /// Takes a datagram from anyone. Returns the relay that sent it, if it has the tag of one that was asked.
+    pub fn handle_datagram(&mut self, bytes: &[u8], now: Duration) -> Option<Arc<str>> {
+        let (now, (tag, datagram)) = (nanos(now), Datagram::decode(bytes).ok()?);
+        let contact = self.contacts.iter().position(|contact| contact.tag == tag)?;
+        let relay = self.contacts[contact].relay.clone();
+        self.heard_at = now;
+        self.counts.bytes += bytes.len() as u64;
+        match datagram {
+            Datagram::Cookie { counter, cookie } => self.read_cookie(contact, counter, cookie, now),
+            // The rest of a train changes no timer but its own, which only moves later.
+            Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => return Some(relay),
+            Datagram::Fragment(_) => {}
+        }
+        self.follow_up(now);
+        Some(relay)
+    }
+
+    /// Takes the next bytes of a connection, cut anywhere.
+    pub fn handle_bytes(&mut self, link: LinkId, bytes: &[u8], now: Duration) {
+        let (Some(index), now) = (self.find_link(link), nanos(now)) else { return };
+        let contact = &mut self.contacts[index];
+        self.counts.bytes += bytes.len() as u64;
+        if let Some(link) = contact.link.as_mut().filter(|link| !link.has_spoken) {
+            link.has_spoken = true;
+            // The handshake and the request took a round trip each.
+            let round_trip = (now - link.opened_at) / 2;
+            if contact.transport == Transport::Stream {
+                contact.measure(round_trip);
+            }
+            self.relays.note_connection(&contact.relay, true);
+        }
+        self.read_stream(index, bytes, now);
+        self.follow_up(now);
+    }
+
+    /// Says that a connection has failed or ended.
+    pub fn handle_closed(&mut self, link: LinkId, reason: &str, now: Duration) {
+        let (Some(index), now) = (self.find_link(link), nanos(now)) else { return };
+        let contact = &mut self.contacts[index];
+        if contact.link.take().is_some_and(|link| !link.has_spoken) && self.relays.note_connection(&contact.relay, false) {
+            self.verifier.notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
+        }
+        self.search.note_answered();
+        self.end_stream(index, reason, now);
+        self.follow_up(now);
+    }
+
+    /// Carries on reading, if the application has just taken enough events.
+    #[inline]
+    pub(super) fn resume(&mut self, was_full: bool, now: Nanos) {
+        if was_full && !self.verifier.is_full() {
+            let grace = now + self.activity().1;
+            self.queries.iter_mut().for_each(|query| query.grace = query.grace.max(grace));
+            for contact in 0..self.contacts.len() {
+                self.contacts[contact].active_at = now;
+                self.read_stream(contact, &[], now);
+            }
+            self.follow_up(now);
+        }
+    }
+
+    fn find_link(&self, id: LinkId) -> Option<usize> {
+        self.contacts.iter().position(|contact| contact.link.as_ref().is_some_and(|link| link.id == id))
+    }
+
+    /// A home that serves other queries by datagram stays home.
+    fn end_stream(&mut self, contact: usize, reason: &str, now: Nanos) {
+        let has_datagrams = self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
+        if self.contacts[contact].role == Role::Home && has_datagrams {
+            self.close_link(contact);
+            self.lose_stream(now);
+        } else {
+            self.leave(contact, reason, now);
+        }
+    }
+
+    /// A cookie is used at once, once, and only if it answers the last Want.
+    fn read_cookie(&mut self, index: usize, counter: u32, cookie: Cookie, now: Nanos) {
+        let contact = &mut self.contacts[index];
+        let Some(since) = contact.cookie_since.take_if(|_| counter == contact.counter) else { return };
+        contact.measure(now - since);
+        contact.partial = None;
+        if self.needs_stream(index, now) {
+            self.ask_by_stream(index, now);
+        } else {
+            self.send_want(index, Some(cookie), now);
+        }
+    }
+
+    /// Says whether a timer may have come nearer.
+    fn read_fragment(&mut self, index: usize, fragment: &Fragment<'_>, now: Nanos) -> bool {
+        let contact = &mut self.contacts[index];
+        if contact.role == Role::Dismissed {
+            // Its Bye was lost, unless this left before that came.
+            if now - contact.active_at > contact.round_trip + ANSWER_TIME {
+                contact.active_at = now;
+                self.tell(index, Transport::Datagrams, &Request::Bye);
+            }
+            return false;
+        }
+        let had_timer = contact.partial.as_ref().is_some_and(|partial| !partial.is_due(now));
+        if fragment.marked {
+            self.tell(index, Transport::Datagrams, &Request::Echo(fragment.train));
+        }
+        let origin = Origin { contact: index, transport: Transport::Datagrams, was_repaired: false };
+        if fragment.count == 1 {
+            self.read_train(origin, fragment.bytes, now);
+        } else if let Some((bytes, was_repaired)) = Partial::add(&mut self.contacts[index].partial, fragment, now) {
+            self.read_train(Origin { was_repaired, ..origin }, &bytes, now);
+        } else {
+            return !had_timer;
+        }
+        true
+    }
+
+    fn read_train(&mut self, origin: Origin, bytes: &[u8], now: Nanos) {
+        match self.read_frames(origin, bytes, now) {
+            Some(used) if used < bytes.len() && self.wants_bytes() => {
+                self.reject(origin, Malformed("cut short").into(), now);
+            }
+            _ => {}
+        }
+    }
+
+    fn read_stream(&mut self, contact: usize, bytes: &[u8], now: Nanos) {
+        let Some(link) = &mut self.contacts[contact].link else { return };
+        let (id, mut inbox) = (link.id, std::mem::take(&mut link.inbox));
+        let origin = Origin { contact, transport: Transport::Stream, was_repaired: false };
+        if inbox.is_empty() {
+            inbox = self.read_frames(origin, bytes, now).map(|used| bytes[used..].to_vec()).unwrap_or_default();
+        } else {
+            inbox.extend_from_slice(bytes);
+            match self.read_frames(origin, &inbox, now) {
+                Some(0) => {}
+                used => inbox = used.map(|used| inbox[used..].to_vec()).unwrap_or_default(),
+            }
+        }
+        let contact = &mut self.contacts[contact];
+        if let Some(link) = contact.link.as_mut().filter(|link| link.id == id && !inbox.is_empty()) {
+            (link.inbox, contact.active_at) = (inbox, now);
+        }
+    }
+
+    /// Reads the whole frames, and returns how many bytes they took, unless the rest is void.
+    fn read_frames(&mut self, origin: Origin, bytes: &[u8], now: Nanos) -> Option<usize> {
+        let mut used = 0;
+        while used < bytes.len() {
+            let outcome = split_frame(&bytes[used..], MAX_REPLY_BYTES).map_err(Rejection::from).and_then(|frame| {
+                frame.map(|(frame, length)| Ok((self.read_frame(origin, frame, now)?, length))).transpose()
+            });
+            match outcome {
+                Ok(None | Some((Effect::Blocked, _))) => break,
+                Ok(Some((Effect::Useful, length))) => used += length,
+                Ok(Some((Effect::Useless, length))) => {
+                    used += length;
+                    let waste = &mut self.contacts[origin.contact].waste;
+                    waste.spend(WASTE, (length.min(WASTE.burst as usize / 2) + WASTED_FRAME_BYTES) as f64, now);
+                    if waste.ready_at(WASTE, 0.0) > now {
+                        self.leave(origin.contact, "it sends far more than the queries need", now);
+                    }
+                }
+                Err(rejection) => {
+                    self.reject(origin, rejection, now);
+                    return None;
+                }
+            }
+            let contact = &self.contacts[origin.contact];
+            if contact.role == Role::Dismissed || (origin.transport == Transport::Stream && contact.link.is_none()) {
+                return None;
+            }
+        }
+        Some(used)
+    }
+
+    fn read_frame(&mut self, origin: Origin, frame: &[u8], now: Nanos) -> Result<Effect, Rejection> {
+        match Reply::decode(frame)? {
+            Reply::Evidence(advice, bytes) => return self.read_evidence(origin, advice, bytes, now),
+            Reply::Refused { id, refusal, reason } => {
+                let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
+                return Ok(self.read_refusal(origin, id.map(QueryId), refusal, reason, now));
+            }
+            Reply::Relays(list) => {
+                let feed = *self.verifier.keyring().feed();
+                if self.relays.offer(&list, &feed, &mut self.random)?
+                    && self.home().is_some_and(|home| self.relays.all().all(|relay| *relay != self.contacts[home].relay))
+                {
+                    self.plan_to_leave("it is no longer on the operator's list", now);
+                }
+            }
+            Reply::Large(id) => self.read_large(origin.contact, QueryId(id), now),
+            Reply::Mark(number) => self.tell(origin.contact, origin.transport, &Request::Echo(number)),
+            Reply::Bye if origin.transport == Transport::Stream => self.end_stream(origin.contact, "it closed the connection", now),
+            Reply::Bye => {}
+        }
+        Ok(Effect::Useless)
+    }
+
+    fn read_large(&mut self, contact: usize, query: QueryId, now: Nanos) {
+        let Some(index) = self.find(query) else { return };
+        match self.contacts[contact].role {
+            Role::Home if self.queries[index].at_home == AtHome::Asked(Transport::Datagrams) => {
+                let query = &mut self.queries[index];
+                query.streamed_until = Some(if query.is_joining { now } else { now + RENEWAL });
+                self.home.is_outdated = true;
+            }
+            Role::Candidate if self.contacts[contact].link.is_none() => self.ask_by_stream(contact, now),
+            Role::Rival => self.dismiss(contact, now),
+            _ => {}
+        }
+    }
+
+    /// A relay's word proves nothing, so only that of all relays ends a query.
+    fn read_refusal(&mut self, origin: Origin, query: Option<QueryId>, refusal: Refusal, reason: &str, now: Nanos) -> Effect {
+        let contact = &self.contacts[origin.contact];
+        let (relay, role) = (contact.relay.clone(), contact.role);
+        if query.is_none() && refusal == Refusal::Draining && role == Role::Home {
+            self.plan_to_leave("it is about to stop", now);
+            return Effect::Useless;
+        }
+        let was_asked = |index: &usize| match role {
+            Role::Home => self.queries[*index].at_home == AtHome::Asked(origin.transport),
+            _ => contact.asked.contains(&self.queries[*index].id),
+        };
+        let refused: Vec<QueryId> = match query {
+            Some(query) => self.find(query).filter(was_asked).map(|_| query).into_iter().collect(),
+            None => self.queries.iter().map(|query| query.id).collect(),
+        };
+        if refused.is_empty() {
+            return Effect::Useless;
+        } else if matches!(role, Role::Rival | Role::Successor) {
+            self.dismiss(origin.contact, now);
+            return Effect::Useless;
+        }
+        self.verifier.notify(Event::Refused { relay: relay.clone(), query, refusal, reason: reason.to_owned() });
+        if refusal != Refusal::Congested {
+            self.search.note_answered();
+        }
+        let said = format!("it refused: {reason}");
+        match query.and_then(|query| self.find(query)) {
+            Some(index) if role == Role::Home => self.queries[index].at_home = AtHome::Declined(now),
+            Some(index) => {
+                let asked = &mut self.contacts[origin.contact].asked;
+                asked.retain(|query| *query != self.queries[index].id);
+                if asked.is_empty() {
+                    self.dismiss(origin.contact, now);
+                }
+            }
+            None if origin.transport == Transport::Stream => self.end_stream(origin.contact, &said, now),
+            None => self.leave(origin.contact, &said, now),
+        }
+        refused.into_iter().for_each(|query| self.note_refusal(query, &relay, refusal, reason));
+        Effect::Useful
+    }
+
+    fn note_refusal(&mut self, query: QueryId, relay: &Arc<str>, refusal: Refusal, reason: &str) {
+        let Some(index) = self.find(query) else { return };
+        let refused_by = &mut self.queries[index].refused_by;
+        refused_by.retain(|other| other != relay);
+        let why = match refusal {
+            Refusal::Busy | Refusal::Draining | Refusal::Congested => return,
+            Refusal::HistoryGone => "the history that it needs is gone",
+            Refusal::OverLimit => "it is over the limit",
+            Refusal::Invalid => "the request is invalid",
+        };
+        refused_by.push(relay.clone());
+        if self.relays.all().all(|relay| refused_by.contains(relay)) {
+            self.verifier.end(query, format!("every relay refused the query; {relay} says that {why}: {reason}"));
+            self.forget(query);
+        }
+    }
+
+    /// Deals with something that does not verify. A datagram may have been forged or damaged, and a key may have
+    /// changed on the way, so the first such failure counts as a loss.
+    fn reject(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
+        let contact = &mut self.contacts[origin.contact];
+        if matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..)) {
+            self.has_key = false;
+        }
+        if matches!(rejection, Rejection::RetiredKey(serial) if serial >= contact.key_serial) {
+            // Another relay has shown a new key since this one was first asked, which it cannot know.
+            return self.leave(origin.contact, "it is behind a change of key", now);
+        }
+        let since = now - contact.failed_at;
+        if origin.transport == Transport::Stream || (since < LEASE && contact.failed_under != contact.counter) {
+            let relay = contact.relay.clone();
+            self.relays.shun(&relay, rejection, now);
+            self.verifier.notify(Event::Rejected { relay, rejection });
+            self.search.note_answered();
+            self.leave(origin.contact, &rejection.to_string(), now);
+        } else if since >= LEASE {
+            (contact.failed_at, contact.failed_under) = (now, contact.counter);
+            if contact.role == Role::Home {
+                self.queries.iter_mut().for_each(|query| query.has_gap |= query.at_home == AtHome::Asked(Transport::Datagrams));
+            }
+            self.counts.repairs += 1;
+            self.send_want(origin.contact, None, now);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Which relay to ask next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use tickproof_core::{Feed, KnownRelays, Nanos, Rejection, RelayList};
+
+use super::contact::Transport;
+use super::{Choice, Shunned};
+use crate::tuning::SHUN;
+
+#[derive(Debug)]
+pub(super) struct Relays {
+    known: KnownRelays,
+    pub choice: Choice,
+    pub prefer: Option<Arc<str>>,
+    /// Places in the list, in the order in which they are asked.
+    order: Vec<u32>,
+    /// How far each transport has come in that order. Each goes round by itself, and so misses no relay.
+    places: [usize; 2],
+    /// Each liar, with until when it is shunned and why.
+    liars: Vec<(Arc<str>, Nanos, Rejection)>,
+    /// Those whose last connection failed, which has been reported.
+    unreachable: Vec<Arc<str>>,
+}
+
+impl Relays {
+    pub fn new(known: KnownRelays, choice: Choice, prefer: Option<Arc<str>>, random: &mut SmallRng) -> Self {
+        let mut relays =
+            Self { known, choice, prefer, order: Vec::new(), places: [0; 2], liars: Vec::new(), unreachable: Vec::new() };
+        relays.shuffle(random);
+        relays
+    }
+
+    pub fn serial(&self) -> Option<u64> {
+        self.known.serial()
+    }
+
+    /// How many are listed.
+    pub fn count(&self) -> usize {
+        self.order.len()
+    }
+
+    /// The preferred one, and those listed.
+    pub fn all(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.prefer.iter().chain(self.known.relays().iter())
+    }
+
+    /// Adopts a list that the operator signed, if it is newer. Says whether it did.
+    pub fn offer(&mut self, list: &RelayList, feed: &Feed, random: &mut SmallRng) -> Result<bool, Rejection> {
+        let is_newer = self.known.offer(list, feed)?;
+        if is_newer {
+            self.shuffle(random);
+            self.unreachable.clear();
+        }
+        Ok(is_newer)
+    }
+
+    /// The next in turn. It passes over `avoid` unless there is no other, and over liars unless there is no other still.
+    pub fn next(&mut self, transport: Transport, avoid: Option<&Arc<str>>, now: Nanos) -> Option<Arc<str>> {
+        let (list, start) = (self.known.relays(), self.places[transport as usize]);
+        let turns = (start..start + list.len()).map(|turn| (turn, &list[self.order[turn % list.len()] as usize]));
+        let drawback = |relay: &Arc<str>| (self.is_shunned(relay, now), Some(relay) == avoid);
+        let first_good = turns.clone().find(|(_, relay)| drawback(relay) == (false, false));
+        let Some((turn, relay)) = first_good.or_else(|| turns.min_by_key(|(_, relay)| drawback(relay))) else {
+            return self.prefer.clone();
+        };
+        self.places[transport as usize] = (turn + 1) % list.len();
+        Some(relay.clone())
+    }
+
+    /// Call when a search is over.
+    pub fn rewind(&mut self) {
+        if self.choice == Choice::InOrder {
+            self.places = [0; 2];
+        }
+    }
+
+    pub fn shun(&mut self, relay: &Arc<str>, rejection: Rejection, now: Nanos) {
+        self.liars.retain(|(liar, until, _)| liar != relay && now < *until);
+        self.liars.push((relay.clone(), now + SHUN, rejection));
+    }
+
+    pub fn is_shunned(&self, relay: &Arc<str>, now: Nanos) -> bool {
+        self.liars.iter().any(|(liar, until, _)| liar == relay && now < *until)
+    }
+
+    pub fn shunned(&self, now: Nanos) -> Vec<Shunned> {
+        let shunned = |(relay, until, rejection): &(Arc<str>, Nanos, Rejection)| {
+            let remaining = Duration::from_nanos(u64::try_from(until - now).ok()?);
+            Some(Shunned { relay: relay.clone(), reason: rejection.to_string(), remaining })
+        };
+        self.liars.iter().filter_map(shunned).collect()
+    }
+
+    /// Notes whether a connection brought anything, and says whether it is the first in a row that did not.
+    pub fn note_connection(&mut self, relay: &Arc<str>, has_spoken: bool) -> bool {
+        let before = self.unreachable.len();
+        self.unreachable.retain(|other| other != relay);
+        self.unreachable.extend((!has_spoken).then(|| relay.clone()));
+        self.unreachable.len() > before
+    }
+
+    fn shuffle(&mut self, random: &mut SmallRng) {
+        (self.order, self.places) = ((0..self.known.relays().len() as u32).collect(), [0; 2]);
+        if self.choice == Choice::Spread {
+            self.order.shuffle(random);
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! Asking other relays: for what is overdue, and now and then in case one is better than home.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use tickproof_core::{NEVER, Nanos, QueryId, SECOND};
+use tickproof_protocol::{Allowance, Backoff, Tag, TokenBucket};
+
+use super::contact::{Contact, Role, Transport};
+use super::send::Room;
+use super::timers::Survey;
+use super::{Choice, Subscriber};
+use crate::secret;
+use crate::tuning::{
+    CONNECTION_PACKETS, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY,
+    SHORTEST_ROUND, UNPROMPTED,
+};
+
+/// Between later steps: as fast as the budget allows.
+const STEP: Nanos = (SECOND as f64 / UNPROMPTED.per_second) as Nanos;
+/// A joiner's steps before it turns patient: a burst, which passes seven bad relays.
+const JOIN_STEPS: u32 = UNPROMPTED.burst as u32;
+
+#[derive(Debug, Default)]
+pub(super) struct Search {
+    /// When something was first found overdue, if it still is.
+    noticed_at: Option<Nanos>,
+    /// Relays asked since, and those of them by stream.
+    steps: u32,
+    stream_steps: u32,
+    /// Steps since it turned patient.
+    patient_steps: u32,
+    /// When the last step was taken, and the last by stream.
+    stepped_at: Option<Nanos>,
+    streamed_at: Option<Nanos>,
+    /// Varies the next pause.
+    jitter: u32,
+    /// Whether the last relay has said no, so that its answer need not be waited for.
+    is_answered: bool,
+    /// Without a home, when to take one.
+    pub not_before: Nanos,
+    /// Limits a search that goes on and on.
+    purse: TokenBucket,
+    /// Until when late updates are dropped, so that the cursor stays where a better relay was asked to start.
+    pub holds_until: Nanos,
+    race_at: Nanos,
+    /// Successors asked since home was last kept for long.
+    tries: u32,
+    moved_at: Nanos,
+}
+
+/// Why home should be left although it serves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wish {
+    Leave,
+    Preferred,
+    Datagrams,
+}
+
+impl Search {
+    pub fn notice(&mut self, now: Nanos) {
+        self.noticed_at = Some(now);
+    }
+
+    pub fn is_noticed(&self) -> bool {
+        self.noticed_at.is_some()
+    }
+
+    pub fn note_answered(&mut self) {
+        self.is_answered = true;
+    }
+
+    pub fn hurry_race(&mut self, at: Nanos) {
+        (self.race_at, self.tries) = (at, 0);
+    }
+}
+
+impl Subscriber {
+    /// When to ask the next relay.
+    pub(super) fn step_at(&self, survey: &Survey, now: Nanos) -> Nanos {
+        let search = &self.search;
+        let first = match self.home() {
+            None => search.not_before,
+            Some(_) if survey.is_declined => survey.overdue_at,
+            // Home's repair gets its time.
+            Some(home) => survey.overdue_at.max(search.noticed_at.unwrap_or(now) + self.contacts[home].timeout()),
+        };
+        let pause = match () {
+            () if self.is_patient(survey, now) => PATIENT.pause(search.patient_steps, search.jitter),
+            () if search.is_answered => 0,
+            () if !survey.is_urgent && !survey.is_refused => Backoff::steady(JOIN_STEP).pause(0, search.jitter),
+            () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
+        };
+        let packets = cost(self.next_transport(now));
+        let paid_at = self.budget.ready_at(UNPROMPTED, packets).max(search.purse.ready_at(self.purse(now), packets));
+        first.max(search.stepped_at.map_or(-NEVER, |at| at + pause)).max(paid_at)
+    }
+
+    /// Asks the next relay for what is overdue. With no home, that relay becomes it.
+    pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
+        let (home, transport) = (self.home().map(|home| &self.contacts[home]), self.next_transport(now));
+        let is_first = self.announced.is_none() && self.search.steps == 0;
+        let relay = match home {
+            None if is_first && self.relays.prefer.is_some() => self.relays.prefer.clone(),
+            // It may be only the datagrams that fail.
+            Some(home) if (home.transport, transport, self.search.stream_steps) == (Transport::Datagrams, Transport::Stream, 0) => {
+                Some(home.relay.clone())
+            }
+            // Home's turn, with a new lease, comes after every other's.
+            _ => {
+                let avoid = home.map(|home| &home.relay).or(self.announced.as_ref());
+                let avoid = avoid.filter(|_| (self.search.steps as usize) < self.relays.count()).cloned();
+                self.relays.next(transport, avoid.as_ref(), now)
+            }
+        };
+        let (is_patient, purse, search) = (self.is_patient(survey, now), self.purse(now), &mut self.search);
+        search.noticed_at.get_or_insert(now);
+        search.steps = search.steps.saturating_add(1);
+        search.patient_steps = if is_patient { search.patient_steps.saturating_add(1) } else { 0 };
+        (search.stepped_at, search.jitter, search.is_answered) = (Some(now), self.random.random(), false);
+        if transport == Transport::Stream {
+            (search.stream_steps, search.streamed_at) = (search.stream_steps.saturating_add(1), Some(now));
+        }
+        let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
+        search.purse.spend(purse, cost(transport), now);
+        self.spend(cost(transport), now);
+
+        let Some(relay) = relay else { return };
+        let contact = self.add_contact(relay, Role::Candidate, transport, now);
+        if self.home().is_some() {
+            self.contacts[contact].asked = self.overdue(now);
+            self.ask(contact, now);
+        } else {
+            self.move_to(contact, "", now);
+            self.update_home(true, now);
+        }
+    }
+
+    /// Call while nothing is late.
+    #[inline]
+    pub(super) fn end_search(&mut self, now: Nanos) {
+        self.home.calm();
+        // A home that has only been asked may yet fail, and the search then goes on where it was.
+        if self.search.is_noticed() && self.home.has_served {
+            let Search { purse, race_at, tries, moved_at, .. } = self.search;
+            self.search = Search { purse, race_at, tries, moved_at, ..Search::default() };
+            self.relays.rewind();
+            for contact in 0..self.contacts.len() {
+                if self.contacts[contact].role == Role::Candidate {
+                    self.dismiss(contact, now);
+                }
+            }
+        }
+    }
+
+    /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
+    pub(super) fn plan_race(&mut self, now: Nanos) {
+        if now - std::mem::replace(&mut self.search.moved_at, now) > PREFERRED.longest {
+            self.search.tries = 0;
+        }
+        self.search.race_at = now + self.race_pause();
+    }
+
+    /// When to ask a relay that may be better than home.
+    pub(super) fn race_at(&self, now: Nanos) -> Nanos {
+        if now < self.search.race_at {
+            return self.search.race_at;
+        }
+        let at = match self.wish() {
+            Some(_) => now,
+            // The rival's lease must be in place when the epoch comes, and its answer soon follows.
+            None => self.next_due().and_then(|(due, _)| self.verifier.clock().earliest_end(due, now)).map_or(now, |end| end - SECOND),
+        };
+        at.max(self.budget.ready_at(UNPROMPTED, CONNECTION_PACKETS))
+    }
+
+    pub(super) fn race(&mut self, now: Nanos) {
+        let Some(home) = self.home().map(|home| &self.contacts[home]) else { return };
+        let (relay, has_link, mut transport) = (home.relay.clone(), home.link.is_some(), home.transport);
+        let wish = self.wish();
+        // A successor may take no datagrams.
+        if wish.is_some() && self.search.tries % 3 == 2 {
+            transport = Transport::Stream;
+        }
+        // A move that takes more than a packet is not worth a race.
+        let mut room = Room::default();
+        let is_light = self.queries.iter().all(|query| room.take(query) && !query.is_joining && now >= query.large_until);
+        let may_race = self.relays.choice == Choice::Spread
+            && self.relays.prefer.as_ref() != Some(&relay)
+            && is_light
+            && has_link == (transport == Transport::Stream);
+        let other = match wish {
+            Some(Wish::Preferred) => self.relays.prefer.clone(),
+            Some(Wish::Datagrams) => Some(relay.clone()),
+            Some(Wish::Leave) => self.relays.next(transport, Some(&relay), now),
+            None if may_race => self.relays.next(transport, Some(&relay), now),
+            None => None,
+        };
+        if wish == Some(Wish::Datagrams) {
+            transport = Transport::Datagrams;
+        }
+        self.search.tries = if wish.is_some() { self.search.tries.saturating_add(1) } else { 0 };
+        self.search.race_at = now + self.race_pause();
+
+        let is_other = |other: &Arc<str>| *other != relay || wish == Some(Wish::Datagrams);
+        let Some(other) = other.filter(|other| is_other(other) && !self.relays.is_shunned(other, now)) else { return };
+        let transport = usable(transport, &other);
+        self.spend(cost(transport), now);
+        let contact = self.add_contact(other, if wish.is_some() { Role::Successor } else { Role::Rival }, transport, now);
+        self.contacts[contact].asked.extend(self.next_due().filter(|_| wish.is_none()).map(|(_, query)| query));
+        self.ask(contact, now);
+    }
+
+    /// Why a successor that has answered is taken.
+    pub(super) fn reason_to_succeed(&self) -> &'static str {
+        if self.wish() == Some(Wish::Preferred) { "the preferred relay serves again" } else { "it is to be left" }
+    }
+
+    fn wish(&self) -> Option<Wish> {
+        let home = &self.contacts[self.home()?];
+        if self.home.is_leaving {
+            Some(Wish::Leave)
+        } else if self.relays.prefer.as_ref().is_some_and(|preferred| *preferred != home.relay) {
+            Some(Wish::Preferred)
+        } else {
+            let could = self.datagrams && usable(Transport::Datagrams, &home.relay) != home.transport;
+            could.then_some(Wish::Datagrams)
+        }
+    }
+
+    fn race_pause(&mut self) -> Nanos {
+        let transport = self.home().map_or(Transport::Datagrams, |home| self.contacts[home].transport);
+        let (backoff, tries) = match self.wish() {
+            Some(Wish::Leave) => (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(JOIN_STEPS)),
+            Some(_) => (PREFERRED, self.search.tries),
+            None => (Backoff::steady(RACE_EVERY * cost(transport) as Nanos), 0),
+        };
+        let pause = self.pause(backoff, tries);
+        // A crowd that has joined together must not race together.
+        if self.announced.is_none() && backoff.first >= RACE_EVERY { self.random.random_range(0..pause) } else { pause }
+    }
+
+    /// The query whose result is due first.
+    fn next_due(&self) -> Option<(tickproof_core::Epoch, QueryId)> {
+        self.queries.iter().filter_map(|query| Some((query.due?, query.id))).min()
+    }
+
+    /// As many of the overdue queries as fit a datagram, the longest overdue first.
+    fn overdue(&self, now: Nanos) -> Vec<QueryId> {
+        let (limits, (active_at, timeout)) = (self.limits(now), self.activity());
+        let when = |index: usize| (self.queries[index].overdue_at(limits, active_at, timeout), index);
+        let mut overdue: Vec<_> = (0..self.queries.len()).map(when).filter(|(at, _)| *at <= now).collect();
+        // Those that fewest have refused go first, or some would never be tried.
+        overdue.sort_unstable_by_key(|(at, index)| (!self.queries[*index].refused_by.is_empty(), *at, *index));
+        let (mut room, overdue) = (Room::default(), overdue.iter().map(|(_, index)| &self.queries[*index]));
+        let fitting: Vec<_> = overdue.clone().filter(|query| now >= query.large_until && room.take(query)).map(|query| query.id).collect();
+        if fitting.is_empty() { overdue.take(1).map(|query| query.id).collect() } else { fitting }
+    }
+
+    /// Whether asking quickly is unlikely to help. A query that has had results is never kept waiting by what a
+    /// relay says, until most have refused it.
+    fn is_patient(&self, survey: &Survey, now: Nanos) -> bool {
+        let quick_steps = if survey.is_refused { self.relays.count() as u32 + JOIN_STEPS } else { JOIN_STEPS };
+        let is_receiving = self.contacts.iter().any(|contact| contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME);
+        let was_served = self.home().is_none() && self.queries.iter().any(|query| !query.is_joining && query.refused_by.is_empty());
+        !survey.is_urgent && !was_served && (self.search.steps >= quick_steps || is_receiving)
+    }
+
+    fn datagrams_work(&self, now: Nanos) -> bool {
+        now - self.heard_at < LEASE
+    }
+
+    /// Where datagrams work, a stream is tried only now and then. Until that is known they take turns.
+    fn next_transport(&self, now: Nanos) -> Transport {
+        let search = &self.search;
+        let by_stream = if !self.datagrams {
+            true
+        } else if self.datagrams_work(now) {
+            let since = search.streamed_at.or(search.noticed_at).unwrap_or(now);
+            let is_silent = now - self.heard_at > PATIENT.first;
+            let pause = PATIENT.pause(if is_silent { search.stream_steps + 1 } else { u32::MAX }, 0);
+            search.stepped_at.is_some_and(|stepped_at| stepped_at - since >= pause)
+        } else {
+            // One that has been served without datagrams starts with a stream.
+            search.steps.is_multiple_of(2) == self.announced.is_some()
+        };
+        if by_stream { Transport::Stream } else { Transport::Datagrams }
+    }
+
+    /// Two rounds of the list.
+    fn purse(&self, now: Nanos) -> Allowance {
+        let packets = if self.datagrams_work(now) { 1.0 } else { CONNECTION_PACKETS + f64::from(u8::from(self.datagrams)) };
+        Allowance { per_second: LONG_SEARCH_RATE, burst: 2.0 * packets * self.relays.count().max(SHORTEST_ROUND) as f64 }
+    }
+
+    /// Adds a contact, in place of the least promising if there are many.
+    fn add_contact(&mut self, relay: Arc<str>, role: Role, transport: Transport, now: Nanos) -> usize {
+        let others = self.contacts.iter().enumerate().filter(|(_, contact)| contact.role != Role::Home);
+        let weight: usize = others.clone().map(|(_, contact)| 1 + usize::from(contact.link.is_some())).sum();
+        let promise = |contact: &Contact| {
+            (contact.role != Role::Dismissed, if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 }, contact.active_at)
+        };
+        if let Some((worst, _)) = others.min_by_key(|(_, contact)| promise(contact)).filter(|_| weight >= MAX_CANDIDATES) {
+            self.drop_contact(worst);
+        }
+        self.numbers += 1;
+        let tag = Tag(u64::from_le_bytes(secret::derive(&self.seed, "tag", self.numbers.into())));
+        self.contacts.reserve_exact(1);
+        self.contacts.push(Contact::new(relay, role, transport, tag, self.round_trip(), self.lowest_serial(), now));
+        self.contacts.len() - 1
+    }
+}
+
+/// What a first request takes of the budgets.
+fn cost(transport: Transport) -> f64 {
+    if transport == Transport::Stream { CONNECTION_PACKETS } else { 1.0 }
+}
+
+/// An address with a scheme takes no datagrams: whoever uses TLS wants nothing in the clear.
+fn usable(transport: Transport, relay: &str) -> Transport {
+    if relay.contains("://") { Transport::Stream } else { transport }
+}

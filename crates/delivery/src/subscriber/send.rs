@@ -1,0 +1,209 @@
+//! Makes requests.
+
+use rand::Rng;
+use tickproof_core::{Epoch, Nanos, QueryId};
+use tickproof_protocol::{Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want};
+
+use super::contact::{Link, Role, Transport};
+use super::query::{AtHome, Tracked};
+use super::{Action, LinkId, Subscriber};
+use crate::tuning::UNPROMPTED;
+
+/// What is left of a datagram for queries.
+pub(super) struct Room(usize);
+
+impl Default for Room {
+    fn default() -> Self {
+        Self(SAFE_DATAGRAM_BYTES - Want::MAX_HEADER_BYTES)
+    }
+}
+
+impl Room {
+    /// Takes a query's bytes, if they are left.
+    pub fn take(&mut self, query: &Tracked) -> bool {
+        self.0.checked_sub(Entry::MAX_HEADER_BYTES + query.text_bytes).map(|left| self.0 = left).is_some()
+    }
+}
+
+impl Subscriber {
+    /// Counts packets that nothing prompted.
+    pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
+        self.budget.spend(UNPROMPTED, packets, now);
+        self.counts.unprompted += packets as u64;
+    }
+
+    /// Asks a relay other than home for its queries.
+    pub(super) fn ask(&mut self, contact: usize, now: Nanos) {
+        if self.contacts[contact].transport == Transport::Stream || self.contacts[contact].link.is_some() {
+            self.ask_by_stream(contact, now);
+        } else {
+            self.send_want(contact, None, now);
+        }
+    }
+
+    pub(super) fn ask_by_stream(&mut self, contact: usize, now: Nanos) {
+        self.say_bye(contact);
+        self.write_wants(contact, Vec::new(), &self.contacts[contact].asked.clone(), now);
+    }
+
+    /// Whether a contact was asked for what only a stream can carry. Its datagram then only finds out whether to connect.
+    pub(super) fn needs_stream(&self, contact: usize, now: Nanos) -> bool {
+        let mut room = Room::default();
+        let asked = self.contacts[contact].asked.iter().filter_map(|query| self.find(*query));
+        asked.map(|index| &self.queries[index]).any(|query| now < query.large_until || !room.take(query))
+    }
+
+    pub(super) fn ask_for_holes(&mut self, contact: usize, now: Nanos) {
+        self.spend(1.0, now);
+        self.counts.repairs += 1;
+        self.send_want(contact, None, now);
+    }
+
+    /// Sends a Want by datagram, which lists all that the contact is to serve that way.
+    pub(super) fn send_want(&mut self, index: usize, cookie: Option<Cookie>, now: Nanos) {
+        let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
+        let holes = contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
+        (contact.counter, contact.cookie_since) = (contact.counter + 1, cookie.is_none().then_some(now));
+        contact.has_lease |= cookie.is_some();
+        let (is_home, timeout) = (contact.role == Role::Home, contact.timeout());
+        let by_datagram = |query: &&Tracked| query.at_home == AtHome::Asked(Transport::Datagrams);
+        let ids = if is_home { self.queries.iter().filter(by_datagram).map(|query| query.id).collect() } else { contact.asked.clone() };
+        let header = Want { cookie, holes, ..self.header(index, &ids, cookie.is_some(), now) };
+        let entries = if is_probe { Vec::new() } else { self.entries(index, &ids, holes, now) };
+        let is_lacking = entries.iter().any(|entry| entry.lacking);
+        let bytes = Request::Want(Want { entries, ..header }).to_datagram(self.contacts[index].tag);
+        self.actions.push_back(Action::Datagram { relay: self.contacts[index].relay.clone(), bytes });
+        if is_home {
+            self.home.is_confused = false;
+            if is_lacking {
+                self.home.note_asked(timeout, timeout, now);
+            }
+            self.queries.iter_mut().for_each(|query| query.has_gap &= query.at_home != AtHome::Asked(Transport::Datagrams));
+        }
+    }
+
+    /// Writes `frames` to the contact's stream, and then Wants for these queries. Opens the stream if there is none.
+    pub(super) fn write_wants(&mut self, index: usize, mut frames: Vec<u8>, ids: &[QueryId], now: Nanos) {
+        let mut header = self.header(index, ids, false, now);
+        let contact = &mut self.contacts[index];
+        if contact.link.is_none() {
+            self.numbers += 1;
+            let link = Link { id: LinkId(self.numbers), inbox: Vec::new(), opened_at: now, has_spoken: false };
+            self.actions.push_back(Action::Connect { link: link.id, relay: contact.relay.clone() });
+            contact.link = Some(Box::new(link));
+            frames = PREAMBLE.to_vec();
+            // It has been admitted, by datagram.
+            if contact.has_lease || self.home.has_served && contact.role == Role::Home {
+                header.intent = Intent::Resume;
+            }
+        }
+        let mut entries = self.entries(index, ids, None, now).into_iter().peekable();
+        loop {
+            // The last may take a frame past a datagram's size by the longest query, which a frame allows.
+            let mut bytes = 0;
+            let mut batch = Vec::new();
+            while let Some(entry) = entries.next_if(|_| bytes < SAFE_DATAGRAM_BYTES) {
+                bytes += Entry::MAX_HEADER_BYTES + entry.text.len();
+                batch.push(entry);
+            }
+            Request::Want(Want { entries: batch, ..header.clone() }).encode_frame(&mut frames);
+            header.nonce = None;
+            if entries.peek().is_none() {
+                break;
+            }
+        }
+        self.write(index, frames);
+    }
+
+    /// Sends a request that needs no answer.
+    pub(super) fn tell(&mut self, contact: usize, transport: Transport, request: &Request<'_>) {
+        if transport == Transport::Stream {
+            let mut frame = Vec::new();
+            request.encode_frame(&mut frame);
+            self.write(contact, frame);
+        } else {
+            let contact = &self.contacts[contact];
+            self.actions.push_back(Action::Datagram { relay: contact.relay.clone(), bytes: request.to_datagram(contact.tag) });
+        }
+    }
+
+    /// Ends the contact's lease by datagram, if it may have one.
+    pub(super) fn say_bye(&mut self, contact: usize) {
+        (self.contacts[contact].partial, self.contacts[contact].cookie_since) = (None, None);
+        if std::mem::take(&mut self.contacts[contact].has_lease) {
+            self.tell(contact, Transport::Datagrams, &Request::Bye);
+        }
+    }
+
+    pub(super) fn close_link(&mut self, contact: usize) {
+        self.actions.extend(self.contacts[contact].link.take().map(|link| Action::Close { link: link.id }));
+    }
+
+    /// Tells a contact to stop. It keeps its place, so that others' places hold.
+    pub(super) fn dismiss(&mut self, contact: usize, now: Nanos) {
+        self.say_bye(contact);
+        self.close_link(contact);
+        let contact = &mut self.contacts[contact];
+        (contact.role, contact.asked, contact.active_at) = (Role::Dismissed, Vec::new(), now);
+    }
+
+    pub(super) fn drop_contact(&mut self, contact: usize) {
+        self.dismiss(contact, 0);
+        self.contacts.remove(contact);
+        if self.contacts.len() <= 1 {
+            self.contacts.shrink_to_fit();
+        }
+    }
+
+    fn write(&mut self, contact: usize, bytes: Vec<u8>) {
+        self.actions.extend(self.contacts[contact].link.as_ref().map(|link| Action::Send { link: link.id, bytes }));
+    }
+
+    /// A Want for `ids`, without them. One that answers a cookie repeats the nonce of the one that drew it, if any.
+    fn header(&mut self, contact: usize, ids: &[QueryId], repeats: bool, now: Nanos) -> Want<'static> {
+        let role = self.contacts[contact].role;
+        let has_nonce = match role {
+            _ if repeats => self.contacts[contact].has_nonce,
+            Role::Successor => true,
+            Role::Rival => false,
+            _ => self.nonces.is_wanted(role == Role::Home, now),
+        };
+        self.contacts[contact].has_nonce = has_nonce;
+        if has_nonce && role == Role::Home && !repeats {
+            self.nonces.note_asked(self.random.random(), now);
+        }
+        // Only a relay that has the first late result is of use, if it is certain that there is one.
+        let limits = self.limits(now).filter(|_| !self.nonces.is_unsure());
+        let needs = |query: &Tracked| Some(query.due.filter(|due| limits.is_some_and(|limits| limits.deadline(*due) <= now))?.next());
+        let asked = ids.iter().filter_map(|query| self.find(*query)).map(|index| &self.queries[index]);
+        let is_new = self.queries.iter().all(|query| query.is_joining && query.starts_now);
+        Want {
+            counter: self.contacts[contact].counter,
+            feed: FeedPrefix::of(self.verifier.keyring().feed()),
+            intent: match role {
+                Role::Rival => Intent::Race,
+                Role::Successor if !self.home.is_leaving => Intent::Race,
+                _ if is_new => Intent::Join,
+                _ => Intent::Resume,
+            },
+            needs: asked.filter_map(needs).min().filter(|_| role == Role::Candidate).unwrap_or(Epoch(0)),
+            key_serial: self.lowest_serial(),
+            has_key: self.has_key,
+            list_serial: self.relays.serial(),
+            nonce: has_nonce.then(|| self.verifier.nonce(now)),
+            cookie: None,
+            holes: None,
+            entries: Vec::new(),
+        }
+    }
+
+    fn entries(&self, contact: usize, ids: &[QueryId], holes: Option<Holes>, now: Nanos) -> Vec<Entry<'_>> {
+        let (limits, is_candidate) = (self.limits(now), self.contacts[contact].role == Role::Candidate);
+        let entry = |id: &QueryId| {
+            let query = &self.queries[self.find(*id)?];
+            let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(limits) <= now;
+            Some(Entry { id: id.0, lacking, cursor: self.verifier.progress(*id)?.cursor, text: &self.verifier.query(*id)?.text })
+        };
+        ids.iter().filter_map(entry).collect()
+    }
+}

@@ -1,0 +1,167 @@
+//! Every timer of a subscriber, in one table.
+
+use tickproof_core::{NEVER, Nanos};
+
+use super::Subscriber;
+use super::contact::{Role, Transport};
+use super::query::AtHome;
+use crate::tuning::{ANSWER_TIME, OPENING, UNPROMPTED};
+
+/// What a timer does. Of those that are due together, the first here goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    /// Reports queries that have turned stale.
+    Stale,
+    /// Tells home of changes to the queries.
+    Edit,
+    /// Starts to count how long something has been overdue.
+    Notice,
+    /// Asks this contact for the holes of a train.
+    Holes(usize),
+    /// Asks home for what is overdue, or follows a gap.
+    Repair,
+    /// Asks the next relay for what is overdue.
+    Step,
+    /// Renews the leases, or asks home for the time.
+    Renew,
+    /// Asks a relay that may be better than home.
+    Race,
+    /// Gives up on this contact, which has been silent.
+    Forget(usize),
+}
+
+/// When the queries need something, as far as is known now.
+#[derive(Clone, Copy)]
+pub(super) struct Survey {
+    /// When the first is late.
+    pub late_at: Nanos,
+    /// When the first, or a nonce, is overdue.
+    pub overdue_at: Nanos,
+    /// When the first is overdue that home serves by datagram.
+    pub lost_at: Nanos,
+    /// Whether one of those has a gap.
+    pub has_gap: bool,
+    /// Whether one that has had results is overdue, unless most relays have refused it for good.
+    pub is_urgent: bool,
+    /// Whether a relay has refused an overdue one for good.
+    pub is_refused: bool,
+    /// Whether home has declined one.
+    pub is_declined: bool,
+    /// Whether one waits for the time in order to start.
+    pub is_unstarted: bool,
+}
+
+impl Subscriber {
+    pub(super) fn run_timers(&mut self, now: Nanos) {
+        loop {
+            let (timer, survey) = self.next_timer(now);
+            if self.wake_at > now {
+                return;
+            }
+            match timer {
+                Timer::Stale => self.verifier.handle_timeout(now),
+                Timer::Edit => self.update_home(false, now),
+                Timer::Notice => self.search.notice(now),
+                Timer::Holes(contact) => self.ask_for_holes(contact, now),
+                Timer::Repair => self.repair(now),
+                Timer::Step => self.step(&survey, now),
+                Timer::Renew => self.renew(now),
+                Timer::Race => self.race(now),
+                Timer::Forget(contact) => self.drop_contact(contact),
+            }
+        }
+    }
+
+    /// Call after taking in what a relay has sent. What that prompts goes at once.
+    pub(super) fn follow_up(&mut self, now: Nanos) {
+        if self.home.is_outdated {
+            self.update_home(true, now);
+        }
+        self.review(now);
+    }
+
+    /// Sets the time to wake, after a change.
+    pub(super) fn review(&mut self, now: Nanos) {
+        self.next_timer(now);
+    }
+
+    /// Ends what is over, and sets the time to wake for the timer that it returns.
+    fn next_timer(&mut self, now: Nanos) -> (Timer, Survey) {
+        let mut survey = self.survey(now);
+        self.nonces.review(survey.is_unstarted || self.verifier.clock().is_doubtful(now), now);
+        survey.overdue_at = survey.overdue_at.min(self.nonces.overdue_at());
+        let (home, is_calm) = (self.home(), now < survey.late_at.min(survey.overdue_at));
+        if self.queries.is_empty() {
+            (0..self.contacts.len()).rev().for_each(|contact| self.drop_contact(contact));
+            (self.search, self.nonces, self.wake_at) = (Default::default(), Default::default(), NEVER);
+            return (Timer::Stale, survey);
+        } else if is_calm && home.is_some() {
+            self.end_search(now);
+        }
+
+        // Timers that are due go in their own order, however long each has been.
+        let mut next = (self.verifier.poll_timeout().unwrap_or(NEVER).max(now), Timer::Stale);
+        let mut set = |timer: Timer, at: Nanos| next = next.min((at.max(now), timer));
+        let paid_at = self.budget.ready_at(UNPROMPTED, 1.0);
+        if home.is_some() {
+            set(Timer::Renew, self.home.renew_at.max(paid_at));
+        }
+        // While nothing is read, silence says nothing about a relay.
+        if self.wants_bytes() {
+            if home.is_some() {
+                let is_free = self.edit_is_free();
+                set(Timer::Edit, if !self.home.is_outdated { NEVER } else if is_free { now } else { paid_at });
+                set(Timer::Repair, self.home.repair_at(&survey).max(paid_at));
+                set(Timer::Renew, self.nonces.ask_at().max(paid_at));
+                set(Timer::Race, if is_calm { self.race_at(now) } else { NEVER });
+            }
+            match self.search.is_noticed() || home.is_none() {
+                true => set(Timer::Step, self.step_at(&survey, now)),
+                false => set(Timer::Notice, survey.overdue_at),
+            }
+            for (index, contact) in self.contacts.iter().enumerate() {
+                contact.partial.as_ref().inspect(|partial| set(Timer::Holes(index), partial.ask_at.max(paid_at)));
+                if contact.role != Role::Home {
+                    set(Timer::Forget(index), contact.active_at + OPENING);
+                }
+            }
+        }
+        self.wake_at = next.0;
+        (next.1, survey)
+    }
+
+    fn survey(&self, now: Nanos) -> Survey {
+        let mut survey = Survey {
+            late_at: NEVER,
+            overdue_at: NEVER,
+            lost_at: NEVER,
+            has_gap: false,
+            is_urgent: false,
+            is_refused: false,
+            is_declined: false,
+            is_unstarted: false,
+        };
+        let (limits, (active_at, timeout)) = (self.limits(now), self.activity());
+        for query in &self.queries {
+            let overdue_at = query.overdue_at(limits, active_at, timeout);
+            survey.late_at = survey.late_at.min(query.late_at(limits));
+            survey.overdue_at = survey.overdue_at.min(overdue_at);
+            survey.is_unstarted |= query.due.is_none();
+            survey.is_declined |= matches!(query.at_home, AtHome::Declined(_));
+            if query.at_home == AtHome::Asked(Transport::Datagrams) {
+                survey.lost_at = survey.lost_at.min(overdue_at);
+                survey.has_gap |= query.has_gap;
+            }
+            if overdue_at <= now {
+                survey.is_refused |= !query.refused_by.is_empty();
+                survey.is_urgent |= !query.is_joining && query.refused_by.len() < self.relays.count() / 2 + 1;
+            }
+        }
+        survey
+    }
+
+    /// When home was last active, and how long it may take to answer.
+    pub(super) fn activity(&self) -> (Nanos, Nanos) {
+        self.home().map_or((-NEVER, ANSWER_TIME), |home| (self.contacts[home].active_at, self.contacts[home].timeout()))
+    }
+}
