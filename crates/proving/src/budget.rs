@@ -1,0 +1,84 @@
+//! One query's bytes a second: refused if it asks for too many, and delayed if it grows past them later.
+
+use std::time::Duration;
+
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::{Epoch, Feed, Nanos, Refusal, SECOND};
+use tickproof_delivery::relay::Declined;
+use tickproof_forest::{Packing, Prover, Stream, View};
+use tickproof_protocol::{Allowance, TokenBucket};
+
+/// The epochs in a sample that a new query is tried on.
+const SAMPLE_EPOCHS: u64 = 10;
+/// How long ago the further samples end, which tell a costly query from a burst of trades.
+const EARLIER_SAMPLES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(300)];
+/// An unfiltered aggregate of this many symbols is small whatever they trade, and is not tried.
+const FEW_SYMBOLS: usize = 32;
+/// Seconds of its budget that a query may use at once, which carries it through a burst of trades.
+const SAVINGS_SECONDS: f64 = 10.0;
+
+/// What each query may use. Its time is the feed's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    bytes_per_second: u64,
+    bytes_per_epoch: u64,
+    epoch_ns: u64,
+}
+
+impl Budget {
+    pub fn new(feed: &Feed, bytes_per_second: u64) -> Self {
+        let bytes_per_epoch = (bytes_per_second as f64 * feed.epoch_ns as f64 / SECOND as f64) as u64;
+        Self { bytes_per_second, bytes_per_epoch, epoch_ns: feed.epoch_ns }
+    }
+
+    /// Whether an update that spans so many `epochs` may take `bytes` without drawing on savings.
+    #[inline]
+    pub fn covers(&self, bytes: usize, epochs: u64) -> bool {
+        bytes as u64 <= self.bytes_per_epoch.saturating_mul(epochs)
+    }
+
+    /// Counts `bytes` proven against the view that ends at `end`, and returns the epoch that the query must wait for.
+    pub fn charge(&self, spent: &mut TokenBucket, bytes: usize, end: Epoch) -> Epoch {
+        let per_second = self.bytes_per_second as f64;
+        let allowance = Allowance { per_second, burst: per_second * SAVINGS_SECONDS };
+        spent.spend(allowance, bytes as f64, (end.0 * self.epoch_ns) as Nanos);
+        Epoch((spent.ready_at(allowance, 0.0).max(0) as u64).div_ceil(self.epoch_ns).saturating_sub(1))
+    }
+
+    /// Declines a query whose updates of the last few epochs would have been past the budget. The refusal is a
+    /// lasting one only if that was also so well before.
+    pub fn weigh(&self, plan: &Plan, view: &View, prover: &mut Prover) -> Result<(), Declined> {
+        let small = plan.uses_bars && plan.symbols.as_ref().is_some_and(|names| names.len() <= FEW_SYMBOLS);
+        // With a long step, only a list of every match costs what the same query costs at a short one.
+        let comparable = plan.step <= SAMPLE_EPOCHS || (plan.lists_trades && plan.step <= plan.window);
+        let mut excess = |ago: Duration| {
+            let end = view.end().0.checked_sub(ago.as_nanos() as u64 / self.epoch_ns)?;
+            self.excess(plan, end, view, prover)
+        };
+        let Some(needed) = (comparable && !small).then(|| excess(Duration::ZERO)).flatten() else {
+            return Ok(());
+        };
+        let lasts = EARLIER_SAMPLES.into_iter().all(|ago| excess(ago).is_some());
+        let reason = format!(
+            "this query needs about {needed:.0} bytes a second{}, and this relay's byte budget for one is {}; \
+             name fewer symbols, add a condition or select an aggregate",
+            if lasts { "" } else { " just now" },
+            self.bytes_per_second
+        );
+        Err(Declined(if lasts { Refusal::OverLimit } else { Refusal::Busy }, reason))
+    }
+
+    /// The bytes a second of the sample that ends at `end`, if it can be read and is past the budget.
+    fn excess(&self, plan: &Plan, end: u64, view: &View, prover: &mut Prover) -> Option<f64> {
+        let mut sample = plan.clone();
+        sample.step = plan.step.min(SAMPLE_EPOCHS);
+        let first = end.checked_sub(SAMPLE_EPOCHS / sample.step * sample.step + 1)?;
+        let cursor = sample.schedule(Epoch(first)).cursor(first + 1);
+        let (mut stream, mut out) = (Stream::new(sample, cursor).ok()?, Vec::new());
+        let budget_bytes = self.bytes_per_epoch.saturating_mul(SAMPLE_EPOCHS) as usize;
+        prover.bundle(view, [(0, &mut stream)], Packing { budget_bytes, delegation: false }, &mut out);
+        let epochs = stream.cursor().known.0 - cursor.known.0;
+        let exceeds = epochs > 0 && !self.covers(out.len(), epochs);
+        exceeds.then(|| out.len() as f64 * SECOND as f64 / (epochs * self.epoch_ns) as f64)
+    }
+}

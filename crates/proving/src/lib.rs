@@ -1,0 +1,14 @@
+//! Proves the updates that a relay's state machine asks for, without threads or clocks.
+//!
+//! [`Proving`] is the machine's source of evidence. It proves small live steps at once. All else it leaves to its
+//! driver as [`Errand`]s, among them the [`Task`]s that may take long.
+#![forbid(unsafe_code)]
+
+mod budget;
+mod query;
+mod source;
+mod task;
+
+pub use query::OpenQuery;
+pub use source::{Config, Errand, Proving};
+pub use task::{Proved, Task};

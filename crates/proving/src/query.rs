@@ -1,0 +1,63 @@
+//! One subscriber's query at a relay.
+
+use tickproof_core::{Cursor, Epoch};
+use tickproof_delivery::relay::Place;
+use tickproof_forest::Stream;
+use tickproof_protocol::TokenBucket;
+
+use crate::budget::Budget;
+
+/// An update of more than this takes about a millisecond to prove, and would hold up too many others.
+pub(crate) const QUICK_BYTES: usize = 256 << 10;
+
+/// Where a query stands, and what it has cost.
+#[derive(Clone, Debug)]
+pub struct OpenQuery {
+    /// Its place.
+    pub stream: Stream,
+    /// Nothing is proven before this epoch has come, because it lingers or its budget is spent.
+    pub(crate) not_before: Epoch,
+    /// The view's end when it was opened. What came before is history, which the budget does not count.
+    pub(crate) opened: Epoch,
+    pub(crate) spent: TokenBucket,
+    /// Whether its next update is proven by itself as a task, where it is also charged for.
+    pub(crate) is_costly: bool,
+    /// Whether it has had no result, and has yet to be tried against the budget.
+    pub(crate) is_unweighed: bool,
+}
+
+impl OpenQuery {
+    pub(crate) fn new(stream: Stream, opened: Epoch) -> Self {
+        let Cursor { first, known, .. } = stream.cursor();
+        let schedule = stream.plan().schedule(first);
+        let is_unweighed = known.0 <= schedule.start_of(schedule.first);
+        Self {
+            stream,
+            not_before: Epoch(0),
+            opened,
+            spent: TokenBucket::default(),
+            is_costly: false,
+            is_unweighed,
+        }
+    }
+
+    /// Notes that it has moved on from `before` in a bundle of `bytes`, of which it may have caused any part.
+    #[inline]
+    pub(crate) fn note_bundle(&mut self, before: Cursor, bytes: usize, budget: &Budget) {
+        let epochs = self.stream.cursor().known.0 - before.known.0;
+        let was_live = before.known > before.first;
+        self.is_costly = was_live && (bytes > QUICK_BYTES || !budget.covers(bytes, epochs));
+    }
+}
+
+impl Place for OpenQuery {
+    #[inline]
+    fn cursor(&self) -> Cursor {
+        self.stream.cursor()
+    }
+
+    #[inline]
+    fn due(&self) -> Epoch {
+        self.stream.due().max(self.not_before)
+    }
+}

@@ -1,0 +1,185 @@
+//! The machine's source of evidence.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tickproof_core::evidence::Evidence;
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, RelayList};
+use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source};
+use tickproof_forest::{Packing, Prover, Stream, View};
+
+use crate::budget::Budget;
+use crate::query::QUICK_BYTES;
+use crate::{OpenQuery, Proved, Task};
+
+/// What a [`Proving`] starts from.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The feed.
+    pub feed: Feed,
+    /// The oldest signing key whose heads may be shown. A disk can be older than the feed's file.
+    pub lowest_serial: u32,
+    /// One query's bytes a second.
+    pub query_bytes_per_second: u64,
+    /// Epochs that a result may wait, to share a packet with the next of its query.
+    pub linger_epochs: u64,
+}
+
+/// What a driver must do for its [`Proving`].
+#[derive(Debug)]
+pub enum Errand {
+    /// Run this where it holds nobody up, and hand the outcome to [`Proving::finish`].
+    Prove(Box<Task>),
+    /// That task's outcome is no longer wanted.
+    Cancel(JobId),
+    /// Have this nonce committed.
+    Time(Asker, Nonce),
+}
+
+/// Answers queries from the newest view.
+pub struct Proving {
+    config: Config,
+    budget: Budget,
+    newest: Option<(Arc<View>, Delegation)>,
+    end: Epoch,
+    relays: Option<Arc<RelayList>>,
+    prover: Prover,
+    errands: VecDeque<Errand>,
+    delayed: u64,
+}
+
+impl Proving {
+    /// A source with no epoch.
+    pub fn new(config: Config) -> Self {
+        Self {
+            budget: Budget::new(&config.feed, config.query_bytes_per_second),
+            config,
+            newest: None,
+            end: Epoch(0),
+            relays: None,
+            prover: Prover::default(),
+            errands: VecDeque::new(),
+            delayed: 0,
+        }
+    }
+
+    /// Moves on to a later view.
+    pub fn set_view(&mut self, view: Arc<View>) {
+        let delegation = view.latest().map(|latest| latest.delegation);
+        if let Some(delegation) = delegation.filter(|delegation| delegation.serial >= self.key_serial()) {
+            (self.end, self.newest) = (view.end(), Some((view, delegation)));
+        }
+    }
+
+    /// Moves on to a later list of relays.
+    pub fn set_relays(&mut self, list: Arc<RelayList>) {
+        self.relays = Some(list);
+    }
+
+    /// The next thing to do. Ask after each call to the machine.
+    pub fn poll_errand(&mut self) -> Option<Errand> {
+        self.errands.pop_front()
+    }
+
+    /// How often a query has been held back by its byte budget.
+    pub fn delayed(&self) -> u64 {
+        self.delayed
+    }
+
+    /// Gives a machine the outcome of a task. If the key has changed meanwhile it is proven again, since a subscriber
+    /// that has seen the new one rejects the old.
+    pub fn finish(machine: &mut Relay<Self>, proved: Proved, now: Nanos) {
+        let (Proved { task, outcome, key_serial }, source) = (proved, machine.source_mut());
+        if let Ok((query, _)) = &outcome {
+            if key_serial != source.key_serial() {
+                return source.errands.push_back(Errand::Prove(Box::new(task)));
+            }
+            source.delayed += u64::from(query.not_before >= source.end);
+        }
+        machine.handle_proved(task.job.id, outcome, now);
+    }
+}
+
+impl Source for Proving {
+    type Stream = OpenQuery;
+
+    #[inline]
+    fn end(&self) -> Epoch {
+        self.end
+    }
+
+    #[inline]
+    fn key_serial(&self) -> u32 {
+        self.newest.as_ref().map_or(self.config.lowest_serial, |(_, delegation)| delegation.serial)
+    }
+
+    fn put_key(&self, out: &mut Vec<u8>) {
+        self.newest.iter().for_each(|(_, delegation)| Evidence::Delegation(*delegation).encode(out));
+    }
+
+    #[inline]
+    fn relays(&self) -> Option<&RelayList> {
+        self.relays.as_deref()
+    }
+
+    fn open(&mut self, text: &str, cursor: Cursor) -> Result<OpenQuery, Declined> {
+        let plan = text.parse::<Query>().and_then(|query| Plan::new(&self.config.feed, &query));
+        let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
+        Ok(OpenQuery::new(stream, self.end))
+    }
+
+    fn rewind(&mut self, query: &mut OpenQuery, cursor: Cursor) -> Result<(), Declined> {
+        query.stream.rewind(cursor).map_err(Declined::invalid)
+    }
+
+    #[inline]
+    fn is_quick(&self, query: &OpenQuery) -> bool {
+        let Some((view, _)) = self.newest.as_ref().filter(|_| !query.is_costly) else { return false };
+        let estimate = query.stream.estimate(view);
+        !estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64
+    }
+
+    #[inline]
+    fn prove<'a>(
+        &mut self,
+        queries: impl Iterator<Item = (u32, &'a mut OpenQuery)>,
+        budget_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> Vec<(u32, Declined)> {
+        let Some((view, _)) = &self.newest else { return Vec::new() };
+        let mut queries: SmallVec<[_; 4]> = queries.map(|(id, query)| (id, query.cursor(), query)).collect();
+        let (start, packing) = (out.len(), Packing { budget_bytes, delegation: false });
+        let streams = queries.iter_mut().map(|(id, _, query)| (*id, &mut query.stream));
+        let packed = self.prover.bundle(view, streams, packing, out);
+        for (id, before, query) in queries {
+            if packed.failed.iter().any(|(failed, _)| *failed == id) {
+                // A task can wait for a file, or say that it is gone.
+                query.is_costly = true;
+            } else if query.cursor() != before {
+                query.note_bundle(before, out.len() - start, &self.budget);
+                if query.stream.plan().step <= self.config.linger_epochs && query.due() >= self.end {
+                    query.not_before = Epoch(self.end.0 + self.config.linger_epochs);
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    fn prove_later(&mut self, job: Job, query: &OpenQuery) {
+        self.errands.push_back(Errand::Prove(Box::new(Task {
+            job,
+            query: query.clone(),
+            budget: self.budget,
+        })));
+    }
+
+    fn cancel(&mut self, job: JobId) {
+        self.errands.push_back(Errand::Cancel(job));
+    }
+
+    fn ask_time(&mut self, asker: Asker, nonce: Nonce) {
+        self.errands.push_back(Errand::Time(asker, nonce));
+    }
+}

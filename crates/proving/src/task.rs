@@ -1,0 +1,64 @@
+//! A bundle that may take long to prove: a piece of a first window or a catch-up, or a costly step.
+
+use tickproof_core::Refusal;
+use tickproof_delivery::relay::{Declined, Job};
+use tickproof_forest::{FileId, Packing, Prover, Unavailable, View};
+
+use crate::OpenQuery;
+use crate::budget::Budget;
+
+/// One of the machine's jobs, with all that another thread needs for it.
+#[derive(Clone, Debug)]
+pub struct Task {
+    /// What the machine asked for.
+    pub job: Job,
+    pub(crate) query: OpenQuery,
+    pub(crate) budget: Budget,
+}
+
+/// The outcome of a [`Task`], for [`Proving::finish`](crate::Proving::finish). It holds no view.
+#[derive(Debug)]
+pub struct Proved {
+    pub(crate) task: Task,
+    pub(crate) outcome: Result<(OpenQuery, Vec<u8>), Declined>,
+    /// Of the key that signed what it is proven against.
+    pub(crate) key_serial: u32,
+}
+
+impl Task {
+    /// Proves it against a view that its machine has, or is about to get. If that fails for want of a file, run it
+    /// again once the file has been fetched, or [decline](Self::decline) it.
+    pub fn run(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
+        let (mut query, mut bundle) = (self.query.clone(), Vec::new());
+        if std::mem::take(&mut query.is_unweighed)
+            && let Err(declined) = self.budget.weigh(query.stream.plan(), view, prover)
+        {
+            return Ok(self.decline(declined));
+        }
+        let before = query.stream.cursor();
+        let packing = Packing { budget_bytes: self.job.budget_bytes, delegation: false };
+        let packed = prover.bundle(view, [(self.job.query, &mut query.stream)], packing, &mut bundle);
+        match packed.failed.first().filter(|_| bundle.is_empty()) {
+            Some((_, Unavailable::Missing(file))) => return Err(*file),
+            Some(_) => return Ok(self.lack_history()),
+            None => {}
+        }
+        query.note_bundle(before, bundle.len(), &self.budget);
+        if before.known > before.first && before.known >= query.opened {
+            query.not_before = self.budget.charge(&mut query.spent, bundle.len(), view.end());
+        }
+        let key_serial = view.latest().map_or(0, |latest| latest.delegation.serial);
+        Ok(Proved { task: self.clone(), outcome: Ok((query, bundle)), key_serial })
+    }
+
+    /// Gives it up.
+    pub fn decline(&self, declined: Declined) -> Proved {
+        Proved { task: self.clone(), outcome: Err(declined), key_serial: 0 }
+    }
+
+    /// Gives it up, since a file that it needs is gone for good.
+    pub fn lack_history(&self) -> Proved {
+        let reason = "this relay no longer keeps the history that the query needs";
+        self.decline(Declined(Refusal::HistoryGone, reason.into()))
+    }
+}
