@@ -1,9 +1,12 @@
 //! The lies that a relay can tell. No I/O, so that `tickproof liar` and the simulation tell the same ones.
 
 mod doctor;
+mod graft;
+mod liar;
 mod mode;
-mod session;
+mod orders;
 
 pub use doctor::{Doctor, Victim};
+pub use liar::Liar;
 pub use mode::Mode;
-pub use session::{Session, Treatment};
+pub use orders::Orders;

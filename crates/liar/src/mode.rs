@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 /// How a relay lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Mode {
     /// Leaves out a trade.
     Drop,
@@ -25,12 +25,26 @@ pub enum Mode {
     Stall,
     /// Sends random bytes.
     Garbage,
-    /// Draws one of the others for each connection.
+    /// Draws one of those above for each subscription.
     Any,
+    /// Says that it is full, and falls silent after half a second.
+    Full,
+    /// Serves for half a second, and then sends fresh heads with nothing for the query.
+    Heads,
+    /// Serves 1.7 s late, which is still fresh.
+    Late,
+    /// Serves each subscription 20 ms later every second.
+    Slip,
+    /// Refuses every query, for a reason that it has drawn.
+    Refuse,
+    /// Serves on time, and answers no nonce.
+    HoldNonces,
+    /// Serves on time, and offers the first list of relays that it saw.
+    OldList,
 }
 
 impl Mode {
-    /// Every mode, with [`Self::Any`] last.
+    /// The modes that break a promise, with [`Self::Any`] last.
     pub const ALL: [Self; 10] = [
         Self::Drop,
         Self::Forge,
@@ -43,11 +57,24 @@ impl Mode {
         Self::Garbage,
         Self::Any,
     ];
+
+    /// The modes that only try to keep a subscriber from a better relay.
+    pub const TRICKS: [Self; 7] =
+        [Self::Full, Self::Heads, Self::Late, Self::Slip, Self::Refuse, Self::HoldNonces, Self::OldList];
+
+    /// Whether the [`Doctor`](crate::Doctor) makes its lies.
+    pub(crate) fn is_doctored(self) -> bool {
+        matches!(self, Self::Drop | Self::Forge | Self::Alter | Self::Swap)
+    }
 }
 
 impl fmt::Display for Mode {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{self:?}").to_lowercase())
+        match self {
+            Self::HoldNonces => f.pad("hold-nonces"),
+            Self::OldList => f.pad("old-list"),
+            _ => f.pad(&format!("{self:?}").to_lowercase()),
+        }
     }
 }
 
@@ -55,8 +82,9 @@ impl FromStr for Mode {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        Self::ALL.into_iter().find(|mode| mode.to_string() == text).ok_or_else(|| {
-            let names = Self::ALL.map(|mode| mode.to_string()).join(", ");
+        let modes = || Self::ALL.into_iter().chain(Self::TRICKS);
+        modes().find(|mode| mode.to_string() == text).ok_or_else(|| {
+            let names = modes().map(|mode| mode.to_string()).collect::<Vec<_>>().join(", ");
             format!("{text:?} is no lying mode; the modes are {names}")
         })
     }

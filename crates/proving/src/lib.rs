@@ -7,8 +7,10 @@
 mod budget;
 mod query;
 mod source;
+mod tamper;
 mod task;
 
 pub use query::OpenQuery;
 pub use source::{Config, Errand, Proving};
+pub use tamper::Tamper;
 pub use task::{Proved, Task};

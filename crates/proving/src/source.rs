@@ -12,7 +12,7 @@ use tickproof_forest::{Packing, Prover, Stream, View};
 
 use crate::budget::Budget;
 use crate::query::QUICK_BYTES;
-use crate::{OpenQuery, Proved, Task};
+use crate::{OpenQuery, Proved, Tamper, Task};
 
 /// What a [`Proving`] starts from.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +48,7 @@ pub struct Proving {
     prover: Prover,
     errands: VecDeque<Errand>,
     delayed: u64,
+    tamper: Option<Box<dyn Tamper>>,
 }
 
 impl Proving {
@@ -62,19 +63,27 @@ impl Proving {
             prover: Prover::default(),
             errands: VecDeque::new(),
             delayed: 0,
+            tamper: None,
         }
+    }
+
+    /// Makes it a liar's.
+    pub fn tampered(self, tamper: Option<Box<dyn Tamper>>) -> Self {
+        Self { tamper, ..self }
     }
 
     /// Moves on to a later view.
     pub fn set_view(&mut self, view: Arc<View>) {
         let delegation = view.latest().map(|latest| latest.delegation);
         if let Some(delegation) = delegation.filter(|delegation| delegation.serial >= self.key_serial()) {
+            self.tamper.iter_mut().for_each(|tamper| tamper.observe(&view));
             (self.end, self.newest) = (view.end(), Some((view, delegation)));
         }
     }
 
     /// Moves on to a later list of relays.
     pub fn set_relays(&mut self, list: Arc<RelayList>) {
+        self.tamper.iter_mut().for_each(|tamper| tamper.observe_list(&list));
         self.relays = Some(list);
     }
 
@@ -97,6 +106,10 @@ impl Proving {
                 return source.errands.push_back(Errand::Prove(Box::new(task)));
             }
             source.delayed += u64::from(query.not_before >= source.end);
+            source
+                .tamper
+                .iter_mut()
+                .for_each(|tamper| tamper.note(task.job.query, &query.stream, query.opened));
         }
         machine.handle_proved(task.job.id, outcome, now);
     }
@@ -127,7 +140,8 @@ impl Source for Proving {
     fn open(&mut self, text: &str, cursor: Cursor) -> Result<OpenQuery, Declined> {
         let plan = text.parse::<Query>().and_then(|query| Plan::new(&self.config.feed, &query));
         let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
-        Ok(OpenQuery::new(stream, self.end))
+        let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
+        declined.map_or_else(|| Ok(OpenQuery::new(stream, self.end)), Err)
     }
 
     fn rewind(&mut self, query: &mut OpenQuery, cursor: Cursor) -> Result<(), Declined> {
@@ -136,6 +150,9 @@ impl Source for Proving {
 
     #[inline]
     fn is_quick(&self, query: &OpenQuery) -> bool {
+        if self.tamper.as_ref().is_some_and(|tamper| tamper.takes(&query.stream, query.opened)) {
+            return true;
+        }
         let Some((view, _)) = self.newest.as_ref().filter(|_| !query.is_costly) else { return false };
         let estimate = query.stream.estimate(view);
         !estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64
@@ -151,6 +168,22 @@ impl Source for Proving {
         let Some((view, _)) = &self.newest else { return Vec::new() };
         let mut queries: SmallVec<[_; 4]> = queries.map(|(id, query)| (id, query.cursor(), query)).collect();
         let (start, packing) = (out.len(), Packing { budget_bytes, delegation: false });
+        let mut declined = Vec::new();
+        if let Some(tamper) = &mut self.tamper {
+            while let Some(place) =
+                queries.iter().position(|(.., query)| tamper.takes(&query.stream, query.opened))
+            {
+                let (id, _, query) = queries.remove(place);
+                query.not_before = self.end;
+                match tamper.declines(query.stream.plan()) {
+                    Some(reason) => declined.push((id, reason)),
+                    None => tamper.answer(id, &mut query.stream, query.opened, out),
+                }
+                if out.len() > start {
+                    return declined;
+                }
+            }
+        }
         let streams = queries.iter_mut().map(|(id, _, query)| (*id, &mut query.stream));
         let packed = self.prover.bundle(view, streams, packing, out);
         for (id, before, query) in queries {
@@ -159,12 +192,13 @@ impl Source for Proving {
                 query.is_costly = true;
             } else if query.cursor() != before {
                 query.note_bundle(before, out.len() - start, &self.budget);
+                self.tamper.iter_mut().for_each(|tamper| tamper.note(id, &query.stream, query.opened));
                 if query.stream.plan().step <= self.config.linger_epochs && query.due() >= self.end {
                     query.not_before = Epoch(self.end.0 + self.config.linger_epochs);
                 }
             }
         }
-        Vec::new()
+        declined
     }
 
     fn prove_later(&mut self, job: Job, query: &OpenQuery) {
@@ -180,6 +214,13 @@ impl Source for Proving {
     }
 
     fn ask_time(&mut self, asker: Asker, nonce: Nonce) {
-        self.errands.push_back(Errand::Time(asker, nonce));
+        if !self.tamper.as_mut().is_some_and(|tamper| tamper.drops_nonce()) {
+            self.errands.push_back(Errand::Time(asker, nonce));
+        }
+    }
+
+    #[inline]
+    fn amend(&mut self, replies: &mut Vec<u8>) {
+        self.tamper.iter_mut().for_each(|tamper| tamper.amend(replies));
     }
 }

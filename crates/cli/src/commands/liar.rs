@@ -23,8 +23,7 @@ pub struct Args {
 #[tokio::main(worker_threads = 4)]
 pub async fn run(Args { orders, relay }: Args) -> Result<()> {
     let listener = bind(&relay.listen)?;
-    let mut liar = Liar::start(relay.config()?, listener)?;
-    liar.obey(orders)?;
-    tracing::info!(address = %liar.address(), "liar listening");
+    let liar = Liar::start(relay.config()?, listener, orders)?;
+    tracing::info!(address = %liar.relay().address(), "liar listening");
     relay.supervise(liar.relay()).await
 }

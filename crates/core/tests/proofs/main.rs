@@ -4,7 +4,6 @@ mod damage;
 mod exact;
 mod history;
 mod keys;
-mod liars;
 mod lies;
 mod oracle;
 mod properties;

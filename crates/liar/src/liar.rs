@@ -1,0 +1,252 @@
+//! One thread's liar: which subscriptions it lies to, and how.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use rand::prelude::*;
+use tickproof_core::evidence::split_frame;
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::{Cursor, Epoch, Refusal, RelayList};
+use tickproof_delivery::relay::Declined;
+use tickproof_forest::{Packing, Prover, Stream, View};
+use tickproof_protocol::{Advice, Reply};
+use tickproof_proving::Tamper;
+
+use crate::graft::{graft, proof_of};
+use crate::{Doctor, Mode, Orders, Victim};
+
+/// How long each subscription is served honestly, so that the lie comes in mid-stream.
+const HONEST_FOR: Duration = Duration::from_secs(1);
+/// The same for the modes that fall silent as soon as they have won a subscriber.
+const BAIT: Duration = Duration::from_millis(500);
+/// How far back its views reach, and so how late it can serve.
+const MEMORY: Duration = Duration::from_secs(4);
+/// [`Mode::Slip`] loses one part in this many of the time that passes.
+const SLIP: u64 = 50;
+/// A bundle of this budget fits a train.
+const PACKING: Packing = Packing { budget_bytes: 16 << 10, delegation: false };
+/// No subscriber has a query with this id.
+const NOBODYS_ID: u32 = u32::MAX >> 1;
+const REFUSALS: [Refusal; 6] = [
+    Refusal::Busy,
+    Refusal::OverLimit,
+    Refusal::HistoryGone,
+    Refusal::Invalid,
+    Refusal::Draining,
+    Refusal::Congested,
+];
+
+/// Bundles, each with the id of its query.
+type ById = Vec<(u32, Vec<u8>)>;
+
+/// Makes a relay's thread lie as its [`Orders`] say.
+pub struct Liar {
+    orders: Arc<Orders>,
+    /// The orders as of the newest view, and the end of the view at which they began.
+    mode: Option<Mode>,
+    since: Epoch,
+    /// The newest last.
+    views: VecDeque<Arc<View>>,
+    first_list: Option<RelayList>,
+    doctor: Doctor,
+    /// Those whose next update is to be doctored, so that all who are due in an epoch share one fork.
+    victims: Vec<Victim>,
+    /// Doctored bundles. They are kept for a while, since a subscriber asks again.
+    doctored: foldhash::HashMap<(Arc<Plan>, Cursor), ById>,
+    prover: Prover,
+    seed: u64,
+    random: StdRng,
+}
+
+impl Liar {
+    /// It has seen no view yet.
+    pub fn new(orders: Arc<Orders>, seed: u64) -> Self {
+        Self {
+            orders,
+            mode: None,
+            since: Epoch(0),
+            views: VecDeque::new(),
+            first_list: None,
+            doctor: Doctor::new(seed),
+            victims: Vec::new(),
+            doctored: Default::default(),
+            prover: Prover::default(),
+            seed,
+            random: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    fn end(&self) -> Epoch {
+        self.views.back().map_or(Epoch(0), |view| view.end())
+    }
+
+    fn epochs(&self, span: Duration) -> u64 {
+        self.views.back().map_or(0, |view| (span.as_nanos() as u64).div_ceil(view.feed().epoch_ns))
+    }
+
+    /// The lie that a subscription is told once the view ends at `end`.
+    fn lie_for(&self, stream: &Stream, opened: Epoch, end: Epoch) -> Option<Mode> {
+        let mode = match self.mode? {
+            Mode::Any => {
+                let draw =
+                    FixedState::with_seed(self.seed).hash_one((stream.plan(), stream.cursor().first, opened));
+                Mode::ALL[(draw >> 32) as usize % (Mode::ALL.len() - 1)]
+            }
+            mode => mode,
+        };
+        let from = match mode {
+            Mode::HoldNonces | Mode::OldList => return None,
+            Mode::Late | Mode::Slip | Mode::Refuse => 0,
+            Mode::Full | Mode::Heads => opened.max(self.since).0 + self.epochs(BAIT),
+            _ => opened.0 + self.epochs(HONEST_FOR),
+        };
+        (from <= end.0).then_some(mode)
+    }
+
+    /// The genuine bundle from the newest view that ends by `end`.
+    fn prove(&mut self, id: u32, stream: &mut Stream, end: u64) -> Option<Vec<u8>> {
+        let (view, mut out) = (self.views.iter().rfind(|view| view.end().0 <= end)?, Vec::new());
+        self.prover.bundle(view, [(id, stream)], PACKING, &mut out);
+        (!out.is_empty()).then_some(out)
+    }
+
+    /// The genuine bundle of the same subscription from the edge `known`.
+    fn prove_from(&mut self, id: u32, stream: &Stream, known: u64, end: u64) -> Option<Vec<u8>> {
+        let cursor = stream.plan().schedule(stream.cursor().first).cursor(known);
+        self.prove(id, &mut Stream::new(stream.plan().clone(), cursor).ok()?, end)
+    }
+
+    /// What is sent in the place of the `honest` bundle, which moved `stream` on from `before`.
+    fn falsify(
+        &mut self,
+        mode: Mode,
+        id: u32,
+        stream: &Stream,
+        before: Cursor,
+        honest: &[u8],
+    ) -> Option<Vec<u8>> {
+        let (known, end) = (before.known.0, self.end().0);
+        // A genuine bundle for another place passes for a stray packet, so most go under the label that is due.
+        let is_bare = self.random.random_bool(0.25);
+        let other = match mode {
+            Mode::Replay => self.prove_from(id, stream, known.checked_sub(stream.plan().step)?, known)?,
+            Mode::Skip => self.prove_from(id, stream, known + 1, end).unwrap_or_default(),
+            Mode::Garbage => {
+                let noise: Vec<u8> = (&mut self.random).random_iter().take(honest.len()).collect();
+                return if is_bare { Some(noise) } else { graft(honest, &noise) };
+            }
+            _ => {
+                let lies = self.doctored.get(&(Arc::new(stream.plan().clone()), before))?;
+                return lies.iter().find(|(other, _)| *other == id).map(|(_, lie)| lie.clone());
+            }
+        };
+        let grafted = graft(honest, proof_of(&other).unwrap_or_default()).filter(|_| !is_bare);
+        Some(grafted.unwrap_or(other))
+    }
+}
+
+impl Tamper for Liar {
+    fn observe(&mut self, view: &Arc<View>) {
+        let (mode, end) = (self.orders.mode(), view.end());
+        if mode != self.mode {
+            (self.mode, self.since) = (mode, end);
+            self.victims.clear();
+            self.doctored.clear();
+        }
+        self.views.push_back(view.clone());
+        self.views.drain(..self.views.len().saturating_sub(self.epochs(MEMORY) as usize));
+        self.doctor.observe(view.clone());
+        let oldest = self.views[0].end().0;
+        self.doctored.retain(|(plan, cursor), _| cursor.known.0 + plan.step >= oldest);
+        let due: Vec<_> = self.victims.extract_if(.., |victim| victim.to <= end).collect();
+        if !due.is_empty() {
+            for (Victim { id, plan, cursor, .. }, lie) in due.iter().zip(self.doctor.lies(&due)) {
+                lie.into_iter().for_each(|lie| {
+                    self.doctored.entry((plan.clone(), *cursor)).or_default().push((*id, lie))
+                });
+            }
+        }
+    }
+
+    fn observe_list(&mut self, list: &RelayList) {
+        self.first_list.get_or_insert_with(|| list.clone());
+    }
+
+    fn declines(&mut self, _: &Plan) -> Option<Declined> {
+        (self.mode == Some(Mode::Refuse)).then(|| {
+            self.orders.count();
+            Declined(REFUSALS[self.seed as usize % REFUSALS.len()], "this relay was told to refuse".into())
+        })
+    }
+
+    fn takes(&self, stream: &Stream, opened: Epoch) -> bool {
+        self.lie_for(stream, opened, self.end()).is_some_and(|mode| {
+            !mode.is_doctored()
+                || self.doctored.contains_key(&(Arc::new(stream.plan().clone()), stream.cursor()))
+        })
+    }
+
+    fn answer(&mut self, id: u32, stream: &mut Stream, opened: Epoch, out: &mut Vec<u8>) {
+        let (before, Epoch(end)) = (stream.cursor(), self.end());
+        let late = |liar: &Self, millis| end.saturating_sub(liar.epochs(Duration::from_millis(millis)));
+        let bundle = match self.lie_for(stream, opened, self.end()) {
+            None | Some(Mode::Stall | Mode::Full) => None,
+            Some(Mode::Lag) => self.prove(id, stream, late(self, 2600)),
+            Some(Mode::Late) => self.prove(id, stream, late(self, 1700)),
+            Some(Mode::Slip) => self.prove(id, stream, end - (end - opened.max(self.since).0) / SLIP),
+            Some(Mode::Heads) => self.prove(NOBODYS_ID, stream, end),
+            Some(mode) => {
+                let Some(honest) = self.prove(id, stream, end) else { return };
+                let Some(lie) = self.falsify(mode, id, stream, before, &honest) else {
+                    return out.extend(honest);
+                };
+                if lie.is_empty() {
+                    stream.rewind(before).expect("it has been there");
+                }
+                Some(lie)
+            }
+        };
+        self.orders.count();
+        out.extend(bundle.unwrap_or_default());
+    }
+
+    fn note(&mut self, id: u32, stream: &Stream, opened: Epoch) {
+        let (cursor, to) = (stream.cursor(), stream.due().next());
+        if let Some(mode) =
+            self.lie_for(stream, opened, to).filter(|mode| mode.is_doctored() && to > self.end())
+        {
+            self.victims.push(Victim { mode, id, plan: Arc::new(stream.plan().clone()), cursor, to });
+        }
+    }
+
+    fn drops_nonce(&mut self) -> bool {
+        let drops = self.mode == Some(Mode::HoldNonces);
+        drops.then(|| self.orders.count());
+        drops
+    }
+
+    fn amend(&mut self, replies: &mut Vec<u8>) {
+        match (self.mode, &self.first_list) {
+            (Some(Mode::OldList), Some(list)) if !replies.is_empty() => {
+                self.orders.count();
+                Reply::Relays(Box::new(list.clone())).encode(replies);
+            }
+            (Some(Mode::Full), _) => {
+                let (honest, advice) =
+                    (std::mem::take(replies), Advice { resent: false, more: self.seed % 2 == 1, full: true });
+                let mut rest = &honest[..];
+                while let Ok(Some((frame, length))) = split_frame(rest, usize::MAX) {
+                    match Reply::decode(frame) {
+                        Ok(Reply::Evidence(_, evidence)) => Reply::Evidence(advice, evidence).encode(replies),
+                        _ => replies.extend(&rest[..length]),
+                    }
+                    rest = &rest[length..];
+                }
+            }
+            _ => {}
+        }
+    }
+}
