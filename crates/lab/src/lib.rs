@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod cluster;
 pub mod liar;
+pub mod line;
 pub mod load;
 pub mod peers;
 mod replace;

@@ -148,3 +148,39 @@ fn parts_that_ran_apart_merge_into_one_report_with_a_fault_from_outside() {
     assert!(bench("merge load swarm-1").ends_with(1).stdout().contains("swarm parts are missing: [0]"));
     bench("merge load swarm-1 swarm-1").refuses("repeats part 1");
 }
+
+/// Runs the workload with a cut of 1 s in place of its fault. `None` if this user may not make network namespaces.
+fn cut_off(flags: &[&str]) -> Option<serde_json::Value> {
+    let trial = "--map-root-user --net --mount sh -c"
+        .split(' ')
+        .chain(["ip tuntap add t mode tun && mount -t sysfs sysfs /sys"]);
+    if !std::process::Command::new("unshare").args(trial).status().is_ok_and(|status| status.success()) {
+        eprintln!("skipped: it needs unshare, ip, /dev/net/tun and the right to make namespaces");
+        return None;
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let workload =
+        WORKLOAD.replace("\"kill\"", "\"cut\"").replace("\"relay\"", "\"subscribers\"\nlasts = \"1s\"");
+    std::fs::write(dir.path().join("small.toml"), workload).unwrap();
+    let args = [&["bench", "small.toml", "--subscribers", "40", "--json"], flags].concat();
+    let report = checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
+    let fault = &report["faults"][0];
+    assert!(
+        fault["failover_wait_ms"]["max"].as_f64() > Some(500.0) && fault.get("recovery_ms").is_some(),
+        "{report}"
+    );
+    Some(report)
+}
+
+#[test]
+fn subscribers_who_are_cut_off_on_a_wire_lose_nothing() {
+    let Some(report) = cut_off(&["--wire", "--against", "floor"]) else { return };
+    let bytes = |report: &serde_json::Value| report["bytes_per_subscriber_second"].as_f64().unwrap();
+    assert!((1.0..bytes(&report)).contains(&bytes(&report["peers"]["floor"])), "{report}");
+}
+
+#[test]
+fn far_subscribers_who_are_cut_off_lose_nothing() {
+    let Some(report) = cut_off(&["--far"]) else { return };
+    assert!(report["wait_ms"]["p50"].as_f64().is_none_or(|ms| ms >= 20.0), "{report}");
+}

@@ -8,16 +8,17 @@ use anyhow::{Context, Result, ensure};
 use super::run::{Clock, Run};
 use crate::cluster::{Cluster, Node};
 use crate::liar::Mode;
+use crate::line::Line;
 use crate::workload::{Action, Fault, Target, Workload};
 
-/// A time during which a fault was striking a relay or the exchange.
+/// A time during which a fault was striking a relay, the exchange or the line.
 #[derive(Clone, Debug)]
 pub struct Hit {
     /// The fault's place in the workload.
     pub fault: usize,
-    /// The relay's place in the feed file, or `None` for the exchange.
+    /// The relay's place in the feed file, or `None` if everyone was hit.
     pub relay: Option<usize>,
-    /// For a relay, all the time that it was unsound. For the exchange, the moment of a stop or of a return.
+    /// For a relay or the line, all the time that it was unsound. For the exchange, the moment of a stop or of a return.
     pub span_ns: Range<u64>,
 }
 
@@ -56,7 +57,9 @@ pub fn planned(run: &Run, slack_ns: u64) -> Vec<Hit> {
         // A liar from the start is taken to have lied while subscribers connected.
         let from_ns = if fault.at.is_zero() { slack_ns } else { at_ns };
         fault.relays.iter().for_each(|relay| hit(Some(*relay), from_ns, undone_ns.unwrap_or(u64::MAX)));
-        if fault.target != Target::Relay {
+        if fault.target == Target::Subscribers {
+            hit(None, from_ns, undone_ns.unwrap_or(u64::MAX));
+        } else if fault.target != Target::Relay {
             [at_ns].into_iter().chain(undone_ns).for_each(|moment_ns| hit(None, moment_ns, moment_ns));
         }
     }
@@ -64,7 +67,7 @@ pub fn planned(run: &Run, slack_ns: u64) -> Vec<Hit> {
 }
 
 /// Blocks while it injects each fault at its time. What is still to be undone when the run ends is undone then.
-pub fn inject(run: &Run, cluster: &Cluster, exchange_nodes: usize) -> Result<Vec<Hit>> {
+pub fn inject(run: &Run, cluster: &Cluster, exchange_nodes: usize, line: Option<&Line>) -> Result<Vec<Hit>> {
     let (clock, faults) = (Clock::start(), &run.workload.fault);
     let mut steps = Vec::new();
     for (place, fault) in faults.iter().enumerate() {
@@ -85,6 +88,13 @@ pub fn inject(run: &Run, cluster: &Cluster, exchange_nodes: usize) -> Result<Vec
         if strikes && matches!(fault.action, Action::Kill | Action::Wipe) {
             cluster.kill_together(&victims[place]).with_context(context)?;
         }
+        match (fault.action, line) {
+            (Action::Cut, Some(line)) => line.set_cut(strikes).with_context(context)?,
+            (Action::Narrow, Some(line)) => {
+                line.narrow(fault.mbit.filter(|_| strikes)).with_context(context)?
+            }
+            _ => {}
+        }
         for node in &victims[place] {
             act(cluster, *node, fault, strikes).with_context(context)?;
             if strikes {
@@ -94,8 +104,10 @@ pub fn inject(run: &Run, cluster: &Cluster, exchange_nodes: usize) -> Result<Vec
             };
         }
         let now_ns = clock.now_ns();
-        if fault.target != Target::Relay {
+        if matches!(fault.target, Target::Leader | Target::Follower) {
             hits.push(Hit { fault: place, relay: None, span_ns: from_ns..now_ns });
+        } else if strikes && fault.target == Target::Subscribers {
+            hits.push(Hit { fault: place, relay: None, span_ns: from_ns..u64::MAX });
         } else if strikes {
             let hit = |relay: &usize| Hit { fault: place, relay: Some(*relay), span_ns: from_ns..u64::MAX };
             hits.extend(fault.relays.iter().map(hit));
@@ -112,7 +124,7 @@ fn choose(
     exchange_nodes: usize,
     stopped: &HashSet<Node>,
 ) -> Result<Vec<Node>> {
-    if fault.target == Target::Relay {
+    if matches!(fault.target, Target::Relay | Target::Subscribers) {
         return Ok(fault.relays.iter().copied().map(Node::Relay).collect());
     }
     let leader = cluster.leader()?;
@@ -130,7 +142,7 @@ fn act(cluster: &Cluster, node: Node, fault: &Fault, strikes: bool) -> Result<()
             cluster.lie(relay, strikes.then(|| fault.mode.unwrap_or(Mode::Any)))
         }
         (Action::Lie, _, Node::Exchange(_)) => unreachable!("a checked workload has only relays lie"),
-        (Action::Kill, true, _) => Ok(()),
+        (Action::Kill, true, _) | (Action::Cut | Action::Narrow, ..) => Ok(()),
         (Action::Wipe, true, _) => cluster.wipe(node),
         (Action::Pause, true, _) => cluster.pause(node),
         (Action::Pause, false, _) => cluster.resume(node),

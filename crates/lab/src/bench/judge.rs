@@ -8,6 +8,7 @@ use tickproof_core::Epoch;
 
 use super::faults::Hit;
 use super::ledger::Ledger;
+use super::recovery::{Punctuality, TICK_NS};
 use super::run::{MS, Run, SECOND};
 use super::tally::{Cost, Tally};
 use super::waits::FOR_EVER_NS;
@@ -53,6 +54,10 @@ impl Judge<'_> {
             groups: vec![Default::default(); workload.subscribers.len()],
             faults: vec![Default::default(); workload.fault.len()],
             late_by_second: vec![0; workload.duration.as_secs_f64().ceil() as usize],
+            punctuality: vec![
+                Default::default();
+                (workload.duration.as_nanos() as u64).div_ceil(TICK_NS) as usize
+            ],
             ..Tally::default()
         };
         let [mut refused, mut unserved, mut dropped, mut joined] = [(); 4].map(|()| HashSet::new());
@@ -115,6 +120,10 @@ impl Judge<'_> {
                 owed.drain(..owed.iter().position(|result| result.wait_ns <= HELD_NS).unwrap_or(owed.len()));
             }
             if timed {
+                for result in &owed {
+                    tally.punctuality[((result.end_ns - self.run.start_ns) / TICK_NS) as usize] +=
+                        Punctuality { owed: 1, late: u64::from(result.wait_ns > HELD_NS) };
+                }
                 let mut disturbed = vec![false; owed.len()];
                 for (fault, trouble_ns) in &troubles {
                     let (results, recovered) = episode(&owed, trouble_ns, self.step_ns(track));
@@ -163,7 +172,12 @@ impl Judge<'_> {
             tally.counts.stale += u64::from(!arrival.fresh);
             tally.counts.unmarked_stale +=
                 u64::from(arrival.fresh && wait_ns > FRESH_NS + self.clock_error_ns);
-            let cost = Cost { results: 1, bytes: arrival.bytes.into(), verify_ns: arrival.verify_ns.into() };
+            let cost = Cost {
+                results: 1,
+                bytes: arrival.bytes.into(),
+                bare_bytes: arrival.bare_bytes.into(),
+                verify_ns: arrival.verify_ns.into(),
+            };
             if place == 0 {
                 group.first += cost;
             } else if span.contains(&end_ns) {

@@ -14,6 +14,7 @@ use super::report::Report;
 use super::run::{Clock, MS, Run};
 use super::{disk, faults, history, publish};
 use crate::cluster::{self, Cluster, Spec};
+use crate::line::{self, Line};
 use crate::market::{Market, MarketSpec};
 use crate::swarm::{Crowd, Swarm, Visit};
 use crate::threads::joined;
@@ -59,11 +60,15 @@ pub fn run(
     mut workload: Workload,
     mut spec: Spec,
     audience: Audience,
+    line: Option<&Line>,
     progress: &dyn Fn(&str),
 ) -> Result<Outcome> {
     faults::aim(&mut workload, spec.relays)?;
     let lying = workload.fault.iter().filter(|fault| fault.action == Action::Lie);
     spec.liars.extend(lying.flat_map(|fault| &fault.relays).map(|relay| (*relay, None)));
+    let cores = line.and_then(Line::cores);
+    spec.relay_host = line.map_or(spec.relay_host, |_| line::SERVERS);
+    spec.relay_launcher.extend(cores.iter().flat_map(|cores| cores.launcher()));
     progress(&format!("writing {:?} of history and starting the cluster", workload.history));
     let (cluster, mut ledger) = start(&workload, &spec)?;
     let feed = cluster.feed_file();
@@ -76,15 +81,16 @@ pub fn run(
         "connecting for {:.1?}, then measuring for {:?}",
         audience.ramp, run.workload.duration
     ));
-    let swarm = Swarm::start(&spec.program, &spec.dir, &run, &crowd)?;
+    let swarm = line::on_far_side(line, || Swarm::start(&spec.program, &spec.dir, &run, &crowd))?;
     let swarm_processes = swarm.metered();
     let processes = || cluster.nodes().into_iter().map(metered).chain(swarm_processes.clone()).collect();
-    let (visits, published, hits, usages, syncs) = thread::scope(|scope| {
+    let (visits, published, hits, usages, busy, syncs) = thread::scope(|scope| {
         let published = scope.spawn(|| publish::publish(&run, &publisher, 0));
-        let hits = scope.spawn(|| faults::inject(&run, &cluster, spec.exchange));
+        let hits = scope.spawn(|| faults::inject(&run, &cluster, spec.exchange, line));
         let usages = scope.spawn(|| meter::measure(run.span(), processes, |_| {}));
+        let busy = scope.spawn(|| cores.map(|cores| cores.measure(run.span())).transpose());
         let syncs = scope.spawn(|| disk::measure(&run, &spec.dir));
-        (swarm.finish(), joined(published), joined(hits), joined(usages), joined(syncs))
+        (swarm.finish(), joined(published), joined(hits), joined(usages), joined(busy), joined(syncs))
     });
     let died: Vec<_> =
         cluster.exited().iter().map(|(name, status)| format!("{name} died: {status}")).collect();
@@ -99,10 +105,15 @@ pub fn run(
     let mut tally = judge.tally(&crowd, &visits);
     judge.check(&ledger, &visits, &mut tally)?;
     let mut report = Report::new(&run, &published, &tally, &usages);
+    busy?.inspect(|cores| report.charge(*cores));
     report.disk_ms = Some(syncs?.quantiles());
     report.failures.extend(died);
     for (place, (fault, tally)) in run.workload.fault.iter().zip(&tally.faults).enumerate() {
-        let unnoticed = fault.target == Target::Relay && tally.longest_waits.count() + tally.left == 0;
+        let unnoticed = match fault.target {
+            Target::Relay => tally.longest_waits.count() + tally.left == 0,
+            Target::Subscribers => !report.faults[place].delayed_someone(),
+            Target::Leader | Target::Follower => false,
+        };
         if unnoticed || (fault.action == Action::Lie && fault.relays.iter().all(|relay| lies[*relay] == 0)) {
             report.missed(place);
         }

@@ -12,7 +12,7 @@ use super::run::{Clock, MS};
 /// A killed process takes with it the CPU time since the last reading, so readings are frequent.
 const READINGS_PER_SECOND: u64 = 10;
 /// `USER_HZ`, which is part of Linux's interface.
-const TICKS_PER_SECOND: f64 = 100.0;
+pub(crate) const TICKS_PER_SECOND: f64 = 100.0;
 
 /// What a process is to the run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

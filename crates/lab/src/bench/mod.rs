@@ -13,6 +13,7 @@ mod ledger;
 pub mod local;
 pub mod meter;
 mod publish;
+mod recovery;
 pub mod report;
 pub mod run;
 pub mod spread;

@@ -1,16 +1,18 @@
 //! The figures and the verdict of a run.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::Serialize;
 
 use super::judge::HELD_NS;
 use super::meter::{Role, Usage};
 use super::publish::Published;
+use super::recovery::{TICK_NS, TICKS, on_time, recovery_ms};
 use super::run::{MS, Run};
 use super::tally::{Cost, Counts, GroupTally, Tally};
 use super::waits::{Quantiles, Waits};
-use crate::workload::{Action, Target};
+use crate::workload::{Action, Fault, Target};
 
 /// Complaints and examples shown, which is enough to start looking.
 const MAX_SHOWN: usize = 10;
@@ -36,13 +38,16 @@ pub struct Report {
     pub late_signed: u64,
     pub results_per_second: u64,
     pub bytes_per_subscriber_second: Option<f64>,
+    pub bare_bytes_per_subscriber_second: Option<f64>,
     pub wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
     pub failover_wait_ms: Option<Quantiles>,
     pub late_by_second: Vec<u64>,
+    pub on_time_by_second: Vec<f64>,
     pub groups: Vec<GroupReport>,
     pub faults: Vec<FaultReport>,
     pub relay_cpu_cores: f64,
+    pub relay_process_cores: f64,
     pub relay_kernel_cores: f64,
     pub relay_rss_mb: u64,
     pub relay_rss_mb_by_second: Vec<u64>,
@@ -70,6 +75,7 @@ pub struct GroupReport {
     pub wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
     pub bytes_per_result: Option<f64>,
+    pub bare_bytes_per_result: Option<f64>,
     pub first_result_bytes: Option<f64>,
     pub verify_us: Option<f64>,
 }
@@ -85,9 +91,10 @@ pub struct FaultReport {
     pub displaced: u64,
     pub left: u64,
     pub failover_wait_ms: Quantiles,
+    pub recovery_ms: Option<u64>,
 }
 
-/// What it cost a broker to deliver as many bytes on the same schedule.
+/// What it cost a broker to deliver the bare results on the same schedule.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs, reason = "as for the report")]
 pub struct PeerReport {
@@ -115,6 +122,17 @@ impl Report {
             (0..).map_while(at).collect()
         };
         let held = groups.iter().map(|group| group.held).sum();
+        let recovery = |fault: &Fault| {
+            let over = fault.at + fault.lasts.unwrap_or_default();
+            let starts = workload
+                .fault
+                .iter()
+                .map(|other| other.at)
+                .chain(workload.market.burst.iter().map(|burst| burst.at));
+            let next = starts.filter(|at| *at > over).fold(workload.duration, Duration::min);
+            let [from, to] = [over, next].map(|offset| (offset.as_nanos() as u64 / TICK_NS) as usize);
+            recovery_ms(tally.punctuality.get(from..to)?)
+        };
         let faults = workload.fault.iter().zip(&tally.faults).map(|(fault, tally)| FaultReport {
             at_s: fault.at.as_secs_f64(),
             action: fault.action,
@@ -122,6 +140,7 @@ impl Report {
             displaced: tally.longest_waits.count(),
             left: tally.left,
             failover_wait_ms: tally.longest_waits.quantiles(),
+            recovery_ms: recovery(fault),
         });
         let mut complaints = Vec::from_iter(tally.complaints.clone());
         complaints.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
@@ -142,13 +161,19 @@ impl Report {
             late_signed: published.findings.late_signed,
             results_per_second: (all.live.results as f64 / seconds) as u64,
             bytes_per_subscriber_second: ratio(all.live.bytes as f64 / seconds, all.subscribers as f64),
+            bare_bytes_per_subscriber_second: ratio(
+                all.live.bare_bytes as f64 / seconds,
+                all.subscribers as f64,
+            ),
             wait_ms: all.waits.quantiles(),
             first_result_ms: all.first_results.quantiles(),
             failover_wait_ms: (!workload.fault.is_empty()).then(|| tally.failover.quantiles()),
             late_by_second: tally.late_by_second.clone(),
+            on_time_by_second: tally.punctuality.chunks(TICKS).map(on_time).map(rounded).collect(),
             groups,
             faults: faults.collect(),
             relay_cpu_cores: cores(Role::Relay),
+            relay_process_cores: cores(Role::Relay),
             relay_kernel_cores: rounded(
                 of(Role::Relay).fold(0.0, |sum, usage| sum + usage.kernel_s) / seconds,
             ),
@@ -168,6 +193,12 @@ impl Report {
         report.note_failures();
         report.failures.extend(tally.examples.iter().take(MAX_SHOWN).cloned());
         report
+    }
+
+    /// Charges the relays for all the busy time of their cores, in place of their processes' own.
+    pub fn charge(&mut self, cores: f64) {
+        self.relay_cpu_cores = rounded(cores);
+        self.subscribers_per_core = ratio(self.held as f64, cores).map(f64::round);
     }
 
     /// The count of each kind of broken promise.
@@ -202,6 +233,13 @@ impl Report {
     }
 }
 
+impl FaultReport {
+    /// Whether any result that it disturbed was late.
+    pub fn delayed_someone(&self) -> bool {
+        self.failover_wait_ms.max > Some((HELD_NS / MS) as f64)
+    }
+}
+
 impl GroupReport {
     fn new(query: &str, tally: &GroupTally) -> Self {
         let mean = |total: u64, cost: Cost| ratio(total as f64, cost.results as f64);
@@ -212,6 +250,7 @@ impl GroupReport {
             wait_ms: tally.waits.quantiles(),
             first_result_ms: tally.first_results.quantiles(),
             bytes_per_result: mean(tally.live.bytes, tally.live),
+            bare_bytes_per_result: mean(tally.live.bare_bytes, tally.live),
             first_result_bytes: mean(tally.first.bytes, tally.first),
             verify_us: mean(tally.live.verify_ns / 1000, tally.live),
         }

@@ -28,7 +28,7 @@ use crate::swarm::{Crowd, Swarm};
 use crate::workload::Target;
 
 /// The version of a part's file.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// The longest ledger taken: hours of one entry a millisecond.
 const MAX_LEDGER_BYTES: u64 = 256 << 20;
 /// How long a checker keeps asking for the ledger, which takes in the wait for the last acknowledgement.
@@ -168,6 +168,7 @@ pub fn merge(paths: &[PathBuf]) -> Result<Report> {
     for (place, (fault, tally)) in run.workload.fault.iter().zip(&tally.faults).enumerate() {
         let noticed = match fault.target {
             Target::Relay => tally.left > 0,
+            Target::Subscribers => report.faults[place].delayed_someone(),
             _ => silences_ns
                 .iter()
                 .any(|ns| ns.abs_diff(run.at(fault.at)) <= slack_ns + run.feed.feed.epoch_ns),

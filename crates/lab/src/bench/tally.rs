@@ -6,6 +6,7 @@ use std::ops::AddAssign;
 use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
+use super::recovery::Punctuality;
 use super::waits::Waits;
 
 /// All that is kept of some subscribers.
@@ -21,6 +22,8 @@ pub struct Tally {
     pub failover: Waits,
     /// For each second of the run, by when windows ended: undisturbed waits past the limit.
     pub late_by_second: Vec<u64>,
+    /// For each tenth of a second, by when windows ended.
+    pub punctuality: Vec<Punctuality>,
     /// How many subscribers complained of each thing.
     pub complaints: BTreeMap<String, u64>,
     /// A few broken promises, in words.
@@ -80,6 +83,8 @@ pub struct Cost {
     pub results: u64,
     /// Bytes read.
     pub bytes: u64,
+    /// Bytes of the results alone.
+    pub bare_bytes: u64,
     /// Time in the state machine.
     pub verify_ns: u64,
 }
@@ -100,6 +105,7 @@ impl AddAssign for Tally {
         add_each(&mut self.groups, other.groups);
         add_each(&mut self.faults, other.faults);
         add_each(&mut self.late_by_second, other.late_by_second);
+        add_each(&mut self.punctuality, other.punctuality);
         for (complaint, count) in other.complaints {
             *self.complaints.entry(complaint).or_default() += count;
         }

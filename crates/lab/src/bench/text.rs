@@ -28,9 +28,11 @@ impl Display for Report {
         line("first result", self.first_result_ms.to_string())?;
         for fault in &self.faults {
             let what = format!("{:?} {:?} at {} s", fault.action, fault.target, fault.at_s).to_lowercase();
+            let (displaced, longest) = (fault.displaced, fault.failover_wait_ms);
+            let recovery = fault.recovery_ms.map_or("not seen".into(), |ms| format!("{ms} ms"));
             line(
                 "fault",
-                format!("{what}: {} displaced, longest wait {}", fault.displaced, fault.failover_wait_ms),
+                format!("{what}: {displaced} displaced, longest wait {longest}, recovery {recovery}"),
             )?;
         }
         let (cores, kernel, per_core) =
@@ -40,7 +42,9 @@ impl Display for Report {
             "relays",
             format!("{cores} cores ({kernel} in the kernel), {rss} MiB, {per_core} subscribers a core"),
         )?;
-        line("bytes", format!("{} a second for each subscriber", number(self.bytes_per_subscriber_second)))?;
+        let [bytes, bare] =
+            [self.bytes_per_subscriber_second, self.bare_bytes_per_subscriber_second].map(number);
+        line("bytes", format!("{bytes} a second for each subscriber, for bare results of {bare}"))?;
         for (name, peer) in &self.peers {
             let (bytes, rate) = (number(peer.bytes_per_subscriber_second), peer.results_per_second);
             line(

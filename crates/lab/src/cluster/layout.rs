@@ -52,7 +52,7 @@ impl Layout {
             "{} holds a feed but no {FILE}, so it is no local cluster; choose another folder",
             dir.display()
         );
-        let relays = (0..spec.relays).map(|_| ports.take()).collect::<Result<_>>()?;
+        let relays = (0..spec.relays).map(|_| ports.take_on(spec.relay_host)).collect::<Result<_>>()?;
         let exchange = (0..spec.exchange).map(|_| Ok(NodeAddresses::new(ports.take()?, ports.take()?)));
         let topology = Topology {
             epoch_ms: spec.epoch_ms,

@@ -30,6 +30,11 @@ impl Ports {
 
     /// An address on which nothing listens.
     pub fn take(&mut self) -> Result<String> {
+        self.take_on(Ipv4Addr::LOCALHOST)
+    }
+
+    /// The same on another of this machine's addresses.
+    pub(super) fn take_on(&mut self, host: Ipv4Addr) -> Result<String> {
         let port = match &mut self.next {
             Some(next) => {
                 let port = u16::try_from(*next).ok().filter(|port| *port > 0);
@@ -40,7 +45,7 @@ impl Ports {
             }
             None => self.draw()?,
         };
-        Ok(format!("{}:{port}", Ipv4Addr::LOCALHOST))
+        Ok(format!("{host}:{port}"))
     }
 
     /// Reserves an address that an earlier run drew, as far as that is still possible.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -32,6 +33,10 @@ pub struct Spec {
     pub retention_s: Option<u64>,
     /// More arguments for every relay.
     pub relay_args: Vec<String>,
+    /// The address that relays listen on.
+    pub relay_host: Ipv4Addr,
+    /// Words before every relay's command, such as those that bind it to cores.
+    pub relay_launcher: Vec<String>,
 }
 
 impl Spec {
@@ -47,6 +52,8 @@ impl Spec {
             epoch_ms: 100,
             retention_s: None,
             relay_args: Vec::new(),
+            relay_host: Ipv4Addr::LOCALHOST,
+            relay_launcher: Vec::new(),
         }
     }
 
@@ -58,7 +65,8 @@ impl Spec {
         }
         let program = text(&std::path::absolute(&self.program)?)?;
         let process = |name: &str, role, address: &str, data_dir, args: Vec<String>| {
-            let argv = [vec![program.clone()], args].concat();
+            let launcher = if role == Role::Relay { self.relay_launcher.clone() } else { Vec::new() };
+            let argv = [launcher, vec![program.clone()], args].concat();
             let info = NodeInfo { name: name.into(), role, pid: 0, address: address.into(), data_dir, argv };
             Process::new(info, dir.join(name).join("log"))
         };

@@ -1,4 +1,4 @@
-//! What delivery alone costs: a finished run's frames, replayed through servers that prove nothing.
+//! What delivery alone costs: a finished run's bare results, replayed through servers that prove nothing.
 //!
 //! Each relay is replaced by one server, with a process that publishes to it and plays its subscribers.
 
@@ -11,7 +11,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::{env, fmt, fs, str::FromStr};
+use std::{env, fmt, fs, str::FromStr, thread};
 
 use anyhow::{Result, ensure};
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -22,6 +22,8 @@ use crate::bench::meter::{self, Metered, Role};
 use crate::bench::report::{PeerReport, ratio, rounded};
 use crate::bench::run::{Clock, MS, SECOND};
 use crate::cluster::lifeline;
+use crate::line::{self, Cores, Line};
+use crate::threads::joined;
 use audience::Heard;
 use script::Script;
 
@@ -74,15 +76,18 @@ impl Peer {
         scratch: &Path,
         outcome: &Outcome,
         threads: u64,
+        line: Option<&Line>,
     ) -> Result<PeerReport> {
         let dir = tempfile::tempdir_in(scratch)?;
         let (servers, subscribers) = (outcome.run.feed.relays.len() as u64, outcome.report.subscribers);
         let scripts: Vec<_> = (0..servers).map(|server| Script::new(outcome, server, servers)).collect();
         let connect_ns = Clock::start().now_ns() + SETTLE_NS;
         let start_ns = connect_ns + subscribers.div_ceil(servers) * CONNECT_EVERY_NS + SETTLE_NS;
-        let mut running = Vec::new();
+        let (mut running, cores) = (Vec::new(), line.and_then(Line::cores));
+        let (host, launcher) =
+            (line.map_or(Ipv4Addr::LOCALHOST, |_| line::SERVERS), cores.map(Cores::launcher));
         for (number, script) in scripts.into_iter().enumerate() {
-            let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+            let address = TcpListener::bind((host, 0))?.local_addr()?;
             let orders = Orders {
                 peer: self,
                 address,
@@ -93,8 +98,10 @@ impl Peer {
             };
             let path = dir.path().join(format!("{number}.orders"));
             fs::write(&path, postcard::to_stdvec(&orders)?)?;
-            let server = own(program, "peer", &path).spawn()?;
-            running.push((Running(server), Running(own(program, "listeners", &path).spawn()?), path));
+            let server =
+                Running(own(launcher.as_deref().unwrap_or_default(), program, "peer", &path).spawn()?);
+            let listeners = line::on_far_side(line, || Ok(own(&[], program, "listeners", &path).spawn()?))?;
+            running.push((server, Running(listeners), path));
         }
         let duration = outcome.run.workload.duration;
         let metered = |(server, ..): &(Running, _, _)| Metered {
@@ -103,7 +110,10 @@ impl Peer {
             data_dir: None,
         };
         let span = start_ns..start_ns + duration.as_nanos() as u64;
-        let usages = meter::measure(span, || running.iter().map(metered).collect(), |_| {});
+        let (usages, busy) = thread::scope(|scope| {
+            let busy = scope.spawn(|| cores.map(|cores| cores.measure(span.clone())).transpose());
+            (meter::measure(span.clone(), || running.iter().map(metered).collect(), |_| {}), joined(busy))
+        });
         let mut heard = Heard::default();
         for (_, Running(listeners), path) in &mut running {
             ensure!(lifeline::wait(listeners)?.success(), "the subscribers of {self} failed");
@@ -112,7 +122,9 @@ impl Peer {
         let seconds = duration.as_secs_f64();
         Ok(PeerReport {
             cpu_cores: rounded(
-                usages.iter().map(|usage| usage.user_s + usage.kernel_s).sum::<f64>() / seconds,
+                busy?.unwrap_or(
+                    usages.iter().map(|usage| usage.user_s + usage.kernel_s).sum::<f64>() / seconds,
+                ),
             ),
             rss_mb: usages.iter().map(|usage| usage.peak_rss_mb).max().unwrap_or(0),
             wait_ms: heard.waits.quantiles(),
@@ -133,9 +145,12 @@ pub fn serve(path: &Path) -> Result<()> {
     let (flag, settings) = match orders.peer {
         Peer::Floor => return floor::serve(&orders),
         Peer::Nats => (Some("-c"), format!("listen: \"{host}:{port}\"\nmax_payload: 64MB\n")),
-        Peer::Valkey => {
-            (None, format!("bind {host}\nport {port}\nsave \"\"\nmaxclients {clients}\ntcp-backlog 4096\n"))
-        }
+        Peer::Valkey => (
+            None,
+            format!(
+                "bind {host}\nprotected-mode no\nport {port}\nsave \"\"\nmaxclients {clients}\ntcp-backlog 4096\n"
+            ),
+        ),
     };
     let config = path.with_extension("conf");
     fs::write(&config, settings)?;
@@ -157,9 +172,10 @@ pub fn serve_listeners(orders: &Path) -> Result<()> {
     Ok(fs::write(heard_path(orders), postcard::to_stdvec(&heard)?)?)
 }
 
-fn own(program: &Path, part: &str, orders: &Path) -> Command {
-    let mut command = Command::new(program);
-    lifeline::attach(command.args(["bench", part]).arg(orders));
+fn own(launcher: &[String], program: &Path, part: &str, orders: &Path) -> Command {
+    let words: Vec<_> = launcher.iter().map(Path::new).chain([program]).collect();
+    let mut command = Command::new(words[0]);
+    lifeline::attach(command.args(&words[1..]).args(["bench", part]).arg(orders));
     command
 }
 

@@ -26,7 +26,7 @@ pub struct Interest {
 
 impl Script {
     /// For every `servers`th seat from `server` on. A topic is a query and a phase, and its frame has the mean
-    /// length of what its subscribers read for that result. First results are left out, which favours the peer.
+    /// length of the bare result. First results are left out, which favours the peer.
     pub fn new(outcome: &Outcome, server: u64, servers: u64) -> Self {
         let (feed, span) = (&outcome.run.feed.feed, outcome.run.span());
         let mut sums = vec![
@@ -49,7 +49,7 @@ impl Script {
                     };
                     let tick = ((end_ns - span.start) / feed.epoch_ns) as u32;
                     let (bytes, readers) = sums[tick as usize].entry(topic).or_default();
-                    (*bytes, *readers) = (*bytes + u64::from(arrival.bytes), *readers + 1);
+                    (*bytes, *readers) = (*bytes + u64::from(arrival.bare_bytes), *readers + 1);
                     match interests.iter_mut().rfind(|interest| interest.topic == topic) {
                         Some(interest) => {
                             (interest.first, interest.last) =

@@ -76,8 +76,12 @@ pub fn bind_datagrams(relay: SocketAddr, seat: u64) -> io::Result<UdpSocket> {
     UdpSocket::bind(source(relay, seat).unwrap_or(SocketAddr::new(any, 0)))
 }
 
-/// A seat's own address on loopback. One address has 28,000 ports, and finding a free one slows down when half are taken.
+/// A seat's own address on loopback or a line. One address has 28,000 ports, and finding a free one slows down when half are taken.
 fn source(relay: SocketAddr, seat: u64) -> Option<SocketAddr> {
-    let own = Ipv4Addr::from_bits(0x7f01_0000 + (seat % (1 << 22)) as u32);
-    (relay.ip() == Ipv4Addr::LOCALHOST).then_some((own, 0).into())
+    let first = match relay.ip() {
+        ip if ip == Ipv4Addr::LOCALHOST => Ipv4Addr::new(127, 1, 0, 0),
+        ip if ip == crate::line::SERVERS => crate::line::SUBSCRIBERS,
+        _ => return None,
+    };
+    Some((Ipv4Addr::from_bits(first.to_bits() + u32::from(seat as u16)), 0).into())
 }

@@ -1,6 +1,7 @@
 //! What simulated subscribers saw, kept raw so that judging it costs nothing during the run.
 
 use serde::{Deserialize, Serialize};
+use tickproof_core::{Answer, Content, Value};
 
 use crate::oracle::Seen;
 
@@ -56,8 +57,22 @@ pub struct Arrival {
     pub wait_us: u32,
     /// Bytes read, heads and time proofs included.
     pub bytes: u32,
+    /// See [`bare_bytes`].
+    pub bare_bytes: u32,
     /// Time in the state machine.
     pub verify_ns: u32,
     /// Whether it was marked fresh.
     pub fresh: bool,
+}
+
+/// What a service without proofs would send for a result: 8 bytes for its time and for each number, and the texts.
+pub fn bare_bytes(answer: &Answer) -> u64 {
+    let value = |value: Value<'_>| if let Value::Symbol(symbol) = value { 1 + symbol.len() } else { 8 };
+    let content: usize = match answer.content() {
+        Content::Rows(rows) => rows.iter().flat_map(|row| row.values()).map(|(_, cell)| value(cell)).sum(),
+        Content::Trades(change) => {
+            change.added.iter().map(|trade| 4 * 8 + 3 + trade.symbol.len() + trade.reference.len()).sum()
+        }
+    };
+    8 + content as u64
 }

@@ -299,6 +299,7 @@ impl Guest {
                 track.arrivals.push(Arrival {
                     wait_us: narrow(now_ns.saturating_sub(answer.end_ns()) / 1000),
                     bytes: narrow(std::mem::take(&mut self.bytes)),
+                    bare_bytes: narrow(super::record::bare_bytes(&answer)),
                     verify_ns: narrow(std::mem::take(&mut self.verify_ns)),
                     fresh,
                 });

@@ -94,6 +94,8 @@ pub struct Fault {
     pub lasts: Option<Duration>,
     /// How to lie; otherwise in any way.
     pub mode: Option<Mode>,
+    /// The megabits a second that a narrowed line carries.
+    pub mbit: Option<f64>,
 }
 
 /// What a fault does.
@@ -108,6 +110,10 @@ pub enum Action {
     Wipe,
     /// Makes a relay lie.
     Lie,
+    /// Lets nothing pass between subscribers and relays.
+    Cut,
+    /// Limits what passes from relays to subscribers.
+    Narrow,
 }
 
 /// What a fault hits.
@@ -120,6 +126,8 @@ pub enum Target {
     Leader,
     /// The exchange's followers.
     Follower,
+    /// The line between all subscribers and all relays.
+    Subscribers,
 }
 
 fn one<T: From<u8>>() -> T {
@@ -229,6 +237,12 @@ impl Fault {
         ensure!(on_relays || self.relays.is_empty(), "relays goes with target = \"relay\"");
         ensure!(on_relays || self.action != Action::Lie, "only a relay can lie");
         ensure!(self.action == Action::Lie || self.mode.is_none(), "mode goes with do = \"lie\"");
+        ensure!(
+            matches!(self.action, Action::Cut | Action::Narrow) == (self.target == Target::Subscribers),
+            "do = \"cut\" and do = \"narrow\" go with target = \"subscribers\", and nothing else does"
+        );
+        ensure!((self.action == Action::Narrow) == self.mbit.is_some(), "mbit goes with do = \"narrow\"");
+        ensure!(self.mbit.is_none_or(|mbit| mbit >= 0.01), "mbit must be at least 0.01");
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! `tickproof bench`.
 
+mod line;
 mod spread;
 
 use std::num::NonZeroU64;
@@ -12,6 +13,7 @@ use humantime::parse_duration;
 use tickproof_lab::bench::local::{self, Audience};
 use tickproof_lab::bench::report::Report;
 use tickproof_lab::cluster::Spec;
+use tickproof_lab::line::{Line, isolate};
 use tickproof_lab::peers::Peer;
 use tickproof_lab::workload::{Target, Workload};
 
@@ -36,7 +38,7 @@ pub struct Args {
     /// Relays [default: one for each 18,000 subscribers, and one for each that a fault hits]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
-    /// Afterwards, send as many bytes on the same schedule through these: floor, nats, valkey
+    /// Afterwards, send the bare results on the same schedule through these: floor, nats, valkey
     #[arg(long, value_name = "PEERS", value_delimiter = ',')]
     against: Vec<Peer>,
     /// Exchange nodes
@@ -57,6 +59,8 @@ pub struct Args {
     /// End with the report as one line of JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    line: line::LineArgs,
 }
 
 #[derive(clap::Args)]
@@ -127,6 +131,8 @@ pub fn run(args: Args) -> Result<()> {
     };
     let (workload, audience) = (workload.load()?, audience.audience(1));
     args.against.iter().try_for_each(|peer| peer.check_installed()).map_err(bad_input)?;
+    let kind = args.line.kind(&workload)?;
+    kind.iter().try_for_each(|_| isolate())?;
     let temporary = tempfile::Builder::new().prefix("tickproof-bench-").tempdir()?;
     let dir = args.dir.unwrap_or_else(|| temporary.path().join("cluster"));
     if fs::read_dir(&dir).is_ok_and(|mut entries| entries.next().is_some()) {
@@ -137,16 +143,17 @@ pub fn run(args: Args) -> Result<()> {
         relays: args.relays.unwrap_or_else(|| relays_for(&workload, audience.subscribers)),
         epoch_ms: args.epoch.as_millis() as u64,
         retention_s: args.retention.map(|retention| retention.as_secs()),
-        relay_args: args.relay_arg,
+        relay_args: [args.relay_arg, args.line.relay_args()].concat(),
         ..Spec::new(env::current_exe()?, dir)
     };
     let report = until_interrupted(move || {
         let progress = |stage: &str| errln!("{stage}");
         let (program, dir) = (spec.program.clone(), spec.dir.clone());
-        let mut outcome = local::run(workload, spec, audience, &progress)?;
+        let line = kind.map(Line::open).transpose()?;
+        let mut outcome = local::run(workload, spec, audience, line.as_ref(), &progress)?;
         for peer in args.against {
             errln!("measuring {peer}");
-            match peer.measure(&program, &dir, &outcome, audience.threads) {
+            match peer.measure(&program, &dir, &outcome, audience.threads, line.as_ref()) {
                 Ok(report) => drop(outcome.report.peers.insert(peer.to_string(), report)),
                 Err(error) => outcome.report.failures.push(format!("cannot measure {peer}: {error:#}")),
             }

@@ -1,0 +1,75 @@
+//! Cores that servers have to themselves, so that all their busy time is the servers' own.
+
+use std::fs;
+use std::ops::Range;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::bench::meter::TICKS_PER_SECOND;
+use crate::bench::run::{Clock, SECOND};
+
+/// This process's cores, in two parts.
+#[derive(Clone, Debug)]
+pub struct Cores {
+    pub(super) servers: Vec<usize>,
+    pub(super) others: Vec<usize>,
+}
+
+impl Cores {
+    /// Gives servers the last `count`, or else a quarter up to four.
+    pub fn split(count: Option<usize>) -> Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect();
+        let count = count.unwrap_or((others.len() / 4).clamp(1, 4));
+        ensure!((1..others.len()).contains(&count), "servers cannot have {count} of {} cores", others.len());
+        Ok(Self { servers: others.split_off(others.len() - count), others })
+    }
+
+    /// The words that start a command on the servers' cores.
+    pub fn launcher(&self) -> Vec<String> {
+        let list: Vec<_> = self.servers.iter().map(usize::to_string).collect();
+        vec!["taskset".into(), "--cpu-list".into(), list.join(",")]
+    }
+
+    /// Blocks through `span`, and returns how many of the servers' cores were busy on average.
+    ///
+    /// It goes by idle time, which the kernel measures. Busy time is sampled at ticks, and epochs beat with those.
+    pub fn measure(&self, span: Range<u64>) -> Result<f64> {
+        let clock = Clock::start();
+        let read = |at_ns| {
+            clock.sleep_until(at_ns);
+            anyhow::Ok((clock.now_ns(), self.idle_s()?))
+        };
+        let ((from_ns, idle_before_s), (to_ns, idle_s)) = (read(span.start)?, read(span.end)?);
+        Ok(self.servers.len() as f64 - (idle_s - idle_before_s) * SECOND as f64 / (to_ns - from_ns) as f64)
+    }
+
+    fn idle_s(&self) -> Result<f64> {
+        let stat = fs::read_to_string("/proc/stat")?;
+        let idle = |core: &usize| {
+            let line = stat.lines().find_map(|line| line.strip_prefix(&format!("cpu{core} ")))?;
+            line.split(' ').skip(3).take(2).map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()
+        };
+        let ticks = self.servers.iter().map(idle).sum::<Option<f64>>();
+        Ok(ticks.context("cannot read the idle time in /proc/stat")? / TICKS_PER_SECOND)
+    }
+}
+
+/// Binds this thread, and those that it starts.
+pub(super) fn keep_to(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|core| set.set(*core));
+    Ok(sched_setaffinity(None, &set)?)
+}
+
+/// Has these cores do the kernel's work on what a device of this thread's namespace receives.
+pub(super) fn receive_on(device: &str, cores: &[usize]) -> Result<()> {
+    let mut words = vec![0u32; cores.iter().max().map_or(0, |last| last / 32) + 1];
+    cores.iter().for_each(|core| words[core / 32] |= 1 << (core % 32));
+    let mask: Vec<_> = words.iter().rev().map(|word| format!("{word:x}")).collect();
+    // A sysfs shows the devices of the namespace that it was mounted in.
+    let script = r#"mount -t sysfs sysfs /sys && for queue in /sys/class/net/$0/queues/rx-*; do echo $1 > $queue/rps_cpus || exit; done"#;
+    super::run(Command::new("unshare").args(["--mount", "sh", "-c", script, device, &mask.join(",")]))
+}
