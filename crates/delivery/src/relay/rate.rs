@@ -88,7 +88,7 @@ impl Rate {
     /// Whether to mark a packet for the lease with this `lot`, as one of `leases`.
     #[inline]
     pub fn wants_mark(&mut self, lot: u32, leases: usize, now: Nanos) -> bool {
-        let has_won = u64::from(lot) * leases as u64 >> u32::BITS < MARKS_PER_SECOND.into();
+        let has_won = (u64::from(lot) * leases as u64) >> u32::BITS < MARKS_PER_SECOND.into();
         let wants = has_won || now - self.marked_at >= SECOND / Nanos::from(MARKS_PER_SECOND);
         if wants {
             self.marked_at = now;

@@ -75,7 +75,15 @@ pub(super) struct Link {
 
 impl Contact {
     /// `round_trip` is a guess, until an answer measures it.
-    pub fn new(relay: Arc<str>, role: Role, transport: Transport, tag: Tag, round_trip: Nanos, key_serial: u32, now: Nanos) -> Self {
+    pub fn new(
+        relay: Arc<str>,
+        role: Role,
+        transport: Transport,
+        tag: Tag,
+        round_trip: Nanos,
+        key_serial: u32,
+        now: Nanos,
+    ) -> Self {
         Self {
             relay,
             role,

@@ -36,7 +36,11 @@ impl Deadline {
 
     /// Takes in that the result for `epoch` has come from home at the first try.
     pub fn note(&mut self, clock: &Clock, round_trip: Nanos, epoch: Epoch, now: Nanos) {
-        let (Some(limits), Some(end)) = (self.limits(clock, round_trip, now), clock.earliest_end(Epoch(0), now)) else { return };
+        let (Some(limits), Some(end)) =
+            (self.limits(clock, round_trip, now), clock.earliest_end(Epoch(0), now))
+        else {
+            return;
+        };
         if now < limits.cap(epoch) {
             let (peak, at) = self.peak.unwrap_or((end + first_peak(limits.epoch, round_trip), now));
             self.peak = Some(((peak - (now - at) / PEAK_FADE).max(now - clock.span(epoch.0)), now));

@@ -15,7 +15,13 @@ use crate::tuning::{PIECE_TIME, RENEWAL, TRAIN_BYTES};
 const MAX_RETRIES: u8 = 2;
 
 impl Subscriber {
-    pub(super) fn read_evidence(&mut self, origin: Origin, advice: Advice, bytes: &[u8], now: Nanos) -> Result<Effect, Rejection> {
+    pub(super) fn read_evidence(
+        &mut self,
+        origin: Origin,
+        advice: Advice,
+        bytes: &[u8],
+        now: Nanos,
+    ) -> Result<Effect, Rejection> {
         let (relay, mut effect) = (self.contacts[origin.contact].relay.clone(), Effect::Useless);
         let is_large = origin.transport == Transport::Stream
             && self.datagrams
@@ -25,10 +31,14 @@ impl Subscriber {
             let claim = claim?;
             let place = claim.place();
             // A bundle has one delegation or time proof at most, and each costs a signature.
-            if (place.is_none() && count > 1) || place.is_some_and(|place| self.is_held_back(origin, &place, now)) {
+            if (place.is_none() && count > 1)
+                || place.is_some_and(|place| self.is_held_back(origin, &place, now))
+            {
                 continue;
             }
-            let first = place.and_then(|place| self.verifier.progress(place.query)).map(|progress| progress.cursor.first);
+            let first = place
+                .and_then(|place| self.verifier.progress(place.query))
+                .map(|progress| progress.cursor.first);
             match (self.verifier.accept(&claim, &relay, now)?, place) {
                 (Outcome::Advanced { results }, Some(place)) => {
                     self.counts.results += results as u64;
@@ -42,9 +52,12 @@ impl Subscriber {
                 }
                 (Outcome::Full, _) if origin.transport == Transport::Stream => return Ok(Effect::Blocked),
                 (Outcome::Full, Some(place)) => self.note_gap(origin, &place, now),
-                (Outcome::OutOfPlace { known }, Some(place)) => self.note_misfit(origin, advice, &place, known, now),
+                (Outcome::OutOfPlace { known }, Some(place)) => {
+                    self.note_misfit(origin, advice, &place, known, now)
+                }
                 (Outcome::Ignored, Some(_)) if origin.transport == Transport::Datagrams => {
-                    self.home.is_confused |= self.contacts[origin.contact].role == Role::Home && !self.home.is_outdated;
+                    self.home.is_confused |=
+                        self.contacts[origin.contact].role == Role::Home && !self.home.is_outdated;
                 }
                 _ => {}
             }
@@ -63,7 +76,9 @@ impl Subscriber {
 
     /// Whether an update must be dropped, since it is late and would move the cursor from under a better one.
     fn is_held_back(&mut self, origin: Origin, place: &Place, now: Nanos) -> bool {
-        let is_held = now < self.search.holds_until && self.contacts[origin.contact].retries == 0 && self.leaves_late(place, now);
+        let is_held = now < self.search.holds_until
+            && self.contacts[origin.contact].retries == 0
+            && self.leaves_late(place, now);
         if let Some(index) = self.find(place.query).filter(|_| is_held) {
             // A stream is sent back when the next update shows the gap.
             self.queries[index].rewound_to = None;
@@ -81,8 +96,13 @@ impl Subscriber {
     fn note_service(&mut self, origin: Origin, now: Nanos) {
         match self.contacts[origin.contact].role {
             Role::Candidate => {
-                let is_declined = self.queries.iter().any(|query| matches!(query.at_home, AtHome::Declined(_)));
-                self.move_to(origin.contact, if is_declined { "it refused a query" } else { "a result was overdue" }, now);
+                let is_declined =
+                    self.queries.iter().any(|query| matches!(query.at_home, AtHome::Declined(_)));
+                self.move_to(
+                    origin.contact,
+                    if is_declined { "it refused a query" } else { "a result was overdue" },
+                    now,
+                );
             }
             Role::Rival => self.move_to(origin.contact, "another relay is quicker", now),
             _ => {}
@@ -95,7 +115,15 @@ impl Subscriber {
     }
 
     /// Moves a query on. `first` is what its cursor had before.
-    fn note_update(&mut self, origin: Origin, advice: Advice, place: &Place, first: Option<Epoch>, is_large: bool, now: Nanos) {
+    fn note_update(
+        &mut self,
+        origin: Origin,
+        advice: Advice,
+        place: &Place,
+        first: Option<Epoch>,
+        is_large: bool,
+        now: Nanos,
+    ) {
         let Some(index) = self.find(place.query) else { return };
         // A query over a fixed interval is over.
         let Some(progress) = self.verifier.progress(place.query) else { return self.forget(place.query) };
@@ -115,7 +143,8 @@ impl Subscriber {
         }
 
         let (limits, query) = (self.limits(now), &mut self.queries[index]);
-        let is_small = query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
+        let is_small =
+            query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
         if is_small && now < query.late_at(limits) {
             (query.streamed_until, self.home.is_outdated) = (None, true);
         }
@@ -132,7 +161,10 @@ impl Subscriber {
         self.has_key = true;
         match self.contacts[origin.contact].role {
             Role::Candidate if was_awaited => self.move_to(origin.contact, "it did not answer a nonce", now),
-            Role::Successor if now - made <= self.verifier.clock().prompt() + self.contacts[origin.contact].round_trip => {
+            Role::Successor
+                if now - made
+                    <= self.verifier.clock().prompt() + self.contacts[origin.contact].round_trip =>
+            {
                 self.move_to(origin.contact, self.reason_to_succeed(), now);
             }
             Role::Successor => self.dismiss(origin.contact, now),
@@ -169,10 +201,17 @@ impl Subscriber {
 
     /// Has home sent back to a query's cursor.
     fn note_gap(&mut self, origin: Origin, place: &Place, now: Nanos) {
-        let Some(index) = self.find(place.query).filter(|_| self.contacts[origin.contact].role == Role::Home) else { return };
-        let (query, known) = (&mut self.queries[index], self.verifier.progress(place.query).map(|progress| progress.cursor.known));
+        let Some(index) = self.find(place.query).filter(|_| self.contacts[origin.contact].role == Role::Home)
+        else {
+            return;
+        };
+        let (query, known) = (
+            &mut self.queries[index],
+            self.verifier.progress(place.query).map(|progress| progress.cursor.known),
+        );
         if query.at_home != AtHome::Asked(origin.transport) {
-            self.home.is_confused |= origin.transport == Transport::Datagrams && self.contacts[origin.contact].has_lease;
+            self.home.is_confused |=
+                origin.transport == Transport::Datagrams && self.contacts[origin.contact].has_lease;
         } else if origin.transport == Transport::Datagrams {
             query.has_gap = true;
         } else if std::mem::replace(&mut query.rewound_to, known) != known {

@@ -4,12 +4,12 @@ use rand::Rng;
 use tickproof_core::{Event, Nanos, QueryId};
 use tickproof_protocol::{Backoff, Request};
 
+use super::Subscriber;
 use super::contact::{Role, Transport};
 use super::deadline::Deadline;
 use super::query::AtHome;
 use super::send::Room;
 use super::timers::Survey;
-use super::Subscriber;
 use crate::tuning::{CONNECTION_PACKETS, DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL};
 
 /// Beside its contact, what is known of home.
@@ -80,7 +80,8 @@ impl Subscriber {
                 let Some(progress) = self.verifier.progress(query.id) else { continue };
                 query.follow(&progress);
             }
-            let fits = transport == Transport::Datagrams && query.streamed_until.is_none() && room.take(query);
+            let fits =
+                transport == Transport::Datagrams && query.streamed_until.is_none() && room.take(query);
             let wanted = if fits { Transport::Datagrams } else { Transport::Stream };
             counts[wanted as usize] += 1;
             let before = std::mem::replace(&mut query.at_home, AtHome::Asked(wanted));
@@ -150,7 +151,8 @@ impl Subscriber {
     pub(super) fn renew(&mut self, now: Nanos) {
         let Some(home) = self.home() else { return };
         let (is_due, has_link) = (now >= self.home.renew_at, self.contacts[home].link.is_some());
-        let by_datagram = !has_link || self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
+        let by_datagram = !has_link
+            || self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
         if by_datagram {
             self.spend(1.0, now);
             self.send_want(home, None, now);
@@ -196,7 +198,8 @@ impl Subscriber {
     /// otherwise after those subscribers whose result is.
     pub(super) fn leave(&mut self, contact: usize, reason: &str, now: Nanos) {
         if self.contacts[contact].role == Role::Home {
-            let due = self.queries.iter().map(|query| query.due.unwrap_or_default()).min().unwrap_or_default();
+            let due =
+                self.queries.iter().map(|query| query.due.unwrap_or_default()).min().unwrap_or_default();
             let ends_at = self.verifier.clock().earliest_end(due, now).unwrap_or(now);
             let spare = (ends_at - now - self.contacts[contact].timeout()).clamp(0, PATIENT.first);
             self.search.not_before = now + self.random.random_range(spare / 2..=spare);
@@ -230,7 +233,8 @@ impl Subscriber {
 
     /// Marks the queries on home's stream as declined, now that it has closed.
     pub(super) fn lose_stream(&mut self, now: Nanos) {
-        for query in self.queries.iter_mut().filter(|query| query.at_home == AtHome::Asked(Transport::Stream)) {
+        for query in self.queries.iter_mut().filter(|query| query.at_home == AtHome::Asked(Transport::Stream))
+        {
             query.at_home = AtHome::Declined(now);
         }
         self.home.dropped.clear();

@@ -100,7 +100,12 @@ impl Subscriber {
     /// Adds a query. Fails if its durations do not fit the feed's epochs.
     ///
     /// Changes to the queries are sent together, at the next [timeout](Self::poll_timeout), which is at once.
-    pub fn subscribe(&mut self, query: Arc<Query>, start: Start, now: Duration) -> Result<QueryId, QueryError> {
+    pub fn subscribe(
+        &mut self,
+        query: Arc<Query>,
+        start: Start,
+        now: Duration,
+    ) -> Result<QueryId, QueryError> {
         let (text_bytes, now) = (query.text.len(), nanos(now));
         let id = self.verifier.subscribe(query, start, now)?;
         let mut tracked = Tracked::new(id, text_bytes, !matches!(start, Start::At(_)), now);

@@ -61,7 +61,7 @@ impl Nonces {
 
     /// When other relays are asked. A bound that still holds can wait for a few tries.
     pub fn overdue_at(&self) -> Nanos {
-        self.asked_at.map_or(NEVER, |at| at + if self.is_urgent { 0 } else { PATIENT.longest / 2 })
+        self.asked_at.map_or(NEVER, |at| at + if self.is_urgent { TIGHT_NONCE } else { PATIENT.longest / 2 })
     }
 
     /// Takes in the answer to a nonce that was `made` then.

@@ -47,7 +47,9 @@ impl Subscriber {
         match datagram {
             Datagram::Cookie { counter, cookie } => self.read_cookie(contact, counter, cookie, now),
             // The rest of a train changes no timer but its own, which only moves later.
-            Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => return Some(relay),
+            Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => {
+                return Some(relay);
+            }
             Datagram::Fragment(_) => {}
         }
         self.follow_up(now);
@@ -76,8 +78,11 @@ impl Subscriber {
     pub fn handle_closed(&mut self, link: LinkId, reason: &str, now: Duration) {
         let (Some(index), now) = (self.find_link(link), nanos(now)) else { return };
         let contact = &mut self.contacts[index];
-        if contact.link.take().is_some_and(|link| !link.has_spoken) && self.relays.note_connection(&contact.relay, false) {
-            self.verifier.notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
+        if contact.link.take().is_some_and(|link| !link.has_spoken)
+            && self.relays.note_connection(&contact.relay, false)
+        {
+            self.verifier
+                .notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
         }
         self.search.note_answered();
         self.end_stream(index, reason, now);
@@ -104,7 +109,8 @@ impl Subscriber {
 
     /// A home that serves other queries by datagram stays home.
     fn end_stream(&mut self, contact: usize, reason: &str, now: Nanos) {
-        let has_datagrams = self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
+        let has_datagrams =
+            self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
         if self.contacts[contact].role == Role::Home && has_datagrams {
             self.close_link(contact);
             self.lose_stream(now);
@@ -144,7 +150,9 @@ impl Subscriber {
         let origin = Origin { contact: index, transport: Transport::Datagrams, was_repaired: false };
         if fragment.count == 1 {
             self.read_train(origin, fragment.bytes, now);
-        } else if let Some((bytes, was_repaired)) = Partial::add(&mut self.contacts[index].partial, fragment, now) {
+        } else if let Some((bytes, was_repaired)) =
+            Partial::add(&mut self.contacts[index].partial, fragment, now)
+        {
             self.read_train(Origin { was_repaired, ..origin }, &bytes, now);
         } else {
             return !had_timer;
@@ -166,7 +174,8 @@ impl Subscriber {
         let (id, mut inbox) = (link.id, std::mem::take(&mut link.inbox));
         let origin = Origin { contact, transport: Transport::Stream, was_repaired: false };
         if inbox.is_empty() {
-            inbox = self.read_frames(origin, bytes, now).map(|used| bytes[used..].to_vec()).unwrap_or_default();
+            inbox =
+                self.read_frames(origin, bytes, now).map(|used| bytes[used..].to_vec()).unwrap_or_default();
         } else {
             inbox.extend_from_slice(bytes);
             match self.read_frames(origin, &inbox, now) {
@@ -184,16 +193,23 @@ impl Subscriber {
     fn read_frames(&mut self, origin: Origin, bytes: &[u8], now: Nanos) -> Option<usize> {
         let mut used = 0;
         while used < bytes.len() {
-            let outcome = split_frame(&bytes[used..], MAX_REPLY_BYTES).map_err(Rejection::from).and_then(|frame| {
-                frame.map(|(frame, length)| Ok((self.read_frame(origin, frame, now)?, length))).transpose()
-            });
+            let outcome =
+                split_frame(&bytes[used..], MAX_REPLY_BYTES).map_err(Rejection::from).and_then(|frame| {
+                    frame
+                        .map(|(frame, length)| Ok((self.read_frame(origin, frame, now)?, length)))
+                        .transpose()
+                });
             match outcome {
                 Ok(None | Some((Effect::Blocked, _))) => break,
                 Ok(Some((Effect::Useful, length))) => used += length,
                 Ok(Some((Effect::Useless, length))) => {
                     used += length;
                     let waste = &mut self.contacts[origin.contact].waste;
-                    waste.spend(WASTE, (length.min(WASTE.burst as usize / 2) + WASTED_FRAME_BYTES) as f64, now);
+                    waste.spend(
+                        WASTE,
+                        (length.min(WASTE.burst as usize / 2) + WASTED_FRAME_BYTES) as f64,
+                        now,
+                    );
                     if waste.ready_at(WASTE, 0.0) > now {
                         self.leave(origin.contact, "it sends far more than the queries need", now);
                     }
@@ -204,7 +220,9 @@ impl Subscriber {
                 }
             }
             let contact = &self.contacts[origin.contact];
-            if contact.role == Role::Dismissed || (origin.transport == Transport::Stream && contact.link.is_none()) {
+            if contact.role == Role::Dismissed
+                || (origin.transport == Transport::Stream && contact.link.is_none())
+            {
                 return None;
             }
         }
@@ -221,14 +239,18 @@ impl Subscriber {
             Reply::Relays(list) => {
                 let feed = *self.verifier.keyring().feed();
                 if self.relays.offer(&list, &feed, &mut self.random)?
-                    && self.home().is_some_and(|home| self.relays.all().all(|relay| *relay != self.contacts[home].relay))
+                    && self.home().is_some_and(|home| {
+                        self.relays.all().all(|relay| *relay != self.contacts[home].relay)
+                    })
                 {
                     self.plan_to_leave("it is no longer on the operator's list", now);
                 }
             }
             Reply::Large(id) => self.read_large(origin.contact, QueryId(id), now),
             Reply::Mark(number) => self.tell(origin.contact, origin.transport, &Request::Echo(number)),
-            Reply::Bye if origin.transport == Transport::Stream => self.end_stream(origin.contact, "it closed the connection", now),
+            Reply::Bye if origin.transport == Transport::Stream => {
+                self.end_stream(origin.contact, "it closed the connection", now)
+            }
             Reply::Bye => {}
         }
         Ok(Effect::Useless)
@@ -249,7 +271,14 @@ impl Subscriber {
     }
 
     /// A relay's word proves nothing, so only that of all relays ends a query.
-    fn read_refusal(&mut self, origin: Origin, query: Option<QueryId>, refusal: Refusal, reason: &str, now: Nanos) -> Effect {
+    fn read_refusal(
+        &mut self,
+        origin: Origin,
+        query: Option<QueryId>,
+        refusal: Refusal,
+        reason: &str,
+        now: Nanos,
+    ) -> Effect {
         let contact = &self.contacts[origin.contact];
         let (relay, role) = (contact.relay.clone(), contact.role);
         if query.is_none() && refusal == Refusal::Draining && role == Role::Home {
@@ -270,7 +299,12 @@ impl Subscriber {
             self.dismiss(origin.contact, now);
             return Effect::Useless;
         }
-        self.verifier.notify(Event::Refused { relay: relay.clone(), query, refusal, reason: reason.to_owned() });
+        self.verifier.notify(Event::Refused {
+            relay: relay.clone(),
+            query,
+            refusal,
+            reason: reason.to_owned(),
+        });
         if refusal != Refusal::Congested {
             self.search.note_answered();
         }
@@ -303,7 +337,8 @@ impl Subscriber {
         };
         refused_by.push(relay.clone());
         if self.relays.all().all(|relay| refused_by.contains(relay)) {
-            self.verifier.end(query, format!("every relay refused the query; {relay} says that {why}: {reason}"));
+            self.verifier
+                .end(query, format!("every relay refused the query; {relay} says that {why}: {reason}"));
             self.forget(query);
         }
     }
@@ -320,7 +355,8 @@ impl Subscriber {
             return self.leave(origin.contact, "it is behind a change of key", now);
         }
         let since = now - contact.failed_at;
-        if origin.transport == Transport::Stream || (since < LEASE && contact.failed_under != contact.counter) {
+        if origin.transport == Transport::Stream || (since < LEASE && contact.failed_under != contact.counter)
+        {
             let relay = contact.relay.clone();
             self.relays.shun(&relay, rejection, now);
             self.verifier.notify(Event::Rejected { relay, rejection });
@@ -329,7 +365,9 @@ impl Subscriber {
         } else if since >= LEASE {
             (contact.failed_at, contact.failed_under) = (now, contact.counter);
             if contact.role == Role::Home {
-                self.queries.iter_mut().for_each(|query| query.has_gap |= query.at_home == AtHome::Asked(Transport::Datagrams));
+                self.queries
+                    .iter_mut()
+                    .for_each(|query| query.has_gap |= query.at_home == AtHome::Asked(Transport::Datagrams));
             }
             self.counts.repairs += 1;
             self.send_want(origin.contact, None, now);

@@ -28,8 +28,15 @@ pub(super) struct Relays {
 
 impl Relays {
     pub fn new(known: KnownRelays, choice: Choice, prefer: Option<Arc<str>>, random: &mut SmallRng) -> Self {
-        let mut relays =
-            Self { known, choice, prefer, order: Vec::new(), places: [0; 2], liars: Vec::new(), unreachable: Vec::new() };
+        let mut relays = Self {
+            known,
+            choice,
+            prefer,
+            order: Vec::new(),
+            places: [0; 2],
+            liars: Vec::new(),
+            unreachable: Vec::new(),
+        };
         relays.shuffle(random);
         relays
     }
@@ -61,10 +68,12 @@ impl Relays {
     /// The next in turn. It passes over `avoid` unless there is no other, and over liars unless there is no other still.
     pub fn next(&mut self, transport: Transport, avoid: Option<&Arc<str>>, now: Nanos) -> Option<Arc<str>> {
         let (list, start) = (self.known.relays(), self.places[transport as usize]);
-        let turns = (start..start + list.len()).map(|turn| (turn, &list[self.order[turn % list.len()] as usize]));
+        let turns =
+            (start..start + list.len()).map(|turn| (turn, &list[self.order[turn % list.len()] as usize]));
         let drawback = |relay: &Arc<str>| (self.is_shunned(relay, now), Some(relay) == avoid);
         let first_good = turns.clone().find(|(_, relay)| drawback(relay) == (false, false));
-        let Some((turn, relay)) = first_good.or_else(|| turns.min_by_key(|(_, relay)| drawback(relay))) else {
+        let Some((turn, relay)) = first_good.or_else(|| turns.min_by_key(|(_, relay)| drawback(relay)))
+        else {
             return self.prefer.clone();
         };
         self.places[transport as usize] = (turn + 1) % list.len();

@@ -12,8 +12,8 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    CONNECTION_PACKETS, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY,
-    SHORTEST_ROUND, UNPROMPTED,
+    CONNECTION_PACKETS, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, PATIENT, PIECE_TIME,
+    PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
@@ -83,16 +83,21 @@ impl Subscriber {
             None => search.not_before,
             Some(_) if survey.is_declined => survey.overdue_at,
             // Home's repair gets its time.
-            Some(home) => survey.overdue_at.max(search.noticed_at.unwrap_or(now) + self.contacts[home].timeout()),
+            Some(home) => {
+                survey.overdue_at.max(search.noticed_at.unwrap_or(now) + self.contacts[home].timeout())
+            }
         };
         let pause = match () {
             () if self.is_patient(survey, now) => PATIENT.pause(search.patient_steps, search.jitter),
             () if search.is_answered => 0,
-            () if !survey.is_urgent && !survey.is_refused => Backoff::steady(JOIN_STEP).pause(0, search.jitter),
+            () if !survey.is_urgent && !survey.is_refused => {
+                Backoff::steady(JOIN_STEP).pause(0, search.jitter)
+            }
             () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
         };
         let packets = cost(self.next_transport(now));
-        let paid_at = self.budget.ready_at(UNPROMPTED, packets).max(search.purse.ready_at(self.purse(now), packets));
+        let paid_at =
+            self.budget.ready_at(UNPROMPTED, packets).max(search.purse.ready_at(self.purse(now), packets));
         first.max(search.stepped_at.map_or(-NEVER, |at| at + pause)).max(paid_at)
     }
 
@@ -103,7 +108,10 @@ impl Subscriber {
         let relay = match home {
             None if is_first && self.relays.prefer.is_some() => self.relays.prefer.clone(),
             // It may be only the datagrams that fail.
-            Some(home) if (home.transport, transport, self.search.stream_steps) == (Transport::Datagrams, Transport::Stream, 0) => {
+            Some(home)
+                if (home.transport, transport, self.search.stream_steps)
+                    == (Transport::Datagrams, Transport::Stream, 0) =>
+            {
                 Some(home.relay.clone())
             }
             // Home's turn, with a new lease, comes after every other's.
@@ -169,7 +177,10 @@ impl Subscriber {
         let at = match self.wish() {
             Some(_) => now,
             // The rival's lease must be in place when the epoch comes, and its answer soon follows.
-            None => self.next_due().and_then(|(due, _)| self.verifier.clock().earliest_end(due, now)).map_or(now, |end| end - SECOND),
+            None => self
+                .next_due()
+                .and_then(|(due, _)| self.verifier.clock().earliest_end(due, now))
+                .map_or(now, |end| end - SECOND),
         };
         at.max(self.budget.ready_at(UNPROMPTED, CONNECTION_PACKETS))
     }
@@ -184,7 +195,10 @@ impl Subscriber {
         }
         // A move that takes more than a packet is not worth a race.
         let mut room = Room::default();
-        let is_light = self.queries.iter().all(|query| room.take(query) && !query.is_joining && now >= query.large_until);
+        let is_light = self
+            .queries
+            .iter()
+            .all(|query| room.take(query) && !query.is_joining && now >= query.large_until);
         let may_race = self.relays.choice == Choice::Spread
             && self.relays.prefer.as_ref() != Some(&relay)
             && is_light
@@ -203,17 +217,29 @@ impl Subscriber {
         self.search.race_at = now + self.race_pause();
 
         let is_other = |other: &Arc<str>| *other != relay || wish == Some(Wish::Datagrams);
-        let Some(other) = other.filter(|other| is_other(other) && !self.relays.is_shunned(other, now)) else { return };
+        let Some(other) = other.filter(|other| is_other(other) && !self.relays.is_shunned(other, now)) else {
+            return;
+        };
         let transport = usable(transport, &other);
         self.spend(cost(transport), now);
-        let contact = self.add_contact(other, if wish.is_some() { Role::Successor } else { Role::Rival }, transport, now);
-        self.contacts[contact].asked.extend(self.next_due().filter(|_| wish.is_none()).map(|(_, query)| query));
+        let contact = self.add_contact(
+            other,
+            if wish.is_some() { Role::Successor } else { Role::Rival },
+            transport,
+            now,
+        );
+        self.contacts[contact].asked =
+            Vec::from_iter(self.next_due().filter(|_| wish.is_none()).map(|(_, query)| query));
         self.ask(contact, now);
     }
 
     /// Why a successor that has answered is taken.
     pub(super) fn reason_to_succeed(&self) -> &'static str {
-        if self.wish() == Some(Wish::Preferred) { "the preferred relay serves again" } else { "it is to be left" }
+        if self.wish() == Some(Wish::Preferred) {
+            "the preferred relay serves again"
+        } else {
+            "it is to be left"
+        }
     }
 
     fn wish(&self) -> Option<Wish> {
@@ -231,13 +257,19 @@ impl Subscriber {
     fn race_pause(&mut self) -> Nanos {
         let transport = self.home().map_or(Transport::Datagrams, |home| self.contacts[home].transport);
         let (backoff, tries) = match self.wish() {
-            Some(Wish::Leave) => (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(JOIN_STEPS)),
+            Some(Wish::Leave) => {
+                (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(JOIN_STEPS))
+            }
             Some(_) => (PREFERRED, self.search.tries),
             None => (Backoff::steady(RACE_EVERY * cost(transport) as Nanos), 0),
         };
         let pause = self.pause(backoff, tries);
         // A crowd that has joined together must not race together.
-        if self.announced.is_none() && backoff.first >= RACE_EVERY { self.random.random_range(0..pause) } else { pause }
+        if self.announced.is_none() && backoff.first >= RACE_EVERY {
+            self.random.random_range(0..pause)
+        } else {
+            pause
+        }
     }
 
     /// The query whose result is due first.
@@ -251,18 +283,28 @@ impl Subscriber {
         let when = |index: usize| (self.queries[index].overdue_at(limits, active_at, timeout), index);
         let mut overdue: Vec<_> = (0..self.queries.len()).map(when).filter(|(at, _)| *at <= now).collect();
         // Those that fewest have refused go first, or some would never be tried.
-        overdue.sort_unstable_by_key(|(at, index)| (!self.queries[*index].refused_by.is_empty(), *at, *index));
+        overdue
+            .sort_unstable_by_key(|(at, index)| (!self.queries[*index].refused_by.is_empty(), *at, *index));
         let (mut room, overdue) = (Room::default(), overdue.iter().map(|(_, index)| &self.queries[*index]));
-        let fitting: Vec<_> = overdue.clone().filter(|query| now >= query.large_until && room.take(query)).map(|query| query.id).collect();
+        let fitting: Vec<_> = overdue
+            .clone()
+            .filter(|query| now >= query.large_until && room.take(query))
+            .map(|query| query.id)
+            .collect();
         if fitting.is_empty() { overdue.take(1).map(|query| query.id).collect() } else { fitting }
     }
 
     /// Whether asking quickly is unlikely to help. A query that has had results is never kept waiting by what a
     /// relay says, until most have refused it.
     fn is_patient(&self, survey: &Survey, now: Nanos) -> bool {
-        let quick_steps = if survey.is_refused { self.relays.count() as u32 + JOIN_STEPS } else { JOIN_STEPS };
-        let is_receiving = self.contacts.iter().any(|contact| contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME);
-        let was_served = self.home().is_none() && self.queries.iter().any(|query| !query.is_joining && query.refused_by.is_empty());
+        let quick_steps =
+            if survey.is_refused { self.relays.count() as u32 + JOIN_STEPS } else { JOIN_STEPS };
+        let is_receiving = self
+            .contacts
+            .iter()
+            .any(|contact| contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME);
+        let was_served = self.home().is_none()
+            && self.queries.iter().any(|query| !query.is_joining && query.refused_by.is_empty());
         !survey.is_urgent && !was_served && (self.search.steps >= quick_steps || is_receiving)
     }
 
@@ -289,8 +331,15 @@ impl Subscriber {
 
     /// Two rounds of the list.
     fn purse(&self, now: Nanos) -> Allowance {
-        let packets = if self.datagrams_work(now) { 1.0 } else { CONNECTION_PACKETS + f64::from(u8::from(self.datagrams)) };
-        Allowance { per_second: LONG_SEARCH_RATE, burst: 2.0 * packets * self.relays.count().max(SHORTEST_ROUND) as f64 }
+        let packets = if self.datagrams_work(now) {
+            1.0
+        } else {
+            CONNECTION_PACKETS + f64::from(u8::from(self.datagrams))
+        };
+        Allowance {
+            per_second: LONG_SEARCH_RATE,
+            burst: 2.0 * packets * self.relays.count().max(SHORTEST_ROUND) as f64,
+        }
     }
 
     /// Adds a contact, in place of the least promising if there are many.
@@ -298,15 +347,29 @@ impl Subscriber {
         let others = self.contacts.iter().enumerate().filter(|(_, contact)| contact.role != Role::Home);
         let weight: usize = others.clone().map(|(_, contact)| 1 + usize::from(contact.link.is_some())).sum();
         let promise = |contact: &Contact| {
-            (contact.role != Role::Dismissed, if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 }, contact.active_at)
+            (
+                contact.role != Role::Dismissed,
+                if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 },
+                contact.active_at,
+            )
         };
-        if let Some((worst, _)) = others.min_by_key(|(_, contact)| promise(contact)).filter(|_| weight >= MAX_CANDIDATES) {
+        if let Some((worst, _)) =
+            others.min_by_key(|(_, contact)| promise(contact)).filter(|_| weight >= MAX_CANDIDATES)
+        {
             self.drop_contact(worst);
         }
         self.numbers += 1;
         let tag = Tag(u64::from_le_bytes(secret::derive(&self.seed, "tag", self.numbers.into())));
         self.contacts.reserve_exact(1);
-        self.contacts.push(Contact::new(relay, role, transport, tag, self.round_trip(), self.lowest_serial(), now));
+        self.contacts.push(Contact::new(
+            relay,
+            role,
+            transport,
+            tag,
+            self.round_trip(),
+            self.lowest_serial(),
+            now,
+        ));
         self.contacts.len() - 1
     }
 }

@@ -2,7 +2,9 @@
 
 use rand::Rng;
 use tickproof_core::{Epoch, Nanos, QueryId};
-use tickproof_protocol::{Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want};
+use tickproof_protocol::{
+    Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
+};
 
 use super::contact::{Link, Role, Transport};
 use super::query::{AtHome, Tracked};
@@ -62,12 +64,17 @@ impl Subscriber {
     /// Sends a Want by datagram, which lists all that the contact is to serve that way.
     pub(super) fn send_want(&mut self, index: usize, cookie: Option<Cookie>, now: Nanos) {
         let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
-        let holes = contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
+        let holes =
+            contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
         (contact.counter, contact.cookie_since) = (contact.counter + 1, cookie.is_none().then_some(now));
         contact.has_lease |= cookie.is_some();
         let (is_home, timeout) = (contact.role == Role::Home, contact.timeout());
         let by_datagram = |query: &&Tracked| query.at_home == AtHome::Asked(Transport::Datagrams);
-        let ids = if is_home { self.queries.iter().filter(by_datagram).map(|query| query.id).collect() } else { contact.asked.clone() };
+        let ids = if is_home {
+            self.queries.iter().filter(by_datagram).map(|query| query.id).collect()
+        } else {
+            contact.asked.clone()
+        };
         let header = Want { cookie, holes, ..self.header(index, &ids, cookie.is_some(), now) };
         let entries = if is_probe { Vec::new() } else { self.entries(index, &ids, holes, now) };
         let is_lacking = entries.iter().any(|entry| entry.lacking);
@@ -78,7 +85,9 @@ impl Subscriber {
             if is_lacking {
                 self.home.note_asked(timeout, timeout, now);
             }
-            self.queries.iter_mut().for_each(|query| query.has_gap &= query.at_home != AtHome::Asked(Transport::Datagrams));
+            self.queries
+                .iter_mut()
+                .for_each(|query| query.has_gap &= query.at_home != AtHome::Asked(Transport::Datagrams));
         }
     }
 
@@ -88,7 +97,8 @@ impl Subscriber {
         let contact = &mut self.contacts[index];
         if contact.link.is_none() {
             self.numbers += 1;
-            let link = Link { id: LinkId(self.numbers), inbox: Vec::new(), opened_at: now, has_spoken: false };
+            let link =
+                Link { id: LinkId(self.numbers), inbox: Vec::new(), opened_at: now, has_spoken: false };
             self.actions.push_back(Action::Connect { link: link.id, relay: contact.relay.clone() });
             contact.link = Some(Box::new(link));
             frames = PREAMBLE.to_vec();
@@ -123,7 +133,10 @@ impl Subscriber {
             self.write(contact, frame);
         } else {
             let contact = &self.contacts[contact];
-            self.actions.push_back(Action::Datagram { relay: contact.relay.clone(), bytes: request.to_datagram(contact.tag) });
+            self.actions.push_back(Action::Datagram {
+                relay: contact.relay.clone(),
+                bytes: request.to_datagram(contact.tag),
+            });
         }
     }
 
@@ -156,7 +169,8 @@ impl Subscriber {
     }
 
     fn write(&mut self, contact: usize, bytes: Vec<u8>) {
-        self.actions.extend(self.contacts[contact].link.as_ref().map(|link| Action::Send { link: link.id, bytes }));
+        self.actions
+            .extend(self.contacts[contact].link.as_ref().map(|link| Action::Send { link: link.id, bytes }));
     }
 
     /// A Want for `ids`, without them. One that answers a cookie repeats the nonce of the one that drew it, if any.
@@ -174,7 +188,9 @@ impl Subscriber {
         }
         // Only a relay that has the first late result is of use, if it is certain that there is one.
         let limits = self.limits(now).filter(|_| !self.nonces.is_unsure());
-        let needs = |query: &Tracked| Some(query.due.filter(|due| limits.is_some_and(|limits| limits.deadline(*due) <= now))?.next());
+        let needs = |query: &Tracked| {
+            Some(query.due.filter(|due| limits.is_some_and(|limits| limits.deadline(*due) <= now))?.next())
+        };
         let asked = ids.iter().filter_map(|query| self.find(*query)).map(|index| &self.queries[index]);
         let is_new = self.queries.iter().all(|query| query.is_joining && query.starts_now);
         Want {
@@ -202,7 +218,12 @@ impl Subscriber {
         let entry = |id: &QueryId| {
             let query = &self.queries[self.find(*id)?];
             let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(limits) <= now;
-            Some(Entry { id: id.0, lacking, cursor: self.verifier.progress(*id)?.cursor, text: &self.verifier.query(*id)?.text })
+            Some(Entry {
+                id: id.0,
+                lacking,
+                cursor: self.verifier.progress(*id)?.cursor,
+                text: &self.verifier.query(*id)?.text,
+            })
         };
         ids.iter().filter_map(entry).collect()
     }

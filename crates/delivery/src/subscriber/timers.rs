@@ -110,7 +110,16 @@ impl Subscriber {
         if self.wants_bytes() {
             if home.is_some() {
                 let is_free = self.edit_is_free();
-                set(Timer::Edit, if !self.home.is_outdated { NEVER } else if is_free { now } else { paid_at });
+                set(
+                    Timer::Edit,
+                    if !self.home.is_outdated {
+                        NEVER
+                    } else if is_free {
+                        now
+                    } else {
+                        paid_at
+                    },
+                );
                 set(Timer::Repair, self.home.repair_at(&survey).max(paid_at));
                 set(Timer::Renew, self.nonces.ask_at().max(paid_at));
                 set(Timer::Race, if is_calm { self.race_at(now) } else { NEVER });
@@ -120,7 +129,10 @@ impl Subscriber {
                 false => set(Timer::Notice, survey.overdue_at),
             }
             for (index, contact) in self.contacts.iter().enumerate() {
-                contact.partial.as_ref().inspect(|partial| set(Timer::Holes(index), partial.ask_at.max(paid_at)));
+                contact
+                    .partial
+                    .as_ref()
+                    .inspect(|partial| set(Timer::Holes(index), partial.ask_at.max(paid_at)));
                 if contact.role != Role::Home {
                     set(Timer::Forget(index), contact.active_at + OPENING);
                 }
@@ -162,6 +174,8 @@ impl Subscriber {
 
     /// When home was last active, and how long it may take to answer.
     pub(super) fn activity(&self) -> (Nanos, Nanos) {
-        self.home().map_or((-NEVER, ANSWER_TIME), |home| (self.contacts[home].active_at, self.contacts[home].timeout()))
+        self.home().map_or((-NEVER, ANSWER_TIME), |home| {
+            (self.contacts[home].active_at, self.contacts[home].timeout())
+        })
     }
 }

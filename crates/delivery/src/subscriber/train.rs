@@ -20,9 +20,15 @@ pub(super) struct Partial {
 
 impl Partial {
     /// Adds a fragment, and returns the train if that completes it. A fragment of a later train starts afresh.
-    pub fn add(partial: &mut Option<Box<Self>>, fragment: &Fragment<'_>, now: Nanos) -> Option<(Vec<u8>, bool)> {
+    pub fn add(
+        partial: &mut Option<Box<Self>>,
+        fragment: &Fragment<'_>,
+        now: Nanos,
+    ) -> Option<(Vec<u8>, bool)> {
         let (count, index) = (usize::from(fragment.count), usize::from(fragment.index));
-        if let Some(held) = partial.as_ref().filter(|held| held.number != fragment.train || held.lengths.len() != count) {
+        if let Some(held) =
+            partial.as_ref().filter(|held| held.number != fragment.train || held.lengths.len() != count)
+        {
             // A straggler of the train before must not spoil this one.
             if held.number.wrapping_sub(fragment.train) == 1 && held.ask_at != NEVER {
                 return None;
@@ -31,7 +37,14 @@ impl Partial {
         }
         let held = partial.get_or_insert_with(|| {
             let (bytes, lengths) = (vec![0; count * MAX_DATAGRAM_BYTES], vec![0; count]);
-            Box::new(Self { number: fragment.train, missing: (1 << count) - 1, bytes, lengths, ask_at: now, was_asked_for: false })
+            Box::new(Self {
+                number: fragment.train,
+                missing: (1 << count) - 1,
+                bytes,
+                lengths,
+                ask_at: now,
+                was_asked_for: false,
+            })
         });
         if held.missing >> index & 1 == 1 {
             held.bytes[index * MAX_DATAGRAM_BYTES..][..fragment.bytes.len()].copy_from_slice(fragment.bytes);
