@@ -1,0 +1,108 @@
+//! One thread's socket on a shared UDP port.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsRawFd, RawFd};
+
+use nix::sys::socket::{setsockopt, sockopt as nix_sockopt};
+use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
+use socket2::{Domain, Socket, Type};
+
+use crate::batch::Batch;
+use crate::raw::Framer;
+use crate::{Ends, Inbox, Interface};
+
+/// Asked of the kernel for each direction: an epoch's datagrams, or the requests of a mass failover.
+const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+/// Datagrams leave once this much waits, while their bytes are still in the nearest cache.
+const BATCH_BYTES: usize = 24 << 10;
+
+/// One thread's socket on a port. The kernel gives each peer's datagrams to one of the port's sockets.
+pub struct Port {
+    socket: UdpSocket,
+    address: SocketAddr,
+    batch: Batch,
+    framer: Option<Framer>,
+    sent: Sent,
+}
+
+/// What became of the datagrams that were given to a [`Port`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sent {
+    /// Those that the kernel took.
+    pub datagrams: u64,
+    /// Of those, the ones that left as raw frames.
+    pub frames: u64,
+    /// Those that it did not take.
+    pub refused: u64,
+}
+
+impl Port {
+    /// Binds a socket that never blocks, beside any others of this user's on the address.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        socket.set_reuse_port(true)?;
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        // Never fragment: on a narrower path the datagram is lost, and its subscriber asks for smaller ones.
+        sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
+        if address.is_ipv6() {
+            sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::PROBE)?;
+        }
+        match address {
+            _ if !address.ip().is_unspecified() => {}
+            SocketAddr::V4(_) => setsockopt(&socket, nix_sockopt::Ipv4PacketInfo, &true)?,
+            SocketAddr::V6(_) => setsockopt(&socket, nix_sockopt::Ipv6RecvPacketInfo, &true)?,
+        }
+        socket.bind(&address.into())?;
+        let socket = UdpSocket::from(socket);
+        let address = socket.local_addr()?;
+        Ok(Self { socket, address, batch: Batch::default(), framer: None, sent: Sent::default() })
+    }
+
+    /// Where it is bound.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// From now on, datagrams whose route leads through `interface` leave as raw frames.
+    pub fn send_raw(&mut self, interface: &Interface) -> io::Result<()> {
+        self.framer = Some(Framer::new(interface, self.address)?);
+        Ok(())
+    }
+
+    /// Replaces what `inbox` holds, and says whether more may wait.
+    pub fn receive(&self, inbox: &mut Inbox) -> bool {
+        inbox.fill(&self.socket)
+    }
+
+    /// Queues a train: datagrams of `segment` bytes each, but for the last. They leave by the next [`Self::flush`].
+    #[inline]
+    pub fn send(&mut self, ends: Ends, train: &[u8], segment: usize) {
+        let framed =
+            self.framer.as_mut().is_some_and(|framer| framer.send(ends, train, segment, &mut self.sent));
+        if !framed {
+            self.batch.push(ends, train, segment);
+            if self.batch.bytes() >= BATCH_BYTES {
+                self.batch.send(&self.socket, &mut self.sent);
+            }
+        }
+    }
+
+    /// Sends all that is queued.
+    pub fn flush(&mut self) {
+        self.framer.iter_mut().for_each(|framer| framer.flush(&mut self.sent));
+        self.batch.send(&self.socket, &mut self.sent);
+    }
+
+    /// The counts since the last call.
+    pub fn take_sent(&mut self) -> Sent {
+        std::mem::take(&mut self.sent)
+    }
+}
+
+impl AsRawFd for Port {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+}

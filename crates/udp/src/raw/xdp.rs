@@ -1,0 +1,150 @@
+//! Writes frames to an AF_XDP socket in copy mode, which needs no XDP program and nothing of the card's driver.
+#![allow(unsafe_code, reason = "the rings and the frames are memory shared with the kernel")]
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use rustix::io::Errno;
+use rustix::mm::{self, MapFlags, ProtFlags};
+use rustix::net::xdp::{
+    SocketAddrXdp, SocketAddrXdpFlags, XDP_PGOFF_TX_RING, XDP_UMEM_PGOFF_COMPLETION_RING, XdpDesc,
+    XdpDescOptions, XdpMmapOffsets, XdpUmemReg, XdpUmemRegFlags,
+};
+use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType, sockopt};
+
+/// Frames that the card may have in hand, which is the length of a usual transmit queue.
+const FRAMES: u32 = 1024;
+/// The room for each. The kernel allows no less.
+const FRAME_BYTES: usize = 2048;
+/// Asked of the kernel, which counts those frames against it.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+/// The way to one of an interface's transmit queues.
+pub(super) struct Ring {
+    socket: OwnedFd,
+    frames: Mapping,
+    transmit: Mapping,
+    completions: Mapping,
+    offsets: XdpMmapOffsets,
+    /// Where in `frames` there is room. The last was used most recently, and is likeliest to be in the cache.
+    free: Vec<u64>,
+}
+
+struct Mapping {
+    start: *mut u8,
+    bytes: usize,
+}
+
+// SAFETY: it is the only way to its memory in this process, as a `Box` is.
+unsafe impl Send for Mapping {}
+
+impl Ring {
+    pub fn open(interface: u32, queue: u32) -> io::Result<Self> {
+        let socket = net::socket_with(AddressFamily::XDP, SocketType::RAW, SocketFlags::CLOEXEC, None)?;
+        let frames = Mapping::new(None, FRAMES as usize * FRAME_BYTES)?;
+        let memory = XdpUmemReg {
+            addr: frames.start as u64,
+            len: frames.bytes as u64,
+            chunk_size: FRAME_BYTES as u32,
+            headroom: 0,
+            flags: XdpUmemRegFlags::empty(),
+            tx_metadata_len: 0,
+        };
+        sockopt::set_xdp_umem_reg(&socket, memory)?;
+        // Nothing is received, but the kernel wants this ring all the same.
+        sockopt::set_xdp_umem_fill_ring_size(&socket, 1)?;
+        sockopt::set_xdp_umem_completion_ring_size(&socket, FRAMES)?;
+        sockopt::set_xdp_tx_ring_size(&socket, FRAMES)?;
+        sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+        let offsets = sockopt::xdp_mmap_offsets(&socket)?;
+        let ring = |which, entries: u64, entry_bytes| {
+            Mapping::new(Some((&socket, which)), entries as usize + FRAMES as usize * entry_bytes)
+        };
+        let transmit = ring(XDP_PGOFF_TX_RING, offsets.tx.desc, size_of::<XdpDesc>())?;
+        let completions = ring(XDP_UMEM_PGOFF_COMPLETION_RING, offsets.cr.desc, size_of::<u64>())?;
+        net::bind(&socket, &SocketAddrXdp::new(SocketAddrXdpFlags::XDP_COPY, interface, queue))?;
+        let free = (0..u64::from(FRAMES)).map(|frame| frame * FRAME_BYTES as u64).collect();
+        Ok(Self { socket, frames, transmit, completions, offsets, free })
+    }
+
+    /// Returns how many it had room for.
+    pub fn send<'a>(&mut self, frames: impl Iterator<Item = &'a [u8]>) -> usize {
+        self.take_back();
+        let first = self.transmit.counter(self.offsets.tx.producer).load(Acquire);
+        let mut next = first;
+        for frame in frames {
+            assert!(frame.len() <= FRAME_BYTES);
+            let Some(addr) = self.free.pop() else { break };
+            let entry = XdpDesc { addr, len: frame.len() as u32, options: XdpDescOptions::empty() };
+            // SAFETY: the kernel has given this frame back. The ring has an entry for each frame, so it has read
+            // whichever one was here.
+            unsafe {
+                self.frames.start.add(addr as usize).copy_from_nonoverlapping(frame.as_ptr(), frame.len());
+                self.transmit.entry::<XdpDesc>(self.offsets.tx.desc, next).write(entry);
+            }
+            next = next.wrapping_add(1);
+        }
+        self.transmit.counter(self.offsets.tx.producer).store(next, Release);
+        self.kick(next);
+        next.wrapping_sub(first) as usize
+    }
+
+    /// Has the kernel send up to the entry `end`, for as long as it gets on. The rest leaves with the next.
+    fn kick(&self, end: u32) {
+        let read = self.transmit.counter(self.offsets.tx.consumer);
+        loop {
+            let before = read.load(Acquire);
+            let outcome = net::send(&self.socket, &[], SendFlags::DONTWAIT);
+            let after = read.load(Acquire);
+            if after == end || after == before || !matches!(outcome, Ok(_) | Err(Errno::AGAIN | Errno::BUSY))
+            {
+                return;
+            }
+        }
+    }
+
+    fn take_back(&mut self) {
+        let (ring, offsets) = (&self.completions, &self.offsets.cr);
+        let [mut next, end] = [offsets.consumer, offsets.producer].map(|at| ring.counter(at).load(Acquire));
+        while next != end {
+            // SAFETY: the kernel has written the entries before its counter.
+            self.free.push(unsafe { ring.entry::<u64>(offsets.desc, next).read() });
+            next = next.wrapping_add(1);
+        }
+        ring.counter(offsets.consumer).store(end, Release);
+    }
+}
+
+impl Mapping {
+    /// Of one of a socket's rings, or else of new memory.
+    fn new(ring: Option<(&OwnedFd, u64)>, bytes: usize) -> io::Result<Self> {
+        let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the kernel chooses an address that nothing uses.
+        let start = unsafe {
+            match ring {
+                Some((socket, which)) => mm::mmap(anywhere, bytes, access, MapFlags::SHARED, socket, which),
+                None => mm::mmap_anonymous(anywhere, bytes, access, MapFlags::PRIVATE),
+            }
+        }?;
+        Ok(Self { start: start.cast(), bytes })
+    }
+
+    fn counter(&self, offset: u64) -> &AtomicU32 {
+        assert!(offset as usize + 4 <= self.bytes && offset.is_multiple_of(4));
+        // SAFETY: it lies inside and is aligned, and the kernel too reads and writes it whole.
+        unsafe { AtomicU32::from_ptr(self.start.add(offset as usize).cast()) }
+    }
+
+    fn entry<T>(&self, entries: u64, counter: u32) -> *mut T {
+        self.start.wrapping_add(entries as usize).cast::<T>().wrapping_add((counter % FRAMES) as usize)
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: nothing borrows it any longer. The kernel holds the pages that it still uses.
+        _ = unsafe { mm::munmap(self.start.cast(), self.bytes) };
+    }
+}
