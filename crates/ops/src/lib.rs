@@ -7,4 +7,4 @@ mod readings;
 pub use background::Background;
 pub use endpoint::Endpoint;
 pub use prometheus_client::registry::Registry;
-pub use readings::{counter, gauge};
+pub use readings::{counter, gauge, gauges};

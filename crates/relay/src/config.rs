@@ -4,8 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use tickproof_core::FeedFile;
+use tickproof_delivery::relay as machine;
 use tickproof_forest::Retention;
+use tickproof_proving::Tamper;
 
 use crate::Certificate;
 
@@ -13,7 +16,7 @@ use crate::Certificate;
 pub const MAX_LINGER: Duration = Duration::from_millis(100);
 
 /// All that a relay needs, none of it a secret of the exchange's.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Config {
     /// The feed's public file.
     pub feed: FeedFile,
@@ -29,16 +32,22 @@ pub struct Config {
     pub keep_summaries: Duration,
     /// Threads that send live updates. Twice as many, at a lower priority, prove first windows.
     pub threads: usize,
-    /// Whether subscribers may have small updates by datagram, from the listener's port.
+    /// Whether subscribers may use datagrams, on the listener's port.
     pub datagrams: bool,
-    /// Live updates a second within an epoch's burst, since networks drop bursts. 0 sends them all at once.
-    pub pace: u64,
-    /// How long a result may wait to share a packet with the next of its query. At most [`MAX_LINGER`].
+    /// The interface on which datagrams leave as raw frames, at a third of the cost. It is off by default because
+    /// they pass by the firewall and traffic control, and need `CAP_NET_RAW`. Turn it on where the relay's processor is
+    /// what limits it. See `journal/raw-frames.md`.
+    pub raw: Option<String>,
+    /// How long a result may wait to share a packet with the next of its query, at most [`MAX_LINGER`]. That halves
+    /// the packets of queries that are due in every epoch. It is off by default because it doubles their wait, and
+    /// suits a relay whose link counts packets. See `journal/linger.md`.
     pub linger: Duration,
     /// Lets subscribers use TLS on the listener's port.
     pub certificate: Option<Arc<Certificate>>,
     /// Refuses subscribers who do not use TLS, which leaves out datagrams too.
     pub tls_only: bool,
+    /// Makes each live thread lie. Only tests set it.
+    pub tamper: Option<Arc<dyn Fn() -> Box<dyn Tamper> + Send + Sync>>,
     /// What subscribers may use.
     pub limits: Limits,
 }
@@ -46,42 +55,45 @@ pub struct Config {
 /// What subscribers may use of a relay. Past a limit it refuses or delays, and never sends less.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Connections with a query. The limit on open files lowers this.
+    /// Leases. A subscriber has one, or two while it uses both datagrams and a connection.
     pub subscribers: usize,
-    /// The share of the seats that open files allow which is kept for subscribers who resume.
-    pub reserve: f64,
-    /// Open files, if fewer than the process may have.
+    /// Open files, if fewer than the process may have. Each connection takes one.
     pub files: usize,
-    /// Queries in all, where a long list of symbols counts as several. Each takes under a kilobyte.
+    /// The share of the connections that is kept for subscribers who resume.
+    pub reserve: f64,
+    /// Queries in all, where a long one counts as several. Each takes under a kilobyte.
     pub queries: usize,
-    /// Queries on one connection, which share a write and so delay one another.
-    pub queries_per_connection: usize,
+    /// Queries in one lease.
+    pub queries_per_subscriber: usize,
     /// One query's bytes a second. The default admits every trade of a busy symbol, but not of the market.
     pub query_bytes_per_second: u64,
     /// Bytes a second to all subscribers together.
     pub bytes_per_second: Option<u64>,
-    /// Proofs in memory that sockets have not taken yet.
+    /// Packets a second at any moment, however free the link seems, since networks drop bursts.
+    pub packets_per_second: u64,
+    /// Proofs in memory that subscribers have not read yet.
     pub buffered_bytes: usize,
-    /// The share of a thread's time, or of `bytes_per_second`, that live updates may take before new
-    /// subscribers are refused. Those who resume are admitted up to half as much again.
-    pub load: f64,
     /// History on disk. The oldest goes early to stay below it.
     pub disk_bytes: Option<u64>,
+    /// Whether joiners are refused while live updates wait too long. Turn it off only to measure capacity.
+    pub admission: bool,
 }
 
 impl Default for Limits {
     fn default() -> Self {
+        let usual = machine::Limits::default();
         Self {
-            subscribers: usize::MAX,
-            reserve: 0.04,
+            subscribers: usual.subscribers,
             files: usize::MAX,
-            queries: 250_000,
-            queries_per_connection: 1024,
+            reserve: usual.reserve,
+            queries: usual.queries,
+            queries_per_subscriber: usual.queries_per_subscriber,
             query_bytes_per_second: 2 << 20,
-            bytes_per_second: None,
-            buffered_bytes: 256 << 20,
-            load: 0.6,
+            bytes_per_second: usual.bytes_per_second,
+            packets_per_second: usual.packets_per_second,
+            buffered_bytes: 2 * usual.buffered_bytes,
             disk_bytes: None,
+            admission: usual.admission,
         }
     }
 }
@@ -98,15 +110,55 @@ impl Config {
             keep_summaries: Duration::from_secs(25 * 3600),
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(4),
             datagrams: true,
-            pace: 200_000,
+            raw: None,
             linger: Duration::ZERO,
             certificate: None,
             tls_only: false,
+            tamper: None,
             limits: Limits::default(),
         }
     }
 
-    pub(crate) fn epoch(&self) -> Duration {
+    /// Fails if the settings contradict each other.
+    pub fn check(&self) -> Result<()> {
+        ensure!(self.threads > 0, "a relay needs a thread");
+        ensure!(self.linger <= MAX_LINGER, "a relay lingers for at most {MAX_LINGER:?}");
+        ensure!(self.certificate.is_some() || !self.tls_only, "a relay needs a certificate to use only TLS");
+        ensure!(self.uses_datagrams() || self.raw.is_none(), "only datagrams leave as raw frames");
+        Ok(())
+    }
+
+    pub(crate) fn uses_datagrams(&self) -> bool {
+        self.datagrams && !self.tls_only
+    }
+
+    /// One worker's, in a relay that has files for so many `streams`. Its sockets may buffer as much again.
+    pub(crate) fn machine_limits(&self, streams: usize) -> machine::Limits {
+        let Limits { subscribers, reserve, queries, queries_per_subscriber, admission, .. } = self.limits;
+        let share = |all: u64| all.div_ceil(self.threads as u64);
+        machine::Limits {
+            subscribers,
+            streams,
+            reserve,
+            queries,
+            queries_per_subscriber,
+            bytes_per_second: self.limits.bytes_per_second.map(share),
+            packets_per_second: share(self.limits.packets_per_second),
+            buffered_bytes: self.limits.buffered_bytes / self.threads / 2,
+            admission,
+        }
+    }
+
+    pub(crate) fn proving(&self) -> tickproof_proving::Config {
+        tickproof_proving::Config {
+            feed: self.feed.feed,
+            lowest_serial: self.feed.lowest_serial,
+            query_bytes_per_second: self.limits.query_bytes_per_second,
+            linger_epochs: self.epochs_in(self.linger),
+        }
+    }
+
+    fn epoch(&self) -> Duration {
         Duration::from_nanos(self.feed.feed.epoch_ns)
     }
 

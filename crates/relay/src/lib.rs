@@ -1,27 +1,22 @@
-//! The untrusted relay: follows the feed, and answers subscribers' queries with proofs.
+//! The untrusted relay's sockets and threads. What to send, to whom and when is for `tickproof_delivery` to decide.
 //!
-//! The `door` accepts sockets and deals them to the `worker`s, each an event loop that sends its own
-//! connections' live updates. Whatever may take long, such as a first window, is proven in the `backlog`.
-//! A relay keeps nothing about a subscriber that a cursor cannot restore.
+//! Each `worker` runs one of its state machines, with a UDP socket of its own and the connections that the `listener`
+//! deals it. Whatever may take long, such as a first window, is proven in the `backlog`.
 
-mod admission;
 mod backlog;
-mod budget;
 mod certificate;
 mod config;
-mod congestion;
 mod connection;
-mod datagram;
 mod disk;
-mod door;
+mod files;
 mod health;
-mod link;
-mod load;
-mod mail;
+mod heaviest;
+mod listener;
+mod mailbox;
 mod metrics;
-mod pace;
-mod quota;
+mod prover;
 mod relay;
+mod shared;
 mod upkeep;
 pub mod websocket;
 mod worker;

@@ -1,126 +1,113 @@
 //! What a relay tells its operator.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
-use tickproof_core::wire::Refusal;
-use tickproof_ops::Registry;
+use tickproof_core::SECOND;
+use tickproof_ops::{Registry, counter, gauge, gauges};
 
 use crate::health;
-use crate::relay::Shared;
+use crate::shared::{Report, Shared};
 
-/// What a worker counts.
-#[derive(Clone, Copy)]
-pub(crate) enum Count {
-    Writes,
-    Datagrams,
-    DatagramsRefused,
-    Resends,
-    Bytes,
-    Pieces,
-    Delayed,
-    Evicted,
-    Pings,
-}
+/// A name, its help, and how it is read.
+type Row<Of, Value> = (&'static str, &'static str, fn(&Of) -> Value);
 
-/// The name and help of each [`Count`].
-const COUNTS: [(&str, &str); 9] = [
-    ("writes", "Writes to subscribers' connections"),
-    ("datagrams", "Datagrams of updates"),
-    ("datagrams_refused", "Datagrams that the kernel did not take"),
-    ("resends", "Updates proven again because a subscriber missed a datagram"),
-    ("sent_bytes", "Bytes of frames sent to subscribers"),
-    ("pieces", "Pieces of first windows, catch-ups and costly steps"),
-    ("delayed", "Times that a query was held back by its byte budget"),
-    ("evicted", "Connections closed for being silent, idle, too slow or congested"),
-    ("pings", "Datagrams that asked whether to connect"),
+const GAUGES: &[Row<Shared, f64>] = &[
+    (
+        "subscribers",
+        "Subscribers with a lease. One that uses datagrams and a connection counts twice",
+        |shared| shared.census.held().subscribers.into(),
+    ),
+    ("max_subscribers", "The most subscribers that the limits admit", |shared| {
+        shared.max_subscribers() as f64
+    }),
+    ("connections", "Open connections of subscribers", |shared| shared.files.taken() as f64),
+    ("max_connections", "The most connections that the limit on open files allows", |shared| {
+        shared.files.max_connections as f64
+    }),
+    ("queries", "Queries, of which a long one counts as several", |shared| {
+        shared.census.held().queries.into()
+    }),
+    ("backlog", "Pieces of first windows, catch-ups and costly steps that are yet to be proven", |shared| {
+        shared.backlog.waiting() as f64
+    }),
+    ("catch_ups", "Subscribers that are behind and wait for their turn", |shared| {
+        reports(shared).map(|report| report.machine.catch_ups as f64).sum()
+    }),
+    ("buffered_bytes", "Proofs that wait for their subscribers to read", |shared| {
+        reports(shared).map(|report| (report.machine.buffered_bytes + report.unsent_bytes) as f64).sum()
+    }),
+    ("delay_seconds", "The longest recent wait of a live update for the link or the processor", |shared| {
+        reports(shared).map(|report| report.machine.wait).max().unwrap_or(0) as f64 / SECOND as f64
+    }),
+    ("link_packets_per_second", "What the link is thought to carry", |shared| {
+        reports(shared).map(|report| report.machine.packets_per_second).sum()
+    }),
+    ("disk_free_bytes", "Room on the disk that holds history", |shared| {
+        health::free_bytes(&shared.config).unwrap_or(0) as f64
+    }),
+    ("faults", "Things that keep it from serving, which /readyz and the log name", |shared| {
+        shared.health.lock().faults.len() as f64
+    }),
+    ("warnings", "Things that need attention soon, which the log names", |shared| {
+        shared.health.lock().warnings.len() as f64
+    }),
+    ("load", "The share of the last second that the busiest live thread was at work", |shared| {
+        reports(shared).map(|report| report.load).fold(0.0, f64::max)
+    }),
 ];
-/// The name and help of each [`Refusal`].
-const REFUSALS: [(&str, &str); 6] = [
-    ("busy", "Refusals for want of a seat"),
-    ("over_limit", "Refusals of a query that needs more than a limit allows"),
-    ("history_gone", "Refusals of a query that needs history which is no longer kept"),
-    ("invalid", "Refusals of a request that makes no sense here"),
-    ("draining", "Notices that the relay is about to stop"),
-    ("congested", "Refusals while the link or the processor is full"),
+
+/// Each is summed over the workers.
+const COUNTERS: &[Row<Report, u64>] = &[
+    ("bundles", "Bundles of updates sent", |report| report.machine.bundles),
+    ("pieces", "Bundles that were pieces of first windows, catch-ups and costly steps", |report| {
+        report.machine.pieces
+    }),
+    (
+        "sent_bytes",
+        "Bytes sent to subscribers, without the headers of UDP, TCP, WebSocket and TLS",
+        |report| report.machine.bytes,
+    ),
+    ("writes", "Writes to subscribers' connections", |report| report.writes),
+    ("datagrams", "Datagrams sent", |report| report.sent.datagrams),
+    ("raw_frames", "Datagrams that left as raw frames", |report| report.sent.frames),
+    ("datagrams_refused", "Datagrams that the kernel did not take", |report| report.sent.refused),
+    ("resends", "Requests for something that was lost", |report| report.machine.repairs),
+    ("shed", "Live updates that waited so long that they became catch-ups", |report| report.machine.shed),
+    ("delayed", "Times that a query was held back by its byte budget", |report| report.delayed),
+    ("admitted", "Leases opened", |report| report.machine.admitted),
+    ("refused", "Subscribers and queries that were told no", |report| report.machine.refused),
+    ("ignored", "Requests of strangers that got no answer", |report| report.machine.ignored),
+    ("evicted", "Connections closed because they did not read while memory was short", |report| {
+        report.evicted
+    }),
 ];
-
-/// A worker's own counts, so that sending touches no shared memory.
-#[derive(Default)]
-pub(crate) struct Tally([u64; COUNTS.len()]);
-
-impl Tally {
-    #[inline]
-    pub fn add(&mut self, count: Count, amount: u64) {
-        self.0[count as usize] += amount;
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Metrics {
-    counts: [AtomicU64; COUNTS.len()],
-    refused: [AtomicU64; REFUSALS.len()],
-}
-
-impl Metrics {
-    pub fn add(&self, count: Count, amount: u64) {
-        self.counts[count as usize].fetch_add(amount, Relaxed);
-    }
-
-    pub fn add_refusal(&self, refusal: Refusal) {
-        self.refused[refusal as usize].fetch_add(1, Relaxed);
-    }
-
-    pub fn report(&self, tally: Tally) {
-        for (total, amount) in self.counts.iter().zip(tally.0) {
-            total.fetch_add(amount, Relaxed);
-        }
-    }
-}
 
 pub(crate) fn register(shared: &Arc<Shared>, registry: &mut Registry) {
     let registry = registry.sub_registry_with_prefix("relay");
-    let mut gauge = |name, help, read: fn(&Shared) -> f64| {
+    for &(name, help, read) in GAUGES {
         let shared = shared.clone();
-        tickproof_ops::gauge(registry, name, help, move || read(&shared));
-    };
-    gauge("connections", "Open connections", |shared| shared.admission.sockets.used() as f64);
-    gauge("subscribers", "Connections with a query", |shared| shared.admission.seats.used() as f64);
-    gauge("max_subscribers", "The most that are admitted", |shared| shared.admission.max_seats as f64);
-    gauge("queries", "Queries, weighted by their symbols", |shared| shared.admission.queries.used() as f64);
-    gauge("buffered_bytes", "Proofs waiting for a socket", |shared| shared.admission.buffered.used() as f64);
-    gauge("backlog", "Jobs waiting to be proven", |shared| shared.backlog.waiting() as f64);
-    gauge("load", "The busiest thread's share of time or bytes in use", |shared| {
-        shared.admission.highest_pressure().load
-    });
-    gauge(
-        "delay_seconds",
-        "How long live updates wait because the link or the processor is full",
-        |shared| shared.admission.highest_pressure().delay.as_secs_f64(),
-    );
-    gauge("disk_free_bytes", "Room on the disk that holds history", |shared| {
-        health::free_bytes(&shared.config).unwrap_or(0) as f64
-    });
-    gauge("faults", "Things that keep it from serving, which /readyz and the log name", |shared| {
-        shared.health.lock().faults.len() as f64
-    });
-    gauge("warnings", "Things that need attention soon, which the log names", |shared| {
-        shared.health.lock().warnings.len() as f64
+        gauge(registry, name, help, move || read(&shared));
+    }
+    for &(name, help, read) in COUNTERS {
+        let shared = shared.clone();
+        counter(registry, name, help, move || reports(&shared).map(|report| read(&report)).sum());
+    }
+    let (relay, help) = (shared.clone(), "Connections refused for want of an open file");
+    counter(registry, "turned_away", help, move || relay.turned_away.load(Relaxed));
+    let (relay, help) = (shared.clone(), "What each of the addresses that take most has lately been sent");
+    gauges(registry, "heaviest_bytes_per_second", help, "address", move || {
+        relay.heaviest.lock().named.iter().map(|(address, rate)| (address.to_string(), *rate)).collect()
     });
     if let Some(certificate) = shared.config.certificate.clone() {
         let help = "Unix time at which the TLS certificate in use expires";
-        tickproof_ops::gauge(registry, "certificate_end_seconds", help, move || {
+        gauge(registry, "certificate_end_seconds", help, move || {
             certificate.validity().until.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
         });
     }
-    for (index, (name, help)) in COUNTS.into_iter().enumerate() {
-        let shared = shared.clone();
-        tickproof_ops::counter(registry, name, help, move || shared.metrics.counts[index].load(Relaxed));
-    }
-    for (index, (kind, help)) in REFUSALS.into_iter().enumerate() {
-        let (shared, name) = (shared.clone(), format!("refused_{kind}"));
-        let read = move || shared.metrics.refused[index].load(Relaxed);
-        tickproof_ops::counter(registry, &name, help, read);
-    }
+}
+
+fn reports(shared: &Shared) -> impl Iterator<Item = Report> {
+    shared.reports.iter().map(|report| *report.lock())
 }

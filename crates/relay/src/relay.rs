@@ -1,40 +1,33 @@
 //! Starts, drains and stops a relay.
 
 use std::fs;
-use std::net::{SocketAddr, TcpListener, UdpSocket};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
-use mio::{Poll, Waker};
+use anyhow::{Context, Result};
+use mio::Waker;
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use tickproof_disk::Lock;
 use tickproof_feed::{Event, Follower};
 use tickproof_forest::{PAGE_EPOCHS, View};
 use tickproof_ops::Registry;
+use tickproof_udp::{Interface, Port};
 
-use crate::admission::Admission;
-use crate::backlog::{self, Backlog};
-use crate::budget::Budget;
-use crate::config::MAX_LINGER;
 use crate::disk::DiskLimit;
-use crate::door::Door;
-use crate::health::Health;
-use crate::mail::{Mail, Mailbox};
-use crate::metrics::{self, Metrics};
-use crate::worker::Worker;
-use crate::{Config, datagram, upkeep};
+use crate::listener::Listener;
+use crate::mailbox::{Mail, Mailbox};
+use crate::shared::Shared;
+use crate::worker::{self, Worker};
+use crate::{Config, metrics, prover, upkeep};
 
 /// A running relay, on threads of its own. Dropping it stops it at once.
 pub struct Relay {
     address: SocketAddr,
     shared: Arc<Shared>,
     follower: Arc<Follower>,
-    /// They end the threads that read no mail.
-    closers: [Waker; 2],
+    close_listener: Waker,
     /// Wakes the upkeep thread, and ends it when dropped.
     upkeep: Option<mpsc::Sender<()>>,
     threads: Vec<JoinHandle<()>>,
@@ -42,56 +35,38 @@ pub struct Relay {
     _lock: Lock,
 }
 
-/// What all of a relay's threads see.
-pub(crate) struct Shared {
-    pub config: Config,
-    pub admission: Admission,
-    pub budget: Budget,
-    pub backlog: Backlog,
-    pub mailboxes: Vec<Arc<Mailbox>>,
-    /// One for each worker, or none.
-    pub udp: Vec<UdpSocket>,
-    pub metrics: Metrics,
-    pub health: Mutex<Health>,
-    stalled: AtomicBool,
-}
-
 impl Relay {
-    /// Follows the feed, and serves subscribers and downstream relays on `listener`.
+    /// Follows the feed, and serves subscribers and downstream relays on `listener` and on its port for UDP.
     pub fn start(config: Config, listener: TcpListener) -> Result<Self> {
-        ensure!((1..=255).contains(&config.threads), "a relay takes 1 to 255 threads");
-        ensure!(config.linger <= MAX_LINGER, "a relay lingers for at most {MAX_LINGER:?}");
-        ensure!(
-            config.certificate.is_some() || !config.tls_only,
-            "a relay needs a certificate to use only TLS"
-        );
+        config.check()?;
         let _lock = fs::create_dir_all(&config.dir)
             .and_then(|()| Lock::folder(&config.dir))
             .with_context(|| format!("cannot use {}", config.dir.display()))?;
         let address = listener.local_addr()?;
-        let polls = (0..config.threads).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
-        let shared = Arc::new(Shared::new(config, address, &polls)?);
-        let (door, close_door) =
-            Door::new(listener, shared.admission.max_sockets).context("cannot set up the listener")?;
-        let (inbox, close_inbox) = datagram::Inbox::new(&shared.udp)?;
-        let closers = [close_door, close_inbox];
+        let ports = bind_ports(&config, address)?;
+        let polls =
+            ports.iter().map(|port| worker::poll_for(port.as_ref())).collect::<Result<Vec<_>, _>>()?;
+        let mailboxes = polls.iter().map(|poll| Mailbox::new(poll.registry()).map(Arc::new));
+        let shared = Arc::new(Shared::new(config, mailboxes.collect::<Result<_, _>>()?));
+        let (listener, close_listener) =
+            Listener::new(listener, shared.files.max_connections).context("cannot set up the listener")?;
         let follower = Arc::new(follow(&shared, address.port())?);
-        let (upkeep, asked) = mpsc::channel();
+        upkeep::look(&shared, &follower);
+
+        let ((upkeep, asked), threads) = (mpsc::channel(), Vec::new());
         let mut relay =
-            Self { address, shared, follower, closers, upkeep: Some(upkeep), threads: Vec::new(), _lock };
-        let follower = relay.follower.clone();
-        upkeep::look(&relay.shared, &follower);
-        relay.spawn("relay-upkeep", move |shared| upkeep::run(shared, &follower, &asked))?;
-        for (index, poll) in polls.into_iter().enumerate() {
-            let follower = relay.follower.clone();
-            relay
-                .spawn("relay-live", move |shared| Worker::new(index as u8, poll, shared, &follower).run())?;
+            Self { address, shared, follower, close_listener, upkeep: Some(upkeep), threads, _lock };
+        for (index, (poll, port)) in polls.into_iter().zip(ports).enumerate() {
+            relay.spawn("relay-live", move |shared, follower| {
+                Worker::new(index, poll, port, shared, follower).run()
+            })?;
         }
-        for _ in 0..relay.shared.backlog.threads {
-            relay.spawn("relay-backlog", backlog::run)?;
+        // Twice as many, since they wait for the disk.
+        for _ in 0..2 * relay.shared.config.threads {
+            relay.spawn("relay-backlog", prover::run)?;
         }
-        relay.spawn("relay-door", |shared| door.run(shared))?;
-        relay.spawn("relay-inbox", |shared| inbox.run(shared))?;
+        relay.spawn("relay-listener", |shared, _| listener.run(shared))?;
+        relay.spawn("relay-upkeep", move |shared, follower| upkeep::run(shared, follower, &asked))?;
         Ok(relay)
     }
 
@@ -105,14 +80,14 @@ impl Relay {
         self.shared.backlog.view()
     }
 
-    /// How many connections have a query.
+    /// How many leases are open.
     pub fn subscribers(&self) -> usize {
-        self.shared.admission.seats.used()
+        self.shared.census.held().subscribers as usize
     }
 
-    /// Refuses new queries and asks subscribers to move. Each is served until it has.
+    /// Admits nobody from now on, and asks subscribers to move. Each is served until it has.
     pub fn drain(&self) {
-        self.shared.admission.draining.store(true, Relaxed);
+        self.shared.is_draining.store(true, Relaxed);
         self.shared.tell_workers(|| Mail::Drain);
     }
 
@@ -131,23 +106,22 @@ impl Relay {
     pub fn readiness(&self) -> impl Fn() -> Result<(), String> + Send + Sync + use<> {
         let (shared, follower) = (self.shared.clone(), self.follower.clone());
         move || {
-            let draining = shared.admission.draining.load(Relaxed).then(|| "draining".into());
-            draining
-                .or_else(|| shared.health.lock().faults.first().cloned())
-                .map_or_else(|| follower.ready(), Err)
+            let draining = shared.is_draining.load(Relaxed).then(|| "draining".into());
+            let fault = draining.or_else(|| shared.health.lock().faults.first().cloned());
+            fault.map_or_else(|| follower.ready(), Err)
         }
     }
 
-    fn spawn(&mut self, name: &str, body: impl FnOnce(&Shared) + Send + 'static) -> Result<()> {
-        let shared = self.shared.clone();
-        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || body(&shared))?);
+    fn spawn(&mut self, name: &str, body: impl FnOnce(&Shared, &Follower) + Send + 'static) -> Result<()> {
+        let (shared, follower) = (self.shared.clone(), self.follower.clone());
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || body(&shared, &follower))?);
         Ok(())
     }
 }
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        self.closers.iter().for_each(|closer| drop(closer.wake()));
+        _ = self.close_listener.wake();
         self.shared.tell_workers(|| Mail::Stop);
         self.shared.backlog.stop();
         self.upkeep = None;
@@ -159,37 +133,22 @@ impl Drop for Relay {
     }
 }
 
-impl Shared {
-    fn new(config: Config, address: SocketAddr, polls: &[Poll]) -> Result<Self> {
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        let bind = || {
-            let warn = |error: &_| tracing::warn!(%address, %error, "no UDP port, so all updates go by TCP");
-            polls.iter().map(|_| datagram::bind(address)).collect::<Result<_, _>>().inspect_err(warn).ok()
-        };
-        Ok(Self {
-            admission: Admission::new(config.limits, files),
-            budget: Budget::new(&config.feed.feed, config.limits.query_bytes_per_second),
-            backlog: Backlog::new(2 * config.threads),
-            mailboxes: polls
-                .iter()
-                .map(|poll| Mailbox::new(poll.registry()).map(Arc::new))
-                .collect::<Result<_, _>>()?,
-            udp: (config.datagrams && !config.tls_only).then(bind).flatten().unwrap_or_default(),
-            metrics: Metrics::default(),
-            health: Mutex::default(),
-            stalled: AtomicBool::new(false),
-            config,
-        })
+/// Each worker's UDP socket. Workers that shared one would contend for it.
+fn bind_ports(config: &Config, address: SocketAddr) -> Result<Vec<Option<Port>>> {
+    let bind = |_| config.uses_datagrams().then(|| Port::bind(address)).transpose();
+    let mut ports = match (0..config.threads).map(bind).collect::<Result<Vec<_>, _>>() {
+        Err(error) if config.raw.is_none() => {
+            tracing::warn!(%address, %error, "no UDP port, so every subscriber needs a connection");
+            (0..config.threads).map(|_| None).collect()
+        }
+        ports => ports.with_context(|| format!("cannot listen on {address} for UDP"))?,
+    };
+    if let Some(name) = &config.raw {
+        Interface::open(name, config.threads)
+            .and_then(|interface| ports.iter_mut().flatten().try_for_each(|port| port.send_raw(&interface)))
+            .with_context(|| format!("cannot send raw frames on {name}"))?;
     }
-
-    /// Whether the exchange has gone quiet.
-    pub fn is_stalled(&self) -> bool {
-        self.stalled.load(Relaxed)
-    }
-
-    fn tell_workers(&self, mail: impl Fn() -> Mail) {
-        self.mailboxes.iter().for_each(|mailbox| mailbox.post(mail()));
-    }
+    Ok(ports)
 }
 
 fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
@@ -205,22 +164,16 @@ fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
     let shared = shared.clone();
     let handle = move |event| match event {
         Event::View(view) => {
-            shared.tell_workers(|| Mail::View(view.clone(), Instant::now()));
             let first = shared.backlog.view().is_none();
-            shared.backlog.set_view(view.clone());
+            shared.backlog.set_view(view.clone(), || shared.tell_workers(|| Mail::View(view.clone())));
             if first || view.end().0.is_multiple_of(PAGE_EPOCHS) {
                 limit_disk(&view);
             }
         }
-        Event::Stalled(stalled) => {
-            shared.stalled.store(stalled, Relaxed);
-            if stalled {
-                shared.tell_workers(|| Mail::Stalled);
-            }
-        }
         Event::Relays(list) => shared.tell_workers(|| Mail::Relays(list.clone())),
-        // A query that lacks a file tries again at every tick.
         Event::Filled => shared.backlog.view().iter().for_each(|view| limit_disk(view)),
+        // Subscribers find that out by their own deadlines.
+        Event::Stalled(_) => {}
     };
     Ok(Follower::start(following, handle)?)
 }

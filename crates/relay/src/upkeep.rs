@@ -1,12 +1,12 @@
 //! The thread that looks after the disk and the certificate, so that none of the others waits for a file.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tickproof_feed::Follower;
 
 use crate::health::Health;
-use crate::relay::Shared;
+use crate::shared::Shared;
 
 /// The time between looks.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -15,6 +15,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub(crate) fn run(shared: &Shared, follower: &Follower, asked: &Receiver<()>) {
     loop {
         look(shared, follower);
+        shared.heaviest.lock().review(Instant::now());
         if asked.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Disconnected) {
             return;
         }

@@ -56,7 +56,7 @@ fn time(mut port: Port, args: &Args) {
             port.flush();
             thread::sleep(Duration::from_millis(1));
         }
-        ((cpu() - start) / (bursts * BURST), port.take_sent())
+        ((cpu() - start) / (bursts * BURST), port.sent())
     };
     run(1500);
     let (each, sent) = run(1500);

@@ -95,9 +95,9 @@ impl Port {
         self.batch.send(&self.socket, &mut self.sent);
     }
 
-    /// The counts since the last call.
-    pub fn take_sent(&mut self) -> Sent {
-        std::mem::take(&mut self.sent)
+    /// The counts so far.
+    pub fn sent(&self) -> Sent {
+        self.sent
     }
 }
 

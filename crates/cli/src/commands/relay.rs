@@ -34,7 +34,7 @@ pub struct Args {
     /// Serve /metrics, /healthz and /readyz here
     #[arg(long, value_name = "ADDR")]
     metrics: Option<String>,
-    /// Refuse subscribers past this many [default: what the limit on open files allows]
+    /// Refuse subscribers past this many [default: as many as can be served on time]
     #[arg(long, value_name = "N")]
     max_subscribers: Option<usize>,
     /// Refuse a query that needs more bytes a second than this [default: 2MiB]
@@ -46,10 +46,7 @@ pub struct Args {
     /// Let the oldest history go early to keep it under this size, such as 20GiB
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     max_disk: Option<u64>,
-    /// Refuse new subscribers while live updates take more of a thread than this [default: 60]
-    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
-    max_load: Option<u8>,
-    /// Keep this share of the seats that open files allow for subscribers whose relay has failed [default: 4]
+    /// Keep this share of the connections that open files allow for subscribers whose relay has failed [default: 4]
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=50))]
     reserve: Option<u8>,
     /// How long to keep single trades [default: 75m]
@@ -61,7 +58,7 @@ pub struct Args {
     /// Threads that send live updates [default: one a core, up to 4]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
-    /// Live updates a second within an epoch's burst; 0 sends them all at once [default: 200000]
+    /// Never send packets faster than this many a second; 0 sets no limit [default: 1000000]
     #[arg(long, value_name = "N")]
     pace: Option<u64>,
     /// Let a result wait this long to share a packet with the next, which saves CPU and packets. At most 100ms
@@ -70,6 +67,12 @@ pub struct Args {
     /// Send every update by TCP, and leave the UDP port closed
     #[arg(long)]
     no_datagrams: bool,
+    /// Send datagrams as raw frames on this interface, at a third of the cost. They pass by the firewall
+    #[arg(long, value_name = "IFACE")]
+    raw: Option<String>,
+    /// Admit joiners however late updates are. Only for measuring what a relay can hold
+    #[arg(long, hide = true)]
+    no_admission: bool,
     /// Also accept TLS, with this PEM certificate chain. A renewed one is taken up without a restart
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -94,7 +97,7 @@ impl Args {
         config.keep_trades = self.keep_trades.unwrap_or(config.keep_trades);
         config.keep_summaries = self.keep_summaries.unwrap_or(config.keep_summaries);
         config.threads = self.threads.map_or(config.threads, usize::from);
-        config.pace = self.pace.unwrap_or(config.pace);
+        config.raw = self.raw.clone();
         config.linger = self.linger;
         config.datagrams = !self.no_datagrams;
         if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
@@ -104,9 +107,12 @@ impl Args {
         let limits = &mut config.limits;
         limits.subscribers = self.max_subscribers.unwrap_or(limits.subscribers);
         limits.query_bytes_per_second = self.max_query_bytes.unwrap_or(limits.query_bytes_per_second);
-        limits.load = self.max_load.map_or(limits.load, |percent| f64::from(percent) / 100.0);
         limits.reserve = self.reserve.map_or(limits.reserve, |percent| f64::from(percent) / 100.0);
         (limits.bytes_per_second, limits.disk_bytes) = (self.max_bytes, self.max_disk);
+        let pace = self.pace.map(|pace| if pace == 0 { u64::MAX } else { pace });
+        (limits.packets_per_second, limits.admission) =
+            (pace.unwrap_or(limits.packets_per_second), !self.no_admission);
+        config.check().map_err(bad_input)?;
         Ok(config)
     }
 

@@ -12,7 +12,7 @@ impl Tls {
     pub fn accept(certificate: Option<&Certificate>) -> io::Result<Self> {
         let certificate = certificate.ok_or_else(|| io::Error::other("this relay has no TLS certificate"))?;
         let mut connection = ServerConnection::new(certificate.server()).map_err(io::Error::other)?;
-        // `seal` empties the buffer at once, so the link's limit is the only one needed.
+        // `seal` empties the buffer at once, so the connection's limit is the only one needed.
         connection.set_buffer_limit(None);
         Ok(Self(connection))
     }

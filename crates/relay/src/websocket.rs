@@ -2,22 +2,14 @@
 //!
 //! Any origin and path are accepted, since a relay serves the public and holds no credentials.
 
-mod upgraded;
-
 use std::io::{self, ErrorKind, Read, Write};
 
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
-pub use tungstenite::protocol::frame::coding::CloseCode;
-use tungstenite::protocol::frame::coding::{Data, OpCode};
+use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tungstenite::protocol::frame::{CloseFrame, FrameHeader};
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
-use tungstenite::{Bytes, Error, Message};
-
-pub use self::upgraded::Upgraded;
-
-/// How a browser's connection starts, where another's has its preamble.
-pub const OPENING: [u8; 4] = *b"GET ";
+use tungstenite::{Error, Message};
 
 /// The longest HTTP request, which has room for the cookies of a shared domain.
 const MAX_HANDSHAKE_BYTES: usize = 16 * 1024;
@@ -70,7 +62,7 @@ impl WebSocket {
                 Err(error) => break (CloseCode::Protocol, error.to_string()),
             }
         };
-        self.close(code, &reason, out);
+        self.close_with(code, &reason, out);
         Err(invalid(reason))
     }
 
@@ -79,23 +71,19 @@ impl WebSocket {
         self.protocol.as_ref().is_some_and(WebSocketContext::can_write)
     }
 
-    /// Appends a ping, which keeps a proxy from taking the connection for idle.
-    pub fn ping(&mut self, out: &mut Vec<u8>) {
-        self.send(Message::Ping(Bytes::new()), out);
+    /// Appends the last frame, unless one has been sent. Why the relay closes is said in the stream before.
+    pub fn close(&mut self, out: &mut Vec<u8>) {
+        self.close_with(CloseCode::Normal, "", out);
     }
 
-    /// Appends the last frame, unless one has been sent.
-    pub fn close(&mut self, code: CloseCode, reason: &str, out: &mut Vec<u8>) {
-        let reason = reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into();
-        self.send(Message::Close(Some(CloseFrame { code, reason })), out);
-    }
-
-    fn send(&mut self, message: Message, out: &mut Vec<u8>) {
-        if let Some(protocol) = &mut self.protocol {
-            let mut buffers = Buffers { unread: &[], out };
-            // It fails only after a close, when nothing more is owed.
-            _ = protocol.write(&mut buffers, message).and_then(|()| protocol.flush(&mut buffers));
-        }
+    fn close_with(&mut self, code: CloseCode, reason: &str, out: &mut Vec<u8>) {
+        let frame =
+            CloseFrame { code, reason: reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into() };
+        // It fails only after a close, when nothing more is owed.
+        _ = self
+            .protocol
+            .as_mut()
+            .map(|protocol| protocol.close(&mut Buffers { unread: &[], out }, Some(frame)));
     }
 
     /// Answers the request once it is whole, and returns what followed it.

@@ -1,0 +1,43 @@
+//! Shares out the files that the process may open.
+
+use std::sync::Arc;
+
+use rustix::process::{Resource, getrlimit};
+
+/// Open files kept for history, upstreams, downstream relays and metrics.
+const MAX_OWN_FILES: usize =
+    tickproof_forest::MAX_OPEN_FILES + tickproof_feed::Limits::RELAY.connections + 64;
+/// One connection in this many is kept for those who have yet to ask, so that a full relay can say so.
+const CONNECTIONS_PER_SPARE: usize = 100;
+
+/// The files for subscribers' connections.
+pub(crate) struct Files {
+    pub max_connections: usize,
+    taken: Arc<()>,
+}
+
+/// One of the [`Files`], until it is dropped.
+pub(crate) struct File {
+    _taken: Arc<()>,
+}
+
+impl Files {
+    /// For a relay that may open `files`, or as many as its process if that is fewer.
+    pub fn new(files: usize) -> Self {
+        let files = getrlimit(Resource::Nofile).current.map_or(files, |limit| files.min(limit as usize));
+        Self { max_connections: files - MAX_OWN_FILES.min(files / 4), taken: Arc::default() }
+    }
+
+    /// The connections that may have a lease.
+    pub fn max_streams(&self) -> usize {
+        self.max_connections - self.max_connections.div_ceil(CONNECTIONS_PER_SPARE)
+    }
+
+    pub fn taken(&self) -> usize {
+        Arc::strong_count(&self.taken) - 1
+    }
+
+    pub fn take(&self) -> Option<File> {
+        (self.taken() < self.max_connections).then(|| File { _taken: self.taken.clone() })
+    }
+}

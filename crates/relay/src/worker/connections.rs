@@ -1,0 +1,199 @@
+//! A worker's share of the connections.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::IpAddr;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use slab::Slab;
+use tickproof_core::{Nanos, Refusal};
+use tickproof_delivery::relay::{Relay, StreamId};
+use tickproof_protocol::Reply;
+use tickproof_proving::Proving;
+
+use crate::Config;
+use crate::connection::{Buffers, Connection, Received};
+use crate::files::File;
+use crate::heaviest::Sampler;
+
+/// Connections that are read in a turn. A TLS handshake takes a hundred times as long as a write.
+const TURN_EXCHANGES: usize = 16;
+
+pub(super) struct Connections {
+    entries: Slab<Entry>,
+    /// Those with something to read or room to write.
+    ready: VecDeque<usize>,
+    /// Those that the machine has yet to hear the end of.
+    failed: Vec<usize>,
+    buffers: Buffers,
+    max_unsent_bytes: usize,
+    pub unsent_bytes: usize,
+    pub writes: u64,
+    pub evicted: u64,
+}
+
+struct Entry {
+    connection: Connection,
+    peer: IpAddr,
+    /// The count of writes when the socket last had room.
+    last_write: u64,
+    is_ready: bool,
+    /// Whether the socket may have bytes, or an end, to read.
+    is_readable: bool,
+    /// Whether the peer has closed, which a short read would otherwise leave unnoticed.
+    has_hung_up: bool,
+    _file: File,
+}
+
+impl Connections {
+    pub fn new(max_unsent_bytes: usize) -> Self {
+        let (entries, ready, failed, buffers) = Default::default();
+        Self { entries, ready, failed, buffers, max_unsent_bytes, unsent_bytes: 0, writes: 0, evicted: 0 }
+    }
+
+    pub fn open(
+        &mut self,
+        mut socket: TcpStream,
+        peer: IpAddr,
+        _file: File,
+        registry: &Registry,
+    ) -> Option<StreamId> {
+        let token = Token(self.entries.vacant_key());
+        let watched = registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE);
+        watched.inspect_err(|error| tracing::debug!(%error, "cannot watch a connection")).ok()?;
+        let (connection, (is_ready, is_readable, has_hung_up)) =
+            (Connection::new(socket), Default::default());
+        let entry = Entry { connection, peer, last_write: 0, is_ready, is_readable, has_hung_up, _file };
+        Some(StreamId(self.entries.insert(entry)))
+    }
+
+    pub fn notice(&mut self, event: &Event) {
+        let Some(entry) = self.entries.get_mut(event.token().0) else { return };
+        entry.has_hung_up |= event.is_read_closed() || event.is_error();
+        entry.is_readable |= event.is_readable() || entry.has_hung_up;
+        if (entry.is_readable || entry.connection.is_blocked())
+            && !std::mem::replace(&mut entry.is_ready, true)
+        {
+            self.ready.push_back(event.token().0);
+        }
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Gives some of the ready connections a turn. Returns those that are downstream relays', with what they have sent.
+    pub fn exchange(
+        &mut self,
+        machine: &mut Relay<Proving>,
+        config: &Config,
+        registry: &Registry,
+        now: Nanos,
+    ) -> Vec<(std::net::TcpStream, Vec<u8>)> {
+        let mut downstream = Vec::new();
+        for _ in 0..TURN_EXCHANGES {
+            let Some(key) = self.ready.pop_front() else { break };
+            let Some(entry) = self.entries.get_mut(key).filter(|entry| entry.is_ready) else { continue };
+            self.unsent_bytes -= entry.connection.unsent_bytes();
+            let received = entry.exchange(StreamId(key), machine, &mut self.buffers, config, now);
+            self.unsent_bytes += entry.connection.unsent_bytes();
+            entry.is_ready = matches!(received, Ok(Received::More));
+            match received {
+                Ok(Received::More) => self.ready.push_back(key),
+                Ok(Received::All) => {}
+                Ok(Received::Feed(bytes)) => {
+                    machine.handle_closed(StreamId(key));
+                    let mut socket = self.entries.remove(key).connection.into_socket();
+                    downstream.extend(registry.deregister(&mut socket).ok().map(|()| (socket.into(), bytes)));
+                }
+                Err(error) => {
+                    tracing::trace!(%error, "a connection ended");
+                    machine.handle_closed(StreamId(key));
+                    self.close(StreamId(key));
+                }
+            }
+        }
+        downstream
+    }
+
+    /// Says whether it takes more.
+    #[inline]
+    pub fn write(&mut self, StreamId(key): StreamId, bytes: &[u8], sampler: &mut Sampler) -> bool {
+        let Some(Entry { connection, peer, last_write, .. }) = self.entries.get_mut(key) else {
+            return false;
+        };
+        self.writes += 1;
+        *last_write = self.writes;
+        sampler.count(*peer, bytes.len());
+        self.unsent_bytes -= connection.unsent_bytes();
+        let sent = connection.send(bytes, &mut self.buffers);
+        self.unsent_bytes += connection.unsent_bytes();
+        if sent.is_err() {
+            self.failed.push(key);
+        }
+        sent.is_ok() && !connection.is_blocked()
+    }
+
+    pub fn close(&mut self, StreamId(key): StreamId) {
+        if let Some(Entry { connection, .. }) = self.entries.try_remove(key) {
+            self.unsent_bytes -= connection.unsent_bytes();
+            connection.close(&mut self.buffers);
+        }
+    }
+
+    /// Closes those that could not be written to. If unsent bytes take more memory than they may, it closes the half
+    /// of their connections that have read nothing for longest.
+    pub fn close_failed(&mut self, machine: &mut Relay<Proving>) {
+        if self.unsent_bytes > self.max_unsent_bytes {
+            let blocked = self.entries.iter().filter(|(_, entry)| entry.connection.is_blocked());
+            let mut blocked: Vec<_> = blocked.map(|(key, entry)| (entry.last_write, key)).collect();
+            blocked.sort_unstable();
+            blocked.truncate(blocked.len().div_ceil(2));
+            self.evicted += blocked.len() as u64;
+            self.failed.extend(blocked.into_iter().map(|(_, key)| key));
+        }
+        while let Some(key) = self.failed.pop() {
+            machine.handle_closed(StreamId(key));
+            self.close(StreamId(key));
+        }
+    }
+}
+
+impl Entry {
+    /// Writes what waits, and reads once. A peer that does not read is not read either, so it cannot pile up answers.
+    fn exchange(
+        &mut self,
+        stream: StreamId,
+        machine: &mut Relay<Proving>,
+        buffers: &mut Buffers,
+        config: &Config,
+        now: Nanos,
+    ) -> io::Result<Received> {
+        if self.connection.is_blocked() {
+            self.connection.flush()?;
+            if self.connection.is_blocked() {
+                return Ok(Received::All);
+            }
+            machine.handle_writable(stream, now);
+        }
+        if !self.is_readable {
+            return Ok(Received::All);
+        }
+        let received = self.connection.receive(buffers, config.certificate.as_deref());
+        if !buffers.plain.is_empty() {
+            if config.tls_only && !self.connection.is_encrypted() {
+                let (mut frame, reason) = (Vec::new(), "this relay serves subscribers only over TLS");
+                Reply::Refused { id: None, refusal: Refusal::Invalid, reason }.encode(&mut frame);
+                self.connection.send(&frame, buffers)?;
+                return Err(io::Error::other(reason));
+            }
+            machine.handle_bytes(stream, &buffers.plain, now);
+        }
+        self.is_readable = self.has_hung_up || matches!(received, Ok(Received::More));
+        received.map(
+            |received| if self.is_readable && received == Received::All { Received::More } else { received },
+        )
+    }
+}
