@@ -64,10 +64,7 @@ impl Link {
         }
     }
 
-    /// Where it leads.
-    pub fn peer(&self) -> io::Result<SocketAddr> {
-        self.stream.peer_addr()
-    }
+    
 }
 
 /// One subscriber's socket for datagrams. It has its own, since a shared one would flatter the relay's cost on loopback.

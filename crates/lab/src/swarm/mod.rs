@@ -1,4 +1,4 @@
-//! Many simulated subscribers, each the real state machine on its own connection.
+//! Many simulated subscribers, each the real state machine with its own sockets.
 //!
 //! Those of one pair of threads share only the check of byte-identical signatures.
 
@@ -16,7 +16,8 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tickproof_failover::Options;
+use tickproof_core::KnownRelays;
+use tickproof_delivery::Options;
 
 use crate::bench::run::{Clock, Run};
 use crate::market::Market;
@@ -41,7 +42,7 @@ pub struct Crowd {
     pub ramp_ns: Range<u64>,
     /// Threads for live updates. As many again verify first windows.
     pub threads: u64,
-    /// Whether they ask for small updates by datagram.
+    /// Whether they use datagrams.
     pub datagrams: bool,
 }
 
@@ -94,8 +95,8 @@ fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
         // Each pair has its own cache and list of relays, since every result locks the one and counts a reference in the other.
         let options = Options::new(&scene.run.feed);
         let keyring = options.keyring.sharing(Arc::default());
-        let options =
-            Arc::new(Options { keyring, follow_list: false, datagrams: share.datagrams, ..options });
+        let relays = KnownRelays::fixed(options.relays.relays().clone());
+let options = Arc::new(Options { keyring, relays, datagrams: share.datagrams, ..options });
         let seats = share.seats().map(|number| Seat::new(&scene, options.clone(), number));
         for worker in Worker::pair(seats.collect())? {
             let (scene, outcomes) = (scene.clone(), outcomes_in.clone());

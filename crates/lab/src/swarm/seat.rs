@@ -10,7 +10,7 @@ use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Epoch, Query};
-use tickproof_failover::{Action, Event, LinkId, Options, Start, Subscriber};
+use tickproof_delivery::{Action, Event, LinkId, Options, Start, Subscriber};
 
 use super::Scene;
 use super::link::{DATAGRAM, Link, bind_datagrams};
@@ -162,7 +162,7 @@ impl Seat {
         let (seat, unanswered) = (self.number, tracks.len());
         Ok(Guest {
             subscriber,
-            links: Vec::with_capacity(1),
+            links: Vec::new(),
             datagrams: None,
             relay: None,
             visit: Visit { seat, group: self.group, joined_ns: now_ns, until_ns, tracks, ..Visit::default() },
@@ -213,7 +213,7 @@ impl Guest {
         let before_ns = clock.now_ns();
         match link {
             Some(link) => self.subscriber.handle_bytes(link, bytes, Duration::from_nanos(before_ns)),
-            None => self.subscriber.handle_datagram(bytes, Duration::from_nanos(before_ns)),
+            None => _ = self.subscriber.handle_datagram(bytes, Duration::from_nanos(before_ns)),
         }
         self.verify_ns += clock.now_ns() - before_ns;
         self.bytes += bytes.len() as u64;
@@ -238,13 +238,7 @@ impl Guest {
                 Some(Action::Send { link, bytes }) => {
                     (link, self.link(link).map_or(Ok(()), |link| link.send(&bytes)))
                 }
-                Some(Action::Knock { link, bytes }) => {
-                    self.link(link)
-                        .and_then(|link| link.peer().ok())
-                        .map_or(Ok(()), |to| self.send(to, &bytes, turn))?;
-                    continue;
-                }
-                Some(Action::Ping { relay, bytes }) => {
+                Some(Action::Datagram { relay, bytes }) => {
                     turn.scene.relays.get(&relay).map_or(Ok(()), |(_, to)| self.send(*to, &bytes, turn))?;
                     continue;
                 }
