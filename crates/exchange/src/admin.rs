@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::Keyring;
 
 use crate::command::{Command, Outcome};
-use crate::node::Shared;
-use crate::peer::{Member, NodeId};
+use crate::member::{Member, NodeId};
+use crate::shared::Shared;
 use crate::vault::WrappedKey;
 
 /// A node this many seconds behind the time is not ready, since what it serves would be stale.
@@ -65,15 +65,16 @@ impl NodeStatus {
         let Shared { id, consensus, .. } = shared;
         let leading = *consensus.leader().borrow() == Some(*id);
         let obstacle = shared.door.borrow().as_ref().err().filter(|_| leading).cloned();
-        let signed_ns = shared.feed.start_ns(*shared.signed.borrow());
+        let signed_ns = shared.feed.start_ns(*shared.outlet.signed().borrow());
         let behind_s =
             shared.clock.now().map_or(0, |now| now.reached_ns.saturating_sub(signed_ns) / 1_000_000_000);
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
-        let waiting = consensus.waiting().or(obstacle).or(behind);
+        let fork = shared.ledger.lock().fork.clone().map(|(_, reason)| reason);
+        let waiting = consensus.waiting().or(fork).or(shared.agreement.complaint()).or(obstacle).or(behind);
         let members = consensus.members().borrow().addresses.clone();
         // Read first: a node that serves has counted its missing files.
         let serving = shared.outlet.is_serving();
-        let (next_epoch, missing_files) = (shared.signed.borrow().0, shared.outlet.missing_files());
+        let (next_epoch, missing_files) = (shared.outlet.signed().borrow().0, shared.outlet.missing_files());
         let (term, log_bytes) = (consensus.elections(), consensus.log_bytes() as u64);
         let settled = consensus.is_settled();
         let ledger = shared.ledger.lock();

@@ -1,15 +1,13 @@
 //! Exchange time: what a majority of the members' clocks agree on.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::consensus::Members;
-use crate::peer::{Dialer, NodeId, Peer, Request};
+use crate::member::{Members, NodeId};
+use crate::peer::{Dialer, Peer, Service};
 
 /// Clocks agree if they are this close. It is far more than time synchronisation leaves, and small
 /// beside the 2 s that a result stays fresh.
@@ -74,15 +72,14 @@ impl Reading {
 
 /// This node's knowledge of the members' clocks.
 pub(crate) struct Clock {
-    id: NodeId,
     dialer: Dialer,
     members: watch::Receiver<Members>,
     readings: Mutex<BTreeMap<NodeId, Reading>>,
 }
 
 impl Clock {
-    pub(crate) fn new(id: NodeId, dialer: Dialer, members: watch::Receiver<Members>) -> Arc<Self> {
-        Arc::new(Self { id, dialer, members, readings: Mutex::default() })
+    pub(crate) fn new(dialer: Dialer, members: watch::Receiver<Members>) -> Self {
+        Self { dialer, members, readings: Mutex::default() }
     }
 
     /// `None` while no majority of clocks is known to agree.
@@ -91,7 +88,7 @@ impl Clock {
         let readings = self.readings.lock();
         let (own_ns, now) = (self.dialer.host.wall_ns(), Instant::now());
         let clock = |id: &NodeId| match readings.get(id) {
-            _ if *id == self.id => Some(Time::exactly(own_ns)),
+            _ if *id == self.dialer.id => Some(Time::exactly(own_ns)),
             Some(reading) if now - reading.answered < READING_LIFE => Some(reading.at(now, own_ns)),
             _ => None,
         };
@@ -99,24 +96,15 @@ impl Clock {
     }
 
     /// Reads the other members' clocks for ever. Followers do too, so a new leader has the time at once.
-    pub(crate) async fn keep_reading(self: Arc<Self>) {
-        let mut members = self.members.clone();
-        loop {
-            let others = members.borrow_and_update().addresses.clone();
-            let others = others.iter().filter(|(id, _)| **id != self.id);
-            let reading = join_all(others.map(|(id, address)| self.read(self.dialer.peer(*id, address))));
-            tokio::select! {
-                changed = members.changed() => if changed.is_err() { return },
-                _ = async { (reading.await, std::future::pending::<()>().await) } => {}
-            }
-        }
+    pub(crate) async fn keep_reading(&self) {
+        self.dialer.with_each(self.members.clone(), Service::Clock, |peer| self.read(peer)).await;
     }
 
     async fn read(&self, mut peer: Peer) {
         let mut path = None;
         loop {
             let asked = Instant::now();
-            let answer = peer.call(&Request::Clock, READING_LIFE).await;
+            let answer = peer.call(&(), READING_LIFE).await;
             let answered = Instant::now();
             if let Ok(wall_ns) = answer
                 && answered - asked <= TOLERANCE

@@ -2,14 +2,16 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Epoch, Nonce};
 use tickproof_publisher::protocol::{Open, Rows};
 
-use crate::peer::NodeId;
+use crate::member::NodeId;
 use crate::vault::WrappedKey;
 
-/// One entry of the log. Applying the same entries gives every node the same heads.
+/// One entry of the log. Applying the same entries gives every node the same heads. Logs are stored, so a new kind
+/// goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Adds to the open epoch, if that is `epoch`.
@@ -26,6 +28,12 @@ pub(crate) enum Command {
     RevokePublisher { name: String },
     /// The key signs from the open epoch on.
     Rotate(WrappedKey),
+    /// The digest of a head that a majority has built. No node signs another for that epoch, whatever its build.
+    Record { epoch: Epoch, head: [u8; 32] },
+    /// Moves to history that was signed and then lost, as a relay holds it: a checkpoint, and the epochs after it.
+    TakeBack { checkpoint: Option<Bytes>, epochs: Vec<Bytes> },
+    /// Halts the feed until a key later than `serial` signs, since a relay holds another history.
+    Fork { serial: u32, reason: String },
 }
 
 /// A publisher's batch with its exchange time.
@@ -47,9 +55,14 @@ pub(crate) enum Outcome {
 impl Command {
     /// The size of the parts that can be large.
     pub(crate) fn payload_bytes(&self) -> usize {
-        let Self::Add { batches, nonce_roots, .. } = self else { return 0 };
-        let trades: usize = batches.iter().map(|batch| batch.rows.trades.len()).sum();
-        trades + size_of_val(batches.as_slice()) + size_of_val(nonce_roots.as_slice())
+        match self {
+            Self::Add { batches, nonce_roots, .. } => {
+                let trades: usize = batches.iter().map(|batch| batch.rows.trades.len()).sum();
+                trades + size_of_val(batches.as_slice()) + size_of_val(nonce_roots.as_slice())
+            }
+            Self::TakeBack { checkpoint, epochs } => checkpoint.iter().chain(epochs).map(Bytes::len).sum(),
+            _ => 0,
+        }
     }
 }
 
@@ -57,6 +70,7 @@ impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Add { epoch, batches, .. } => write!(f, "{} batches for epoch {epoch}", batches.len()),
+            Self::TakeBack { .. } => f.write_str("history from a relay"),
             other => write!(f, "{other:?}"),
         }
     }

@@ -14,7 +14,7 @@ use tickproof_publisher::PublisherFile;
 use tickproof_publisher::tls::{Credentials, Identity};
 
 use crate::authority::Authority;
-use crate::peer::{Member, NodeId};
+use crate::member::{Member, NodeId};
 use crate::topology::NodeAddresses;
 use crate::vault::Secret;
 

@@ -1,10 +1,12 @@
-//! The parts of a machine that can fail under a node: its clock, its network and its disk.
+//! The parts of a machine that can fail under a node: its clock, its network, its memory and its disk.
 
 use std::io;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures_util::future::BoxFuture;
+use tickproof_core::Epoch;
 use tickproof_disk::Disk;
+use tickproof_forest::Batch;
 use tickproof_publisher::link::{Socket, connect_tcp};
 
 /// Everything that a node's safety depends on passes through here, so a test can make it fail.
@@ -19,6 +21,9 @@ pub trait Host: Disk {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
         Box::pin(connect_tcp(address))
     }
+
+    /// Sees an epoch's trades on the signing thread, where a faulty build or memory could change them.
+    fn before_building(&self, _epoch: Epoch, _trades: &mut Batch) {}
 }
 
 /// The machine as it is.

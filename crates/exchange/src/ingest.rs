@@ -1,6 +1,5 @@
 //! One publisher's connection to this node.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -14,9 +13,8 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::ledger::MAX_LIVE_STREAMS;
-use crate::node::Shared;
-use crate::sequencer::Door;
-use crate::server::GREETING_TIME;
+use crate::peer::GREETING_TIME;
+use crate::shared::{Door, Shared};
 
 /// Why a connection ends.
 enum End {
@@ -31,15 +29,9 @@ impl From<io::Error> for End {
     }
 }
 
-/// Counts each publisher's connections.
-#[derive(Default)]
-pub(crate) struct Seats(Mutex<BTreeMap<u64, Arc<Semaphore>>>);
-
-impl Seats {
-    fn take(&self, publisher: u64) -> Option<OwnedSemaphorePermit> {
-        let seats = || Arc::new(Semaphore::new(MAX_LIVE_STREAMS));
-        self.0.lock().entry(publisher).or_insert_with(seats).clone().try_acquire_owned().ok()
-    }
+fn take_seat(shared: &Shared, publisher: u64) -> Option<OwnedSemaphorePermit> {
+    let seats = || Arc::new(Semaphore::new(MAX_LIVE_STREAMS));
+    shared.seats.lock().entry(publisher).or_insert_with(seats).clone().try_acquire_owned().ok()
 }
 
 pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
@@ -58,7 +50,7 @@ pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
     let open: Open = timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
-    let Some(_seat) = shared.seats.take(publisher) else {
+    let Some(_seat) = take_seat(shared, publisher) else {
         let reason = format!("this publisher has {MAX_LIVE_STREAMS} connections here already");
         link.outgoing.send(&Reply::Waiting { reason, members: Vec::new() }).await?;
         return Err(End::Dropped);
@@ -134,11 +126,17 @@ async fn open_stream(
                 "rows to {last} are published, and their acknowledgements are no longer kept"
             )));
         }
+        if open.mode == Mode::Reconnect && open.first_unseen_row > stream.next_row {
+            let (first, last) = (stream.next_row, open.first_unseen_row - 1);
+            return Err(End::Refused(format!(
+                "it acknowledged rows {first} to {last} and no longer has them, as after a restore from copies"
+            )));
+        }
         (stream.next_row, ledger.streams.fingerprint(open.writer), stream.acks.back().copied())
     };
     // A new writer takes the rows before `next_row` as acknowledged, so they must be signed first.
     if let Some(ack) = last_ack.filter(|_| open.mode == Mode::Resume) {
-        shared.signed.subscribe().wait_for(|end| end.0 > ack.epoch).await.ok();
+        shared.outlet.signed().wait_for(|end| end.0 > ack.epoch).await.ok();
     }
     Ok((next_row, fingerprint))
 }
@@ -179,7 +177,7 @@ impl Acknowledger<'_> {
     /// Acknowledges from `row` on, as epochs are signed and offered to relays. A refusal comes only
     /// after the acknowledgement of every row before it.
     async fn run(&self, outgoing: &mut Outgoing, mut row: u64) -> Result<Infallible, End> {
-        let mut signed = self.shared.signed.subscribe();
+        let mut signed = self.shared.outlet.signed();
         loop {
             let end = signed.borrow_and_update().0;
             let acks: Vec<_> = {

@@ -1,23 +1,28 @@
 //! The replicated exchange: sequences, commits and signs trades.
 //!
 //! A batch of trades passes through `ingest` (checked), `sequencer` (stamped by the leader), `consensus`
-//! (committed), `replica` and `ledger` (numbered, on every node), `sealer` (signed) and `outlet` (offered
-//! to relays), and only then does `ingest` acknowledge it. [`init`] starts a feed, [`Node`] runs one
+//! (committed), `replica` and `ledger` (numbered, on every node), `sealer` and `agreement` (signed) and `outlet`
+//! (offered to relays), and only then does `ingest` acknowledge it. `sealer::Worker::commit` shows that order, and
+//! what a crash leaves at each step. [`init`] starts a feed, [`Node`] runs one
 //! member, and [`Operator`] looks after a running exchange.
 
 mod admin;
+mod agreement;
 mod authority;
 mod clock;
 mod command;
 mod consensus;
 mod files;
 mod halt;
+mod history;
 mod host;
 mod ingest;
 mod init;
 mod ledger;
+mod member;
 mod metrics;
 mod node;
+mod nonce_roots;
 mod operator;
 mod outlet;
 mod peer;
@@ -25,6 +30,7 @@ mod replica;
 mod sealer;
 mod sequencer;
 mod server;
+mod shared;
 mod topology;
 mod vault;
 
@@ -32,7 +38,7 @@ pub use admin::NodeStatus;
 pub use files::{NodeFile, NodeFiles};
 pub use host::{Host, RealHost};
 pub use init::{DEFAULT_KEY_LIFE, init, init_with_history};
+pub use member::{Member, NodeId};
 pub use node::{Node, Options};
 pub use operator::Operator;
-pub use peer::{Member, NodeId};
 pub use topology::{NodeAddresses, Topology, check_address};

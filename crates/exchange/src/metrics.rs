@@ -7,7 +7,7 @@ use tickproof_core::Epoch;
 use tickproof_ops::{Endpoint, Registry, counter, gauge};
 
 use crate::admin::NodeStatus;
-use crate::node::Shared;
+use crate::shared::Shared;
 
 pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
     let mut registry = Registry::with_prefix("tickproof");

@@ -6,7 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, Feed, FeedFile};
+use tickproof_core::FeedFile;
 use tickproof_disk::Lock;
 use tickproof_forest::{Location, View};
 use tickproof_ops::Endpoint;
@@ -16,20 +16,18 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::admin::NodeStatus;
+use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::consensus::{Consensus, Folder};
 use crate::files::NodeFile;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
-use crate::ingest::Seats;
-use crate::ledger::Ledger;
-use crate::outlet::{self, Outlet};
-use crate::peer::{Dialer, NodeId};
+use crate::outlet::Outlet;
+use crate::peer::Dialer;
 use crate::replica::Replica;
-use crate::sealer::{FOREST_DIR, Grove, Sealer};
-use crate::sequencer::{self, Door};
-use crate::vault::Secret;
-use crate::{metrics, server};
+use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
+use crate::shared::Shared;
+use crate::{history, metrics, nonce_roots, sequencer, server};
 
 /// How a node is started.
 pub struct Options {
@@ -47,23 +45,6 @@ impl Default for Options {
     fn default() -> Self {
         Self { vouch: false, host: Arc::new(RealHost), on_view: Box::new(|_| {}) }
     }
-}
-
-/// What a node's tasks share.
-pub(crate) struct Shared {
-    pub(crate) id: NodeId,
-    pub(crate) feed: Feed,
-    pub(crate) vault_key: Secret,
-    pub(crate) dialer: Dialer,
-    pub(crate) consensus: Consensus,
-    pub(crate) clock: Arc<Clock>,
-    pub(crate) ledger: Arc<Mutex<Ledger>>,
-    pub(crate) outlet: Outlet,
-    /// The epochs before this one are signed and on offer to relays.
-    pub(crate) signed: watch::Sender<Epoch>,
-    /// The way to the sequencer, or why this node takes no trades.
-    pub(crate) door: watch::Sender<Result<Door, String>>,
-    pub(crate) seats: Seats,
 }
 
 /// A running node. Its tasks are on the Tokio runtime that started it, and signing has its own thread.
@@ -87,7 +68,7 @@ impl Node {
         let data_lock = data_lock.with_context(|| format!("cannot use {}", data_dir.display()))?;
         let answerer = Answerer::new(&file.tls)?;
         let dialer =
-            Dialer { host: options.host.clone(), caller: Caller::new(&file.tls, Identity::Node(id))? };
+            Dialer { id, host: options.host.clone(), caller: Caller::new(&file.tls, Identity::Node(id))? };
         let listen = addresses.listen.as_ref().unwrap_or(&addresses.address);
         let listener =
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
@@ -95,39 +76,43 @@ impl Node {
 
         let halt = Halt::default();
         let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
-        let (outlet, nonce_roots) = Outlet::start(&file.feed, data_dir, file.feed_slots)?;
+        let (outlet, roots) = Outlet::start(&file.feed, data_dir, file.feed_slots)?;
         let shared = Arc::new(Shared {
             id,
             feed,
             vault_key: file.vault_key.clone(),
-            clock: Clock::new(id, dialer.clone(), consensus.members()),
+            clock: Clock::new(dialer.clone(), consensus.members()),
+            agreement: Agreement::new(id, consensus.members()).into(),
             dialer,
             consensus,
             ledger: Arc::default(),
-            outlet,
-            signed: watch::Sender::default(),
+            outlet: outlet.into(),
             door: watch::Sender::new(Err("starting".into())),
-            seats: Seats::default(),
+            cold_start: Mutex::new(history::HEARING.into()),
+            seats: Mutex::default(),
         });
         let metrics =
             addresses.metrics.as_ref().map(|address| metrics::serve(&shared, address)).transpose()?;
 
-        let node = shared.clone();
-        let offer = Box::new(move |view: Arc<View>| {
-            (options.on_view)(&view);
-            let end = view.end();
-            node.outlet.server.publish(view);
-            // Acknowledgements follow from this, so it comes last.
-            node.signed.send_replace(end);
-        });
-        let location = Location { dir: data_dir.join(FOREST_DIR), disk: options.host };
-        let grove = Grove { feed, location, retention: file.retention(), offer };
-        let (sealer, sealer_thread) = Sealer::start(grove, halt.clone())?;
-        let replica = Replica::new(feed, file.vault_key.clone(), shared.ledger.clone(), sealer);
+        let surroundings = Surroundings {
+            feed,
+            location: Location { dir: data_dir.join(FOREST_DIR), disk: options.host.clone() },
+            retention: file.retention(),
+            agreement: shared.agreement.clone(),
+            outlet: shared.outlet.clone(),
+            host: options.host,
+            on_view: options.on_view,
+        };
+        let (sealer, sealer_thread) = Sealer::start(surroundings, halt.clone())?;
+        let (ledger, agreement) = (shared.ledger.clone(), shared.agreement.clone());
+        let replica = Replica::new(feed, file.vault_key.clone(), ledger, agreement, sealer);
 
         let mut membership = JoinSet::new();
         membership.spawn(server::listen(shared.clone(), listener, answerer));
-        membership.spawn(shared.clock.clone().keep_reading());
+        let node = shared.clone();
+        membership.spawn(async move {
+            tokio::join!(node.clock.keep_reading(), node.agreement.listen(&node.dialer));
+        });
         let (node, seeds) = (shared.clone(), file.members.clone());
         membership.spawn(
             halt.clone().on_error(async move { node.consensus.run(replica, &seeds, options.vouch).await }),
@@ -138,11 +123,13 @@ impl Node {
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
         work.spawn(halt.clone().on_error(async move {
             node.consensus.caught_up().await;
+            node.agreement.declare_caught_up();
             let port = node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
-                outlet::forward_nonce_roots(&node, nonce_roots),
-                outlet::fill_history(&node, port),
+                history::guard(&node),
+                nonce_roots::forward(&node, roots),
+                node.outlet.fill_history(id, node.consensus.members(), port),
             );
             Ok(())
         }));

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::admin::{NodeStatus, Order};
 use crate::consensus::{NOT_LEADING, UNFINISHED};
 use crate::files::{self, FEED_FILE, FolderLock, NodeFile, NodeFiles, OperatorFile};
-use crate::peer::NodeId;
+use crate::member::NodeId;
 use crate::topology::NodeAddresses;
 
 /// How long a node has to report its status.

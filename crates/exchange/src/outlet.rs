@@ -1,33 +1,31 @@
-//! The node's feed server: offers signed epochs to relays, passes their nonce roots to the leader, and
-//! fetches missing history from the other members.
+//! The node's feed server: offers signed epochs to relays, and fetches the history that the node lacks.
 
 use std::net::TcpListener;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tickproof_core::{FeedFile, Nonce};
+use parking_lot::Mutex;
+use tickproof_core::{Epoch, FeedFile, Nonce};
 use tickproof_feed::{Limits, Server};
-use tokio::sync::mpsc;
+use tickproof_forest::View;
+use tokio::sync::{mpsc, watch};
 
-use crate::node::Shared;
-use crate::peer::{Peer, Request};
-use crate::server::take_nonce_roots;
+use crate::member::{Members, NodeId};
 
-/// Roots that may wait for the leader. The feed server offers a lost one again.
-const WAITING_ROOTS: usize = 256;
-
-/// How long the leader has to take roots.
-const FORWARD_TIME: Duration = Duration::from_millis(200);
+/// Nonce roots that may wait for the leader. The feed server offers a lost one again.
+pub(crate) const WAITING_ROOTS: usize = 256;
 
 pub(crate) struct Outlet {
     pub(crate) server: Server,
     serving: AtomicBool,
+    view: Mutex<Option<Arc<View>>>,
+    signed: watch::Sender<Epoch>,
 }
 
 impl Outlet {
-    /// Returns the nonce roots that relays send, for [`forward_nonce_roots`].
+    /// Also returns the nonce roots that relays send.
     pub(crate) fn start(
         feed: &FeedFile,
         data_dir: &Path,
@@ -36,7 +34,8 @@ impl Outlet {
         let (roots, roots_in) = mpsc::channel(WAITING_ROOTS);
         let limits = Limits { slots: slots.unwrap_or(Limits::EXCHANGE.slots), ..Limits::EXCHANGE };
         let server = Server::start(feed, data_dir, limits, move |root| _ = roots.try_send(root))?;
-        Ok((Self { server, serving: AtomicBool::new(false) }, roots_in))
+        let (serving, view, signed) = Default::default();
+        Ok((Self { server, serving, view, signed }, roots_in))
     }
 
     /// Starts to answer relays, and returns the port.
@@ -48,6 +47,24 @@ impl Outlet {
         Ok(port)
     }
 
+    pub(crate) fn offer(&self, view: Arc<View>) {
+        let end = view.end();
+        self.server.publish(view.clone());
+        let _freed_after_the_lock = self.view.lock().replace(view);
+        // Acknowledgements follow from this, so it comes last.
+        self.signed.send_replace(end);
+    }
+
+    /// The epochs before this one are signed and on offer to relays.
+    pub(crate) fn signed(&self) -> watch::Receiver<Epoch> {
+        self.signed.subscribe()
+    }
+
+    /// What is on offer.
+    pub(crate) fn view(&self) -> Option<Arc<View>> {
+        self.view.lock().clone()
+    }
+
     pub(crate) fn is_serving(&self) -> bool {
         self.serving.load(Ordering::Relaxed)
     }
@@ -55,37 +72,22 @@ impl Outlet {
     pub(crate) fn missing_files(&self) -> u64 {
         self.server.missing_files() as u64
     }
-}
 
-/// Keeps the history complete, from whoever the other members are.
-pub(crate) async fn fill_history(shared: &Shared, own_feed_port: u16) {
-    let mut members = shared.consensus.members();
-    loop {
-        let mut others = members.borrow_and_update().addresses.clone();
-        others.remove(&shared.id);
-        let sources = others.into_values().map(|member| member.feed).collect();
-        let _filler = shared.outlet.server.fill(sources, own_feed_port);
-        if members.changed().await.is_err() {
-            return;
-        }
-    }
-}
-
-/// Hands roots to the leader, which commits each in the epoch that is open when it gets it.
-pub(crate) async fn forward_nonce_roots(shared: &Shared, mut roots_in: mpsc::Receiver<Nonce>) {
-    let (mut roots, mut to_leader) = (Vec::new(), None::<Peer>);
-    while roots_in.recv_many(&mut roots, WAITING_ROOTS).await > 0 {
-        let (roots, leader) = (std::mem::take(&mut roots), *shared.consensus.leader().borrow());
-        if leader == Some(shared.id) {
-            take_nonce_roots(shared, roots).ok();
-            continue;
-        }
-        let dial = || {
-            Some(shared.dialer.peer(leader?, shared.consensus.members().borrow().addresses.get(&leader?)?))
-        };
-        to_leader = to_leader.filter(|peer| Some(peer.id) == leader).or_else(dial);
-        if let Some(peer) = &mut to_leader {
-            peer.call::<()>(&Request::NonceRoots(roots), FORWARD_TIME).await.ok();
+    /// Keeps node `id`'s history complete, from whoever the other members are, and failing them from relays.
+    pub(crate) async fn fill_history(
+        &self,
+        id: NodeId,
+        mut members: watch::Receiver<Members>,
+        own_port: u16,
+    ) {
+        loop {
+            let mut others = members.borrow_and_update().addresses.clone();
+            others.remove(&id);
+            let _filler =
+                self.server.fill(others.into_values().map(|member| member.feed).collect(), own_port);
+            if members.changed().await.is_err() {
+                return;
+            }
         }
     }
 }

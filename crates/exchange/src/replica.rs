@@ -8,14 +8,17 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tickproof_core::{Epoch, Feed, MAX_SYMBOLS, Nonce, Seq, Signer};
-use tickproof_forest::{Batch, PAGE_EPOCHS};
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Delegation, Digest, Epoch, Feed, MAX_SYMBOLS, Nonce, Seq, Signer};
+use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
 use tickproof_publisher::protocol::Rows;
+use tokio::sync::watch;
 
+use crate::agreement::Agreement;
 use crate::command::{Command, Outcome, Stamped};
 use crate::ledger::{Ledger, OpenEpoch};
-use crate::peer::NodeId;
-use crate::sealer::{ClosedEpoch, PendingCheckpoint, Sealer};
+use crate::member::NodeId;
+use crate::sealer::{ClosedEpoch, Sealer, SignedPlace};
 use crate::vault::{Secret, WrappedKey};
 
 /// The first epoch of the page after `epoch`'s.
@@ -32,13 +35,14 @@ pub(crate) fn image(ledger: &[u8], checkpoint: Option<&[u8]>) -> Result<Bytes> {
 #[derive(Clone)]
 pub(crate) struct PendingImage {
     ledger: Bytes,
-    checkpoint: PendingCheckpoint,
+    checkpoint: watch::Receiver<Option<Bytes>>,
 }
 
 impl PendingImage {
     /// Waits for the files; `None` if a leader's snapshot has overtaken this one.
-    pub(crate) async fn durable(self) -> Result<Option<Bytes>> {
-        self.checkpoint.durable().await.map(|checkpoint| image(&self.ledger, Some(&checkpoint))).transpose()
+    pub(crate) async fn durable(mut self) -> Result<Option<Bytes>> {
+        let checkpoint = self.checkpoint.wait_for(Option::is_some).await.ok().and_then(|found| found.clone());
+        checkpoint.map(|checkpoint| image(&self.ledger, Some(&checkpoint))).transpose()
     }
 }
 
@@ -46,6 +50,7 @@ pub(crate) struct Replica {
     feed: Feed,
     vault_key: Secret,
     ledger: Arc<Mutex<Ledger>>,
+    agreement: Arc<Agreement>,
     sealer: Sealer,
     signer: Option<Arc<Signer>>,
     /// Every symbol that has traded. A snapshot has them in its checkpoint.
@@ -58,12 +63,19 @@ pub(crate) struct Replica {
 
 impl Replica {
     /// Takes no commands before [`restore`](Self::restore).
-    pub(crate) fn new(feed: Feed, vault_key: Secret, ledger: Arc<Mutex<Ledger>>, sealer: Sealer) -> Self {
+    pub(crate) fn new(
+        feed: Feed,
+        vault_key: Secret,
+        ledger: Arc<Mutex<Ledger>>,
+        agreement: Arc<Agreement>,
+        sealer: Sealer,
+    ) -> Self {
         let trades = Batch::new(Seq(1));
         Self {
             feed,
             vault_key,
             ledger,
+            agreement,
             sealer,
             signer: None,
             symbols: FxHashSet::default(),
@@ -85,6 +97,9 @@ impl Replica {
             Command::AddPublisher { name, id } => self.ledger.lock().streams.add_publisher(name, id).into(),
             Command::RevokePublisher { name } => self.ledger.lock().streams.revoke_publisher(&name).into(),
             Command::Rotate(key) => self.rotate(key)?,
+            Command::Record { epoch, head } => self.record(epoch, Digest(head)).await?,
+            Command::TakeBack { checkpoint, epochs } => self.take_back(checkpoint, &epochs).await?,
+            Command::Fork { serial, reason } => self.fork(serial, reason),
         })
     }
 
@@ -121,24 +136,68 @@ impl Replica {
 
     async fn seal(&mut self, until: Epoch) -> Result<Outcome> {
         let signer = self.signer.clone().context("there is no signing key")?;
-        let (first, next_seq) = {
+        let (first, next_seq, signable) = {
             let ledger = self.ledger.lock();
-            (ledger.open.epoch, Seq(ledger.trades + 1))
+            (ledger.open.epoch, Seq(ledger.trades + 1), ledger.signable())
         };
-        if until <= first || until > page_end(first) || until > signer.delegation().last.next() {
+        if until <= first || until > page_end(first).min(signable) {
             return Ok(Outcome::Refused(format!("epochs {first} to {until} cannot be closed in one step")));
         }
         self.ledger.lock().open = OpenEpoch::new(until);
         for epoch in (first.0..until.0).map(Epoch) {
             let trades = std::mem::replace(&mut self.trades, Batch::new(next_seq));
-            let nonce_roots = std::mem::take(&mut self.nonce_roots);
-            self.sealer.sign(ClosedEpoch { epoch, trades, nonce_roots, signer: signer.clone() }).await?;
-        }
-        if until == page_end(first) {
-            let ledger = self.ledger.lock().encode()?.into();
-            self.image = Some(PendingImage { ledger, checkpoint: self.sealer.checkpoint().await? });
+            let (nonce_roots, mut checkpoint) = (std::mem::take(&mut self.nonce_roots), None);
+            if epoch.next() == page_end(first) {
+                let ledger = self.ledger.lock().encode()?.into();
+                let checkpoint = checkpoint.insert(watch::Sender::default()).subscribe();
+                self.image = Some(PendingImage { ledger, checkpoint });
+            }
+            let signer = signer.clone();
+            self.sealer.close(ClosedEpoch { epoch, trades, nonce_roots, signer, checkpoint }).await?;
         }
         Ok(Outcome::Done)
+    }
+
+    async fn record(&mut self, epoch: Epoch, head: Digest) -> Result<Outcome> {
+        self.sealer.record(epoch, head).await?;
+        let mut ledger = self.ledger.lock();
+        ledger.recorded = ledger.recorded.max(epoch.next());
+        self.agreement.note_record();
+        Ok(Outcome::Done)
+    }
+
+    async fn take_back(&mut self, checkpoint: Option<Bytes>, epochs: &[Bytes]) -> Result<Outcome> {
+        let checkpoint = checkpoint.as_deref().map(Checkpoint::from_bytes).transpose()?;
+        let epochs = epochs.iter().map(|epoch| SignedEpoch::from_bytes(epoch).map(Arc::new));
+        let view = self
+            .sealer
+            .restore(SignedPlace { checkpoint, epochs: epochs.collect::<Result<_, _>>()? })
+            .await?;
+        let latest = view.latest().context("no epoch was taken back")?;
+        tracing::warn!(epoch = latest.epoch().0, "took back history that only a relay held");
+        let had_open_trades = !self.trades.is_empty();
+        self.resume_at(&view);
+        let mut ledger = self.ledger.lock();
+        // The streams stand only if no trade is new to the log, and none of the log's is dropped.
+        if latest.details.trade_count != ledger.trades || had_open_trades || view.end() < ledger.open.epoch {
+            ledger.streams.forget_all();
+        }
+        (ledger.open, ledger.recorded) = (OpenEpoch::new(view.end()), view.end());
+        ledger.trades = latest.details.trade_count;
+        if ledger.delegation.is_none_or(|own| own.serial < latest.delegation.serial) {
+            // That key is lost with the log, and subscribers refuse earlier ones, so the feed waits for a later one.
+            ledger.delegation = Some(Delegation { last: latest.epoch(), ..latest.delegation });
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn fork(&mut self, serial: u32, reason: String) -> Outcome {
+        let mut ledger = self.ledger.lock();
+        if ledger.delegation.is_none_or(|own| own.serial <= serial) {
+            tracing::error!("the feed is halted: {reason}");
+            ledger.fork = Some((serial, reason));
+        }
+        Outcome::Done
     }
 
     fn rotate(&mut self, key: WrappedKey) -> Result<Outcome> {
@@ -153,6 +212,7 @@ impl Replica {
             ));
         }
         tracing::info!(serial = new.serial, first_epoch = ledger.open.epoch.0, "the signing key changed");
+        ledger.fork.take_if(|(serial, _)| *serial < new.serial);
         (ledger.key, ledger.delegation, self.signer) = (Some(key), Some(new), Some(Arc::new(signer)));
         Ok(Outcome::Done)
     }
@@ -173,11 +233,18 @@ impl Replica {
         let signer =
             ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault_key)?;
         ledger.delegation = Some(*signer.delegation());
-        self.symbols = self.sealer.restore(checkpoint).await?.symbols().map(Into::into).collect();
-        self.signer = Some(Arc::new(signer));
-        self.trades = Batch::new(Seq(ledger.trades + 1));
-        self.nonce_roots.clear();
+        let checkpoint = checkpoint.map(Checkpoint::from_bytes).transpose()?;
+        let view = self.sealer.restore(SignedPlace { checkpoint, epochs: Vec::new() }).await?;
+        self.resume_at(&view);
+        (ledger.recorded, self.signer) = (view.end(), Some(Arc::new(signer)));
         *self.ledger.lock() = ledger;
         Ok(())
+    }
+
+    /// Opens the epoch after `view`, empty.
+    fn resume_at(&mut self, view: &View) {
+        self.symbols = view.symbols().map(Into::into).collect();
+        self.trades = Batch::new(Seq(view.latest().map_or(0, |latest| latest.details.trade_count) + 1));
+        self.nonce_roots.clear();
     }
 }

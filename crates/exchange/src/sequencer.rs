@@ -12,12 +12,13 @@ use tickproof_publisher::protocol::Rows;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::agreement::MAX_UNAGREED_EPOCHS;
 use crate::clock::Time;
 use crate::command::{Command, Outcome, Stamped};
 use crate::consensus::{MAX_LOG_BYTES, Term};
 use crate::ledger::OpenEpoch;
-use crate::node::Shared;
 use crate::replica::page_end;
+use crate::shared::{Door, Shared};
 
 /// Times are rounded up to this grid, on which they pack into few bytes.
 const TIME_GRID_NS: u64 = 100_000;
@@ -56,15 +57,6 @@ const RETRY: Duration = Duration::from_millis(5);
 /// A reason is logged once it has lasted this many tries. Every new leader fails a few, until a
 /// majority has answered it.
 const QUIET_RETRIES: u64 = 20;
-
-/// The way in to the sequencer. Its channels close when this spell of leading ends; what was sent
-/// through them may or may not have been committed.
-#[derive(Clone)]
-pub(crate) struct Door {
-    /// A writer and its checked rows.
-    pub(crate) rows: mpsc::Sender<(u64, Rows)>,
-    pub(crate) nonce_roots: mpsc::Sender<Vec<Nonce>>,
-}
 
 /// Sequences whenever this node leads, and otherwise keeps the reason in [`Shared::door`].
 pub(crate) async fn run(shared: &Shared) {
@@ -174,10 +166,13 @@ impl Tenure<'_> {
         self.in_flight_bytes < IN_FLIGHT_BYTES && self.in_flight.len() < IN_FLIGHT_ENTRIES
     }
 
-    /// Closes every epoch that ended by `now_ns`, as far as the key and the limit on entries allow.
+    /// Closes every epoch that ended by `now_ns`, as far as the key and the limits allow.
     /// After an outage, nothing is stamped until this has caught up, so those epochs stay empty.
     async fn close_ended_epochs(&mut self, now_ns: u64) {
-        let signable = self.shared.ledger.lock().delegation.map_or(Epoch(0), |key| key.last.next());
+        let signable = {
+            let ledger = self.shared.ledger.lock();
+            ledger.signable().min(Epoch(ledger.recorded.0 + MAX_UNAGREED_EPOCHS))
+        };
         let target = self.shared.feed.epoch_at(now_ns).unwrap_or_default().min(signable);
         while self.open.epoch < target && self.in_flight.len() <= IN_FLIGHT_ENTRIES {
             self.propose_draft().await;
@@ -242,8 +237,13 @@ fn exchange_time(shared: &Shared, open: Epoch) -> Result<Time, String> {
     if now.reached_ns + AHEAD_NS < shared.feed.start_ns(open) {
         return Err(format!("epoch {open} is next, and by the members' clocks it has not begun"));
     }
-    match shared.ledger.lock().delegation {
-        Some(key) if key.covers(open) => Ok(now),
+    if !shared.agreement.is_current() {
+        return Err(shared.cold_start.lock().clone());
+    }
+    let ledger = shared.ledger.lock();
+    match (ledger.delegation, &ledger.fork) {
+        (_, Some((_, reason))) => Err(reason.clone()),
+        (Some(key), _) if key.covers(open) => Ok(now),
         _ => Err("the signing key's delegation has ended: run `tickproof keys rotate`".into()),
     }
 }

@@ -1,23 +1,23 @@
 //! The node's TLS port: authenticates each caller, and serves it as what it proved to be.
 
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tickproof_publisher::link::{Link, Outgoing};
 use tickproof_publisher::tls::{Answerer, Identity};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::node::Shared;
-use crate::peer::{MAX_MESSAGE_BYTES, NodeId, Request};
-use crate::{admin, ingest};
-
-/// How long a caller has for its handshake, and then for its first request.
-pub(crate) const GREETING_TIME: Duration = Duration::from_secs(5);
+use crate::member::NodeId;
+use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, Service};
+use crate::shared::Shared;
+use crate::{admin, ingest, nonce_roots};
 
 /// Handshakes under way. Beyond this the oldest is dropped, so that strangers who connect and say
 /// nothing cannot keep members out.
@@ -70,28 +70,33 @@ async fn serve(shared: Arc<Shared>, identity: Identity, link: Link) {
 }
 
 async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Result<()> {
+    let service = timeout(GREETING_TIME, link.incoming.receive()).await??;
     link.incoming.allow(MAX_MESSAGE_BYTES);
-    loop {
-        let request = timeout(IDLE_TIME, link.incoming.receive()).await??;
-        let outgoing = &mut link.outgoing;
-        if shared.ledger.lock().is_retired(from) {
-            return reply::<()>(outgoing, Err(anyhow!("exchange-{from} has been replaced"))).await;
+    match service {
+        Service::Consensus => {
+            answer_each(shared, from, link, |message| shared.consensus.answer(from, message)).await
         }
-        match request {
-            Request::Consensus(message) => {
-                reply(outgoing, shared.consensus.answer(from, message).await).await?
-            }
-            Request::Clock => reply(outgoing, Ok(shared.dialer.host.wall_ns())).await?,
-            Request::NonceRoots(roots) => reply(outgoing, take_nonce_roots(shared, roots)).await?,
+        Service::Clock => answer_each(shared, from, link, |()| ready(Ok(shared.dialer.host.wall_ns()))).await,
+        Service::NonceRoots => {
+            answer_each(shared, from, link, |roots| ready(nonce_roots::take(shared, roots))).await
         }
+        Service::Heads => shared.agreement.report(&mut link.outgoing).await,
     }
 }
 
-/// Queues roots for the open epoch, if this node is sequencing and has room.
-pub(crate) fn take_nonce_roots(shared: &Shared, roots: Vec<tickproof_core::Nonce>) -> Result<()> {
-    let door = shared.door.borrow().clone().map_err(|reason| anyhow!(reason))?;
-    ensure!(door.nonce_roots.try_send(roots).is_ok(), "too many nonce roots are waiting");
-    Ok(())
+async fn answer_each<R: DeserializeOwned, T: Serialize, F: Future<Output = Result<T>>>(
+    shared: &Shared,
+    from: NodeId,
+    mut link: Link,
+    answer: impl Fn(R) -> F,
+) -> io::Result<()> {
+    loop {
+        let request = timeout(IDLE_TIME, link.incoming.receive()).await??;
+        if shared.ledger.lock().is_retired(from) {
+            return reply::<()>(&mut link.outgoing, Err(anyhow!("exchange-{from} has been replaced"))).await;
+        }
+        reply(&mut link.outgoing, answer(request).await).await?;
+    }
 }
 
 async fn serve_operator(shared: &Shared, mut link: Link) -> io::Result<()> {

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
-use crate::peer::Member;
+use crate::member::Member;
 
 /// Shorter epochs leave no time to commit. With longer ones, no result could stay fresh.
 const EPOCH_MS: std::ops::RangeInclusive<u64> = 10..=1000;

@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{Feed, RelayList};
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Epoch, Feed, RelayList};
+use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -89,6 +91,26 @@ async fn round_trip(socket: &mut TcpStream, request: &Request, limit: usize) -> 
 /// Asks the exchange node or relay at `address` about itself. Nothing in the answer is checked.
 pub async fn inspect(feed: &Feed, address: &str) -> Result<Report, CallError> {
     report(feed, address, &Request::Report).await
+}
+
+/// The newest checkpoint of the node at `address`, and its epochs after that. Nothing in them is checked.
+pub async fn newest_page(
+    feed: &Feed,
+    address: &str,
+) -> Result<(Option<Checkpoint>, Vec<Arc<SignedEpoch>>), CallError> {
+    let mut socket = wire::connect(address, Hello { feed: feed.id, node: 0, port: 0, link: false }).await?;
+    let checkpoint = match round_trip(&mut socket, &Request::Checkpoint, MAX_PEER_BYTES).await? {
+        Reply::Data(bytes) => Some(Checkpoint::from_bytes(&bytes).map_err(invalid)?),
+        _ => None,
+    };
+    let (first, mut epochs) = (checkpoint.as_ref().map_or(0, |at| at.epoch().0 + 1), Vec::new());
+    for from in (first..first.saturating_add(PAGE_EPOCHS - 1)).map(Epoch) {
+        match round_trip(&mut socket, &Request::Want { from, to: from.next() }, wire::MAX_LINK_BYTES).await? {
+            Reply::Data(bytes) => epochs.push(SignedEpoch::from_bytes(&bytes).map_err(invalid)?.into()),
+            _ => break,
+        }
+    }
+    Ok((checkpoint, epochs))
 }
 
 /// Hands a signed list to the node at `address`, and returns its report from after that.

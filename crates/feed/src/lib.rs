@@ -18,7 +18,7 @@ mod search;
 mod server;
 pub mod wire;
 
-pub use caller::{CallError, inspect, offer_relays};
+pub use caller::{CallError, inspect, newest_page, offer_relays};
 pub use fill::Filler;
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;

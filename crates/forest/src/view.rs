@@ -94,10 +94,14 @@ impl View {
         self.archive.checked(file.id(), file.epoch(epoch.0)).map(Arc::new)
     }
 
+    /// The digest of the newest head, or zeros at the genesis.
+    pub fn head(&self) -> Digest {
+        self.latest().map_or(Digest::default(), |latest| latest.head.head.digest(self.feed()))
+    }
+
     /// What the next epoch is built on.
     pub fn tip(&self) -> Tip {
-        let head = self.latest().map_or(Digest::default(), |latest| latest.head.head.digest(self.feed()));
-        Tip { feed: *self.feed(), state: self.state.clone(), head }
+        Tip { feed: *self.feed(), state: self.state.clone(), head: self.head() }
     }
 
     /// The view after the exchange signs one more epoch. This changes nothing, on disk either.
@@ -109,7 +113,7 @@ impl View {
     pub(crate) fn sign(&self, draft: Draft, signer: &Signer) -> Result<Self, ForestError> {
         let (Draft { state, finished, head, details, nonces, body }, delegation) =
             (draft, *signer.delegation());
-        if details.previous != self.tip().head {
+        if details.previous != self.head() {
             return Err(ForestError::OutOfOrder { expected: self.end(), got: head.epoch });
         }
         if delegation.serial != head.serial || !delegation.covers(head.epoch) {

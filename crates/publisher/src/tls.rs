@@ -16,7 +16,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::link::{Link, Socket};
 
 /// Names the version of every message that follows the handshake.
-const PROTOCOL: &[u8] = b"tickproof-exchange/1";
+const PROTOCOL: &[u8] = b"tickproof-exchange/2";
 
 /// The name in every node's certificate, for callers that take any node.
 pub const ANY_NODE: &str = "node.tickproof.invalid";

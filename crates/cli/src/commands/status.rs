@@ -1,13 +1,14 @@
 //! `tickproof status`
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use tickproof_core::{Delegation, Epoch, FeedFile, Keyring};
+use tickproof_core::{Delegation, Epoch, FeedFile, Keyring, SignedHead};
 use tickproof_exchange::{NodeStatus, Operator};
-use tickproof_feed::{CallError, Report};
+use tickproof_feed::{CallError, Fork, Report};
 
 use crate::show::harmless;
 use crate::survey::{newest_list, survey};
@@ -55,6 +56,8 @@ struct Node {
     problem: Option<String>,
     #[serde(skip)]
     key: Option<Delegation>,
+    #[serde(skip)]
+    head: Option<SignedHead>,
 }
 
 #[derive(Serialize)]
@@ -113,12 +116,13 @@ impl Node {
         let report = report.map_err(|error| format!("no answer: {error}"))?;
         (self.depth, self.followers) = (report.depth, Some(report.followers));
         self.missing_files = Some(report.missing_files);
-        let (delegation, head) = report.newest.ok_or("it has no epoch yet")?;
+        let (delegation, signed) = report.newest.ok_or("it has no epoch yet")?;
         let mut keyring = Keyring::new(file.feed, file.lowest_serial);
-        let head = keyring.admit(&delegation).and_then(|()| keyring.verify(&head));
+        let head = keyring.admit(&delegation).and_then(|()| keyring.verify(&signed));
         self.epoch = Some(head.map_err(|rejection| format!("its head is rejected: {rejection}"))?.epoch());
-        self.key = Some(delegation);
-        Ok(())
+        (self.key, self.head) = (Some(delegation), Some(signed));
+        let problems = report.fork.iter().map(ToString::to_string).chain(report.warnings);
+        problems.reduce(|all, next| format!("{all}; {next}")).map_or(Ok(()), Err)
     }
 }
 
@@ -145,7 +149,7 @@ impl Status {
             for node in &mut self.nodes {
                 let lag = node.epoch.map(|own| between(feed.end_ns(own), feed.end_ns(epoch)));
                 if let Some(lag) = lag.filter(|lag| *lag > MAX_LAG) {
-                    node.problem = Some(format!("it is {:.1} s behind", lag.as_secs_f64()));
+                    node.problem.get_or_insert(format!("it is {:.1} s behind", lag.as_secs_f64()));
                 }
             }
             let age = between(feed.end_ns(epoch), now_ns);
@@ -162,6 +166,14 @@ impl Status {
                 ));
             }
             (self.epoch, self.key_serial, self.key_days_left) = (Some(epoch), Some(key.serial), Some(days));
+        }
+        let mut heads = BTreeMap::new();
+        for node in &mut self.nodes {
+            let Some(held) = node.head else { continue };
+            let other = *heads.entry(held.head.epoch).or_insert(held);
+            if other.head != held.head {
+                node.problem = Some(Fork { held, other }.to_string());
+            }
         }
         if !self.members.is_empty() && !self.members.iter().any(|member| member.leading) {
             self.warnings.push("the exchange has no leader".into());

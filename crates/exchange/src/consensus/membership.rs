@@ -10,8 +10,9 @@ use openraft::ChangeMembers;
 use super::Consensus;
 use super::network::{Message, ask};
 use super::recovery::{ANSWER_TIME, Standing};
-use super::types::{Members, Raft};
-use crate::peer::{Member, NodeId, Peer};
+use super::types::Raft;
+use crate::member::{Member, Members, NodeId};
+use crate::peer::{Peer, Service};
 
 /// How often a leader tells the members of each other.
 const INTRODUCE_EVERY: Duration = Duration::from_secs(1);
@@ -75,7 +76,7 @@ impl Consensus {
     /// Adds to `peers` the other members in `addresses` that it lacks.
     pub(super) fn meet(&self, peers: &mut BTreeMap<NodeId, Peer>, addresses: &BTreeMap<NodeId, Member>) {
         for (&id, address) in addresses.iter().filter(|(id, _)| **id != self.id) {
-            peers.entry(id).or_insert_with(|| self.dialer.peer(id, address));
+            peers.entry(id).or_insert_with(|| self.dialer.peer(id, address, Service::Consensus));
         }
     }
 }

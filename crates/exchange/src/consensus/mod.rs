@@ -28,14 +28,13 @@ pub(crate) use self::folder::Folder;
 use self::log::Log;
 use self::machine::Machine;
 pub(crate) use self::membership::UNFINISHED;
-pub(crate) use self::network::Message;
 use self::recovery::{Standing, Survey};
 use self::snapshots::Snapshots;
-pub(crate) use self::types::Members;
 use self::types::{Ballot, LogId, Membership, Raft, SnapshotMeta, StoredMembership, Vote};
 use crate::command::{Command, Outcome};
 use crate::halt::Halt;
-use crate::peer::{Dialer, Member, NodeId};
+use crate::member::{Member, Members, NodeId};
+use crate::peer::Dialer;
 use crate::replica::Replica;
 
 /// The log is held in memory. Past this size the leader takes no trades until a snapshot shortens it.

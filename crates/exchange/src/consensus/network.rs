@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use super::types::{LogId, Snapshot, SnapshotMeta, Types, Vote, entry_bytes};
 use super::{Consensus, MAX_LOG_BYTES};
 use crate::command::Command;
-use crate::peer::{Dialer, Member, NodeId, Peer, Request};
+use crate::member::{Member, NodeId};
+use crate::peer::{Dialer, Peer, Service};
 
 /// How long a small request may take. openraft suggests the heartbeat interval, in which a follower
 /// with a backlog or a slow fsync would never finish one.
@@ -60,7 +61,7 @@ pub(super) async fn ask<T: DeserializeOwned>(
     message: Message,
     limit: Duration,
 ) -> Result<T> {
-    let answer: Bytes = peer.call(&Request::Consensus(message), limit).await?;
+    let answer: Bytes = peer.call(&message, limit).await?;
     Ok(postcard::from_bytes(&answer)?)
 }
 
@@ -108,7 +109,7 @@ impl RaftNetworkFactory<Types> for Dialer {
 
     // Heartbeats and snapshots each get a client, and so a connection, of their own.
     async fn new_client(&mut self, target: NodeId, member: &Member) -> Peer {
-        self.peer(target, member)
+        self.peer(target, member, Service::Consensus)
     }
 }
 

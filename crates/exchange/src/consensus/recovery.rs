@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Consensus;
 use super::network::{Message, ask};
-use super::types::{Ballot, LogId, Members};
-use crate::peer::{Member, NodeId, Peer};
+use super::types::{Ballot, LogId};
+use crate::member::{Member, Members, NodeId};
+use crate::peer::Peer;
 
 /// How long a member has to answer in one round.
 pub(super) const ANSWER_TIME: Duration = Duration::from_millis(500);

@@ -1,13 +1,10 @@
 //! openraft's types as this exchange instantiates them.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use bytes::Bytes;
 use openraft::type_config::alias;
-use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Outcome};
-use crate::peer::{Member, NodeId};
+use crate::member::{Member, Members};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Command, R = Outcome, Node = Member);
 
@@ -21,17 +18,6 @@ pub(super) type Membership = alias::MembershipOf<Types>;
 pub(super) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(super) type Snapshot = alias::SnapshotOf<Types, Bytes>;
-
-/// Who the exchange's nodes are.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Members {
-    /// Voters, and a replacement that is still catching up.
-    pub(crate) addresses: BTreeMap<NodeId, Member>,
-    /// While a member is being replaced, those before and those after.
-    pub(crate) voters: BTreeSet<NodeId>,
-    /// The fewest voters that can commit. Zero if the membership is not known yet.
-    pub(crate) majority: usize,
-}
 
 impl From<&Membership> for Members {
     fn from(membership: &Membership) -> Self {

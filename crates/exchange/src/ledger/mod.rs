@@ -12,7 +12,7 @@ use tickproof_publisher::protocol::Rows;
 
 pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
 use crate::command::Stamped;
-use crate::peer::NodeId;
+use crate::member::NodeId;
 use crate::vault::WrappedKey;
 
 /// The most that a trade takes in an epoch's body, beyond the bytes that it was submitted in, when the index
@@ -59,6 +59,13 @@ pub(crate) struct Ledger {
     /// What `key` may sign.
     #[serde(skip)]
     pub(crate) delegation: Option<Delegation>,
+    /// The log or the snapshot fixes the heads before this epoch.
+    #[serde(skip)]
+    pub(crate) recorded: Epoch,
+    /// The key under which a relay holds another history, and what to tell the operator. No epoch is closed
+    /// meanwhile, so no snapshot holds it.
+    #[serde(skip)]
+    pub(crate) fork: Option<(u32, String)>,
 
     last_time_ns: u64,
     members: BTreeSet<NodeId>,
@@ -99,6 +106,11 @@ impl Ledger {
         self.trades += count;
         self.last_time_ns = time_ns;
         Some(time_ns)
+    }
+
+    /// The first epoch that cannot be closed as things stand.
+    pub(crate) fn signable(&self) -> Epoch {
+        self.delegation.filter(|_| self.fork.is_none()).map_or(Epoch(0), |key| key.last.next())
     }
 
     pub(crate) fn set_members(&mut self, members: BTreeSet<NodeId>) {

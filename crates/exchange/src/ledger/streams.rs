@@ -18,6 +18,10 @@ const MAX_STREAMS: usize = 1024;
 
 const TAKEN_OVER: &str = "another process has opened this stream since";
 
+const RESTORED: &str = "the exchange was restored from a copy that is older than the feed, so it cannot know which \
+    rows of this stream were published. Those that were acknowledged were; look for the rest in the feed, and publish \
+    what is missing as a new stream";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stream {
     publisher: u64,
@@ -55,6 +59,8 @@ pub(super) struct Hints {
     fingerprints: BTreeMap<u64, Fingerprint>,
     /// By publisher, the checksums of the names of all its forgotten streams, if all are known.
     forgotten: BTreeMap<u64, BTreeSet<u32>>,
+    /// The publishers whose streams were forgotten in a restore.
+    restored: BTreeSet<u64>,
 }
 
 impl Streams {
@@ -78,6 +84,7 @@ impl Streams {
         self.by_writer.retain(|_, stream| stream.publisher != id);
         self.hints.fingerprints.retain(|writer, _| self.by_writer.contains_key(writer));
         self.hints.forgotten.remove(&id);
+        self.hints.restored.remove(&id);
         Ok(())
     }
 
@@ -102,7 +109,17 @@ impl Streams {
     pub(crate) fn get(&self, publisher: u64, writer: u64) -> Result<&Stream, String> {
         self.account(publisher)?;
         let stream = self.by_writer.get(&writer).filter(|stream| stream.publisher == publisher);
-        stream.ok_or_else(|| TAKEN_OVER.into())
+        stream.ok_or_else(|| match self.hints.restored.contains(&publisher) {
+            true => format!("either {TAKEN_OVER}, or {RESTORED}"),
+            false => TAKEN_OVER.into(),
+        })
+    }
+
+    /// The feed has trades that these streams do not account for, under any name.
+    pub(crate) fn forget_all(&mut self) {
+        self.by_writer.clear();
+        self.accounts.values_mut().for_each(|account| account.forgot_a_stream = true);
+        self.hints = Hints { restored: self.accounts.keys().copied().collect(), ..Hints::default() };
     }
 
     /// Who writes the publisher's stream of this name.
@@ -141,6 +158,7 @@ impl Streams {
         let fingerprint = replaces.and_then(|writer| self.hints.fingerprints.remove(&writer));
         let (next_row, acks) = match (open.mode, replaces.and_then(|writer| self.by_writer.remove(&writer))) {
             (Mode::Resume, Some(earlier)) => (earlier.next_row, earlier.acks),
+            (Mode::Resume, None) if self.hints.restored.contains(&publisher) => return Err(RESTORED.into()),
             (Mode::Resume, None) if forgot_a_stream => {
                 return Err(format!(
                     "this stream is not among the publisher's last {MAX_STREAMS}, so it cannot be resumed; \

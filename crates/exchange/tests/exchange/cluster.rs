@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use futures_util::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
 use tickproof_core::FeedFile;
@@ -73,17 +74,22 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(nodes: u64) -> Self {
+        let mut cluster = Self::init(nodes, Vec::new());
+        (0..nodes).for_each(|id| cluster.restart(id));
+        cluster.wait_until_all_serve();
+        cluster
+    }
+
+    /// With no node running.
+    pub fn init(nodes: u64, relays: Vec<String>) -> Self {
         let exchange = (0..nodes).map(|_| fresh_addresses()).collect();
         let dir = TempDir::new().unwrap();
         tickproof_exchange::init(
             dir.path(),
-            &Topology { epoch_ms: EPOCH_MS, exchange, ..Topology::default() },
+            &Topology { epoch_ms: EPOCH_MS, exchange, relays, ..Topology::default() },
         )
         .unwrap();
-        let mut cluster = Self::of(dir);
-        (0..nodes).for_each(|id| cluster.restart(id));
-        cluster.wait_until_all_serve();
-        cluster
+        Self::of(dir)
     }
 
     /// Three nodes, whose answers to each other take `round_trip`.
@@ -236,10 +242,22 @@ impl Cluster {
         failure.expect("the node stops").to_string()
     }
 
+    /// The same for whichever node fails first.
+    pub fn first_failure(&self) -> String {
+        let failures = self.running.values().map(|running| Box::pin(running.node.failure()));
+        let first = self.runtime.block_on(async { timeout(PATIENCE, select_all(failures)).await });
+        first.expect("a node stops").0.to_string()
+    }
+
     pub fn wait_for_reason(&self, id: NodeId, part: &str) {
         eventually(&format!("exchange-{id} says {part:?}"), || {
             self.status(id).waiting.filter(|why| why.contains(part))
         });
+    }
+
+    pub fn wait_until_any_says(&self, part: &str) {
+        let says = |id: &NodeId| self.status(*id).waiting.filter(|why| why.contains(part));
+        eventually(&format!("a node says {part:?}"), || self.running.keys().find_map(says));
     }
 
     /// The leader, and then the other running nodes.

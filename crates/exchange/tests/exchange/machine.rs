@@ -14,7 +14,9 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
+use tickproof_core::{Epoch, Seq};
 use tickproof_exchange::{Host, RealHost};
+use tickproof_forest::Batch;
 use tickproof_publisher::link::{Socket, connect_tcp};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, split};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -92,6 +94,8 @@ pub struct Machine {
     pub bad_sector: Mutex<Option<PathBuf>>,
     /// What only the page cache holds.
     cached_only: Mutex<Vec<(File, Range<u64>)>>,
+    /// From this epoch on, it builds other heads than a sound machine does.
+    pub miscomputes_from: Mutex<Option<Epoch>>,
     pub on_write: Mutex<Option<OnWrite>>,
     pub muzzle: Mutex<Option<Muzzle>>,
     platter: Mutex<Platter>,
@@ -113,6 +117,7 @@ impl Machine {
             hiccup: Mutex::default(),
             bad_sector: Mutex::default(),
             cached_only: Mutex::default(),
+            miscomputes_from: Mutex::default(),
             on_write,
             muzzle: Mutex::default(),
             platter,
@@ -176,6 +181,12 @@ impl Machine {
 }
 
 impl Host for Machine {
+    fn before_building(&self, epoch: Epoch, trades: &mut Batch) {
+        if self.miscomputes_from.lock().is_some_and(|from| from <= epoch) {
+            *trades = Batch::new(Seq(1));
+        }
+    }
+
     fn wall_ns(&self) -> u64 {
         RealHost.wall_ns().strict_add_signed(self.clock_offset_ns.load(Ordering::Relaxed))
     }

@@ -1,5 +1,6 @@
 //! Whole exchanges, with real sockets and files, under the faults that they must survive.
 
+mod agreement;
 mod clocks;
 mod cluster;
 mod disks;
@@ -12,6 +13,8 @@ mod platter;
 mod power;
 mod publishing;
 mod pulse;
+mod relay;
 mod replacement;
+mod restores;
 mod slow_disks;
 mod witness;

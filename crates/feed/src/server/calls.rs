@@ -3,8 +3,9 @@
 use std::io;
 use std::time::Duration;
 
+use tickproof_core::Epoch;
 use tickproof_core::codec::Encoded;
-use tickproof_forest::{FileId, Unavailable};
+use tickproof_forest::{FileId, PAGE_EPOCHS, Unavailable};
 use tokio::io::AsyncRead;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::task::spawn_blocking;
@@ -34,6 +35,7 @@ pub(super) async fn serve(
                 if _transfer.is_some() { file(shared, pass, id).await? } else { Reply::Lacking(Lack::Busy) }
             }
             Request::Checkpoint => checkpoint(shared, pass).await,
+            Request::Want { from, .. } => open_page_epoch(shared, pass, from).await,
             Request::Relays(list) => {
                 shared.offer_relays(list).map_err(invalid)?;
                 report(shared, pass).await
@@ -68,6 +70,20 @@ async fn checkpoint(shared: &Shared, pass: &Pass) -> Reply {
     let bytes = checkpoint.to_bytes();
     pass.allowance.pulls.pass(bytes.len()).await;
     shared.meters.pulled_bytes.add(bytes.len());
+    Reply::Data(bytes.into())
+}
+
+/// An epoch after the newest checkpoint, which no file holds yet.
+async fn open_page_epoch(shared: &Shared, pass: &Pass, epoch: Epoch) -> Reply {
+    pass.allowance.pulls.pass(0).await;
+    let view = shared
+        .view()
+        .filter(|view| epoch < view.end() && epoch.0 / PAGE_EPOCHS == view.end().0 / PAGE_EPOCHS);
+    let Some(signed) = view.and_then(|view| view.epoch(epoch).ok()) else {
+        return Reply::Lacking(Lack::Missing);
+    };
+    let bytes = signed.to_bytes();
+    pass.allowance.pulls.pass(bytes.len()).await;
     Reply::Data(bytes.into())
 }
 

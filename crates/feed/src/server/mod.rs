@@ -161,18 +161,16 @@ impl Server {
         }
     }
 
-    /// Fetches from `sources` whatever the last published view's archive lacks. `port` is this node's own
+    /// Fetches from `sources`, and failing them from the listed relays, whatever the last published view's archive lacks. `port` is this node's own
     /// feed port, by which the sources know it.
     pub fn fill(&self, mut sources: Vec<String>, port: u16) -> Filler {
         let filler =
             Filler::start(self.shared.clone(), self.history.handle(), self.shared.hello(port), || {});
         sources.shuffle(&mut rand::rng());
-        filler.work.set_sources(
-            sources
-                .into_iter()
-                .map(|address| Callee { address: address.into(), anchor: true, last_resort: false })
-                .collect(),
-        );
+        let callee =
+            |anchor| move |address: String| Callee { address: address.into(), anchor, last_resort: false };
+        let relays = self.relays().into_iter().map(callee(false));
+        filler.work.set_sources(sources.into_iter().map(callee(true)).chain(relays).collect());
         filler
     }
 

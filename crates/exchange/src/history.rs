@@ -1,0 +1,249 @@
+//! The leader's guard over the one history: it logs the signed heads, and compares them with the relays'.
+//!
+//! Members that were all restored from copies agree with each other, and only relays hold proof of what came after.
+//! So a leader that started from cold hears them before anything is signed, and takes back what its log lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Epoch, Head, Keyring};
+use tickproof_feed::{Report, inspect, newest_page};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::command::Command;
+use crate::consensus::Term;
+use crate::shared::Shared;
+
+/// How long the relays have to answer. Silence must not halt the exchange.
+const HEARING_TIME: Duration = Duration::from_secs(3);
+
+/// The pause before a relay is called again at a cold start, when it may be starting too.
+const REDIAL: Duration = Duration::from_millis(50);
+
+/// How often a running exchange asks the relays.
+const HEAR_EVERY: Duration = Duration::from_secs(5);
+
+/// How long one relay has to hand over its newest page.
+const FETCH_TIME: Duration = Duration::from_secs(30);
+
+/// The least time between two heads in the log.
+const RECORD_GAP: Duration = Duration::from_millis(2);
+
+pub(crate) const HEARING: &str = "asking the relays for their newest heads, as after every start from cold";
+
+/// Guards the history whenever this node leads.
+pub(crate) async fn guard(shared: &Shared) {
+    let (mut leader, mut shown) = (shared.consensus.leader(), Shown::new());
+    loop {
+        if *leader.borrow_and_update() != Some(shared.id) {
+            leader.changed().await.ok();
+            continue;
+        }
+        tokio::select! {
+            _ = leader.changed() => {}
+            _ = lead(shared, &mut shown) => sleep(REDIAL).await,
+        }
+    }
+}
+
+/// The newest genuine head that each relay has shown.
+type Shown = BTreeMap<String, Head>;
+
+/// Ends with an error once this node is out of touch with a majority.
+async fn lead(shared: &Shared, shown: &mut Shown) -> Result<()> {
+    let term = shared.consensus.lead().await?;
+    if !shared.agreement.is_current() {
+        start_from_cold(shared, term, shown).await?;
+        shared.agreement.declare_current();
+    }
+    tokio::try_join!(record_heads(shared, term), watch_relays(shared, term)).map(drop)
+}
+
+async fn start_from_cold(shared: &Shared, term: Term, shown: &mut Shown) -> Result<()> {
+    loop {
+        shown.extend(hear_relays(shared, true).await);
+        let open = shared.ledger.lock().open.epoch;
+        shared.agreement.built(open).await;
+        let mut ahead = Vec::new();
+        for (relay, head) in shown.iter() {
+            match compare(shared, head).await {
+                Finding::Nothing => {}
+                Finding::Lacking => ahead.push((relay, head)),
+                Finding::Contradicted => return declare_fork(shared, term, relay, head).await,
+            }
+        }
+        ahead.sort_by_key(|(_, head)| std::cmp::Reverse((head.serial, head.epoch)));
+        let Some((first, newest)) = ahead.first() else { return Ok(()) };
+        let reason = format!(
+            "relay {first} holds epoch {}, signed by this exchange, whose log lacks it, as after a restore from \
+             copies. It goes on once a relay has handed that history over; `tickproof keys rotate` gives it up, \
+             and signs those epochs a second time",
+            newest.epoch
+        );
+        tracing::warn!(reason, "taking no trades");
+        *shared.cold_start.lock() = reason;
+        for (relay, _) in ahead {
+            match fetch(shared, relay).await {
+                Ok(command) => {
+                    shared.consensus.propose(term, command).await.await.context("the lead was lost")?;
+                    break;
+                }
+                Err(error) => tracing::warn!(relay, "cannot take history back: {error:#}"),
+            }
+        }
+        sleep(REDIAL).await;
+    }
+}
+
+/// The command that takes back the relay's newest page, if that verifies and is new.
+async fn fetch(shared: &Shared, relay: &str) -> Result<Command> {
+    let (checkpoint, epochs) =
+        timeout(FETCH_TIME, newest_page(&shared.feed, relay)).await.context("no answer in time")??;
+    let (own, mut keyring) = (shared.outlet.view().context("starting")?, Keyring::new(shared.feed, 0));
+    let signed = own.latest().map(|latest| latest.head);
+    // An entry that one node could not apply would stop them all.
+    let (view, command) = spawn_blocking(move || -> Result<_> {
+        let mut view = own.at(checkpoint.as_ref(), &mut keyring)?;
+        for epoch in &epochs {
+            view = view.follow(Arc::clone(epoch), &mut keyring)?;
+        }
+        let same_epoch = signed.and_then(|own| epochs.iter().find(|it| it.epoch() == own.head.epoch));
+        ensure!(same_epoch.is_none_or(|it| Some(it.head) == signed), "it holds another history");
+        let checkpoint = checkpoint.map(|checkpoint| checkpoint.to_bytes().into());
+        let epochs = epochs.iter().map(|epoch| epoch.to_bytes().into()).collect();
+        Ok((view, Command::TakeBack { checkpoint, epochs }))
+    })
+    .await??;
+    let newest = view.latest().context("it has no epoch")?.head.head;
+    ensure!(compare(shared, &newest).await == Finding::Lacking, "it has nothing new");
+    Ok(command)
+}
+
+/// Logs the newest signed head as the feed moves.
+async fn record_heads(shared: &Shared, term: Term) -> Result<()> {
+    let (mut signed, mut proposed) = (shared.outlet.signed(), shared.ledger.lock().recorded);
+    let mut outcomes = FuturesUnordered::new();
+    loop {
+        signed.mark_unchanged();
+        if let Some(view) = shared.outlet.view().filter(|view| view.end() > proposed) {
+            proposed = view.end();
+            let command = Command::Record { epoch: Epoch(proposed.0 - 1), head: view.head().0 };
+            drop(view);
+            outcomes.push(shared.consensus.propose(term, command).await);
+            sleep(RECORD_GAP).await;
+        }
+        tokio::select! {
+            Some(outcome) = outcomes.next() => drop(outcome.context("the lead was lost")?),
+            _ = signed.changed() => {}
+        }
+    }
+}
+
+/// Halts the feed if a relay shows a head that is not this history's.
+async fn watch_relays(shared: &Shared, term: Term) -> Result<()> {
+    loop {
+        sleep(HEAR_EVERY).await;
+        let shown = hear_relays(shared, false).await;
+        if shown.is_empty() {
+            continue;
+        }
+        // Followers may have signed what is not applied here yet, and a new leader what is not even logged here.
+        shared.consensus.lead().await?;
+        let open = shared.ledger.lock().open.epoch;
+        shared.outlet.signed().wait_for(|signed| *signed >= open).await?;
+        for (relay, head) in &shown {
+            if compare(shared, head).await != Finding::Nothing {
+                declare_fork(shared, term, relay, head).await?;
+            }
+        }
+    }
+}
+
+async fn declare_fork(shared: &Shared, term: Term, relay: &str, head: &Head) -> Result<()> {
+    if shared.ledger.lock().fork.is_none() {
+        let reason = format!(
+            "relay {relay} holds a signed head for epoch {} that is not in this exchange's history, as when it was \
+             restored from copies while no relay answered. Restore it again with that relay running, which gives up \
+             what it has signed since; or keep this history with `tickproof keys rotate`, and erase the relays that \
+             hold the other",
+            head.epoch
+        );
+        let command = Command::Fork { serial: head.serial, reason };
+        shared.consensus.propose(term, command).await.await.context("the lead was lost")?;
+    }
+    Ok(())
+}
+
+/// What a relay's head says about this node's history.
+#[derive(PartialEq, Eq)]
+enum Finding {
+    Nothing,
+    /// It is past the log, or differs from an epoch that is not signed yet.
+    Lacking,
+    /// It differs from a signed epoch.
+    Contradicted,
+}
+
+async fn compare(shared: &Shared, head: &Head) -> Finding {
+    let (open, recorded, key) = {
+        let ledger = shared.ledger.lock();
+        (ledger.open.epoch, ledger.recorded, ledger.delegation)
+    };
+    let (Some(view), epoch) = (shared.outlet.view(), head.epoch) else { return Finding::Nothing };
+    // An earlier key may have been replaced for leaking, and its holder must not be able to halt or move the feed.
+    if key.is_some_and(|key| head.serial < key.serial) {
+        return Finding::Nothing;
+    }
+    if epoch >= open {
+        return Finding::Lacking;
+    }
+    let is_signed = epoch < recorded.max(view.end());
+    let own = match shared.agreement.own_head(epoch) {
+        None if epoch < view.end() => {
+            let stored = move || Some(view.epoch(epoch).ok()?.head.head.digest(view.feed()));
+            spawn_blocking(stored).await.ok().flatten()
+        }
+        recent => recent,
+    };
+    match own.filter(|own| *own != head.digest(&shared.feed)) {
+        None => Finding::Nothing,
+        Some(_) if is_signed => Finding::Contradicted,
+        Some(_) => Finding::Lacking,
+    }
+}
+
+/// Asks every listed relay, and those on any signed list that they hold, since this node's may be old.
+async fn hear_relays(shared: &Shared, insist: bool) -> Shown {
+    let (feed, deadline) = (shared.feed, Instant::now() + HEARING_TIME);
+    let ask = |relay: String| async move {
+        loop {
+            match inspect(&feed, &relay).await {
+                Err(_) if insist => sleep(REDIAL).await,
+                answer => return (relay, answer.ok()),
+            }
+        }
+    };
+    let mut asked = BTreeSet::from_iter(shared.outlet.server.relays());
+    let (mut answers, mut shown) =
+        (FuturesUnordered::from_iter(asked.iter().cloned().map(ask)), Shown::new());
+    let mut list_serial = 0;
+    while let Ok(Some((relay, answer))) = timeout_at(deadline, answers.next()).await {
+        let Some(Report { newest, relays, .. }) = answer else { continue };
+        if let Some(list) = relays.filter(|list| list.serial > list_serial && list.verify(&feed).is_ok()) {
+            list_serial = list.serial;
+            let listed = list.relays.iter().map(|relay| tickproof_feed::wire::endpoint(relay).to_owned());
+            answers.extend(listed.filter(|relay| asked.insert(relay.clone())).map(ask));
+        }
+        let mut keyring = Keyring::new(feed, 0);
+        let verified =
+            newest.and_then(|(key, head)| keyring.admit(&key).and_then(|()| keyring.verify(&head)).ok());
+        shown.extend(verified.map(|head| (relay, *head.head())));
+    }
+    shown
+}

@@ -1,0 +1,45 @@
+//! What a node's tasks share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tickproof_core::{Feed, Nonce};
+use tickproof_publisher::protocol::Rows;
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use crate::agreement::Agreement;
+use crate::clock::Clock;
+use crate::consensus::Consensus;
+use crate::ledger::Ledger;
+use crate::member::NodeId;
+use crate::outlet::Outlet;
+use crate::peer::Dialer;
+use crate::vault::Secret;
+
+pub(crate) struct Shared {
+    pub(crate) id: NodeId,
+    pub(crate) feed: Feed,
+    pub(crate) vault_key: Secret,
+    pub(crate) dialer: Dialer,
+    pub(crate) consensus: Consensus,
+    pub(crate) clock: Clock,
+    pub(crate) ledger: Arc<Mutex<Ledger>>,
+    pub(crate) agreement: Arc<Agreement>,
+    pub(crate) outlet: Arc<Outlet>,
+    /// The way to the sequencer, or why this node takes no trades.
+    pub(crate) door: watch::Sender<Result<Door, String>>,
+    /// What a leader that started from cold is waiting for, until it is current.
+    pub(crate) cold_start: Mutex<String>,
+    /// The connections that each publisher may still open.
+    pub(crate) seats: Mutex<BTreeMap<u64, Arc<Semaphore>>>,
+}
+
+/// The way in to the sequencer. Its channels close when this spell of leading ends; what was sent
+/// through them may or may not have been committed.
+#[derive(Clone)]
+pub(crate) struct Door {
+    /// A writer and its checked rows.
+    pub(crate) rows: mpsc::Sender<(u64, Rows)>,
+    pub(crate) nonce_roots: mpsc::Sender<Vec<Nonce>>,
+}

@@ -1,0 +1,116 @@
+//! Every node is restored from a copy, and only relays know what was signed since.
+
+use std::time::{Duration, Instant};
+
+use tickproof_exchange::DEFAULT_KEY_LIFE;
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+use tickproof_publisher::{Publisher, Start};
+
+use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
+use crate::relay::Relay;
+
+const ALL: [u64; 3] = [0, 1, 2];
+
+fn start_all(cluster: &mut Cluster) {
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+}
+
+/// An exchange with five trades, a relay that follows it, and copies of its stopped nodes' folders.
+fn copied(relay_answers: bool) -> (Cluster, Relay) {
+    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    let relay = Relay::start(&cluster, 0);
+    if relay_answers {
+        relay.listen();
+    }
+    start_all(&mut cluster);
+    cluster.stream("before").publish(5);
+    cluster.kill(&ALL);
+    for id in ALL {
+        copy_folder(&cluster.data_dir(id), &cluster.dir.path().join(format!("copy-{id}")));
+    }
+    start_all(&mut cluster);
+    cluster.wait_until_all_serve();
+    (cluster, relay)
+}
+
+/// Stops the exchange once the relay has all that it signed, and puts the copies back.
+fn put_copies_back(cluster: &mut Cluster, relay: &Relay) {
+    cluster.join_only(&[]);
+    cluster.assert_halted();
+    relay.catch_up(cluster);
+    cluster.kill(&ALL);
+    cluster.heal();
+    for id in ALL {
+        cluster.wipe(id);
+        copy_folder(&cluster.dir.path().join(format!("copy-{id}")), &cluster.data_dir(id));
+    }
+}
+
+#[test]
+fn a_restored_exchange_takes_back_what_a_relay_holds() {
+    for pages_later in [false, true] {
+        let (mut cluster, relay) = copied(true);
+        let mut stream = cluster.stream("after");
+        let lost = stream.publish(5);
+        if pages_later {
+            cluster.wait_for_compaction();
+        }
+        put_copies_back(&mut cluster, &relay);
+        start_all(&mut cluster);
+
+        let refusal = stream.next(PATIENCE).unwrap().unwrap_err();
+        assert!(refusal.contains("cannot know which rows"), "{refusal}");
+        let (file, resume) = (cluster.publisher_file(), Start::Resume { first_unseen_row: u64::MAX });
+        let resumed = cluster.runtime.block_on(Publisher::open(&file, "after", resume));
+        assert!(resumed.err().unwrap().to_string().contains("cannot know which rows"));
+        assert_eq!(cluster.stream("new").publish(5).first_seq, 11);
+
+        let trades = FileId { kind: Kind::Trades, page: lost.epoch / PAGE_EPOCHS }.to_string();
+        for id in ALL {
+            let path = cluster.data_dir(id).join("forest").join(&trades);
+            eventually("the trades are on the exchange's disks again", || path.exists().then_some(()));
+        }
+        // The relay follows on, and the log that holds the taking back opens again.
+        relay.catch_up(&cluster);
+        cluster.kill(&ALL);
+        start_all(&mut cluster);
+        cluster.finish(15);
+    }
+}
+
+#[test]
+fn a_key_that_was_lost_in_a_restore_is_replaced_by_a_later_one() {
+    let (mut cluster, relay) = copied(true);
+    let operator = cluster.operator();
+    assert_eq!(cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 2);
+    cluster.stream("after").publish(5);
+    put_copies_back(&mut cluster, &relay);
+    start_all(&mut cluster);
+    cluster.wait_until_any_says("delegation has ended");
+    assert_eq!(cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 3);
+    assert_eq!(cluster.stream("new").publish(5).first_seq, 11);
+    relay.catch_up(&cluster);
+    cluster.finish(15);
+}
+
+#[test]
+fn silence_only_delays_a_start_and_another_history_that_is_shown_later_halts_the_feed() {
+    let (mut cluster, relay) = copied(false);
+    cluster.stream("after").publish(5);
+    put_copies_back(&mut cluster, &relay);
+    let started = Instant::now();
+    start_all(&mut cluster);
+    cluster.wait_until_all_serve();
+    assert!(started.elapsed() >= Duration::from_secs(3));
+
+    relay.listen();
+    for _ in 0..2 {
+        ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "is not in this exchange's history"));
+        cluster.assert_halted();
+        // A restart does not lift it.
+        cluster.kill(&ALL);
+        start_all(&mut cluster);
+    }
+    cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    cluster.wait_until_all_serve();
+}
