@@ -2,7 +2,9 @@
 
 mod bell;
 mod content;
+mod publish;
 mod session;
+mod submission;
 mod window;
 
 use pyo3::create_exception;
@@ -17,6 +19,7 @@ mod _native {
     use super::{
         QueryError,
         content::{Table, Tape},
+        publish::{Outbox, PublishError},
         session::Session,
     };
 }

@@ -8,6 +8,7 @@
             print(result.end, result.fresh, result.to_pandas())
 
 `subscribe` gives one query's results. `Client` carries many queries and reports every event.
+`Publisher` sends trades to the exchange.
 """
 
 from ._client import Client, Subscription, SubscriptionEnded, subscribe
@@ -25,13 +26,17 @@ from ._events import (
     Trades,
     Unreachable,
 )
-from ._native import QueryError
+from ._native import PublishError, QueryError
+from ._publisher import Ack, Publisher
 
 __all__ = [
+    "Ack",
     "Aggregate",
     "Client",
     "Ended",
     "Event",
+    "PublishError",
+    "Publisher",
     "QueryError",
     "Refused",
     "Rejected",

@@ -45,7 +45,7 @@ pub enum Mismatch {
 
 /// The rows that a stream had when it was opened. A source that starts from its first row goes through
 /// [`skips`](Self::skips), so that only rows that were published are left out.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Published {
     rows: u64,
     expected: Option<Fingerprint>,
@@ -57,14 +57,7 @@ pub struct Published {
 
 impl Published {
     pub(crate) fn new(rows: u64, expected: Option<Fingerprint>) -> Self {
-        Self {
-            rows,
-            expected,
-            vouched: false,
-            given: 0,
-            found: Fingerprint::default(),
-            batch: TradeBatch::default(),
-        }
+        Self { rows, expected, ..Self::default() }
     }
 
     /// How many there are.

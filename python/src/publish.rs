@@ -1,0 +1,210 @@
+//! One stream of trades to the exchange. No call waits for long, so that Python can act on Ctrl-C between them.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::process;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use pyo3::create_exception;
+use pyo3::exceptions::{PyException, PyValueError};
+use pyo3::prelude::*;
+use tickproof_publisher::{Ack, Published, Publisher, PublisherFile, Start, TradeBatch};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Notify;
+
+use crate::submission;
+
+create_exception!(
+    tickproof,
+    PublishError,
+    PyException,
+    "Publishing stopped. Rows that were not acknowledged may or may not be trades; resuming finds out."
+);
+
+/// How long a wait lasts before signals are looked at.
+const SIGNAL_CHECK: Duration = Duration::from_millis(50);
+/// How long rows gather, so that many small sends make few batches.
+const GATHER: Duration = Duration::from_millis(1);
+/// Full batches that may wait before a send does.
+const QUEUED_BATCHES: usize = 64;
+
+/// The first row, the count, the first sequence number, the time and the epoch.
+type Acked = (u64, u64, u64, u64, u64);
+
+#[pyclass(frozen, module = "tickproof._native")]
+pub struct Outbox {
+    shared: Arc<Shared>,
+    runtime: Mutex<Option<Runtime>>,
+    process: u32,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    changed: Condvar,
+    filled: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Set once the stream is open.
+    published: Option<Published>,
+    /// Rows given, those skipped included.
+    given: u64,
+    unacknowledged: u64,
+    queue: VecDeque<TradeBatch>,
+    acks: Vec<Acked>,
+    failure: Option<String>,
+}
+
+#[pymethods]
+impl Outbox {
+    #[new]
+    fn new(py: Python<'_>, to: PathBuf, stream: String, resume: bool) -> PyResult<Self> {
+        let (file, shared) = (PublisherFile::load(&to)?, Arc::<Shared>::default());
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;
+        let start = if resume { Start::Resume { first_unseen_row: u64::MAX } } else { Start::New };
+        let own = shared.clone();
+        runtime.spawn(async move {
+            let Err(error) = own.run(&file, &stream, start).await else { return };
+            own.change(|state| state.failure = Some(error.to_string()));
+        });
+        let outbox = Self { shared, runtime: Mutex::new(Some(runtime)), process: process::id() };
+        outbox.wait(py, |state| state.published.is_some())?;
+        Ok(outbox)
+    }
+
+    /// Takes the source to be past the published rows, and returns how many they are.
+    fn skip_published(&self, py: Python<'_>) -> PyResult<u64> {
+        self.wait(py, |_| true)?;
+        let state = &mut *self.shared.state.lock();
+        if state.given > 0 {
+            return Err(PyValueError::new_err("skip_published comes before any rows, and only once"));
+        }
+        state.given = state.published.replace(Published::default()).map_or(0, |published| published.rows());
+        Ok(state.given)
+    }
+
+    /// Queues all of the rows or, with an error, none.
+    fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>) -> PyResult<Vec<Acked>> {
+        let mut checked = TradeBatch::default();
+        for (index, row) in rows.try_iter()?.enumerate() {
+            submission::push(&mut checked, &row?.extract()?).map_err(|cause| {
+                PyValueError::new_err(format!("row {} of these: {cause}; none of them was sent", index + 1))
+            })?;
+        }
+        self.wait(py, |state| state.queue.len() < QUEUED_BATCHES)?;
+        let state = &mut *self.shared.state.lock();
+        let published = state.published.as_mut().expect("the stream is open");
+        for trade in checked.into_rows(0).submissions().flatten() {
+            state.given += 1;
+            if published.skips(&trade).map_err(mismatch)? {
+                continue;
+            }
+            if state.queue.back().is_none_or(TradeBatch::is_full) {
+                state.queue.push_back(TradeBatch::default());
+            }
+            state.queue.back_mut().expect("one was just added").push(&trade);
+            state.unacknowledged += 1;
+        }
+        self.shared.filled.notify_one();
+        Ok(std::mem::take(&mut state.acks))
+    }
+
+    fn flush(&self, py: Python<'_>) -> PyResult<Vec<Acked>> {
+        self.wait(py, |state| state.unacknowledged == 0)?;
+        Ok(std::mem::take(&mut self.shared.state.lock().acks))
+    }
+
+    /// Fails if the rows given so far are not at least the published ones.
+    fn check_complete(&self) -> PyResult<()> {
+        self.shared.state.lock().published.iter().try_for_each(Published::finish).map_err(mismatch)
+    }
+
+    /// Stops at once.
+    fn close(&self) {
+        let runtime = self.runtime.lock().take();
+        if self.process != process::id() {
+            // Its thread is the parent's.
+            return std::mem::forget(runtime);
+        }
+        runtime.into_iter().for_each(Runtime::shutdown_background);
+        self.shared.change(|state| state.failure = Some("the publisher is closed".into()));
+    }
+}
+
+impl Outbox {
+    fn wait(&self, py: Python<'_>, is_ready: impl Fn(&State) -> bool + Sync) -> PyResult<()> {
+        if self.process != process::id() {
+            return Err(PublishError::new_err(
+                "a publisher cannot be used after a fork; open one in each process",
+            ));
+        }
+        let attempt = || {
+            let mut state = self.shared.state.lock();
+            let waits = |state: &mut State| state.failure.is_none() && !is_ready(state);
+            self.shared.changed.wait_while_for(&mut state, waits, SIGNAL_CHECK);
+            state.failure.clone().map_or(Ok(is_ready(&state)), Err)
+        };
+        while !py.detach(attempt).map_err(PublishError::new_err)? {
+            py.check_signals()?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Outbox {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl Shared {
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let outcome = change(&mut self.state.lock());
+        self.changed.notify_all();
+        outcome
+    }
+
+    async fn run(
+        &self,
+        file: &PublisherFile,
+        stream: &str,
+        start: Start,
+    ) -> Result<(), tickproof_publisher::PublishError> {
+        let (mut publisher, mut acks) = Publisher::open(file, stream, start).await?;
+        self.change(|state| state.published = Some(publisher.published()));
+        let sending = async {
+            loop {
+                self.filled.notified().await;
+                tokio::time::sleep(GATHER).await;
+                while let Some(batch) = self.change(|state| state.queue.pop_front()) {
+                    publisher.send(batch).await?;
+                }
+            }
+        };
+        let receiving = async {
+            while let Some(Ack { first_row, count, first_seq, time_ns, epoch }) = acks.next().await? {
+                self.change(|state| {
+                    state.unacknowledged -= count;
+                    state.acks.push((first_row, count, first_seq, time_ns, epoch));
+                });
+            }
+            Ok(())
+        };
+        tokio::select! {
+            outcome = sending => outcome,
+            outcome = receiving => outcome,
+        }
+    }
+}
+
+fn mismatch(mismatch: tickproof_publisher::Mismatch) -> PyErr {
+    PublishError::new_err(format!(
+        "{mismatch}, so nothing was published; send the stream from its first row, or call skip_published() first, \
+         or name another stream"
+    ))
+}

@@ -1,0 +1,72 @@
+//! Python's values as the fields of a trade.
+
+use std::str::FromStr;
+
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyFloat, PyString};
+use tickproof_core::{NumberError, Side, Submission};
+use tickproof_publisher::{TradeBatch, clean_symbol};
+
+/// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
+const FLOAT_DIGITS: usize = 15;
+
+/// Symbol, price, quantity, side and ref.
+pub type Fields<'py> = [Bound<'py, PyAny>; 5];
+
+/// Appends a row, or says what is wrong with it.
+pub fn push(
+    batch: &mut TradeBatch,
+    [symbol, price, qty, side, reference]: &Fields<'_>,
+) -> Result<(), String> {
+    let symbol = text(symbol).ok_or_else(|| format!("the symbol {symbol:?} is no text"))?;
+    let is_side =
+        |known: &Side| text(side).is_some_and(|word| word.eq_ignore_ascii_case(known.name().unwrap_or("")));
+    let side = Side::ALL
+        .into_iter()
+        .find(is_side)
+        .ok_or_else(|| format!("side {side:?} is not 'buy', 'sell' or None"))?;
+    let digits = || Some(reference.extract::<i128>().ok()?.to_string().into());
+    let reference = text(reference)
+        .map(std::borrow::Cow::from)
+        .or_else(digits)
+        .ok_or_else(|| format!("the ref {reference:?} is no text or integer"))?;
+    let trade = Submission {
+        symbol: clean_symbol(symbol).map_err(|error| error.to_string())?,
+        price: number(price).map_err(|error| format!("price {price:?} {error}"))?,
+        qty: number(qty).map_err(|error| format!("qty {qty:?} {error}"))?,
+        side,
+        reference: &reference,
+    };
+    trade.check().map(|()| batch.push(&trade)).map_err(|error| error.to_string())
+}
+
+/// `None` is the empty text.
+fn text<'a>(value: &'a Bound<'_, PyAny>) -> Option<&'a str> {
+    if value.is_none() { Some("") } else { value.cast::<PyString>().ok()?.to_str().ok() }
+}
+
+fn number<T: FromStr<Err = NumberError>>(value: &Bound<'_, PyAny>) -> Result<T, NumberError> {
+    if let Ok(float) = value.cast::<PyFloat>() {
+        let float = float.value();
+        return float.to_string().parse().or_else(|_| {
+            let kept: f64 =
+                format!("{float:.0$e}", FLOAT_DIGITS - 1).parse().map_err(|_| NumberError::Syntax)?;
+            kept.to_string().parse()
+        });
+    }
+    if value.is_instance_of::<PyBool>() {
+        return Err(NumberError::Syntax);
+    }
+    let written = value.str().map_err(|_| NumberError::Syntax)?;
+    let written = written.to_str().map_err(|_| NumberError::Syntax)?;
+    if !written.contains(['e', 'E']) {
+        return written.parse();
+    }
+    let plain = || {
+        let decimal = value.py().import("decimal")?.getattr("Decimal")?.call1((written,))?;
+        // A larger exponent gives no price or quantity, only a very long text.
+        let is_modest = decimal.call_method0("adjusted")?.extract::<i64>()?.abs() <= 100;
+        is_modest.then(|| decimal.call_method1("__format__", ("f",))?.extract::<String>()).transpose()
+    };
+    plain().ok().flatten().ok_or(NumberError::Syntax)?.parse()
+}
