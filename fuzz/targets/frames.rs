@@ -36,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 
     let recording = [&recording::header(&random::feed()), bytes].concat();
     _ = recording::whole_frames(&recording);
-    _ = Replay::new(Keyring::new(random::feed(), 0)).read(&recording, &mut Vec::new());
+    _ = Replay::new(random::feed(), 0).read(&recording, &mut Vec::new());
 
     for opening in [&HANDSHAKE[..4], HANDSHAKE] {
         let mut socket = WebSocket::default();

@@ -248,6 +248,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Step>)| {
         keyring: Keyring::new(SCENE.0.feed, 0).sharing(Default::default()),
         relays: (0..=relays % 5).map(|relay| relay.to_string().into()).collect(),
         follow_list: false,
+        list_serial: Some(0),
         choice: Choice::InOrder,
         datagrams,
         record: false,

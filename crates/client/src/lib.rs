@@ -54,6 +54,8 @@ use crate::dial::Dialer;
 
 /// How much is read from a connection at once.
 const READ_BYTES: usize = 64 * 1024;
+/// How far reading goes ahead of the application, so that a flood cannot hold up its results.
+const MAX_READS_AHEAD: u32 = 4096;
 /// Tokio's timers stop while the machine is suspended, so none is trusted for longer than this.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
@@ -68,6 +70,10 @@ pub struct Client {
     datagrams: Datagrams,
     timer: Option<Pin<Box<Sleep>>>,
     buffer: Box<[u8]>,
+    /// Reads since the sockets were last empty.
+    reads: u32,
+    /// The process that made it.
+    process: u32,
 }
 
 impl Client {
@@ -79,12 +85,14 @@ impl Client {
     /// A client with other relays or settings. An address is `host:port`, or `tls://host:port`.
     pub fn with(options: Options) -> Self {
         Self {
-            subscriber: Subscriber::new(options, rand::random()),
+            subscriber: Subscriber::new(options, secret()),
             dialer: Dialer::default(),
             connections: Vec::new(),
             datagrams: Datagrams::default(),
             timer: None,
             buffer: vec![0; READ_BYTES].into(),
+            reads: 0,
+            process: std::process::id(),
         }
     }
 
@@ -130,9 +138,24 @@ impl Client {
         self.subscriber.take_recording()
     }
 
+    /// Whether this process is a fork of the one that made the client. The two would share sockets and secrets, so
+    /// asking such a client for an event panics. Make a new one.
+    pub fn is_forked(&self) -> bool {
+        self.process != std::process::id()
+    }
+
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Option<Event>> {
+        assert!(!self.is_forked(), "a client does not work across a fork; make a new one in this process");
         loop {
             self.act(context);
+            // If every clock has stood still, only what waits in the sockets can show that a result is old.
+            if self.reads < MAX_READS_AHEAD && self.subscriber.wants_bytes() {
+                // Sockets seem empty once the task has used up its turn.
+                drop(std::task::ready!(tokio::task::coop::poll_proceed(context)));
+                if self.receive(context) {
+                    continue;
+                }
+            }
             if let Some(event) = self.subscriber.poll_event(clock::now()) {
                 return Poll::Ready(Some(event));
             }
@@ -171,6 +194,12 @@ impl Client {
 
     /// Passes on one read from each connection, or else one datagram, and returns whether anything happened.
     fn receive(&mut self, context: &mut Context<'_>) -> bool {
+        let happened = self.read_once(context);
+        self.reads = if happened { self.reads.saturating_add(1) } else { 0 };
+        happened
+    }
+
+    fn read_once(&mut self, context: &mut Context<'_>) -> bool {
         let mut happened = false;
         self.connections.retain_mut(|connection| {
             let outcome = connection.poll_receive(context, &mut self.buffer, &mut self.subscriber);
@@ -197,6 +226,13 @@ impl Client {
         self.subscriber.handle_timeout(clock::now());
         Poll::Ready(())
     }
+}
+
+/// Straight from the system, since a generator in memory is copied by a fork.
+fn secret() -> [u8; 32] {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).expect("the system has random numbers");
+    secret
 }
 
 impl futures_core::Stream for Client {

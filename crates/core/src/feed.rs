@@ -102,6 +102,9 @@ pub struct FeedFile {
     pub upstreams: Vec<String>,
     /// Where subscribers connect, as `host:port`.
     pub relays: Vec<String>,
+    /// The serial of the signed list that `relays` was copied from, or 0 before the first. Files from release 0.1
+    /// do not say.
+    pub list_serial: Option<u64>,
 }
 
 /// Why text is no feed file.

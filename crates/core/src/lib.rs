@@ -36,13 +36,13 @@ pub use number::{Decimal, NumberError, Price, Qty};
 pub use proof::schedule::Cursor;
 pub use query::{Column, Query, QueryError};
 pub use rejection::Rejection;
-pub use relay_list::RelayList;
+pub use relay_list::{KnownRelays, RelayList};
 pub use time_proof::{Nonce, TimeProof};
 pub use trade::{
     MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol, Trade, TradeError,
 };
 pub use verifier::{
-    Clock, Event, FRESH_FOR, MS, NEVER, Nanos, Outcome, Progress, QueryId, Refusal, SECOND, Start, Verifier,
-    nanos,
+    Clock, Event, FRESH_FOR, MS, NEVER, Nanos, Outcome, Progress, QueryId, Refusal, SECOND, Start, Stopwatch,
+    Verifier, nanos,
 };
 pub use window::{Answer, Change, Content, Row, Rows, Subscription, Value};

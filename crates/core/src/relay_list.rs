@@ -1,11 +1,13 @@
 //! The operator's signed list of relays.
 
+use std::sync::Arc;
+
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Feed, Rejection, RootKey, Tag};
+use crate::{Feed, FeedFile, Rejection, RootKey, Tag};
 
 /// Where a feed's relays listen. It says nothing about their honesty.
 ///
-/// The list with the highest serial is the current one, and the feed file's own list counts as serial 0.
+/// The list with the highest serial is the current one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RelayList {
     /// Rises with each change.
@@ -38,6 +40,56 @@ impl RelayList {
         self.encode(&mut out);
         out.truncate(out.len() - self.signature.len());
         out
+    }
+}
+
+/// The relays that a subscriber may ask. Its list only moves forward.
+#[derive(Clone, Debug)]
+pub struct KnownRelays {
+    relays: Arc<[Arc<str>]>,
+    /// Only a signed list with a higher serial is taken. `None` takes none.
+    serial: Option<u64>,
+    /// How many at the front stay whatever is signed, since they may be newer than any list that a relay shows.
+    undated: usize,
+}
+
+impl KnownRelays {
+    /// A feed file's relays and its [`list_serial`](FeedFile::list_serial), which newer signed lists replace.
+    pub fn new(relays: Arc<[Arc<str>]>, list_serial: Option<u64>) -> Self {
+        Self { undated: list_serial.map_or(relays.len(), |_| 0), serial: list_serial.or(Some(0)), relays }
+    }
+
+    /// [`Self::new`] for those of `file`.
+    pub fn listed(file: &FeedFile) -> Self {
+        Self::new(file.relays.iter().map(|relay| relay.as_str().into()).collect(), file.list_serial)
+    }
+
+    /// These, and never any other.
+    pub fn fixed(relays: Arc<[Arc<str>]>) -> Self {
+        Self { relays, serial: None, undated: 0 }
+    }
+
+    /// Their addresses.
+    pub fn relays(&self) -> &Arc<[Arc<str>]> {
+        &self.relays
+    }
+
+    /// The serial that a signed list must pass, unless they are fixed.
+    pub fn serial(&self) -> Option<u64> {
+        self.serial
+    }
+
+    /// Takes a list that the operator signed, if it is newer and leaves somewhere to go. Returns whether it did.
+    pub fn offer(&mut self, list: &RelayList, feed: &Feed) -> Result<bool, Rejection> {
+        if self.serial.is_none_or(|serial| list.serial <= serial) || list.relays.is_empty() {
+            return Ok(false);
+        }
+        list.verify(feed)?;
+        let kept = &self.relays[..self.undated];
+        let others =
+            list.relays.iter().map(|relay| Arc::from(&**relay)).filter(|relay| !kept.contains(relay));
+        (self.relays, self.serial) = (kept.iter().cloned().chain(others).collect(), Some(list.serial));
+        Ok(true)
     }
 }
 

@@ -82,7 +82,7 @@ impl Submission<'_> {
 }
 
 /// A sequenced trade.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Trade {
     /// Its place in the feed.
     pub seq: Seq,

@@ -70,6 +70,7 @@ pub fn init_with_history(
     let upstreams = topology.exchange.iter().map(|node| node.feed.clone()).collect();
     let feed_file = FeedFile {
         version: FORMAT_VERSION,
+        list_serial: Some(0),
         feed,
         lowest_serial: 1,
         upstreams,

@@ -3,7 +3,7 @@
 use tickproof_core::{Clock, Epoch};
 
 use super::random::Random;
-use super::timing::{Backoff, Nanos, RENEWAL};
+use super::timing::{Backoff, DOUBT_PAUSE, Nanos, RENEWAL};
 
 pub(crate) trait Arrivals {
     /// When a good relay would deliver `epoch`: as quickly as any has so far, unless the bound shows that all
@@ -24,11 +24,22 @@ pub(crate) struct Renewal {
     pub at: Nanos,
     /// Nonces in a row whose answer was slow.
     slow_answers: u8,
+    answered_at: Option<Nanos>,
 }
 
 impl Renewal {
+    /// Brings the next nonce forward if heads disagree with the bound, and says whether it did.
+    pub fn doubts(&mut self, clock: &Clock, now: Nanos) -> bool {
+        let pause = if now < clock.expiry() { DOUBT_PAUSE } else { 0 };
+        let at = self.answered_at.filter(|_| clock.is_doubtful(now)).map_or(self.at, |at| at + pause);
+        let is_sooner = at < self.at;
+        self.at = self.at.min(at);
+        is_sooner
+    }
+
     /// For the answer to a nonce that was `made` then.
     pub fn answered(&mut self, made: Nanos, clock: &Clock, now: Nanos, random: &mut Random) {
+        self.answered_at = Some(now);
         let prompt = now - made <= clock.prompt();
         let retry = Backoff { first: clock.span(1), longest: RENEWAL };
         self.at = now + if prompt { random.about(RENEWAL) } else { random.wait(retry, self.slow_answers) };

@@ -44,7 +44,7 @@ use self::random::Random;
 use self::relays::Relays;
 use self::slot::Slot;
 use self::timing::{JITTER, NEVER, Nanos, nanos};
-use tickproof_core::{Epoch, FeedFile, Keyring, Query, QueryError, Verifier};
+use tickproof_core::{Epoch, FeedFile, Keyring, KnownRelays, Query, QueryError, Verifier};
 
 /// What a [`Subscriber`] starts from.
 #[derive(Clone, Debug)]
@@ -55,6 +55,8 @@ pub struct Options {
     pub relays: Arc<[Arc<str>]>,
     /// Whether a newer list that the operator has signed replaces them.
     pub follow_list: bool,
+    /// See [`FeedFile::list_serial`].
+    pub list_serial: Option<u64>,
     /// How to choose among them.
     pub choice: Choice,
     /// Whether to ask for small updates by datagram. The driver must then carry out [`Action::Knock`] and
@@ -71,6 +73,7 @@ impl Options {
             keyring: Keyring::new(file.feed, file.lowest_serial),
             relays: file.relays.iter().map(|relay| relay.as_str().into()).collect(),
             follow_list: true,
+            list_serial: file.list_serial,
             choice: Choice::Spread,
             datagrams: false,
             record: false,
@@ -110,10 +113,12 @@ pub struct Subscriber {
 impl Subscriber {
     /// Nonces derive from `seed`, so freshness is proven only if no relay can guess it.
     pub fn new(options: Options, seed: [u8; 32]) -> Self {
-        let Options { keyring, relays, follow_list, choice, datagrams, record } = options;
+        let Options { keyring, relays, follow_list, list_serial, choice, datagrams, record } = options;
+        let known =
+            if follow_list { KnownRelays::new(relays, list_serial) } else { KnownRelays::fixed(relays) };
         let mut random = Random::new(seed);
         Self {
-            relays: Relays::new(relays, follow_list, choice),
+            relays: Relays::new(known, choice),
             renewal: Renewal::default(),
             slots: Vec::new(),
             links: Vec::new(),

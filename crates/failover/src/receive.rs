@@ -149,6 +149,9 @@ impl Subscriber {
         let before = self.verifier.clock().latest_end(epoch);
         self.verifier.verify_head(signed, now)?;
         let soonest = self.verifier.clock().latest_end(epoch) != before;
+        if self.renewal.doubts(self.verifier.clock(), now) {
+            self.tick_soon();
+        }
         let lag = self.verifier.clock().arrival(epoch, now).map_or(0, |arrival| now - arrival);
         let state = &mut self.links[link];
         let caught_up = std::mem::replace(&mut state.lag, lag) - lag > self.verifier.clock().span(1);

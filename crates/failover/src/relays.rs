@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::random::Random;
 use super::timing::{Backoff, GRUDGE, NEVER, Nanos, SHUN};
-use tickproof_core::{Feed, Rejection, RelayList};
+use tickproof_core::{Feed, KnownRelays, Rejection, RelayList};
 
 /// After this many failures in a row a relay only takes turns with the last resorts. A dead one has always rested, and
 /// would otherwise shut them out.
@@ -21,9 +21,7 @@ pub enum Choice {
 
 #[derive(Debug)]
 pub(crate) struct Relays {
-    list: Arc<[Arc<str>]>,
-    /// That of the signed list, or 0 for the feed file's. `None` keeps the list as it is.
-    serial: Option<u64>,
+    known: KnownRelays,
     choice: Choice,
     /// Usually empty, and at most one for each relay.
     troubles: Vec<Trouble>,
@@ -40,25 +38,21 @@ struct Trouble {
 }
 
 impl Relays {
-    pub fn new(list: Arc<[Arc<str>]>, follow: bool, choice: Choice) -> Self {
-        Self { list, serial: follow.then_some(0), choice, troubles: Vec::new() }
+    pub fn new(known: KnownRelays, choice: Choice) -> Self {
+        Self { known, choice, troubles: Vec::new() }
     }
 
     pub fn list(&self) -> &[Arc<str>] {
-        &self.list
+        self.known.relays()
     }
 
     pub fn serial(&self) -> Option<u64> {
-        self.serial
+        self.known.serial()
     }
 
-    /// Adopts a list that the operator signed, if it is newer and leaves somewhere to go.
     pub fn offer(&mut self, signed: &RelayList, feed: &Feed) -> Result<(), Rejection> {
-        if self.serial.is_some_and(|serial| serial < signed.serial) && !signed.relays.is_empty() {
-            signed.verify(feed)?;
-            self.serial = Some(signed.serial);
-            self.list = signed.relays.iter().map(|relay| relay.as_str().into()).collect();
-            self.troubles.retain(|trouble| self.list.contains(&trouble.relay));
+        if self.known.offer(signed, feed)? {
+            self.troubles.retain(|trouble| self.known.relays().contains(&trouble.relay));
         }
         Ok(())
     }
@@ -74,7 +68,7 @@ impl Relays {
     ) -> Result<Arc<str>, Nanos> {
         self.troubles.retain(|trouble| trouble.shunned_until.is_some() || now < trouble.rests_until + GRUDGE);
         let untroubled: Vec<_> =
-            self.list.iter().filter(|relay| !taken(relay) && self.trouble(relay).is_none()).collect();
+            self.list().iter().filter(|relay| !taken(relay) && self.trouble(relay).is_none()).collect();
         let index = match self.choice {
             Choice::InOrder => 0,
             Choice::Spread => random.below(untroubled.len() as i64) as usize,
@@ -83,7 +77,7 @@ impl Relays {
             return Ok(Arc::clone(relay));
         }
         let has_lied = |relay| self.trouble(relay).is_some_and(|trouble| trouble.shunned_until.is_some());
-        let all_lied = self.list.iter().all(has_lied);
+        let all_lied = self.list().iter().all(has_lied);
         let ready_at = |trouble: &Trouble| {
             trouble.rests_until.max(trouble.shunned_until.filter(|_| !all_lied).unwrap_or(0))
         };
@@ -98,7 +92,7 @@ impl Relays {
 
     /// Leaves a relay alone for a while, and for longer if it `lied`.
     pub fn rest(&mut self, relay: &Arc<str>, backoff: Backoff, lied: bool, now: Nanos, random: &mut Random) {
-        if self.trouble(relay).is_none() && self.list.contains(relay) {
+        if self.trouble(relay).is_none() && self.list().contains(relay) {
             self.troubles.push(Trouble {
                 relay: relay.clone(),
                 rests_until: 0,

@@ -2,6 +2,8 @@
 
 pub(crate) use tickproof_core::{FRESH_FOR, MS, NEVER, Nanos, SECOND, nanos};
 
+/// Between nonces while heads disagree with the bound.
+pub(crate) const DOUBT_PAUSE: Nanos = 5 * SECOND;
 /// Between nonces: from half of this to all of it.
 pub(crate) const RENEWAL: Nanos = 70 * SECOND;
 

@@ -16,6 +16,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         Event::Result { query, answer, fresh, relay, .. } => {
             return write_result(out, query.0, answer, *fresh, Some(relay));
         }
+        Event::Started { .. } => "started",
         Event::Stale { .. } => "stale",
         Event::Ended { .. } => "ended",
         Event::Rejected { .. } => "rejected",
@@ -31,6 +32,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
     let mut field = |name, value: &str| string_field(out, name, value);
     match event {
         Event::Result { .. } | Event::Stale { .. } => {}
+        Event::Started { first, .. } => integer_field(out, "epoch", first.0),
         Event::Ended { reason, .. } => field("reason", reason),
         Event::Rejected { relay, rejection } => {
             field("relay", relay);
@@ -180,7 +182,7 @@ fn string_field(out: &mut Vec<u8>, name: &str, value: &str) {
 #[cfg(test)]
 mod tests {
     use tickproof_core::QueryId;
-    use tickproof_core::Rejection;
+    use tickproof_core::{Epoch, Rejection};
 
     use super::*;
 
@@ -189,6 +191,7 @@ mod tests {
         let (query, relay, reason) = (QueryId(3), || "a:1".into(), || "\"why\"".to_owned());
         let refusal = Refusal::OverLimit;
         for (event, fields) in [
+            (Event::Started { query, first: Epoch(7) }, r#""started","query":3,"epoch":7"#),
             (Event::Stale { query }, r#""stale","query":3"#),
             (Event::Ended { query, reason: reason() }, r#""ended","query":3,"reason":"\"why\"""#),
             (

@@ -137,8 +137,14 @@ mod tests {
             genesis_ns: 0,
             epoch_ns: 100_000_000,
         };
-        let file =
-            FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 0, upstreams: vec![], relays: vec![] };
+        let file = FeedFile {
+            version: FORMAT_VERSION,
+            list_serial: Some(0),
+            feed,
+            lowest_serial: 0,
+            upstreams: vec![],
+            relays: vec![],
+        };
         let now = Instant::now();
         let mut pacer = Pacer::new(&Config { threads: 1, ..Config::new(file, "".into()) }, now);
         let last =

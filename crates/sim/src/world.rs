@@ -37,6 +37,7 @@ impl World {
             keyring: Keyring::new(exchange.feed, 0).sharing(Arc::new(SignatureCache::default())),
             relays: (0..relays).map(|relay| Line::address(relay).to_string().into()).collect(),
             follow_list: true,
+            list_serial: Some(0),
             choice: Choice::InOrder,
             datagrams: true,
             record: false,

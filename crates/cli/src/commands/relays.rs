@@ -58,7 +58,7 @@ pub async fn run(args: Args) -> Result<()> {
     let reports = survey(feed, &file.upstreams, Some(list)).await;
     need_majority(&file.upstreams, &reports, serial, "the change may not hold; run the command again")?;
     let count = relays.len();
-    operator.edit_feed_file(|file| file.relays = relays)?;
+    operator.edit_feed_file(|file| (file.relays, file.list_serial) = (relays, Some(serial)))?;
     Ok(outln!("the list now has {count} relay{}, and so has feed.toml", if count == 1 { "" } else { "s" })?)
 }
 

@@ -1,25 +1,26 @@
 //! `tickproof verify`: checks a recording offline.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use tickproof_client::load_feed;
-use tickproof_core::Keyring;
-use tickproof_core::recording::{Entry, Replay};
+use tickproof_core::recording::{Entry, Extent, RecordingError, Replay};
+use tickproof_core::{Feed, Query};
 
 use crate::exit::{BadInput, bad_input};
 use crate::output::Stdout;
-use crate::show::{harmless, lines};
+use crate::show::{harmless, lines, timestamp};
 
 /// Small, since a few bytes of proof can yield many results, and those of one piece wait in memory.
 const PIECE_BYTES: u64 = 4096;
 
-/// Check a recording from `watch --record` offline, and print its results
+/// Check a recording offline, and print its results
 ///
-/// Every result printed is what the exchange signed for the query that is named on standard error. A recording
-/// does not prove that its results were fresh.
+/// Every result printed is what the exchange signed. Standard error names each query and the time that its results
+/// cover. A gap among them is an error. A recording does not prove that its results were fresh.
 #[derive(clap::Args)]
 pub struct Args {
     /// The feed's public file
@@ -28,6 +29,9 @@ pub struct Args {
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
+    /// Accept signing keys from this one on, whatever the feed's file has retired
+    #[arg(long, value_name = "SERIAL")]
+    lowest_serial: Option<u32>,
     /// The recording, or - for standard input
     #[arg(value_name = "FILE")]
     recording: PathBuf,
@@ -35,46 +39,85 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let file = load_feed(&args.feed).map_err(bad_input)?;
-    let name = args.recording.display();
-    let input: Box<dyn Read> = if args.recording.as_os_str() == "-" {
+    let (name, mut input) = (args.recording.display(), open(&args.recording)?);
+    let mut replay = Replay::new(file.feed, args.lowest_serial.unwrap_or(file.lowest_serial));
+    let (mut piece, mut entries) = (Vec::new(), Vec::new());
+    let mut printer = Printer { json: args.json, queries: BTreeMap::new(), results: 0 };
+    while input
+        .by_ref()
+        .take(PIECE_BYTES)
+        .read_to_end(&mut piece)
+        .with_context(|| format!("cannot read {name}"))?
+        > 0
+    {
+        let outcome = replay.read(&piece, &mut entries);
+        printer.print(entries.drain(..))?;
+        if let Err(error) = outcome {
+            return Err(failure(&args.recording, error, replay.checked_bytes(), printer.results));
+        }
+        piece.clear();
+    }
+    let (place, results) = (replay.checked_bytes(), printer.results);
+    let extents = replay.finish().map_err(|error| failure(&args.recording, error, place, results))?;
+    extents.iter().for_each(|extent| errln!("{}", describe(extent, &file.feed)));
+    errln!("verified {results} results");
+    Ok(())
+}
+
+fn open(path: &Path) -> Result<impl Read> {
+    let input: Box<dyn Read> = if path.as_os_str() == "-" {
         Box::new(io::stdin())
     } else {
         Box::new(
-            File::open(&args.recording).map_err(|error| BadInput(format!("cannot read {name}: {error}")))?,
+            File::open(path).map_err(|error| BadInput(format!("cannot read {}: {error}", path.display())))?,
         )
     };
-    let mut input = io::BufReader::with_capacity(1 << 18, input);
-    let mut replay = Replay::new(Keyring::new(file.feed, file.lowest_serial));
-    let (mut piece, mut entries, mut out, mut results) = (Vec::new(), Vec::new(), Vec::new(), 0u64);
-    loop {
-        piece.clear();
-        input
-            .by_ref()
-            .take(PIECE_BYTES)
-            .read_to_end(&mut piece)
-            .with_context(|| format!("cannot read {name}"))?;
-        let outcome = if piece.is_empty() { replay.finish() } else { replay.read(&piece, &mut entries) };
-        for entry in entries.drain(..) {
+    Ok(io::BufReader::with_capacity(1 << 18, input))
+}
+
+struct Printer {
+    json: bool,
+    queries: BTreeMap<u32, Query>,
+    results: u64,
+}
+
+impl Printer {
+    fn print(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
+        let mut out = Vec::new();
+        for entry in entries {
+            self.results += u64::from(matches!(entry, Entry::Result(..)));
             match entry {
-                Entry::Query(number, query) => errln!("query {number}: {}", harmless(&query.text)),
-                Entry::Result(number, answer) if args.json => {
+                Entry::Query(number, query) => {
+                    errln!("query {number}: {}", harmless(&query.text));
+                    self.queries.insert(number, query);
+                }
+                Entry::Result(number, answer) if self.json => {
                     tickproof_json::write_result(&mut out, number, &answer, false, None);
                     out.push(b'\n');
-                    results += 1;
                 }
-                Entry::Result(number, answer) => {
-                    lines::write_result(&mut out, number, &answer, "recorded");
-                    results += 1;
-                }
+                Entry::Result(number, answer) => lines::write_result(&mut out, number, &answer, "recorded"),
             }
         }
-        Stdout.write_all(&out)?;
-        out.clear();
-        let place = replay.checked_bytes();
-        outcome.with_context(|| format!("{name} fails at byte {place}, after {results} verified results"))?;
-        if piece.is_empty() {
-            errln!("verified {results} results");
-            return Ok(());
+        Stdout.write_all(&out)
+    }
+}
+
+fn describe(Extent { query, results, epochs }: &Extent, feed: &Feed) -> String {
+    let text = harmless(&query.text);
+    let Some((first, last)) = *epochs else { return format!("no result of: {text}") };
+    let (start, end) = (timestamp(query.start_ns(feed.end_ns(first))), timestamp(feed.end_ns(last)));
+    format!("epochs {first} to {last}, {results} in all, with trades from {start} until {end}, of: {text}")
+}
+
+fn failure(path: &Path, error: RecordingError, place: u64, results: u64) -> anyhow::Error {
+    let (name, reason) = (path.display(), harmless(&error.to_string()).into_owned());
+    match error {
+        RecordingError::Retired(serial) => {
+            anyhow!(
+                "{name}: {reason}. If you have had this file since before then, pass --lowest-serial {serial}"
+            )
         }
+        RecordingError::Gap { .. } => anyhow!("{name}: {reason}"),
+        _ => anyhow!("{name} fails at byte {place}, after {results} verified results: {reason}"),
     }
 }

@@ -22,10 +22,10 @@ pub fn harmless(text: &str) -> Cow<'_, str> {
     text.chars().map(shown).collect()
 }
 
-/// Any event but a result, as a harmless sentence.
+/// Any event but a start or a result, as a harmless sentence.
 pub fn notice(event: &Event) -> Option<String> {
     let text = match event {
-        Event::Result { .. } => return None,
+        Event::Started { .. } | Event::Result { .. } => return None,
         Event::Stale { query } => format!("stale: query {} has no fresh result", query.0),
         Event::Ended { query, reason } => format!("ended: query {}: {reason}", query.0),
         Event::Rejected { relay, rejection } => format!("rejected a message from {relay}: {rejection}"),
@@ -39,7 +39,7 @@ pub fn notice(event: &Event) -> Option<String> {
     Some(harmless(&text).into_owned())
 }
 
-fn timestamp(time_ns: u64) -> Timestamp {
+pub fn timestamp(time_ns: u64) -> Timestamp {
     Timestamp::from_nanosecond(time_ns.into()).expect("64 bits of nanoseconds end in 2554")
 }
 

@@ -35,6 +35,13 @@ pub struct Query {
     pub aligned: bool,
 }
 
+impl Query {
+    /// Where its window starts, if it ends at `end_ns`.
+    pub fn start_ns(&self, end_ns: u64) -> u64 {
+        end_ns.saturating_sub(self.window.duration.as_nanos() as u64)
+    }
+}
+
 /// A duration in a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Length {

@@ -51,7 +51,9 @@ impl Verifier {
         let head = self.keyring.verify(signed)?;
         let bound = self.clock.bound();
         self.clock.saw_head(head.epoch());
-        if self.clock.bound() != bound {
+        if self.clock.has_stood_still() {
+            self.handle_clock_jump(now);
+        } else if self.clock.bound() != bound {
             self.set_timers(now);
         }
         Ok(head)
@@ -110,13 +112,17 @@ impl Verifier {
         let epoch = proof.verify(&mut self.keyring, nonce)?.epoch();
         self.nonces.answered(nonce);
         self.clock.saw_nonce(epoch, made);
+        if self.clock.has_stood_still() {
+            self.handle_clock_jump(now);
+            return Ok(Outcome::Ignored);
+        }
 
         // The advice is unproven, so it may delay a first result by less than a step and a second.
         let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
         for query in self.queries().collect::<Vec<_>>() {
             if let Some(slot) = self.queries.get(query).filter(|slot| slot.subscription.is_none()) {
                 let phase = self.nonces.below(spread.min(slot.step));
-                self.start(query, Epoch(epoch.0 + phase), now);
+                self.start_now(query, Epoch(epoch.0 + phase), now);
             }
         }
         self.set_timers(now);

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::stopwatch::SLACK;
 use crate::{Epoch, Feed};
 
 /// A reading of the driver's clock, a span, or exchange time since the genesis.
@@ -23,14 +24,18 @@ pub const FRESH_FOR: Nanos = 2 * SECOND;
 
 /// How long a nonce's bound holds.
 const BOUND_LASTS: Nanos = 240 * SECOND;
-/// How far two clocks may drift apart in that time: 250 parts in a million.
-const DRIFT: Nanos = BOUND_LASTS / 4000;
+/// How far two clocks may drift apart in that time: 250 parts in a million, and what a stopwatch may miss.
+const DRIFT: Nanos = BOUND_LASTS / 4000 + SLACK;
 /// The age at which a bound gives way to a higher one from a prompt answer.
 const BOUND_YIELDS: Nanos = 100 * SECOND;
 /// The age at which it gives way to any, so that a slow link is never left without.
 const BOUND_YIELDS_TO_ANY: Nanos = 170 * SECOND;
 /// Beyond two epochs, the round trip of a nonce that still counts as prompt.
 const PROMPT: Nanos = 300 * MS;
+/// How far heads may pass a bound before it counts as disproven, and not as a little low.
+const MAX_OVERRUN: Nanos = 500 * MS;
+/// A head that seems this old may only show that the local clock has gained.
+const DOUBTFUL_AGE: Nanos = SECOND;
 
 /// `time` in nanoseconds, up to [`NEVER`].
 pub fn nanos(time: Duration) -> Nanos {
@@ -45,6 +50,8 @@ pub struct Clock {
     now: Nanos,
     bound: Option<Bound>,
     floor: Option<Nanos>,
+    /// The newest verified head, and when it or the last nonce's answer came.
+    newest: Option<(Epoch, Nanos)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,11 +59,19 @@ pub(super) struct Bound {
     /// When its nonce was made.
     made: Nanos,
     offset: Nanos,
+    /// How much of the offset is owed to heads from beyond it.
+    overrun: Nanos,
 }
 
 impl Clock {
     pub(super) fn new(feed: &Feed) -> Self {
-        Self { epoch: feed.epoch_ns.min(NEVER as u64 >> 2).cast_signed(), now: 0, bound: None, floor: None }
+        Self {
+            epoch: feed.epoch_ns.min(NEVER as u64 >> 2).cast_signed(),
+            now: 0,
+            bound: None,
+            floor: None,
+            newest: None,
+        }
     }
 
     /// How long this many epochs last.
@@ -94,6 +109,12 @@ impl Clock {
         self.age(epoch, now).is_some_and(|age| age <= FRESH_FOR)
     }
 
+    /// Whether a new nonce is worth asking for: no bound holds, or the newest head came too early or late for it.
+    pub fn is_doubtful(&self, now: Nanos) -> bool {
+        let age = self.newest.and_then(|(epoch, came)| Some(came - self.earliest_end(epoch, now)?));
+        age.is_none_or(|age| age > DOUBTFUL_AGE) || self.bound.is_some_and(|bound| bound.overrun > 0)
+    }
+
     /// The epoch in progress, if bound and floor are close enough to tell.
     pub fn present(&self, now: Nanos) -> Option<Epoch> {
         let (bound, floor) = (self.offset(now)?, self.floor?);
@@ -116,19 +137,37 @@ impl Clock {
         let offset = self.end(epoch) - self.now;
         self.floor = self.floor.max(Some(offset));
         if let Some(bound) = &mut self.bound {
-            bound.offset = bound.offset.max(offset);
+            let overrun = (offset - bound.offset).max(0);
+            (bound.offset, bound.overrun) = (bound.offset + overrun, bound.overrun + overrun);
+        }
+        if self.newest.is_none_or(|(newest, _)| newest < epoch) {
+            self.newest = Some((epoch, self.now));
         }
     }
 
     /// Takes in a verified proof that `epoch` committed the nonce that was `made` then.
     pub(super) fn saw_nonce(&mut self, epoch: Epoch, made: Nanos) {
-        let new = Bound { made, offset: self.end(epoch) - made + DRIFT };
+        let new = Bound { made, offset: self.end(epoch) - made + DRIFT, overrun: 0 };
         let yields_at = if self.now - made <= self.prompt() { BOUND_YIELDS } else { BOUND_YIELDS_TO_ANY };
-        if self.bound.is_none_or(|old| new.offset <= old.offset || made - old.made >= yields_at) {
+        if self
+            .bound
+            .is_none_or(|old| new.offset <= old.offset || old.overrun > 0 || made - old.made >= yields_at)
+        {
             // The floor starts afresh too, or drift would build up in it.
             (self.bound, self.floor) = (Some(new), None);
         }
-        self.saw_head(epoch);
+        let newest = self.newest.take().map_or(epoch, |(newest, _)| newest.max(epoch));
+        self.saw_head(newest);
+    }
+
+    /// Whether heads have shown that local time stood still since the bound's nonce, for nobody knows how long.
+    pub(super) fn has_stood_still(&self) -> bool {
+        self.bound.is_some_and(|bound| bound.overrun > MAX_OVERRUN)
+    }
+
+    /// Whether a verified head bears `epoch` out as the present, which a jump of local time would otherwise move.
+    pub(super) fn has_seen_near(&self, epoch: Epoch) -> bool {
+        self.newest.is_some_and(|(newest, _)| self.end(epoch) - self.end(newest) <= FRESH_FOR)
     }
 
     /// Starts over, after local time has jumped.

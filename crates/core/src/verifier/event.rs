@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Answer, Rejection};
+use crate::{Answer, Epoch, Rejection};
 
 /// Names a query. A subscriber counts its queries from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -11,6 +11,13 @@ pub struct QueryId(pub u32);
 /// For the application.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
+    /// A query that was to start now has its place. Save it, or a restart before the first result skips that result.
+    Started {
+        /// The query.
+        query: QueryId,
+        /// The epoch of its first result.
+        first: Epoch,
+    },
     /// A query's next result. Each comes once and in order, however late. Only the verifier makes one.
     #[non_exhaustive]
     Result {
@@ -94,7 +101,10 @@ impl Event {
     /// The query that this is about, if it is about one.
     pub fn query(&self) -> Option<QueryId> {
         match self {
-            Self::Result { query, .. } | Self::Stale { query } | Self::Ended { query, .. } => Some(*query),
+            Self::Started { query, .. }
+            | Self::Result { query, .. }
+            | Self::Stale { query }
+            | Self::Ended { query, .. } => Some(*query),
             Self::Refused { query, .. } => *query,
             Self::Rejected { .. } | Self::Unreachable { .. } | Self::Switched { .. } => None,
         }

@@ -6,6 +6,7 @@ mod event;
 mod nonces;
 mod queries;
 mod queue;
+mod stopwatch;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ pub use accept::Outcome;
 pub use clock::{Clock, FRESH_FOR, MS, NEVER, Nanos, SECOND, nanos};
 pub use event::{Event, QueryId, Refusal};
 pub use queries::Progress;
+pub use stopwatch::Stopwatch;
 
 use self::nonces::Nonces;
 use self::queries::Queries;
@@ -37,6 +39,7 @@ pub enum Start {
 /// A mistake there can cost time, and never gives a wrong, skipped, repeated or falsely fresh result.
 ///
 /// Two things are taken on trust: that the seed is secret, and that `now` rises at least as fast as real time.
+/// A [`Stopwatch`] gives such a time.
 #[derive(Debug)]
 pub struct Verifier {
     keyring: Keyring,
@@ -67,8 +70,10 @@ impl Verifier {
     pub fn subscribe(&mut self, query: Arc<Query>, start: Start, now: Nanos) -> Result<QueryId, QueryError> {
         let (step, now) = (Plan::new(self.keyring.feed(), &query)?.step, self.clock.advance(now));
         let id = self.queries.add(query, step, now);
-        if let (Start::At(first), _) | (Start::Now, Some(first)) = (start, self.clock.present(now)) {
-            self.start(id, first, now);
+        match (start, self.clock.present(now).filter(|present| self.clock.has_seen_near(*present))) {
+            (Start::At(first), _) => _ = self.start(id, first, now),
+            (Start::Now, Some(present)) => self.start_now(id, present, now),
+            (Start::Now, None) => {}
         }
         Ok(id)
     }
@@ -185,8 +190,13 @@ impl Verifier {
         self.recorder.as_mut().map(|recorder| recorder.take()).unwrap_or_default()
     }
 
-    /// Fixes a query's first epoch.
-    fn start(&mut self, id: QueryId, first: Epoch, now: Nanos) {
+    fn start_now(&mut self, query: QueryId, present: Epoch, now: Nanos) {
+        let first = self.start(query, present, now);
+        self.queue.push(Event::Started { query, first });
+    }
+
+    /// Returns the epoch of the query's first result.
+    fn start(&mut self, id: QueryId, first: Epoch, now: Nanos) -> Epoch {
         let slot = self.queries.get_mut(id).expect("only live queries start");
         let subscription = Subscription::new(self.keyring.feed(), &slot.query, first);
         let first = slot.subscription.insert(subscription.expect("its plan was made before")).due();
@@ -194,6 +204,7 @@ impl Verifier {
             recorder.query(id.0, first, &slot.query.text);
         }
         self.queries.set_timer(id, &self.clock, now);
+        first
     }
 
     /// For a bound that has moved.

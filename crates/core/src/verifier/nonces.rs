@@ -24,7 +24,8 @@ impl Nonces {
         if self.outstanding.len() == MAX_OUTSTANDING {
             self.outstanding.remove(0);
         }
-        let nonce = self.draw();
+        // With the time in it, copies of one process that run on do not repeat each other.
+        let nonce = self.draw(now);
         self.outstanding.reserve_exact(1);
         self.outstanding.push((nonce, now));
         nonce
@@ -45,13 +46,17 @@ impl Nonces {
 
     /// A random number below `limit`, or zero if there is none.
     pub fn below(&mut self, limit: u64) -> u64 {
-        u64::from_le_bytes(self.draw().0.as_chunks().0[0]) % limit.max(1)
+        u64::from_le_bytes(self.draw(0).0.as_chunks().0[0]) % limit.max(1)
     }
 
     /// Tells nothing of the seed or of any other draw.
-    fn draw(&mut self) -> Nonce {
+    fn draw(&mut self, salt: Nanos) -> Nonce {
         self.drawn += 1;
-        Hasher::new(Tag::Nonce).put(&self.seed).put(&self.drawn.to_le_bytes()).finish()
+        Hasher::new(Tag::Nonce)
+            .put(&self.seed)
+            .put(&self.drawn.to_le_bytes())
+            .put(&salt.to_le_bytes())
+            .finish()
     }
 }
 

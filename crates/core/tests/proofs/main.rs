@@ -2,14 +2,19 @@
 
 mod damage;
 mod exact;
+mod freshness;
 mod history;
 mod keys;
 mod liars;
 mod lies;
 mod oracle;
+mod places;
 mod properties;
 mod random;
+mod recordings;
+mod rig;
 mod sizes;
 mod stored;
 mod vectors;
+mod verifier;
 mod world;

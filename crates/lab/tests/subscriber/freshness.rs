@@ -247,7 +247,7 @@ fn a_relay_that_serves_but_holds_nonces_is_left_while_the_old_bound_lasts() {
 }
 
 #[test]
-fn a_bound_from_a_slow_exchange_clock_is_raised_by_any_newer_head() {
+fn a_bound_that_newer_heads_disprove_is_replaced_at_once() {
     // To a subscriber whose clock stood still for a minute, the exchange's seems to have been a minute slow.
     let mut network = served(1, &[VWAP]);
     network.users[0].stopped = true;
@@ -256,14 +256,10 @@ fn a_bound_from_a_slow_exchange_clock_is_raised_by_any_newer_head() {
     (network.users[0].stopped, network.users[0].reading) = (false, false);
     network.run(100);
     network.users[0].reading = true;
-    network.run(100);
+    network.run(500);
     let results = network.users[0].results(0);
-    assert!(
-        results.iter().all(
-            |taken| taken.fresh == (taken.wait() < ms(2000)) || taken.wait().abs_diff(ms(2000)) < ms(200)
-        )
-    );
-    assert!(results.iter().filter(|taken| !taken.fresh).count() > 500);
+    assert!(results.len() > 600 && results.iter().all(|taken| !taken.fresh || taken.wait() < ms(2000)));
+    assert!(results.last().unwrap().fresh);
 }
 
 #[test]

@@ -8,9 +8,9 @@ use tickproof_lab::liar::Mode;
 use crate::network::{Network, QUERIES, TRADES, VWAP};
 
 fn replay(keyring: &Keyring, bytes: &[u8], piece: usize) -> (Vec<Entry>, Result<(), RecordingError>) {
-    let (mut replay, mut entries) = (Replay::new(keyring.clone()), Vec::new());
+    let (mut replay, mut entries) = (Replay::new(*keyring.feed(), 0), Vec::new());
     let outcome = bytes.chunks(piece).try_for_each(|piece| replay.read(piece, &mut entries));
-    (entries, outcome.and_then(|()| replay.finish()))
+    (entries, outcome.and_then(|()| replay.finish().map(drop)))
 }
 
 #[test]

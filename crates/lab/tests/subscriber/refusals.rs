@@ -132,3 +132,22 @@ fn a_relay_that_serves_on_time_but_repeats_genuine_heads_without_end_is_left() {
     network.assert_well();
     assert_eq!((network.users[user].switches(), network.users[user].rejections()), (vec![(0, 1)], vec![]));
 }
+
+#[test]
+fn an_old_signed_list_does_not_hide_the_relays_of_a_newer_feed_file() {
+    for list_serial in [Some(9), None] {
+        let mut network = Network::new(4);
+        let old = tickproof_core::RelayList::sign(
+            &network.exchange.feed,
+            &network.exchange.root,
+            1,
+            vec![address(0)],
+        );
+        (network.options.list_serial, network.conduct(0).list) = (list_serial, Some(old));
+        network.join(&[VWAP]);
+        network.run(2000);
+        network.conduct(0).frozen = true;
+        network.run(3000);
+        assert_eq!(network.users[0].switches(), [(0, 1)]);
+    }
+}

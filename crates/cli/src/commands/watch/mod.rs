@@ -155,6 +155,9 @@ impl Watch {
         if let Some(record) = &mut self.record {
             record.append(&self.client.take_recording())?;
         }
+        if let Event::Started { query, first } = event {
+            return self.place.iter_mut().try_for_each(|place| place.anchor(query.0 as usize, first));
+        }
         let Event::Result { query, answer, .. } = &event else {
             return Ok(self.display.show(event, &self.client)?);
         };

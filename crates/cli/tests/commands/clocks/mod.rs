@@ -38,8 +38,12 @@ impl<'a> Clocks<'a> {
 
     /// Sets how far ahead the wall clock is, and the clock that counts suspend.
     fn shift(&self, wall_s: i64, boot_s: i64) {
+        self.write(wall_s, boot_s, 0);
+    }
+
+    fn write(&self, wall_s: i64, boot_s: i64, all_s: i64) {
         let draft = self.shifts.with_extension("draft");
-        fs::write(&draft, format!("{wall_s} {boot_s}")).unwrap();
+        fs::write(&draft, format!("{wall_s} {boot_s} {all_s}")).unwrap();
         fs::rename(draft, &self.shifts).unwrap();
     }
 
@@ -132,5 +136,16 @@ fn a_suspend_turns_every_query_stale_until_a_new_nonce_is_answered() {
     let events = watch.events();
     for query in 0..QUERIES.len() {
         assert!(events[before..].iter().any(|event| event["event"] == "stale" && event["query"] == query));
+    }
+}
+
+#[test]
+fn results_that_aged_while_every_clock_stood_still_are_not_fresh() {
+    let network = Network::start(1);
+    let clocks = Clocks::new(&network);
+    for flags in [&[][..], &["--no-datagrams"]] {
+        clocks.write(0, 0, 3);
+        let mut watch = clocks.run(&watch_args(&[network.relay(0)], flags));
+        assert_a_stop_shows(&mut watch, || clocks.write(0, 0, 0));
     }
 }

@@ -1,6 +1,7 @@
 //! A library to preload, which shifts the clocks of one process. The tests beside it compile it.
 //!
-//! The file named by `CLOCK_SHIFTS` holds the seconds to add to the wall clock, and to the clock that counts suspend.
+//! The file named by `CLOCK_SHIFTS` holds the seconds to add to the wall clock, to the clock that counts suspend, and
+//! to every clock.
 
 use std::ffi::{c_char, c_int, c_long, c_void};
 use std::{env, fs, mem};
@@ -27,7 +28,7 @@ unsafe extern "C" fn clock_gettime(clock: c_int, time: &mut Timespec) -> c_int {
     let real: extern "C" fn(c_int, &mut Timespec) -> c_int =
         unsafe { mem::transmute(dlsym(RTLD_NEXT, c"clock_gettime".as_ptr())) };
     let outcome = real(clock, time);
-    time[0] += match clock {
+    time[0] += shift_s(2) + match clock {
         CLOCK_REALTIME | CLOCK_REALTIME_COARSE => shift_s(0),
         CLOCK_BOOTTIME => shift_s(1),
         _ => 0,

@@ -16,8 +16,14 @@ fn run() -> Run {
          fault = [{{ at = '5s', do = 'kill', target = 'relay' }}]"
     );
     let feed = Feed { id: Digest([0; 32]), root_key: PublicKey([0; 32]), genesis_ns: 0, epoch_ns: 100 * MS };
-    let feed =
-        FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 1, upstreams: vec![], relays: vec![] };
+    let feed = FeedFile {
+        version: FORMAT_VERSION,
+        list_serial: Some(0),
+        feed,
+        lowest_serial: 1,
+        upstreams: vec![],
+        relays: vec![],
+    };
     Run::new(workload.parse().unwrap(), feed, 10 * SECOND).unwrap()
 }
 

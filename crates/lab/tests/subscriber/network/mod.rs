@@ -67,6 +67,7 @@ impl Network {
             keyring: Keyring::new(exchange.feed, 0).sharing(Arc::new(SignatureCache::default())),
             relays: (0..relays).map(|relay| address(relay).into()).collect(),
             follow_list: true,
+            list_serial: Some(0),
             choice: Choice::InOrder,
             datagrams: false,
             record: false,

@@ -1,0 +1,95 @@
+//! What a recording's results say together: which epochs each query covers, and that they agree.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
+
+use super::RecordingError;
+use crate::proof::plan::Plan;
+use crate::{Answer, Column, Content, Epoch, Feed, Query};
+
+/// The results that a recording proves for one query, with none missing between the first and the last.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// The query, as it was first written.
+    pub query: Query,
+    /// How many epochs have a result.
+    pub results: u64,
+    /// The first and the last of them, if there is any.
+    pub epochs: Option<(Epoch, Epoch)>,
+}
+
+/// A query is known by its meaning, so that neither another number nor another spelling hides a gap.
+#[derive(Debug, Default)]
+pub(super) struct Extents {
+    places: HashMap<(Plan, Vec<Column>), usize>,
+    queries: Vec<Results>,
+    /// Keyed at random, so that no two results can be made to share a fingerprint.
+    hasher: RandomState,
+}
+
+#[derive(Debug)]
+struct Results {
+    query: Query,
+    step: u64,
+    fingerprints: BTreeMap<Epoch, u64>,
+}
+
+impl Extents {
+    /// Returns the query's place, for [`Self::add`].
+    pub fn place(&mut self, query: &Query, plan: &Plan) -> usize {
+        *self.places.entry((plan.clone(), query.columns.clone())).or_insert_with(|| {
+            self.queries.push(Results {
+                query: query.clone(),
+                step: plan.step,
+                fingerprints: BTreeMap::new(),
+            });
+            self.queries.len() - 1
+        })
+    }
+
+    /// Fails if the query has had another result for that epoch.
+    pub fn add(&mut self, place: usize, answer: &Answer, feed: &Feed) -> Result<(), RecordingError> {
+        let (results, hasher) = (&mut self.queries[place], &mut self.hasher.build_hasher());
+        match answer.content() {
+            Content::Rows(rows) => {
+                rows.iter().flat_map(|row| row.values()).for_each(|cell| cell.hash(hasher))
+            }
+            // A first result has the whole window, and a later one only its last step.
+            Content::Trades(change) => {
+                let step_ns = feed.start_ns(Epoch(answer.epoch().next().0.saturating_sub(results.step)));
+                change.size.hash(hasher);
+                change
+                    .added
+                    .iter()
+                    .filter(|trade| trade.time_ns >= step_ns)
+                    .for_each(|trade| trade.hash(hasher));
+            }
+        }
+        let fingerprint = hasher.finish();
+        if *results.fingerprints.entry(answer.epoch()).or_insert(fingerprint) != fingerprint {
+            return Err(RecordingError::Fork(answer.epoch()));
+        }
+        Ok(())
+    }
+
+    /// Fails on the first gap.
+    pub fn finish(self) -> Result<Vec<Extent>, RecordingError> {
+        self.queries.into_iter().map(Results::finish).collect()
+    }
+}
+
+impl Results {
+    fn finish(self) -> Result<Extent, RecordingError> {
+        let Self { query, step, fingerprints } = self;
+        let mut epochs = fingerprints.keys().copied();
+        let mut pairs = epochs.clone().zip(epochs.clone().skip(1));
+        if let Some((after, before)) = pairs.find(|(after, before)| before.0 - after.0 > step) {
+            return Err(RecordingError::Gap { query: query.text, after, before });
+        }
+        Ok(Extent {
+            query,
+            results: fingerprints.len() as u64,
+            epochs: epochs.clone().next().zip(epochs.next_back()),
+        })
+    }
+}

@@ -1,0 +1,203 @@
+//! Checks a recording offline.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::extents::{Extent, Extents};
+use super::{DELIVERED, HEADER_BYTES, MAGIC, QUERY, checksum};
+use crate::codec::{Encoded, Malformed, Reader};
+use crate::evidence::{Evidence, MAX_FRAME_BYTES, split_frame};
+use crate::{Answer, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription, VerifiedHead};
+
+/// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
+const MAX_UNDELIVERED: usize = 8192;
+
+/// What a recording holds, in the order in which its subscriber met it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// The query with this number. Whoever checks a recording must see that it is the one they mean.
+    Query(u32, Query),
+    /// A verified result of the query with this number.
+    Result(u32, Answer),
+}
+
+/// Why a recording does not check.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordingError {
+    /// It does not start with [`MAGIC`].
+    #[error("it is no recording, or one of another format version")]
+    NotRecording,
+    /// It names another feed.
+    #[error("it was recorded from another feed")]
+    OtherFeed,
+    /// It ends inside a frame.
+    #[error("it is cut short")]
+    CutShort,
+    /// It lacks results between two that it has.
+    #[error("results are missing between epochs {after} and {before} of: {query}")]
+    Gap {
+        /// The query's text.
+        query: String,
+        /// The result before the gap.
+        after: Epoch,
+        /// The result after it.
+        before: Epoch,
+    },
+    /// It proves two different things of one epoch.
+    #[error("the exchange signed two histories, which differ by epoch {0}")]
+    Fork(Epoch),
+    /// Every proof holds, but some under a key that the operator has retired.
+    #[error("every proof holds, but under signing key {0}, which has been retired and may have been stolen")]
+    Retired(u32),
+    /// One of its queries is not valid.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    /// One of its frames does not verify.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+}
+
+impl From<Malformed> for RecordingError {
+    fn from(malformed: Malformed) -> Self {
+        Self::Rejected(malformed.into())
+    }
+}
+
+/// Checks a recording, a piece at a time.
+#[derive(Debug)]
+pub struct Replay {
+    /// Those of the present part. A key is retired there only by a later one in the same part.
+    keyring: Keyring,
+    lowest_serial: u32,
+    /// The first retired key that has signed a head. No entry is given from then on.
+    retired: Option<u32>,
+    head: Option<VerifiedHead>,
+    heads: BTreeMap<Epoch, Digest>,
+    queries: BTreeMap<u32, Replayed>,
+    extents: Extents,
+    unread: Vec<u8>,
+    checked_bytes: u64,
+}
+
+#[derive(Debug)]
+struct Replayed {
+    subscription: Subscription,
+    undelivered: VecDeque<Answer>,
+    /// Its place among the extents.
+    place: usize,
+}
+
+impl Replay {
+    /// Trusts the feed's root key, and its signing keys from `lowest_serial` on.
+    pub fn new(feed: Feed, lowest_serial: u32) -> Self {
+        Self {
+            keyring: Keyring::new(feed, 0),
+            lowest_serial,
+            retired: None,
+            head: None,
+            heads: BTreeMap::new(),
+            queries: BTreeMap::new(),
+            extents: Extents::default(),
+            unread: Vec::new(),
+            checked_bytes: 0,
+        }
+    }
+
+    /// Checks the next bytes, cut anywhere, and appends their entries. Those before an error are sound.
+    pub fn read(&mut self, bytes: &[u8], entries: &mut Vec<Entry>) -> Result<(), RecordingError> {
+        let mut unread = std::mem::take(&mut self.unread);
+        unread.extend_from_slice(bytes);
+        let mut used = 0;
+        while let Some(length) = self.read_next(&unread[used..], entries)? {
+            used += length;
+            self.checked_bytes += length as u64;
+        }
+        unread.drain(..used);
+        self.unread = unread;
+        Ok(())
+    }
+
+    /// How far it has checked, which after an error is where the bad frame starts.
+    pub fn checked_bytes(&self) -> u64 {
+        self.checked_bytes
+    }
+
+    /// What it proves of each query. Fails unless it ended with a whole frame, and has no gap and no retired key.
+    pub fn finish(self) -> Result<Vec<Extent>, RecordingError> {
+        if self.checked_bytes == 0 {
+            return Err(RecordingError::NotRecording);
+        } else if !self.unread.is_empty() {
+            return Err(RecordingError::CutShort);
+        }
+        let extents = self.extents.finish()?;
+        self.retired.map_or(Ok(extents), |serial| Err(RecordingError::Retired(serial)))
+    }
+
+    fn read_next(&mut self, bytes: &[u8], entries: &mut Vec<Entry>) -> Result<Option<usize>, RecordingError> {
+        // No frame starts like a header, since there is no kind `P`.
+        if self.checked_bytes == 0 || bytes.starts_with(&MAGIC) {
+            self.queries.clear();
+            (self.keyring, self.head) = (Keyring::new(*self.keyring.feed(), 0), None);
+            let Some(header) = bytes.get(..HEADER_BYTES) else { return Ok(None) };
+            let feed = header.strip_prefix(&MAGIC).ok_or(RecordingError::NotRecording)?;
+            return if feed == self.keyring.feed().id.0 {
+                Ok(Some(HEADER_BYTES))
+            } else {
+                Err(RecordingError::OtherFeed)
+            };
+        }
+        let Some((frame, length)) = split_frame(bytes, MAX_FRAME_BYTES)? else { return Ok(None) };
+        let entry = match frame.split_first() {
+            Some((&QUERY, payload)) => Some(self.read_query(&mut Reader::new(payload))?),
+            Some((&DELIVERED, payload)) => Some(self.read_delivery(&mut Reader::new(payload))?),
+            _ => self.read_evidence(frame).map(|()| None)?,
+        };
+        entries.extend(entry.filter(|_| self.retired.is_none()));
+        Ok(Some(length))
+    }
+
+    fn read_query(&mut self, reader: &mut Reader<'_>) -> Result<Entry, RecordingError> {
+        let (id, first, text) = (reader.varint32()?, Epoch::decode(reader)?, reader.text()?);
+        if Digest::from_bytes(reader.rest())? != checksum(id, first, text) || self.queries.contains_key(&id) {
+            return Err(Malformed("a damaged query").into());
+        }
+        let query = text.parse()?;
+        let subscription = Subscription::new(self.keyring.feed(), &query, first)?;
+        let place = self.extents.place(&query, subscription.plan());
+        self.queries.insert(id, Replayed { subscription, undelivered: VecDeque::new(), place });
+        Ok(Entry::Query(id, query))
+    }
+
+    fn read_delivery(&mut self, reader: &mut Reader<'_>) -> Result<Entry, RecordingError> {
+        let (id, epoch) = (reader.varint32()?, Epoch::from_bytes(reader.rest())?);
+        let query = self.queries.get_mut(&id).ok_or(Malformed("no such query"))?;
+        let answer = query.undelivered.pop_front().filter(|answer| answer.epoch() == epoch);
+        let answer = answer.ok_or(Malformed("a result without proof"))?;
+        self.extents.add(query.place, &answer, self.keyring.feed())?;
+        Ok(Entry::Result(id, answer))
+    }
+
+    fn read_evidence(&mut self, frame: &[u8]) -> Result<(), RecordingError> {
+        match Evidence::decode(frame)? {
+            Evidence::Delegation(delegation) => self.keyring.admit(&delegation)?,
+            Evidence::Head(signed) => {
+                let (epoch, digest) = (signed.head.epoch, signed.head.digest(self.keyring.feed()));
+                self.head = Some(self.keyring.verify(&signed)?);
+                if *self.heads.entry(epoch).or_insert(digest) != digest {
+                    return Err(RecordingError::Fork(epoch));
+                } else if signed.head.serial < self.lowest_serial {
+                    self.retired.get_or_insert(signed.head.serial);
+                }
+            }
+            Evidence::Update(update) => {
+                let head = self.head.as_ref().ok_or(Malformed("an update before any head"))?;
+                let query = self.queries.get_mut(&update.id).ok_or(Malformed("no such query"))?;
+                query.undelivered.extend(query.subscription.apply(head, &update)?);
+                if query.undelivered.len() > MAX_UNDELIVERED {
+                    return Err(Malformed("too many results that were never delivered").into());
+                }
+            }
+            Evidence::Time { .. } => return Err(Malformed("a proof of time in a recording").into()),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! Whatever its caller does, a verifier gives each result once and in order.
+
+use rand::prelude::*;
+use tickproof_core::evidence::{Bundle, Place};
+use tickproof_core::{Epoch, Event, MS, Outcome, QueryId, Rejection, Start};
+
+use crate::rig::{COUNT, Exchange, User, end};
+
+#[test]
+fn bundles_that_come_late_twice_or_damaged_give_each_result_once_in_order() {
+    let exchange = Exchange::new(100);
+    for seed in crate::random::seeds(10) {
+        let (rng, mut user) = (&mut StdRng::seed_from_u64(seed), User::new(&exchange));
+        let queries =
+            [COUNT, "SELECT * FROM trades WINDOW 2s EVERY 300ms"].map(|query| user.subscribe_at(query, 9));
+        let (mut bundles, mut epochs) = (Vec::new(), [Vec::new(), Vec::new()]);
+        for head in (9..100).chain([99; 50]) {
+            bundles.extend(queries.map(|query| user.bundle(&exchange, query, head)));
+            for _ in 0..4 {
+                let mut bundle = bundles[bundles.len().saturating_sub(rng.random_range(1..8))].clone();
+                let is_damaged =
+                    rng.random_bool(0.2) && bundle.choose_mut(rng).map(|byte| *byte ^= 4).is_some();
+                assert!(user.receive(&bundle).is_ok() || is_damaged, "seed {seed}");
+            }
+            for event in user.events() {
+                if let Event::Result { query, answer, .. } = event {
+                    epochs[query.0 as usize].push(answer.epoch().0);
+                }
+            }
+        }
+        assert_eq!(epochs, [1, 3].map(|step| Vec::from_iter((9..100).step_by(step))), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_update_tells_its_place_and_one_out_of_place_is_not_checked() {
+    let exchange = Exchange::new(20);
+    let mut user = User::new(&exchange);
+    let query = user.subscribe_at(COUNT, 14);
+    let mut bundle = user.bundle(&exchange, query, 14);
+    let places = Vec::from_iter(Bundle::new(&bundle).map(|claim| claim.unwrap().place()));
+    assert_eq!(places, [None, Some(Place { query, from: Epoch(5), to: Epoch(15), head: Epoch(14) })]);
+    assert_eq!(user.receive(&bundle), Ok(Outcome::Advanced { results: 1 }));
+    *bundle.last_mut().unwrap() ^= 1;
+    assert_eq!(user.receive(&bundle), Ok(Outcome::OutOfPlace { known: Epoch(15) }));
+    assert_eq!(
+        Bundle::new(&bundle[..bundle.len() - 1]).map(|claim| claim.is_ok()).collect::<Vec<_>>(),
+        [true, false]
+    );
+}
+
+#[test]
+fn a_head_that_has_verified_is_refused_once_its_key_is_retired() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::new(&exchange);
+    let [first, second, third] = [(); 3].map(|()| user.subscribe_at(COUNT, 9));
+    exchange.rotate_key();
+    exchange.run(1);
+    user.hear(&exchange, first, 9);
+    user.hear(&exchange, second, 10);
+    assert_eq!(user.receive(&user.bundle(&exchange, third, 9)), Err(Rejection::RetiredKey(1)));
+    assert_eq!(user.verifier.keyring().lowest_serial(), 2);
+}
+
+#[test]
+fn a_query_that_starts_now_tells_its_place_before_its_first_result() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::new(&exchange);
+    let query = user.subscribe(&format!("{COUNT} EVERY 6s ALIGNED"), Start::Now);
+    assert_eq!(user.verifier.progress(query), None);
+    user.now = end(9);
+    user.renew(&mut exchange, 100 * MS);
+    let first = user.verifier.progress(query).unwrap().due;
+    assert_eq!(exchange.feed.end_ns(first) % 6_000_000_000, 0);
+    assert_eq!(user.events(), [Event::Started { query, first }]);
+
+    // With the present known, a query needs no nonce. A loose bound or a long silence hides the present.
+    user.now = end(29);
+    user.subscribe(COUNT, Start::Now);
+    user.now = end(30);
+    user.subscribe(COUNT, Start::Now);
+    assert_eq!(user.told(), "started@30 stale");
+    for (round_trip, present) in
+        [(500 * MS, Some(Epoch(exchange.views.len() as u64 + 1))), (500 * MS + 1, None)]
+    {
+        let mut user = User::new(&exchange);
+        user.renew(&mut exchange, round_trip);
+        assert_eq!(user.verifier.clock().present(user.now), present);
+    }
+}
+
+#[test]
+fn a_relay_spreads_first_results_by_less_than_a_step_and_a_second() {
+    for (every, spread, phases) in [("300ms", 255, 3), ("5s", 255, 10), ("5s", 4, 4), ("5s", 0, 1)] {
+        let mut exchange = Exchange::new(10);
+        let mut user = User::new(&exchange);
+        let queries = [(); 100].map(|()| user.subscribe(&format!("{COUNT} EVERY {every}"), Start::Now));
+        let answer = exchange.answer(user.verifier.nonce(0), spread);
+        user.receive(&answer).unwrap();
+        let firsts = queries.map(|query| user.verifier.progress(query).unwrap().due.0);
+        assert!(std::collections::BTreeSet::from(firsts).into_iter().eq(10..10 + phases), "{every} {spread}");
+    }
+}
+
+#[test]
+fn an_ended_query_keeps_its_results_and_an_unsubscribed_one_has_none() {
+    let exchange = Exchange::new(12);
+    let mut user = User::new(&exchange);
+    assert!(user.verifier.is_idle());
+    let [ended, dropped] = [(); 2].map(|()| user.subscribe_at(COUNT, 9));
+    assert!(!user.verifier.is_idle() && user.verifier.queries().eq([QueryId(0), QueryId(1)]));
+    [ended, dropped].into_iter().for_each(|query| _ = user.hear(&exchange, query, 10));
+    let late = user.bundle(&exchange, ended, 11);
+    user.verifier.end(ended, "why".into());
+    user.verifier.end(ended, "again".into());
+    user.verifier.unsubscribe(dropped);
+    assert_eq!(user.receive(&late), Ok(Outcome::Ignored));
+    assert!(!user.verifier.is_idle());
+    assert_eq!(user.told(), "9! 10! ended");
+    assert!(user.verifier.is_idle() && user.verifier.poll_timeout().is_none());
+}
+
+#[test]
+fn updates_are_turned_away_from_when_the_queue_is_full_until_half_is_taken() {
+    let exchange = Exchange::new(12);
+    let mut user = User::new(&exchange);
+    let (rows, trades) =
+        (user.subscribe_at(COUNT, 9), user.subscribe_at("SELECT * FROM trades WINDOW 700ms", 9));
+    // A row and seven trades weigh as much as a notice.
+    [rows, trades].into_iter().for_each(|query| _ = user.hear(&exchange, query, 9));
+    for _ in 3..4096 {
+        assert!(!user.verifier.is_full());
+        user.verifier.notify(Event::Unreachable { relay: user.relay.clone(), reason: String::new() });
+    }
+    for _ in 1..2048 {
+        assert_eq!(user.hear(&exchange, rows, 10), Outcome::Full);
+        user.verifier.poll_event(0);
+    }
+    assert_eq!(user.hear(&exchange, rows, 10), Outcome::Advanced { results: 1 });
+}
+
+#[test]
+fn a_switch_is_told_ahead_of_the_results_that_caused_it() {
+    let exchange = Exchange::new(20);
+    let mut user = User::new(&exchange);
+    let query = user.subscribe_at(COUNT, 9);
+    let switch = |user: &mut User, to: &str| {
+        user.verifier.notify(Event::Switched { from: "old".into(), to: to.into(), reason: String::new() })
+    };
+    user.hear(&exchange, query, 9);
+    user.hear(&exchange, query, 11);
+    switch(&mut user, "relay");
+    switch(&mut user, "relay");
+    user.hear(&exchange, query, 12);
+    switch(&mut user, "another");
+    assert_eq!(user.told(), "9! switched 10! 11! switched 12! switched stale");
+}
+
+#[test]
+#[should_panic = "only the verifier"]
+fn a_result_cannot_be_queued_again() {
+    let exchange = Exchange::new(10);
+    let mut user = User::new(&exchange);
+    let query = user.subscribe_at(COUNT, 9);
+    user.hear(&exchange, query, 9);
+    let result = user.events().remove(0);
+    user.verifier.notify(result);
+}
