@@ -26,10 +26,12 @@ function save(cursor) {
 }
 
 for await (const event of client) {
-  const noted = flags.cursor && event.event === "result";
-  if (noted) save(client.cursor(event));
+  const noted = flags.cursor && ["result", "started"].includes(event.event);
+  // After a resume the package gives the change since the last run, and `watch` the whole window.
+  const { kept, ...line } = event;
+  if (kept) Object.assign(line, { reset: true, expired: 0, added: [...kept, ...event.added] });
   // The first byte dates a line, so the time spent on its text does not count.
   writeFileSync(1, "{");
-  writeFileSync(1, `${JSON.stringify(event).slice(1)}\n`);
+  writeFileSync(1, `${JSON.stringify(line).slice(1)}\n`);
   if (noted) save(client.cursor());
 }

@@ -26,12 +26,16 @@ def _trade(trade: Any) -> dict[str, object]:
     return fields
 
 
-def _fields(event: Any) -> dict[str, object]:
+def _fields(event: Any, seen: set[int]) -> dict[str, object]:
     if isinstance(event, tickproof.Aggregate):
         content = {"rows": event.rows}
     elif isinstance(event, tickproof.Trades):
         content = {key: getattr(event, key) for key in ("reset", "expired", "size")}
-        content["added"] = list(map(_trade, event.added))
+        if is_first := event.query not in seen:
+            # After a resume the package gives the change since the last run, and `watch` the whole window.
+            content |= {"reset": True, "expired": 0}
+        seen.add(event.query)
+        content["added"] = list(map(_trade, event.window if is_first else event.added))
     else:
         return {"event": type(event).__name__.lower()} | asdict(event)
     head = {key: getattr(event, key) for key in ("query", "epoch", "fresh", "relay")}
@@ -53,6 +57,7 @@ def main() -> None:
     parser.add_argument("--relay", action="append")
     parser.add_argument("queries", nargs="+")
     args = parser.parse_args()
+    seen: set[int] = set()
     with tickproof.Client(
         args.feed, *args.queries, relays=args.relay, cursor=args.cursor, tls_ca=args.tls_ca
     ) as client:
@@ -61,7 +66,7 @@ def main() -> None:
                 event = client.get(timeout=0.5)
                 # The first byte dates a line, so the time spent on its text does not count.
                 _write(b"{")
-                _write(json.dumps(_fields(event), default=_decimal)[1:].encode() + b"\n")
+                _write(json.dumps(_fields(event, seen), default=_decimal)[1:].encode() + b"\n")
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ const STAMP = `${BUILT}/sources.sha256`;
 const SOURCES = [
   "../crates/core/src",
   "../crates/json/src",
+  "../crates/session/src",
   "wasm",
   "src",
   "page",

@@ -1,59 +1,46 @@
-import { readFile } from "#platform";
+import { inNewTask } from "#platform";
 
-import { Clock } from "./clock.js";
-import { checkCursor, type Cursor, CURSOR_VERSION, isCount } from "./cursor.js";
-import { CursorError } from "./errors.js";
+import type { Cursor } from "./cursor.js";
 import type { ClientEvent, Result } from "./events.js";
 import { Link } from "./link.js";
+import { Module } from "./module.js";
+import { checkOptions, type From, fromText, OPTIONS, type Options } from "./options.js";
 import { type Query, Verifier } from "./verifier.js";
 
 /** Timers stop while the machine is suspended, so none is trusted for longer than this. */
 const LONGEST_SLEEP_MS = 500;
 
-/** A first result: by its epoch, or as the first whose window ends at or after a time. */
-export type From = number | Date;
-
-export interface Options {
-  /** Replaces the feed's list, and is tried in this order. Each is `host:port` or `tls://host:port`. */
-  relays?: readonly string[];
-  /** Where results begin, if not at the present. A cursor's place comes first. */
-  from?: From;
-  /** From `Client.cursor()`, for the same queries. */
-  cursor?: Cursor;
-  /** Closes the client. */
-  signal?: AbortSignal;
-  /** The content of `tickproof/tickproof.wasm`, where a bundler leaves that file behind. */
-  wasm?: BufferSource | WebAssembly.Module;
-}
+type Step = IteratorResult<ClientEvent, undefined>;
+const DONE: Step = { done: true, value: undefined };
 
 interface Waiter {
-  resolve(result: IteratorResult<ClientEvent, undefined>): void;
+  resolve(step: Step): void;
   reject(error: unknown): void;
-}
-
-let packaged: WebAssembly.Module | undefined;
-
-async function compile(wasm: Options["wasm"]): Promise<WebAssembly.Module> {
-  if (wasm) return wasm instanceof WebAssembly.Module ? wasm : WebAssembly.compile(wasm);
-  packaged ??= await WebAssembly.compile(await readFile(new URL("./tickproof.wasm", import.meta.url)));
-  return packaged;
+  /** Stops listening to its signal. */
+  release(): void;
 }
 
 /**
  * Keeps queries answered through untrusted relays, and yields each result once and in order.
  *
- * The verifier makes every decision. This adds sockets, a clock and timers. An application that pauses loses
- * nothing, and results that have aged meanwhile are marked as not fresh.
+ * The verifier makes every decision. This adds sockets and timers. An application that pauses loses nothing, and
+ * results that have aged meanwhile are marked as not fresh.
+ *
+ * Each event is handed over at the end of a task of its own. So no other code runs between its being judged and
+ * the application's seeing it, and all that a script does in one turn counts as one change.
  */
 export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
-  readonly #verifier: Verifier;
-  readonly #clock = new Clock((nowMs) => this.#verifier.calls.handle_clock_jump(nowMs));
+  /** Until it is closed. */
+  #verifier: Verifier | undefined;
+  /** What is still asked for after closing. */
+  #last: { cursor: Cursor; recording: Uint8Array<ArrayBuffer> } | undefined;
   readonly #links = new Map<number, Link>();
-  readonly #places = new Map<number, { query: Query; next: number | undefined }>();
-  readonly #waiters: Waiter[] = [];
-  /** Aborted once it is closed. */
+  readonly #queries: Map<number, Query>;
+  readonly #keepOpen: boolean;
   readonly #life = new AbortController();
+  #waiter: Waiter | undefined;
   #failure: Error | undefined;
+  #isScheduled = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #timerAtMs = Infinity;
 
@@ -64,96 +51,111 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    * exchange and never from a relay.
    */
   static async open(feed: string, queries: readonly string[] = [], options: Options = {}): Promise<Client> {
-    const { relays = [], cursor, signal } = options;
     if (typeof feed !== "string") throw new TypeError("give the feed file's text, as a string");
-    if (typeof queries === "string") throw new TypeError("give the queries as an array");
-    const malformed = relays.find((relay) => !/^(tls:\/\/)?[^\s/?#@]+:\d+$/.test(relay));
-    if (malformed !== undefined) {
-      throw new TypeError(`a relay is host:port or tls://host:port, not ${JSON.stringify(malformed)}`);
-    }
-    if (cursor !== undefined) checkCursor(cursor, queries);
-    const instance = await WebAssembly.instantiate(await compile(options.wasm));
+    if (!Array.isArray(queries)) throw new TypeError("give the queries as an array");
+    checkOptions(options, OPTIONS);
+    const { signal, record = false, keepOpen = false } = options;
+    const relays = options.relays?.length === 0 ? undefined : options.relays;
+    const [from, cursor] = [fromText(options.from), JSON.stringify(options.cursor)];
+    const module = await Module.load(options.wasm);
     signal?.throwIfAborted();
-    const verifier = new Verifier(instance, feed, relays, cursor?.lowest_serial ?? 0);
-    if (cursor && cursor.feed !== verifier.feedId)
-      throw new CursorError("the cursor belongs to another feed");
-
-    const client = new Client(verifier);
-    queries.forEach((text, index) => client.#add(text, cursor?.queries[index]?.next_epoch ?? options.from));
+    const client = new Client(
+      new Verifier(module, { feed, queries, from, relays, cursor, record }),
+      keepOpen,
+    );
     signal?.addEventListener("abort", () => client.close(), { signal: client.#life.signal });
-    client.#drive();
     return client;
   }
 
-  private constructor(verifier: Verifier) {
-    this.#verifier = verifier;
+  private constructor(verifier: Verifier, keepOpen: boolean) {
+    [this.#verifier, this.#keepOpen] = [verifier, keepOpen];
+    this.#queries = new Map(verifier.queries.map((query) => [query.id, query]));
+    this.#schedule();
   }
 
   /** The queries, in the order of their ids. One that has ended stays until it is unsubscribed. */
   get queries(): Query[] {
-    return Array.from(this.#places.values(), (place) => place.query);
+    return [...this.#queries.values()];
   }
 
   /** Adds a query. Throws a `QueryError` if it is not valid. */
   subscribe(text: string, from?: From): Query {
-    if (this.#life.signal.aborted) throw new Error("the client is closed");
-    const query = this.#add(text, from);
-    this.#drive();
+    const query = this.#open().subscribe(text, fromText(from));
+    this.#queries.set(query.id, query);
+    this.#schedule();
     return query;
   }
 
   /** Ends a query. No further event is about it. */
   unsubscribe(id: number): void {
-    if (this.#places.delete(id)) this.#drive(() => this.#verifier.calls.unsubscribe(id, this.#clock.now()));
+    if (this.#verifier && this.#queries.delete(id)) this.#verifier.unsubscribe(id);
+    this.#schedule();
   }
 
-  /** Whether a result that was taken earlier is still fresh. */
+  /** Whether a result that was taken earlier is still fresh. None is once the client is closed. */
   isFresh(result: Pick<Result, "epoch">): boolean {
-    return this.#verifier.calls.is_fresh(result.epoch, this.#clock.now()) === 1;
+    return this.#verifier?.isFresh(result.epoch) ?? false;
   }
 
   /**
-   * The place after the last result that was taken, or with `pending` just before that result.
+   * The place after the last event that was taken, or with `pending` just before that result.
    *
-   * Until its first result a query has no place, and would start again at the present. So unless a result's effect
-   * and the cursor are stored in one step, store `cursor(result)` before acting on it.
+   * A query that starts at the present has no place until its `started` event, so store the cursor then too.
    */
-  cursor(pending?: Pick<Result, "query" | "epoch">): Cursor {
-    const places = Array.from(this.#places.values(), ({ query, next }) => ({
-      query: query.text,
-      next_epoch: query.id === pending?.query ? pending.epoch : (next ?? null),
-    }));
-    return {
-      version: CURSOR_VERSION,
-      feed: this.#verifier.feedId,
-      lowest_serial: this.#verifier.calls.lowest_serial(),
-      queries: places,
-    };
+  cursor(pending?: Result | Pick<Result, "query" | "epoch">): Cursor {
+    const cursor = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
+    const place = pending && cursor.queries[[...this.#queries.keys()].indexOf(pending.query)];
+    if (place) {
+      const follows = "added" in pending && !pending.reset;
+      place.next_epoch = pending.epoch;
+      place.size = follows ? pending.size + pending.expired - pending.added.length : null;
+    }
+    return cursor;
+  }
+
+  /** With the option `record`, the next bytes of a recording that proves the results taken so far. */
+  takeRecording(): Uint8Array<ArrayBuffer> {
+    if (!this.#last) return this.#open().takeRecording();
+    const { recording } = this.#last;
+    this.#last.recording = new Uint8Array();
+    return recording;
   }
 
   /** Closes every connection and ends the iteration. Leaving a `for await` loop does the same. */
   close(): void {
+    if (this.#verifier && !this.#failure) {
+      this.#last = { cursor: this.#verifier.cursor(), recording: this.#verifier.takeRecording() };
+    }
+    this.#verifier?.close();
+    this.#verifier = undefined;
     this.#life.abort();
     clearTimeout(this.#timer);
     this.#links.forEach((link) => link.close());
     this.#links.clear();
-    for (const waiter of this.#waiters.splice(0)) {
-      if (this.#failure) waiter.reject(this.#failure);
-      else waiter.resolve({ done: true, value: undefined });
-    }
+    if (this.#failure) this.#endWait()?.reject(this.#failure);
+    else this.#endWait()?.resolve(DONE);
   }
 
-  /** The next event. The iteration is done once the client is closed or has no query left. */
-  async next(): Promise<IteratorResult<ClientEvent, undefined>> {
-    const step = await new Promise<IteratorResult<ClientEvent, undefined>>((resolve, reject) => {
-      this.#waiters.push({ resolve, reject });
-      this.#drive();
+  /**
+   * The next event. The iteration is done once the client is closed or has no query left.
+   *
+   * `signal` cancels the wait, and nothing is lost. There is one wait at a time, so a later one also cancels it.
+   */
+  next(options: { signal?: AbortSignal } = {}): Promise<Step> {
+    return new Promise((resolve, reject) => {
+      checkOptions(options, ["signal"]);
+      const { signal } = options;
+      signal?.throwIfAborted();
+      this.#endWait()?.reject(new Error("a later call of next() has taken over this wait"));
+      const cancel = () => this.#endWait()?.reject(signal?.reason);
+      signal?.addEventListener("abort", cancel);
+      this.#waiter = { resolve, reject, release: () => signal?.removeEventListener("abort", cancel) };
+      if (this.#verifier) this.#schedule();
+      else this.close();
     });
-    if (step.value?.event === "result") this.#take(step.value);
-    return step;
   }
 
-  return(): Promise<IteratorResult<ClientEvent, undefined>> {
+  return(): Promise<Step> {
     this.close();
     return this.next();
   }
@@ -162,71 +164,66 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     return this;
   }
 
-  #add(text: string, from: From | undefined): Query {
-    const start = from instanceof Date ? from.getTime() : (from ?? 0);
-    if (!isCount(start)) throw new RangeError(`results begin at an epoch or a Date, not at ${String(from)}`);
-    const next = from instanceof Date ? this.#verifier.calls.epoch_ending(BigInt(start) * 1_000_000n) : from;
-    const query = this.#verifier.subscribe(text, next, this.#clock.now());
-    this.#places.set(query.id, { query, next });
-    return query;
+  #open(): Verifier {
+    if (!this.#verifier) throw this.#failure ?? new Error("the client is closed");
+    return this.#verifier;
   }
 
-  /** Does all that can be done, after `first`. It runs from callbacks, so a failure goes to the iteration. */
-  #drive(first?: () => void): void {
-    if (this.#life.signal.aborted) return this.close();
+  #endWait(): Waiter | undefined {
+    const waiter = this.#waiter;
+    this.#waiter = undefined;
+    waiter?.release();
+    return waiter;
+  }
+
+  #schedule(): void {
+    if (!this.#isScheduled) inNewTask(() => this.#drive());
+    this.#isScheduled = true;
+  }
+
+  /** Does all that can be done. It runs from callbacks, so a failure goes to the iteration. */
+  #drive(): void {
+    this.#isScheduled = false;
+    const verifier = this.#verifier;
+    if (!verifier) return;
     try {
-      first?.();
-      // Verifying stops at a delivery, or the result would age before it is seen.
-      while (!this.#deliver() && this.#receive());
-      this.#act();
-      this.#setTimer();
+      // Reading comes first: it may show that time has passed, and a relay is not to blame for what waits here.
+      while (this.#receive(verifier));
+      verifier.handleTimeout();
+      const event = this.#waiter && verifier.pollEvent();
+      this.#act(verifier);
+      this.#setTimer(verifier.timeoutMs());
+      // Judged last, since building a large result may have held it up.
+      if (event?.event === "result") event.fresh &&= verifier.isFresh(event.epoch);
+      if (event) this.#endWait()?.resolve({ done: false, value: event });
+      else if (!this.#keepOpen && verifier.isIdle()) this.#endWait()?.resolve(DONE);
     } catch (cause) {
       this.#failure = new Error("the verifier failed", { cause });
       this.close();
     }
   }
 
-  /** Hands events to those who wait, and returns whether there were any. */
-  #deliver(): boolean {
-    const waiting = this.#waiters.length;
-    while (this.#waiters.length > 0) {
-      const event = this.#verifier.pollEvent(this.#clock.now());
-      if (!event && !this.#verifier.calls.is_idle()) break;
-      this.#waiters
-        .shift()
-        ?.resolve(event ? { done: false, value: event } : { done: true, value: undefined });
-    }
-    return this.#waiters.length < waiting;
-  }
-
-  #take(result: Result): void {
-    // Judged last, since building a large result, or other work of the script, may have held it up.
-    result.fresh &&= this.isFresh(result);
-    const place = this.#places.get(result.query);
-    if (place) place.next = result.epoch + place.query.step;
-  }
-
   /** Passes on one piece from each connection, and returns whether there was any. */
-  #receive(): boolean {
+  #receive(verifier: Verifier): boolean {
     let received = false;
     for (const [id, link] of this.#links) {
-      const piece = this.#verifier.calls.wants_bytes() ? link.take() : undefined;
+      const piece = verifier.wantsBytes() ? link.take() : undefined;
       if (piece === undefined) continue;
       received = true;
       if (typeof piece !== "string") {
-        this.#verifier.handleBytes(id, piece, this.#clock.now());
+        verifier.handleBytes(id, piece);
       } else {
         this.#links.delete(id);
-        this.#verifier.handleClosed(id, piece, this.#clock.now());
+        verifier.handleClosed(id, piece);
       }
     }
     return received;
   }
 
-  #act(): void {
-    for (let action; (action = this.#verifier.pollAction());) {
+  #act(verifier: Verifier): void {
+    for (let action; (action = verifier.pollAction());) {
       if (action.kind === "connect") {
-        this.#links.set(action.link, new Link(action.relay, () => this.#drive()));
+        this.#links.set(action.link, new Link(action.relay, () => this.#schedule()));
       } else if (action.kind === "send") {
         this.#links.get(action.link)?.send(action.bytes);
       } else {
@@ -237,16 +234,15 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   }
 
   /** A hidden tab may run this late. That delays a failover or a `stale` event, and never makes a result fresh. */
-  #setTimer(): void {
-    const dueMs = this.#verifier.calls.poll_timeout();
-    if (dueMs >= this.#timerAtMs) return;
-    const nowMs = this.#clock.now();
-    this.#timerAtMs = Math.min(dueMs, nowMs + LONGEST_SLEEP_MS);
+  #setTimer(waitMs: number): void {
+    const nowMs = performance.now();
+    if (nowMs + waitMs >= this.#timerAtMs) return;
+    this.#timerAtMs = nowMs + Math.min(waitMs, LONGEST_SLEEP_MS);
     clearTimeout(this.#timer);
     const wake = () => {
       this.#timerAtMs = Infinity;
-      this.#drive(() => this.#verifier.calls.handle_timeout(this.#clock.now()));
+      this.#schedule();
     };
-    this.#timer = setTimeout(wake, Math.ceil(this.#timerAtMs - nowMs));
+    this.#timer = setTimeout(wake, Math.max(Math.ceil(this.#timerAtMs - nowMs), 0));
   }
 }

@@ -8,7 +8,16 @@ export class FeedError extends Error {
   override name = "FeedError";
 }
 
-/** A cursor is damaged, or holds the place of another feed or other queries. */
+/** A cursor is damaged, or holds the place of another feed or only of other queries. */
 export class CursorError extends Error {
   override name = "CursorError";
 }
+
+/** The classes that the verifier names. */
+export const ERRORS: Record<string, new (message: string) => Error> = {
+  QueryError,
+  FeedError,
+  CursorError,
+  RangeError,
+  TypeError,
+};

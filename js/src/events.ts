@@ -57,14 +57,23 @@ export interface TradesResult extends AnyResult {
   reset?: true;
   /** How many of the oldest trades left. */
   expired: number;
-  /** The trades that entered, in sequence order. */
+  /** The trades that entered, in sequence order. A resume from a cursor repeats none. */
   added: Trade[];
+  /** In the first result after a resume: the rest of the window, which comes before `added`. */
+  kept?: Trade[];
   /** How many trades the window now holds. */
   size: number;
 }
 
 /** A verified result. Each comes once and in order, however late. */
 export type Result = RowsResult | TradesResult;
+
+/** A query that starts at the present has been given its first epoch, so the cursor now covers it. */
+export interface Started {
+  event: "started";
+  query: number;
+  epoch: number;
+}
 
 /** A query's last result has grown too old. It is fresh again with its next fresh result. */
 export interface Stale {
@@ -110,4 +119,4 @@ export interface Switched {
   reason: string;
 }
 
-export type ClientEvent = Result | Stale | Ended | Rejected | Refused | Unreachable | Switched;
+export type ClientEvent = Result | Started | Stale | Ended | Rejected | Refused | Unreachable | Switched;

@@ -7,7 +7,7 @@ import { openSocket } from "#platform";
 const MAX_BACKLOG_BYTES = 16 << 20;
 /** The same for tiny messages, each of which costs far more than its bytes. */
 const MAX_BACKLOG_MESSAGES = 16_384;
-/** The most that is handed over at once, so that the verifier can say that it has had enough. */
+/** The most that is handed over at once, so that the verifier can say that it has had enough, and the most that a relay takes in one message. */
 const PIECE_BYTES = 256 << 10;
 
 /** One connection to a relay. */
@@ -55,7 +55,9 @@ export class Link {
   /** Writes as soon as the connection is open. */
   send(bytes: Uint8Array<ArrayBuffer>): void {
     if (this.#unsent) this.#unsent.push(bytes);
-    else this.#socket?.send(bytes);
+    else
+      for (let at = 0; at < bytes.length; at += PIECE_BYTES)
+        this.#socket?.send(bytes.subarray(at, at + PIECE_BYTES));
   }
 
   /** The next bytes that came, or after the last of them why the connection ended. */

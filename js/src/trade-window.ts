@@ -12,6 +12,13 @@ export class TradeWindow implements Iterable<Trade> {
 
   /** Takes each of the query's results in turn. Throws, and changes nothing, if the sizes show a gap. */
   apply(result: TradesResult): void {
+    if (result.kept)
+      return this.apply({
+        ...result,
+        reset: true,
+        kept: undefined,
+        added: [...result.kept, ...result.added],
+      });
     const kept = result.reset ? 0 : this.size - result.expired;
     if (kept < 0 || kept + result.added.length !== result.size) {
       throw new Error("this result does not follow the last that was applied");

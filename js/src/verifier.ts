@@ -1,33 +1,9 @@
-/** The WebAssembly module behind ordinary arguments. `wasm/src/lib.rs` describes each call. */
+/** One subscriber in the module, behind ordinary arguments. */
 
-import { FeedError, QueryError } from "./errors.js";
-import type { ClientEvent, Column, Trade } from "./events.js";
-
-type Flag = 0 | 1;
-
-interface Exports {
-  memory: WebAssembly.Memory;
-  input(length: number): number;
-  output(): number;
-  output_length(): number;
-  table(): number;
-  table_length(): number;
-  open(lowestSerial: number): Flag;
-  epoch_ending(timeNs: bigint): number;
-  subscribe(first: number, nowMs: number): Flag;
-  unsubscribe(query: number, nowMs: number): void;
-  handle_bytes(link: number, nowMs: number): void;
-  handle_closed(link: number, nowMs: number): void;
-  handle_timeout(nowMs: number): void;
-  handle_clock_jump(nowMs: number): void;
-  poll_event(nowMs: number): Flag;
-  poll_action(): Flag;
-  poll_timeout(): number;
-  wants_bytes(): Flag;
-  is_idle(): Flag;
-  is_fresh(epoch: number, nowMs: number): Flag;
-  lowest_serial(): number;
-}
+import { Clock } from "./clock.js";
+import type { Cursor } from "./cursor.js";
+import type { ClientEvent, Column, TradesResult } from "./events.js";
+import type { Module } from "./module.js";
 
 export type Action =
   | { kind: "connect"; link: number; relay: string }
@@ -45,96 +21,115 @@ export interface Query {
   readonly step: number;
 }
 
+/** `Opening` of `wasm/src/lib.rs`, without its seed. */
+export interface Opening {
+  feed: string;
+  queries: readonly string[];
+  from: string | undefined;
+  relays: readonly string[] | undefined;
+  cursor: string | undefined;
+  record: boolean;
+}
+
 const SEED_BYTES = 32;
-/** The numbers in each record of `wasm/src/trades.rs`. */
-const RECORD_LENGTH = 8;
-const encoder = new TextEncoder();
 const decoder = new TextDecoder();
+/** Frees a subscriber whose client was dropped without being closed. */
+const abandoned = new FinalizationRegistry(([module, id]: [Module, number]) => free(module, id));
+let opened = 0;
 
-/** One subscriber, in an instance of its own that the garbage collector frees with it. */
+function free({ calls }: Module, id: number): void {
+  if (calls.is_sound()) calls.close(id);
+}
+
 export class Verifier {
-  /** The calls that take and return only numbers need no wrapper. */
-  readonly calls: Exports;
-  readonly feedId: string;
+  /** The queries that it was opened with. */
+  readonly queries: Query[];
+  readonly #module: Module;
+  readonly #calls: Module["calls"];
+  readonly #id = opened++;
+  readonly #clock: Clock;
 
-  constructor(instance: WebAssembly.Instance, feed: string, relays: readonly string[], lowestSerial: number) {
-    this.calls = instance.exports as unknown as Exports;
-    const input = encoder.encode(`${" ".repeat(SEED_BYTES)}${relays.join(" ")}\n${feed}`);
-    crypto.getRandomValues(input.subarray(0, SEED_BYTES));
-    this.#write(input);
-    if (!this.calls.open(lowestSerial)) throw new FeedError(`the feed file cannot be used: ${this.#text()}`);
-    this.feedId = this.#text();
+  constructor(module: Module, opening: Opening) {
+    [this.#module, this.#calls] = [module, module.calls];
+    const seed = Array.from(crypto.getRandomValues(new Uint8Array(SEED_BYTES)));
+    module.write(JSON.stringify({ ...opening, seed }));
+    const merge = (monotonicMs: number, wallMs: number) => this.#calls.read_clock(monotonicMs, wallMs);
+    const queries = module.text(this.#calls.open(this.#id, merge(performance.now(), Date.now()), Date.now()));
+    this.#clock = new Clock(merge, (nowMs) => this.#calls.handle_clock_jump(this.#id, nowMs));
+    this.queries = (JSON.parse(queries) as Query[]).map((it) => ({ ...it, text: opening.queries[it.id]! }));
+    abandoned.register(this, [module, this.#id], this);
   }
 
-  subscribe(text: string, first: number | undefined, nowMs: number): Query {
-    this.#write(encoder.encode(text));
-    if (!this.calls.subscribe(first ?? -1, nowMs)) throw new QueryError(this.#text());
-    return { ...(JSON.parse(this.#text()) as Omit<Query, "text">), text };
+  /** Nothing may be called afterwards. */
+  close(): void {
+    abandoned.unregister(this);
+    free(this.#module, this.#id);
   }
 
-  handleBytes(link: number, bytes: Uint8Array, nowMs: number): void {
-    this.#write(bytes);
-    this.calls.handle_bytes(link, nowMs);
+  subscribe(text: string, from: string | undefined): Query {
+    this.#module.write(JSON.stringify([text, from]));
+    const query = this.#module.text(this.#calls.subscribe(this.#id, this.#clock.now(), Date.now()));
+    return { ...(JSON.parse(query) as Query), text };
   }
 
-  handleClosed(link: number, reason: string, nowMs: number): void {
-    this.#write(encoder.encode(reason));
-    this.calls.handle_closed(link, nowMs);
+  unsubscribe(query: number): void {
+    this.#calls.unsubscribe(this.#id, query, this.#clock.now());
   }
 
-  pollEvent(nowMs: number): ClientEvent | undefined {
-    if (!this.calls.poll_event(nowMs)) return undefined;
-    const event = JSON.parse(this.#text()) as ClientEvent;
-    if ("added" in event) event.added = this.#trades(event.added);
-    return event;
+  cursor(): Cursor {
+    return JSON.parse(this.#module.text(this.#calls.cursor(this.#id))) as Cursor;
+  }
+
+  takeRecording(): Uint8Array<ArrayBuffer> {
+    this.#calls.take_recording(this.#id);
+    return this.#module.bytes();
+  }
+
+  isFresh(epoch: number): boolean {
+    return this.#calls.is_fresh(this.#id, epoch, this.#clock.now()) === 1;
+  }
+
+  isIdle(): boolean {
+    return this.#calls.is_idle(this.#id) === 1;
+  }
+
+  wantsBytes(): boolean {
+    return this.#calls.wants_bytes(this.#id) === 1;
+  }
+
+  /** How long until `handleTimeout` is due, which may be for ever. */
+  timeoutMs(): number {
+    return this.#calls.poll_timeout(this.#id) - this.#clock.now();
+  }
+
+  handleTimeout(): void {
+    this.#calls.handle_timeout(this.#id, this.#clock.now());
+  }
+
+  handleBytes(link: number, bytes: Uint8Array): void {
+    this.#module.write(bytes);
+    this.#calls.handle_bytes(this.#id, link, this.#clock.now());
+  }
+
+  handleClosed(link: number, reason: string): void {
+    this.#module.write(reason);
+    this.#calls.handle_closed(this.#id, link, this.#clock.now());
+  }
+
+  pollEvent(): ClientEvent | undefined {
+    if (!this.#calls.poll_event(this.#id, this.#clock.now())) return undefined;
+    const event = this.#module.event() as ClientEvent | (TradesResult & { overlap: [number, number] });
+    if (!("overlap" in event)) return event;
+    const { overlap, ...result } = event;
+    delete result.reset;
+    return { ...result, expired: overlap[1], kept: result.added.splice(0, overlap[0]) };
   }
 
   pollAction(): Action | undefined {
-    if (!this.calls.poll_action()) return undefined;
-    const output = this.#output().slice();
+    if (!this.#calls.poll_action(this.#id)) return undefined;
+    const output = this.#module.bytes();
     const [link, bytes] = [new DataView(output.buffer).getUint32(1, true), output.subarray(5)];
     if (output[0] === 0) return { kind: "connect", link, relay: decoder.decode(bytes) };
     return output[0] === 1 ? { kind: "send", link, bytes } : { kind: "close", link };
-  }
-
-  #trades(texts: readonly unknown[]): Trade[] {
-    const { calls } = this;
-    const table = new Uint32Array(
-      calls.memory.buffer,
-      calls.table() >>> 0,
-      calls.table_length() * RECORD_LENGTH,
-    );
-    const text = (at: number) => texts[table[at]!] as string;
-    const trades: Trade[] = [];
-    for (let at = 0; at < table.length; at += RECORD_LENGTH) {
-      const trade: Trade = {
-        seq: table[at]! + table[at + 1]! * 2 ** 32,
-        time_ns: text(at + 2),
-        symbol: text(at + 3),
-        price: text(at + 4),
-        qty: text(at + 5),
-        side: text(at + 6) as Trade["side"],
-      };
-      if (table[at + 7]) trade.ref = text(at + 7);
-      trades.push(trade);
-    }
-    return trades;
-  }
-
-  #write(bytes: Uint8Array): void {
-    this.#view(this.calls.input(bytes.length), bytes.length).set(bytes);
-  }
-
-  #output(): Uint8Array {
-    return this.#view(this.calls.output(), this.calls.output_length());
-  }
-
-  #text(): string {
-    return decoder.decode(this.#output());
-  }
-
-  /** Good until the next call, which may move the memory. Addresses past 2 GiB arrive negative. */
-  #view(address: number, length: number): Uint8Array {
-    return new Uint8Array(this.calls.memory.buffer, address >>> 0, length);
   }
 }

@@ -2,12 +2,14 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, CursorError, FeedError, QueryError, TradeWindow } from "../dist/index.js";
 import { parse, PROGRAM, resultsOf, run, startCluster } from "./support/cluster.js";
 import { assertExact, content, takeResults, takeUntil } from "./support/events.js";
 
-/** @import { Cursor } from "../dist/index.js" */
+/** @import { ClientEvent, Cursor, TradesResult } from "../dist/index.js" */
+/** @typedef {IteratorResult<ClientEvent, undefined>} Step */
 
 const TRADES = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 1s";
 const TABLE = "SELECT symbol, count, vwap, open, high FROM trades GROUP BY symbol WINDOW 2s EVERY 300ms";
@@ -38,9 +40,9 @@ test("several queries give what the native client gives", async () => {
 });
 
 test("values that no float holds, and any text, arrive unchanged", async () => {
-  const [symbol, price, qty] = ["<b>é\u202e😀", "9223372036.854775807", "18446744073.709551615"];
+  const [symbol, price, qty] = ["<b>é😀", "9223372036.854775807", "18446744073.709551615"];
   const [csv, acks] = [join(cluster.dir, "odd.csv"), join(cluster.dir, "acks")];
-  writeFileSync(csv, `symbol,price,qty,ref\n${symbol},${price},${qty},a\\b\n${symbol},-0.000000001,0,\n`);
+  writeFileSync(csv, `symbol,price,qty,ref\n${symbol},${price},${qty},a\\b\u202e\n${symbol},-0.000000001,0,\n`);
   await run(PROGRAM, ["publish", "--to", cluster.publisher, "--acks", acks, csv]);
   /** @type {{ seq: number, time_ns: string }[]} */
   const [first, second] = parse(`[${readFileSync(acks, "utf8").trim().replace("\n", ",")}]`);
@@ -51,7 +53,7 @@ test("values that no float holds, and any text, arrive unchanged", async () => {
   client.close();
   assert.ok(trades && "added" in trades && totals && "rows" in totals);
   assert.deepEqual(trades.added, [
-    { seq: first?.seq, time_ns: first?.time_ns, symbol, price, qty, side: null, ref: "a\\b" },
+    { seq: first?.seq, time_ns: first?.time_ns, symbol, price, qty, side: null, ref: "a\\b\u202e" },
     { seq: second?.seq, time_ns: second?.time_ns, symbol, price: "-0.000000001", qty: "0", side: null },
   ]);
   const turnover = String((2n ** 63n - 1n) * (2n ** 64n - 1n)).replace(/\d{18}$/, ".$&");
@@ -116,6 +118,89 @@ test("queries come and go, and the iteration ends with the last", async () => {
   assert.equal((await waiting).done, true);
 });
 
+test("results go on when the last query is replaced in one turn", async () => {
+  const client = await Client.open(feed, [TRADES]);
+  await takeResults(client, 1);
+  const taking = takeUntil(client, (event) => event.event === "result" && event.query === 1);
+  client.unsubscribe(0);
+  await Promise.resolve();
+  client.subscribe(TABLE);
+  await taking;
+  client.close();
+});
+
+test("with `keepOpen` the iteration waits for a query", async () => {
+  const client = await Client.open(feed, [], { keepOpen: true });
+  const taking = takeResults(client, 1);
+  await sleep(50);
+  client.subscribe(TABLE);
+  await taking;
+  client.close();
+});
+
+test("no event follows `unsubscribe`, however many awaits deep it is", async () => {
+  for (let depth = 0; depth < 8; depth++) {
+    const client = await Client.open(feed, [TRADES], { from: 0 });
+    await sleep(100);
+    let isSubscribed = true;
+    const leave = async () => {
+      for (let turn = 0; turn < depth; turn++) await Promise.resolve();
+      client.unsubscribe(0);
+      isSubscribed = false;
+    };
+    for await (const event of client) {
+      assert.ok(isSubscribed || !("query" in event));
+      if (event.event === "result") void leave();
+    }
+    client.close();
+  }
+});
+
+for (const [name, wait] of /** @type {[string, (client: Client) => Promise<Step | void>][]} */ ([
+  ["a signal", (client) => client.next({ signal: AbortSignal.timeout(15) }).catch(() => undefined)],
+  ["a race with a timer", (client) => Promise.race([client.next(), sleep(15)])],
+])) {
+  test(`a wait that is cut short by ${name} loses nothing`, async () => {
+    const client = await Client.open(feed, [TRADES]);
+    const results = [];
+    while (results.length < 10) {
+      const step = await wait(client);
+      if (step?.value?.event === "result") results.push(step.value);
+    }
+    client.close();
+    await assertExact(cluster, TRADES, results);
+  });
+}
+
+test("each trade is added once through restarts, and a window is whole after each", async () => {
+  const first = await Client.open(feed, [TRADES]);
+  const results = await takeResults(first, 1);
+  first.close();
+  let cursor = first.cursor();
+  for (let run = 0; run < 6; run++) {
+    const client = await Client.open(feed, run % 2 ? [TRADES] : [TRADES, `${TRADES} EVERY 24h ALIGNED`], {
+      cursor,
+    });
+    const taken = await takeResults(client, 3);
+    client.close();
+    const window = new TradeWindow();
+    taken.forEach((result) => window.apply(/** @type {TradesResult} */ (result)));
+    // The last one is treated as lost in a crash.
+    cursor = client.cursor(taken.pop());
+    results.push(...taken.map((result) => ({ ...result })));
+  }
+  results.forEach((result) => "kept" in result && delete result.kept);
+  await assertExact(cluster, TRADES, results);
+});
+
+test("a query has a place before its first result is due", async () => {
+  const client = await Client.open(feed, [`${TRADES} EVERY 24h ALIGNED`]);
+  const started = (await takeUntil(client, (event) => event.event === "started")).at(-1);
+  client.close();
+  assert.ok(started?.event === "started");
+  assert.equal(client.cursor().queries[0]?.next_epoch, started.epoch);
+});
+
 test("a signal ends a wait", async () => {
   const stop = new AbortController();
   const client = await Client.open(feed, [TABLE], { signal: stop.signal });
@@ -144,16 +229,28 @@ test("bad input is refused with its cause", async () => {
   await assert.rejects(Client.open(feed, ["SELECT vwap FROM trades WINDOW 150ms"]), QueryError);
   await assert.rejects(Client.open("feed.toml", [TABLE]), FeedError);
   await assert.rejects(Client.open(feed.replace(/^relays = \[[^\]]*\]/m, "relays = []")), /no relay/);
-  await assert.rejects(Client.open(feed, [TABLE], { relays: ["ws://127.0.0.1:1"] }), /host:port/);
-  for (const from of [-1, 0.5, new Date(NaN)])
+  await assert.rejects(Client.open(feed, [TABLE], { relays: ["ws://127.0.0.1:1"] }), /HOST:PORT/);
+  for (const from of [
+    -1,
+    0.5,
+    new Date(NaN),
+    Date.now(),
+    Math.floor(Date.now() / 1000),
+    new Date(Date.now() / 1000),
+  ])
     await assert.rejects(Client.open(feed, [TABLE], { from }), RangeError);
 
+  // @ts-expect-error This is Python's name for it.
+  await assert.rejects(Client.open(feed, [TABLE], { start: 5 }), { name: "TypeError", message: /from/ });
+
   const client = await Client.open(feed, [TABLE]);
+  // @ts-expect-error It takes the first result itself.
+  assert.throws(() => client.subscribe(TABLE, { start: 5 }), TypeError);
   client.close();
   const changes = [
     { feed: "00" },
     { version: 2 },
-    { queries: [] },
+    { queries: [{ query: TRADES, next_epoch: 7 }] },
     { queries: [{ query: TABLE, next_epoch: "7" }] },
   ];
   for (const change of changes) {

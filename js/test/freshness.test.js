@@ -59,6 +59,18 @@ test("a suspend that `performance.now()` misses makes nothing fresh", async (t) 
   await assertCatchesUp(client, last.epoch);
 });
 
+test("a `performance.now()` that runs slow makes nothing fresh", async (t) => {
+  const { client, last } = await openFresh();
+  const now = performance.now.bind(performance);
+  const start = now();
+  t.mock.method(performance, "now", () => start + (now() - start) * 0.5);
+  // Read often, so that the clocks never part by enough for a jump.
+  for (const endMs = Number(BigInt(last.end_ns) / 1_000_000n); Date.now() < endMs + 2100;)
+    client.isFresh(last);
+  assert.equal(client.isFresh(last), false);
+  client.close();
+});
+
 for (const stepMs of [HOUR_MS, 10_000, -HOUR_MS]) {
   // Without a new nonce, results would be stale until the next is due, 35 s or more after the first.
   test(

@@ -93,3 +93,17 @@ test("a tab that was frozen gets every result, and none that has aged as fresh",
     [],
   );
 });
+
+test("a tab holds hundreds of clients", async (t) => {
+  const { page, url } = await bundleAndServe(
+    t,
+    `import { Client } from "tickproof";
+    const clients = [];
+    while (clients.length < 500) clients.push(await Client.open(${JSON.stringify(cluster.feed)}));
+    clients[499].subscribe("SELECT count FROM trades WINDOW 1s");
+    for await (const { event } of clients[499]) console.log(event);`,
+  );
+  const printed = page.waitForEvent("console", (message) => message.text() === "result");
+  await page.goto(url);
+  await printed;
+});

@@ -1,40 +1,61 @@
-//! A waker that makes a file descriptor readable.
+//! A waker that makes a socket readable.
 //!
 //! Python waits on that with `poll` or with its event loop. So Rust never blocks, and Ctrl-C, timeouts and
 //! cancellation are Python's own.
 
-use std::io::{self, Read, Write};
-use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::net::UnixStream;
+use std::io;
+#[cfg(windows)]
+use std::net::UdpSocket as Socket;
+#[cfg(unix)]
+use std::os::unix::net::UnixDatagram as Socket;
 use std::sync::Arc;
 use std::task::Wake;
 
 pub struct Bell {
-    reader: UnixStream,
-    writer: UnixStream,
+    reader: Socket,
+    writer: Socket,
 }
 
 impl Bell {
     pub fn new() -> io::Result<Arc<Self>> {
-        let (reader, writer) = UnixStream::pair()?;
+        let (reader, writer) = pair()?;
         reader.set_nonblocking(true)?;
         writer.set_nonblocking(true)?;
         Ok(Arc::new(Self { reader, writer }))
     }
 
-    pub fn descriptor(&self) -> RawFd {
-        self.reader.as_raw_fd()
+    #[cfg(unix)]
+    pub fn descriptor(&self) -> i64 {
+        std::os::fd::AsRawFd::as_raw_fd(&self.reader).into()
     }
 
-    /// Call before polling, so that any later wake-up leaves the descriptor readable.
-    pub fn silence(&self) {
-        while matches!((&self.reader).read(&mut [0; 64]), Ok(64)) {}
+    #[cfg(windows)]
+    pub fn descriptor(&self) -> i64 {
+        std::os::windows::io::AsRawSocket::as_raw_socket(&self.reader).cast_signed()
+    }
+
+    /// Returns whether it had rung.
+    pub fn silence(&self) -> bool {
+        std::iter::from_fn(|| self.reader.recv(&mut [0]).ok()).count() > 0
     }
 }
 
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
         // If the socket is full, it is readable already.
-        let _ = (&self.writer).write(&[0]);
+        let _ = self.writer.send(&[0]);
     }
+}
+
+#[cfg(unix)]
+fn pair() -> io::Result<(Socket, Socket)> {
+    Socket::pair()
+}
+
+#[cfg(windows)]
+fn pair() -> io::Result<(Socket, Socket)> {
+    let (reader, writer) = (Socket::bind("127.0.0.1:0")?, Socket::bind("127.0.0.1:0")?);
+    reader.connect(writer.local_addr()?)?;
+    writer.connect(reader.local_addr()?)?;
+    Ok((reader, writer))
 }

@@ -5,17 +5,20 @@ use std::hash::Hash;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyByteArray, PyDict, PyString, PyTuple, PyType};
+use pyo3::types::{PyByteArray, PyDict, PyList, PyString, PyTuple, PyType};
 use rustc_hash::FxHashMap;
 use tickproof_client::{Decimal, Rows, Trade, Value};
-use tickproof_core::Side;
+use tickproof_core::{Price, Qty, Seq, Side};
 
+use crate::errors::value_error;
 use crate::window::Window;
 
 /// From here on, pausing the cycle collector saves more than it costs.
 const MANY_TRADES: usize = 500;
 
 type Object<'py> = Bound<'py, PyAny>;
+/// A trade's fields, as a pickle holds them.
+type PlainTrade<Text> = (u64, u64, Text, i64, u64, u8, Text);
 
 /// Through text, which is exact whatever the precision of the caller's decimal context.
 fn decimal(py: Python<'_>, value: Decimal) -> PyResult<Object<'_>> {
@@ -69,6 +72,28 @@ pub struct Tape(pub Window);
 
 #[pymethods]
 impl Tape {
+    /// Only for unpickling, which is as trustworthy as the pickle.
+    #[new]
+    fn new(trades: Vec<PlainTrade<String>>) -> PyResult<Self> {
+        let trade = |(seq, time_ns, symbol, price, qty, side, reference): PlainTrade<String>| {
+            let side = *Side::ALL.get(usize::from(side)).ok_or_else(|| value_error("no such side"))?;
+            let (symbol, reference) = (symbol.into(), reference.into());
+            Ok(Trade { seq: Seq(seq), time_ns, symbol, price: Price(price), qty: Qty(qty), side, reference })
+        };
+        let mut window = Window::default();
+        window.extend(trades.into_iter().map(trade).collect::<PyResult<_>>()?);
+        Ok(Self(window))
+    }
+
+    fn __getnewargs__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyList>,)> {
+        let trades = PyList::empty(py);
+        self.0.visit(self.0.len(), |Trade { seq, time_ns, symbol, price, qty, side, reference }| {
+            let plain: PlainTrade<&str> = (seq.0, *time_ns, symbol, price.0, qty.0, *side as u8, reference);
+            trades.append(plain)
+        })?;
+        Ok((trades,))
+    }
+
     /// The newest `count` trades, as tuples of type `kind`.
     fn trades<'py>(&self, kind: Bound<'py, PyType>, count: usize) -> PyResult<Vec<Object<'py>>> {
         let py = kind.py();

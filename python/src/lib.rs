@@ -1,25 +1,26 @@
 //! `tickproof._native`: the Rust client, polled from Python. The public API is in the `tickproof` folder.
 
 mod bell;
+mod bookmark;
 mod content;
 mod publish;
+mod errors;
+mod offer;
 mod session;
 mod submission;
 mod window;
+mod witness;
 
-use pyo3::create_exception;
-use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-
-create_exception!(tickproof, QueryError, PyValueError, "A mistake in a query. The message points at it.");
 
 #[pymodule]
 mod _native {
     #[pymodule_export]
     use super::{
-        QueryError,
         content::{Table, Tape},
         publish::{Outbox, PublishError},
+        errors::QueryError,
         session::Session,
+        witness::Witness,
     };
 }

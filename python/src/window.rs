@@ -35,7 +35,11 @@ impl Window {
             Arc::make_mut(&mut self.blocks).drain(..expired_blocks);
             self.span = self.span.start - expired_blocks * BLOCK..self.span.end - expired_blocks * BLOCK;
         }
-        let mut added = change.added.into_iter();
+        self.extend(change.added);
+    }
+
+    pub fn extend(&mut self, added: Vec<Trade>) {
+        let mut added = added.into_iter();
         while added.len() > 0 {
             if self.span.end == self.blocks.len() * BLOCK {
                 Arc::make_mut(&mut self.blocks).push(Arc::default());

@@ -116,7 +116,8 @@ def test_ctrl_c_interrupts_a_wait(network: Network) -> None:
 
 # The test needs SIGALRM, which the default method of timing out takes.
 @pytest.mark.timeout(method="thread")
-def test_interrupts_at_any_moment_lose_no_result(network: Network) -> None:
+@pytest.mark.parametrize("builtin", [False, True])
+def test_interrupts_at_any_moment_lose_no_result(network: Network, builtin: bool) -> None:
     armed, interrupts = False, 0
 
     def interrupt(_: int, frame: FrameType | None) -> None:
@@ -138,7 +139,7 @@ def test_interrupts_at_any_moment_lose_no_result(network: Network) -> None:
                     try:
                         armed = True
                         signal.setitimer(signal.ITIMER_REAL, 10 ** delays.uniform(-5, -2.5))
-                        result = results.get()
+                        result = next(results) if builtin else results.get()
                         armed = False
                         epochs.append(result.epoch)
                     except KeyboardInterrupt:
@@ -172,7 +173,7 @@ def test_a_cursor_resumes_after_the_last_result_that_was_dealt_with(network: Net
         epochs.append(next(results).epoch)
     assert_consecutive(epochs)
     with pytest.raises(ValueError, match="other queries"):
-        Client(network.feed, TICK, TICK, cursor=cursor)
+        Client(network.feed, TICK + " EVERY 1s", cursor=cursor)
 
 
 def test_a_cursor_keeps_a_first_result_that_was_never_dealt_with(network: Network, tmp_path: Path) -> None:
@@ -228,7 +229,7 @@ with tickproof.Client(sys.argv[1], *{queries!r}, relays=sys.argv[2], start=0, pl
     (place,) = db.execute("SELECT text FROM place").fetchone()
     db.close()
     with pytest.raises(ValueError, match="other queries"):
-        ticks(network, place=place)
+        tickproof.subscribe(network.feed, TICK + " EVERY 1s", place=place)
 
 
 def test_a_lie_is_caught_and_changes_no_result(network: Network) -> None:
@@ -256,7 +257,7 @@ def test_a_lie_is_caught_and_changes_no_result(network: Network) -> None:
 def test_a_relay_that_dies_costs_no_result(tmp_path: Path) -> None:
     with Network.up(tmp_path, "--relays", "2") as own, tickproof.subscribe(own.feed, TICK) as results:
         seen = [next(results)]
-        os.kill(own.relay_nodes[own.relays.index(seen[0].relay)]["pid"], signal.SIGKILL)
+        os.kill(own.relay_nodes[own.relays.index(str(seen[0].relay))]["pid"], signal.SIGKILL)
         while seen[-1].relay == seen[0].relay or not seen[-1].fresh:
             seen.append(next(results))
     assert_consecutive([result.epoch for result in seen])
@@ -286,7 +287,52 @@ def test_mistakes_are_named(network: Network) -> None:
         tickproof.subscribe("absent.toml", TICK)
     with pytest.raises(ValueError, match="time zone"):
         ticks(network, start=datetime(2027, 1, 5))
+    for start, unit in [
+        (int(time.time()), "Unix seconds"),
+        (time.time(), "not seconds"),
+        (time.time_ns() // 1000, "micro"),
+    ]:
+        with pytest.raises(ValueError, match=unit):
+            ticks(network, start=start)
     with pytest.raises(ValueError, match="no relay"):
         Client(network.feed, TICK, relays=[])
     with pytest.raises(ValueError, match="HOST:PORT"):
         Client(network.feed, TICK, relays=["127.0.0.1"])
+
+
+def test_get_in_a_thread_ends_when_the_client_is_closed(network: Network) -> None:
+    async def wait() -> None:
+        results = ticks(network, start=FAR_FUTURE)
+        asyncio.get_running_loop().call_later(0.2, results.close)
+        await asyncio.to_thread(results.get)
+
+    with pytest.raises(tickproof.Closed):
+        asyncio.run(wait())
+
+
+def test_forked_workers_have_secrets_of_their_own_and_cannot_use_the_parents_client(network: Network) -> None:
+    program = f"""
+import os, socket, sys, tickproof
+parent = tickproof.subscribe(sys.argv[1], {TICK!r}, relays=sys.argv[2])
+first = next(parent)
+for _ in range(2):
+    if os.fork() == 0:
+        try:
+            next(parent)
+        except RuntimeError as error:
+            assert "fork" in str(error)
+            parent.close()
+            with socket.create_server(("127.0.0.1", 0)) as relay:
+                address = "127.0.0.1:%d" % relay.getsockname()[1]
+                own = tickproof.subscribe(sys.argv[1], {TICK!r}, relays=address, datagrams=False)
+                try:
+                    own.get(timeout=2)
+                except TimeoutError:
+                    print(relay.accept()[0].recv(9999).hex())
+        sys.exit()
+    os.wait()
+assert [next(parent).epoch - first.epoch for _ in range(60)] == list(range(1, 61))
+"""
+    command = [sys.executable, "-c", program, str(network.feed), network.relays[0]]
+    greetings = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.split()
+    assert len(set(greetings)) == 2

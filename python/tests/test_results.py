@@ -1,6 +1,7 @@
 """What results hold, against the acknowledged trades."""
 
 import decimal
+import pickle
 from decimal import Decimal
 from fractions import Fraction
 from itertools import takewhile
@@ -97,3 +98,17 @@ def test_an_empty_window_keeps_its_columns(network: Network, query: str, columns
     for frame in [result.to_pandas(), result.to_pandas(floats=True)]:
         assert frame.shape == (length, columns)
         assert "vwap" not in frame or frame["vwap"].isna().all()
+
+
+def test_results_pickle_and_show_their_rows(network: Network) -> None:
+    trades = network.publish_many("SHOWN", 29) + network.publish(
+        [("SHOWN", "0.000000001", "1", None, "\x1b[2J")]
+    )
+    for columns, shown in [("*", "0.000000001"), ("count, low", "30  0.000000001")]:
+        result = first(network, f"SELECT {columns} FROM trades WHERE symbol = 'SHOWN' WINDOW 1h")
+        copy = pickle.loads(pickle.dumps(result))
+        assert (copy.epoch, copy.end, copy.fresh) == (result.epoch, result.end, False)
+        assert copy.to_pandas().equals(result.to_pandas())
+        assert isinstance(copy, Aggregate) or copy.window == copy.added == trades
+        assert shown in repr(copy)
+        assert "\x1b" not in repr(copy)

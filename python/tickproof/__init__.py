@@ -11,28 +11,17 @@
 `Publisher` sends trades to the exchange.
 """
 
-from ._client import Client, Subscription, SubscriptionEnded, subscribe
-from ._events import (
-    Aggregate,
-    Ended,
-    Event,
-    Refused,
-    Rejected,
-    Result,
-    Row,
-    Stale,
-    Switched,
-    Trade,
-    Trades,
-    Unreachable,
-)
+from ._client import Client, Closed, Event, Subscription, SubscriptionEnded, subscribe
 from ._native import PublishError, QueryError
 from ._publisher import Ack, Publisher
+from ._notices import Ended, Refused, Rejected, Stale, Started, Switched, Unreachable
+from ._results import Aggregate, Result, Row, Trade, Trades
 
 __all__ = [
     "Ack",
     "Aggregate",
     "Client",
+    "Closed",
     "Ended",
     "Event",
     "PublishError",
@@ -43,6 +32,7 @@ __all__ = [
     "Result",
     "Row",
     "Stale",
+    "Started",
     "Subscription",
     "SubscriptionEnded",
     "Switched",

@@ -1,22 +1,22 @@
-"""Subscribing and iterating. All waiting is done here, on the native session's descriptor."""
+"""Subscribing and iterating. All waiting is done in Python, on the native session's socket."""
 
 from __future__ import annotations
 
 import asyncio
 import logging
-import select
+import math
 import time
-from collections import deque
-from collections.abc import Sequence
+import weakref
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import replace
 from datetime import datetime
 from os import PathLike
-from pathlib import Path
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
-from . import _events
-from ._events import Aggregate, Ended, Event, Result, Switched, Trades
-from ._native import Session
+from ._bell import Bell
+from ._native import Session, Witness
+from ._notices import Ended, Notice, Started, Switched, read_notice
+from ._results import RESULTS, Aggregate, Result, Trades
 
 _log = logging.getLogger("tickproof")
 
@@ -24,10 +24,15 @@ _Item = TypeVar("_Item")
 _Self = TypeVar("_Self")
 StrPath = str | PathLike[str]
 Start = int | str | datetime | None
+Event = Result | Notice
 
 
 class SubscriptionEnded(Exception):
     """No relay will serve the query, for example because its history has expired at all of them."""
+
+
+class Closed(EOFError):
+    """`get` has nothing more to give: the client is closed, or has no query left."""
 
 
 class _Stream(Generic[_Item]):
@@ -39,6 +44,7 @@ class _Stream(Generic[_Item]):
         start: Start = None,
         cursor: StrPath | None = None,
         place: str | None = None,
+        record: StrPath | None = None,
         tls_ca: StrPath | None = None,
         datagrams: bool = True,
     ) -> None:
@@ -48,55 +54,48 @@ class _Stream(Generic[_Item]):
             feed: `feed.toml`, from the exchange's operator and never from a relay.
             relays: Addresses to try in order, in place of the feed's: `host:port` or `tls://host:port`.
             start: The first result: an epoch, or the time at which its window ends. By default, now.
-            cursor: A file that keeps the place. If it exists, results resume there and `start` is ignored.
+            cursor: A file that keeps the place. A query with a place there resumes, and ignores `start`.
             place: What `place()` gave an earlier client, to resume there in the same way.
+            record: A file to write the proofs to, for `verify`.
             tls_ca: PEM certificates to trust for `tls://` relays, in place of the system's.
             datagrams: Whether small updates may come by UDP.
 
         Raises:
             QueryError: A query is wrong.
         """
-        if isinstance(relays, str):
-            relays = [relays]
-        self._session = Session(
-            feed,
-            list(queries),
-            None if relays is None else list(relays),
-            _start_text(start),
-            (cursor, place),
-            None if tls_ca is None else Path(tls_ca).read_bytes(),
-            datagrams,
-        )
+        settings = {
+            "relays": [relays] if isinstance(relays, str) else relays,
+            "start": time_text(start),
+            "cursor": cursor,
+            "place": place,
+            "record": record,
+            "tls_ca": tls_ca,
+            "datagrams": datagrams,
+        }
+        self._session = Session(feed, list(queries), settings)
+        self._bell = Bell(self._session.fileno())
         self._taken = 0
-        # A `for` loop would free the last result between the judging of the next and the loop's body.
-        self._kept: deque[Result] = deque(maxlen=2)
+        self._in_hand: Callable[[], Result | None] = lambda: None
+        self._kept: Result | None = None
         self._awaited = False
-        self._readable = select.poll()
-        self._readable.register(self._session.fileno(), select.POLLIN)
 
     def get(self, timeout: float | None = None) -> _Item:
         """Waits for the next item.
 
         Raises:
             TimeoutError: None came within `timeout` seconds. Nothing is lost.
-            StopIteration: None will come.
+            Closed: None will come.
         """
-        deadline = None if timeout is None else time.monotonic() + timeout
-        while (item := self._poll(StopIteration)) is None:
-            if deadline is None:
-                self._readable.poll()
-            elif not self._readable.poll(max(deadline - time.monotonic(), 0) * 1000):
-                raise TimeoutError(f"nothing came within {timeout} s")
-        return item
+        return self._wait(Closed, timeout)
 
-    def __iter__(self: _Self) -> _Self:
-        return self
+    def __iter__(self) -> Iterator[_Item]:
+        return _Loop(self, self._session.loop_witness())
 
     def __next__(self) -> _Item:
-        return self.get()
+        return self._wait(StopIteration, None)
 
-    def __aiter__(self: _Self) -> _Self:
-        return self
+    def __aiter__(self) -> AsyncIterator[_Item]:
+        return _Loop(self, self._session.loop_witness())
 
     async def __anext__(self) -> _Item:
         """Cancelling this loses nothing."""
@@ -107,10 +106,14 @@ class _Stream(Generic[_Item]):
             # Otherwise a long catch-up would starve the loop's other tasks.
             await asyncio.sleep(0)
             while (item := self._poll(StopAsyncIteration)) is None:
-                await _until_readable(self._session.fileno())
+                await self._bell.ring()
             return item
         finally:
             self._awaited = False
+
+    def is_fresh(self, result: Result) -> bool:
+        """Whether a result that was taken earlier is still provably at most 2 s old."""
+        return self._session.is_fresh(result.epoch)
 
     def place(self) -> str:
         """The place after the last result taken, as text for a later client's `place`.
@@ -119,16 +122,27 @@ class _Stream(Generic[_Item]):
         """
         return self._session.place(self._taken)
 
+    def commit(self) -> None:
+        """Counts the result in hand as dealt with, as asking for the next one does."""
+        self._session.commit(self._taken)
+
     def close(self) -> None:
-        """Saves the place after the last result taken, and disconnects. Any thread may call it."""
-        self._session.close(self._taken)
+        """Disconnects. A cursor will give the result in hand again, unless it was committed.
+
+        Any thread or signal handler may call it.
+        """
+        self._session.close()
 
     def __enter__(self: _Self) -> _Self:
         return self
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        """After an exception the last result may be half dealt with, so a cursor will give it again."""
-        self._session.close(self._taken if kind is None else None)
+        """After an exception the result in hand may be half dealt with, so a cursor will give it again."""
+        try:
+            if kind is None:
+                self.commit()
+        finally:
+            self.close()
 
     async def __aenter__(self: _Self) -> _Self:
         return self
@@ -136,43 +150,76 @@ class _Stream(Generic[_Item]):
     async def __aexit__(self, kind: type[BaseException] | None, *_: object) -> None:
         self.__exit__(kind)
 
-    def _poll(self, end: type[Exception]) -> _Item | None:
-        while True:
-            name, fields = self._session.poll(self._taken)
+    def _wait(self, end: type[Exception], timeout: float | None) -> _Item:
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        while (item := self._poll(end)) is None:
+            if (left := deadline - time.monotonic()) <= 0:
+                raise TimeoutError(f"nothing came within {timeout} s")
+            self._bell.wait(left)
+        return item
+
+    def _poll(self, end: type[Exception], until: Callable[[], bool] = bool) -> _Item | None:
+        while not until():
+            turn, name, fields, witness = self._session.poll(self._taken)
             if name == "wait":
-                return None
+                break
             if name == "end":
                 raise end
-            event = getattr(_events, name)(*fields)
-            if isinstance(event, (Aggregate, Trades)):
-                self._kept.append(event)
-                # Judged last: the disk, a large window or a pause of the process may have held it up.
-                if event.fresh and not self._session.is_fresh(event.epoch):
-                    event = self._kept[-1] = replace(event, fresh=False)
+            event = read_notice(*fields) if witness is None else self._result(name, fields, witness)
             item = self._select(event)
             # No call follows, so no KeyboardInterrupt comes between counting an item and returning it.
-            self._taken += 1
+            self._taken = turn
             if item is not None:
                 return item
+        return None
+
+    def _result(self, name: str, fields: tuple[Any, ...], witness: Witness) -> Result:
+        # A `for` loop would free the last result between the judging of this one and the loop's body.
+        self._kept = self._in_hand()
+        result = RESULTS[name](*fields, _witness=witness)
+        # Judged last: the disk, a large window or a pause of the process may have held it up.
+        if result.fresh and not self._session.is_fresh(result.epoch):
+            result = replace(result, fresh=False)
+        self._in_hand = weakref.ref(result)
+        return result
 
     def _select(self, event: Event) -> _Item | None:
         """What the application gets for an event, if anything."""
         raise NotImplementedError
 
 
+class _Loop(Generic[_Item]):
+    """What one `for` statement holds. Its witness tells the session if an exception ends the loop."""
+
+    def __init__(self, stream: _Stream[_Item], witness: Witness) -> None:
+        self._stream, self._witness = stream, witness
+
+    def __iter__(self) -> _Loop[_Item]:
+        return self
+
+    def __next__(self) -> _Item:
+        return self._stream.__next__()
+
+    def __aiter__(self) -> _Loop[_Item]:
+        return self
+
+    async def __anext__(self) -> _Item:
+        return await self._stream.__anext__()
+
+
 class Client(_Stream[Event]):
-    """Any number of queries over one connection. `for` or `async for` over it gives every event.
+    """Any number of queries. `for` or `async for` over it gives every event.
 
     Each query's results come once and in order, across failovers. Iteration ends when no query is left.
     """
 
     def subscribe(self, query: str, *, start: Start = None) -> int:
         """Adds a query, and returns the number that its events will carry."""
-        return self._session.subscribe(query, _start_text(start))
+        return self._session.subscribe(query, time_text(start))
 
     def unsubscribe(self, query: int) -> None:
         """Ends the query with this number."""
-        self._session.unsubscribe(query)
+        self._session.unsubscribe(query, self._taken)
 
     def _select(self, event: Event) -> Event:
         return event
@@ -184,12 +231,23 @@ class Subscription(_Stream[Result]):
     Iterating raises `SubscriptionEnded` if no relay will serve the query.
     """
 
+    def place(self) -> str:
+        """The place after the last result taken, as text for a later client's `place`.
+
+        Before the first result, it waits until the exchange's signed time has chosen that result.
+        """
+        while not self._session.has_started():
+            self._poll(Closed, until=self._session.has_started)
+            if not self._session.has_started():
+                self._bell.wait(math.inf)
+        return super().place()
+
     def _select(self, event: Event) -> Result | None:
         if isinstance(event, (Aggregate, Trades)):
             return event
         if isinstance(event, Ended):
             raise SubscriptionEnded(repr(event.reason))
-        _log.log(logging.INFO if isinstance(event, Switched) else logging.WARNING, "%r", event)
+        _log.log(logging.INFO if isinstance(event, (Started, Switched)) else logging.WARNING, "%r", event)
         return None
 
 
@@ -201,6 +259,7 @@ def subscribe(
     start: Start = None,
     cursor: StrPath | None = None,
     place: str | None = None,
+    record: StrPath | None = None,
     tls_ca: StrPath | None = None,
     datagrams: bool = True,
 ) -> Subscription:
@@ -212,23 +271,15 @@ def subscribe(
         start=start,
         cursor=cursor,
         place=place,
+        record=record,
         tls_ca=tls_ca,
         datagrams=datagrams,
     )
 
 
-def _start_text(start: Start) -> str | None:
-    if isinstance(start, datetime):
-        if start.utcoffset() is None:
-            raise ValueError("start needs a time zone, as in datetime.now(timezone.utc)")
-        return start.isoformat()
-    return None if start is None else str(start)
-
-
-async def _until_readable(descriptor: int) -> None:
-    loop, readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(descriptor, readable.set)
-    try:
-        await readable.wait()
-    finally:
-        loop.remove_reader(descriptor)
+def time_text(time: Start) -> str | None:
+    if isinstance(time, datetime):
+        if time.utcoffset() is None:
+            raise ValueError("a datetime needs a time zone, as in datetime.now(timezone.utc)")
+        return time.isoformat()
+    return None if time is None else str(time)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from ._native import Table, Tape
+from ._native import Tape
 
 try:
     import numpy
@@ -13,13 +13,10 @@ except ImportError as error:
     raise ImportError("to_pandas needs pandas: pip install pandas") from error
 
 
-def table_frame(table: Table, floats: bool) -> pandas.DataFrame:
-    rows: list[Any] = table.rows()
+def table_frame(names: list[str], rows: list[Any], floats: bool) -> pandas.DataFrame:
     kinds = {"symbol": object, "count": numpy.int64}
     numbers = numpy.float64 if floats else object
-    columns = {
-        name: numpy.array([row[name] for row in rows], kinds.get(name, numbers)) for name in table.columns()
-    }
+    columns = {name: numpy.array([row[name] for row in rows], kinds.get(name, numbers)) for name in names}
     return pandas.DataFrame(columns, copy=False)
 
 

@@ -2,6 +2,9 @@
 
 use std::io::{self, IsTerminal, Write};
 
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+
 /// `println!` that returns an error where that would panic.
 macro_rules! outln {
     ($($arg:tt)*) => {
@@ -31,13 +34,26 @@ fn mark(error: io::Error) -> io::Error {
     }
 }
 
+/// Waits for room in a pipe that the parent has made non-blocking, as Node does.
+fn patiently<T>(mut write: impl FnMut(&mut io::Stdout) -> io::Result<T>) -> io::Result<T> {
+    let mut stdout = io::stdout();
+    loop {
+        match write(&mut stdout) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                retry_on_intr(|| poll(&mut [PollFd::new(&stdout, PollFlags::OUT)], None))?;
+            }
+            outcome => return outcome.map_err(mark),
+        }
+    }
+}
+
 impl Write for Stdout {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        io::stdout().write(bytes).map_err(mark)
+        patiently(|stdout| stdout.write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        io::stdout().flush().map_err(mark)
+        patiently(io::Stdout::flush)
     }
 }
 

@@ -19,26 +19,22 @@
 
 mod clock;
 mod connection;
-mod cursor;
 mod cursor_file;
 mod datagrams;
 mod dial;
 mod feed_file;
-mod first;
-mod relays;
+mod record_file;
 
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-pub use cursor::{Cursor, CursorError};
 pub use cursor_file::CursorFile;
 pub use dial::TrustError;
 pub use feed_file::{LoadError, load_feed};
-pub use first::First;
-pub use relays::{RelaysError, choose_relays};
+pub use record_file::RecordFile;
 pub use tickproof_core::wire::Refusal;
 pub use tickproof_core::{
     Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, Query, QueryError, Rejection, Row, Rows,
@@ -46,6 +42,9 @@ pub use tickproof_core::{
 };
 use tickproof_failover::{Action, Subscriber};
 pub use tickproof_failover::{Choice, Event, Options, QueryId, Start};
+pub use tickproof_session::{
+    Cursor, CursorError, First, FirstError, Overlap, Place, RelaysError, choose_relays,
+};
 use tokio::time::{Instant, Sleep};
 
 use crate::connection::Connection;
@@ -58,6 +57,11 @@ const READ_BYTES: usize = 64 * 1024;
 const MAX_READS_AHEAD: u32 = 4096;
 /// Tokio's timers stop while the machine is suspended, so none is trusted for longer than this.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
+
+/// The epoch that a person means by `first`. See [`First::epoch`].
+pub fn first_epoch(first: First, feed: &Feed) -> Result<Epoch, FirstError> {
+    first.epoch(feed, SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_nanos() as u64))
+}
 
 /// Keeps queries answered through untrusted relays, and yields each result once and in order.
 ///

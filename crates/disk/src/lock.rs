@@ -24,7 +24,17 @@ pub struct Lock {
 impl Lock {
     /// Locks a folder that exists, and adds nothing to it.
     pub fn folder(path: &Path) -> io::Result<Self> {
-        Self::take(File::open(path)?, Instant::now() + DYING_TIME)
+        Self::file(File::open(path)?)
+    }
+
+    /// Locks a file that is changed in place.
+    pub fn file(file: File) -> io::Result<Self> {
+        Self::take(file, Instant::now() + DYING_TIME)
+    }
+
+    /// What is locked.
+    pub fn held(&self) -> &File {
+        &self.file
     }
 
     fn take(file: File, deadline: Instant) -> io::Result<Self> {

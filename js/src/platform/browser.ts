@@ -9,3 +9,14 @@ export async function readFile(url: URL): Promise<BufferSource> {
   if (!response.ok) throw new Error(`cannot load ${url.href}: status ${response.status}`);
   return response.arrayBuffer();
 }
+
+const tasks: (() => void)[] = [];
+let channel: MessageChannel | undefined;
+
+/** Unlike a timer, this is not delayed in a hidden tab. */
+export function inNewTask(task: () => void): void {
+  channel ??= new MessageChannel();
+  channel.port1.onmessage ??= () => tasks.shift()?.();
+  tasks.push(task);
+  channel.port2.postMessage(null);
+}

@@ -3,6 +3,7 @@
 import NodeSocket from "ws";
 
 export { readFile } from "node:fs/promises";
+export { setImmediate as inNewTask } from "node:timers";
 
 /** Room for the longest frame, 64 MiB, and whatever a relay writes along with it. */
 const MAX_MESSAGE_BYTES = 80 << 20;

@@ -1,161 +1,195 @@
 //! [`Subscriber`] as a WebAssembly module that imports nothing. `../src/verifier.ts` is its one caller.
 //!
-//! An instance is one subscriber. Numbers pass as arguments. Anything longer is written to [`input`] before a
-//! call, and read from [`output`] after it. Times are milliseconds on the caller's clock.
+//! An instance holds any number of clients, each under a number of the caller's choice, since a tab has address
+//! space for only about a hundred instances. Times are milliseconds by [`read_clock`]. A call that can fail
+//! returns `false` with the error as its output.
 
+mod memory;
 mod trades;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use serde::Deserialize;
 use tickproof_core::proof::plan::Plan;
-use tickproof_failover::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
-use tickproof_core::{Epoch, Feed, FeedFile, Query};
+use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Stopwatch};
+use tickproof_failover::{Action, LinkId, Options, Subscriber};
+use tickproof_session::{Cursor, CursorError, First, Overlap, RelaysError, choose_relays};
 
-type Outcome = Result<(), Box<dyn Error>>;
+use crate::memory::{attempt, read_input, throw};
 
 thread_local! {
-    static INPUT: RefCell<Vec<u8>> = RefCell::default();
-    static OUTPUT: RefCell<Vec<u8>> = RefCell::default();
-    static TABLE: RefCell<Vec<trades::Record>> = RefCell::default();
-    static OPENED: RefCell<Option<(Subscriber, Feed)>> = RefCell::default();
+    static CLIENTS: RefCell<BTreeMap<u32, Client>> = RefCell::default();
 }
 
-/// Makes the input this long, and returns where to write it.
+struct Client {
+    subscriber: Subscriber,
+    feed: Feed,
+    /// The place after the last event that was polled.
+    cursor: Cursor,
+}
+
+#[derive(Deserialize)]
+struct Opening {
+    seed: [u8; 32],
+    feed: String,
+    queries: Vec<String>,
+    from: Option<String>,
+    relays: Option<Vec<String>>,
+    cursor: Option<String>,
+    record: bool,
+}
+
+/// False once a call has trapped, which leaves the instance in an unknown state.
 #[unsafe(no_mangle)]
-pub extern "C" fn input(length: usize) -> *mut u8 {
-    INPUT.with_borrow_mut(|input| {
-        input.resize(length, 0);
-        input.as_mut_ptr()
+pub extern "C" fn is_sound() -> bool {
+    CLIENTS.with(|clients| clients.try_borrow_mut().is_ok())
+}
+
+/// See [`Stopwatch::read`].
+#[unsafe(no_mangle)]
+pub extern "C" fn read_clock(monotonic_ms: f64, wall_ms: f64) -> f64 {
+    static STOPWATCH: OnceLock<Stopwatch<2>> = OnceLock::new();
+    let clocks = [monotonic_ms, wall_ms].map(|ms| (ms * 1e6) as i64);
+    STOPWATCH.get_or_init(|| Stopwatch::new(clocks)).read(clocks) as f64 / 1e6
+}
+
+/// Makes a client from the [`Opening`] in the input. The output is a list of what [`subscribe`] gives.
+#[unsafe(no_mangle)]
+pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
+    attempt(|input, output| {
+        let Opening { seed, feed, queries, from, relays, cursor, record } =
+            serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
+        let mut file = read_feed(&feed)?;
+        let first = first_epoch(from.as_deref(), &file.feed, wall_ms)?;
+        let cursor = match cursor {
+            Some(stored) => Cursor::resume(stored.as_bytes(), &file.feed, &queries),
+            None => Cursor::new(&file.feed, &queries).map_err(CursorError::Query),
+        };
+        let cursor = cursor.map_err(|error| match error {
+            CursorError::Query(error) => throw("QueryError", error),
+            error => throw("CursorError", format!("the cursor cannot be used: {error}")),
+        })?;
+        file.lowest_serial = file.lowest_serial.max(cursor.lowest_serial());
+        let options = choose_relays(&file, relays.as_deref()).map_err(|error| match error {
+            RelaysError::None => throw("FeedError", error),
+            RelaysError::Malformed(_) => throw("TypeError", error),
+        })?;
+        let subscriber = Subscriber::new(Options { record, ..options }, seed);
+        let mut opened = Client { subscriber, feed: file.feed, cursor };
+        let started = queries.iter().enumerate().map(|(id, query)| opened.start(id, query, first, now_ms));
+        write!(output, "[{}]", started.collect::<Result<Vec<_>, _>>()?.join(","))?;
+        CLIENTS.with_borrow_mut(|clients| clients.insert(client, opened));
+        Ok(())
     })
 }
 
-/// Where the last call's output is.
+/// Frees a client.
 #[unsafe(no_mangle)]
-pub extern "C" fn output() -> *const u8 {
-    OUTPUT.with_borrow(|output| output.as_ptr())
+pub extern "C" fn close(client: u32) {
+    CLIENTS.with_borrow_mut(|clients| drop(clients.remove(&client)));
 }
 
-/// How long it is.
+/// Adds a query. The input is a JSON pair of its text and its first result, and the output has its id, step and
+/// columns.
 #[unsafe(no_mangle)]
-pub extern "C" fn output_length() -> usize {
-    OUTPUT.with_borrow(Vec::len)
-}
-
-/// Where the [`trades::Record`]s of the last result of a `SELECT *` are.
-#[unsafe(no_mangle)]
-pub extern "C" fn table() -> *const trades::Record {
-    TABLE.with_borrow(|table| table.as_ptr())
-}
-
-/// How many there are.
-#[unsafe(no_mangle)]
-pub extern "C" fn table_length() -> usize {
-    TABLE.with_borrow(Vec::len)
-}
-
-/// Comes first. The input is a secret seed of 32 bytes, a line of relays that replace the feed's if there are
-/// any, and the feed file. The output is the feed's id, or with `false` the error.
-#[unsafe(no_mangle)]
-pub extern "C" fn open(lowest_serial: u32) -> bool {
+pub extern "C" fn subscribe(client: u32, now_ms: f64, wall_ms: f64) -> bool {
     attempt(|input, output| {
-        let (seed, text) = input.split_first_chunk().ok_or("no seed")?;
-        let (relays, file) = str::from_utf8(text)?.split_once('\n').ok_or("no line of relays")?;
-        let mut file: FeedFile = file.parse()?;
-        file.lowest_serial = file.lowest_serial.max(lowest_serial);
-        let mut options = Options::new(&file);
-        if !relays.is_empty() {
-            let relays = relays.split(' ').map(Arc::from).collect();
-            options = Options { relays, follow_list: false, choice: Choice::InOrder, ..options };
-        } else if file.relays.is_empty() {
-            return Err("it lists no relay".into());
-        }
-        OPENED.set(Some((Subscriber::new(options, *seed), file.feed)));
-        Ok(write!(output, "{:?}", file.feed.id)?)
-    })
-}
-
-/// See [`Feed::epoch_ending`].
-#[unsafe(no_mangle)]
-pub extern "C" fn epoch_ending(time_ns: u64) -> f64 {
-    opened(|_, feed| feed.epoch_ending(time_ns).0 as f64)
-}
-
-/// Adds the query in the input, from epoch `first`, or from the present if that is negative. The output is JSON
-/// with its id, step and columns, or with `false` the error.
-#[unsafe(no_mangle)]
-pub extern "C" fn subscribe(first: f64, now_ms: f64) -> bool {
-    attempt(|input, output| {
-        let query: Query = str::from_utf8(input)?.parse()?;
-        let start = if first < 0.0 { Start::Now } else { Start::At(Epoch(first as u64).min(Epoch::MAX)) };
-        let columns: Vec<_> = query.columns.iter().map(|column| column.name()).collect();
-        opened(|subscriber, feed| {
-            let step = Plan::new(feed, &query)?.step;
-            let QueryId(id) = subscriber.subscribe(Arc::new(query), start, time(now_ms))?;
-            Ok(write!(output, r#"{{"id":{id},"step":{step},"columns":{columns:?}}}"#)?)
+        let (query, from): (String, Option<String>) =
+            serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
+        with(client, |client| {
+            let first = first_epoch(from.as_deref(), &client.feed, wall_ms)?;
+            let id = client.cursor.add(&query).map_err(|error| throw("QueryError", error))?;
+            Ok(output.write_all(client.start(id, &query, first, now_ms)?.as_bytes())?)
         })
     })
 }
 
 /// See [`Subscriber::unsubscribe`].
 #[unsafe(no_mangle)]
-pub extern "C" fn unsubscribe(query: u32, now_ms: f64) {
-    opened(|subscriber, _| subscriber.unsubscribe(QueryId(query), time(now_ms)));
+pub extern "C" fn unsubscribe(client: u32, query: u32, now_ms: f64) {
+    with(client, |client| {
+        client.cursor.remove(query as usize);
+        client.subscriber.unsubscribe(QueryId(query), time(now_ms));
+    });
+}
+
+/// The output is the place after the last event that was polled.
+#[unsafe(no_mangle)]
+pub extern "C" fn cursor(client: u32) -> bool {
+    with(client, |Client { subscriber, cursor, .. }| {
+        cursor.retire_keys(subscriber.lowest_serial());
+        attempt(|_, output| Ok(write!(output, "{cursor}")?))
+    })
+}
+
+/// The output is the next bytes of the recording.
+#[unsafe(no_mangle)]
+pub extern "C" fn take_recording(client: u32) -> bool {
+    attempt(|_, output| Ok(output.write_all(&with(client, |client| client.subscriber.take_recording()))?))
 }
 
 /// The input is a connection's next bytes.
 #[unsafe(no_mangle)]
-pub extern "C" fn handle_bytes(link: u32, now_ms: f64) {
-    INPUT.with_borrow(|bytes| {
-        opened(|subscriber, _| subscriber.handle_bytes(LinkId(link), bytes, time(now_ms)))
-    });
+pub extern "C" fn handle_bytes(client: u32, link: u32, now_ms: f64) {
+    read_input(|bytes| with(client, |it| it.subscriber.handle_bytes(LinkId(link), bytes, time(now_ms))));
 }
 
 /// The input is why a connection has ended.
 #[unsafe(no_mangle)]
-pub extern "C" fn handle_closed(link: u32, now_ms: f64) {
-    let reason = INPUT.with_borrow(|reason| String::from_utf8_lossy(reason).into_owned());
-    opened(|subscriber, _| subscriber.handle_closed(LinkId(link), &reason, time(now_ms)));
+pub extern "C" fn handle_closed(client: u32, link: u32, now_ms: f64) {
+    let reason = read_input(|reason| String::from_utf8_lossy(reason).into_owned());
+    with(client, |client| client.subscriber.handle_closed(LinkId(link), &reason, time(now_ms)));
 }
 
 /// See [`Subscriber::handle_timeout`].
 #[unsafe(no_mangle)]
-pub extern "C" fn handle_timeout(now_ms: f64) {
-    opened(|subscriber, _| subscriber.handle_timeout(time(now_ms)));
+pub extern "C" fn handle_timeout(client: u32, now_ms: f64) {
+    with(client, |client| client.subscriber.handle_timeout(time(now_ms)));
 }
 
 /// See [`Subscriber::handle_clock_jump`].
 #[unsafe(no_mangle)]
-pub extern "C" fn handle_clock_jump(now_ms: f64) {
-    opened(|subscriber, _| subscriber.handle_clock_jump(time(now_ms)));
+pub extern "C" fn handle_clock_jump(client: u32, now_ms: f64) {
+    with(client, |client| client.subscriber.handle_clock_jump(time(now_ms)));
 }
 
-/// Whether there was an event. The output is its JSON form, to which a result adds `bytes`. In place of
-/// trades, `added` has the texts that [`table`] refers to.
+/// Whether there was an event. The output is its JSON form, as [`trades::write_result`] has it. A result adds
+/// `bytes`, and one that follows an earlier run's its `overlap`: the trades repeated, and those expired.
 #[unsafe(no_mangle)]
-pub extern "C" fn poll_event(now_ms: f64) -> bool {
-    let Some(event) = opened(|subscriber, _| subscriber.poll_event(time(now_ms))) else { return false };
-    attempt(|_, output| {
-        let Event::Result { query, answer, fresh, relay, bytes, .. } = &event else {
-            tickproof_json::write_event(output, &event);
-            return Ok(());
-        };
-        tickproof_json::write_result_with(output, query.0, answer, *fresh, Some(relay), |output, added| {
-            TABLE.set(trades::tabulate(output, added));
-        });
-        output.pop();
-        Ok(write!(output, r#","bytes":{bytes}}}"#)?)
+pub extern "C" fn poll_event(client: u32, now_ms: f64) -> bool {
+    with(client, |Client { subscriber, cursor, .. }| {
+        let Some(event) = subscriber.poll_event(time(now_ms)) else { return false };
+        if let Event::Started { query, first } = event {
+            cursor.anchor(query.0 as usize, first);
+        }
+        attempt(|_, output| {
+            let Event::Result { query, answer, fresh, relay, bytes, .. } = &event else {
+                tickproof_json::write_event(output, &event);
+                return Ok(());
+            };
+            trades::write_result(output, query.0, answer, *fresh, Some(relay));
+            output.pop();
+            if let Some(Overlap { repeated, expired: Some(expired) }) =
+                cursor.overlap(query.0 as usize, answer)
+            {
+                write!(output, r#","overlap":[{repeated},{expired}]"#)?;
+            }
+            cursor.pass(query.0 as usize, answer);
+            Ok(write!(output, r#","bytes":{bytes}}}"#)?)
+        })
     })
 }
 
 /// Whether there was an action. The output is its kind (connect 0, send 1, close 2), its link as four bytes with
 /// the lowest first, and then the relay or the bytes.
 #[unsafe(no_mangle)]
-pub extern "C" fn poll_action() -> bool {
-    let Some(action) = opened(|subscriber, _| subscriber.poll_action()) else { return false };
+pub extern "C" fn poll_action(client: u32) -> bool {
+    let Some(action) = with(client, |client| client.subscriber.poll_action()) else { return false };
     let (kind, LinkId(link), rest): (u8, _, &[u8]) = match &action {
         Action::Connect { link, relay } => (0, link, relay.as_bytes()),
         Action::Send { link, bytes } => (1, link, bytes),
@@ -167,50 +201,57 @@ pub extern "C" fn poll_action() -> bool {
 
 /// When to call [`handle_timeout`], which may be at infinity.
 #[unsafe(no_mangle)]
-pub extern "C" fn poll_timeout() -> f64 {
-    opened(|subscriber, _| subscriber.poll_timeout()).map_or(f64::INFINITY, |at| at.as_nanos() as f64 / 1e6)
+pub extern "C" fn poll_timeout(client: u32) -> f64 {
+    let at = with(client, |client| client.subscriber.poll_timeout());
+    at.map_or(f64::INFINITY, |at| at.as_nanos() as f64 / 1e6)
 }
 
 /// See [`Subscriber::wants_bytes`].
 #[unsafe(no_mangle)]
-pub extern "C" fn wants_bytes() -> bool {
-    opened(|subscriber, _| subscriber.wants_bytes())
+pub extern "C" fn wants_bytes(client: u32) -> bool {
+    with(client, |client| client.subscriber.wants_bytes())
 }
 
 /// See [`Subscriber::is_idle`].
 #[unsafe(no_mangle)]
-pub extern "C" fn is_idle() -> bool {
-    opened(|subscriber, _| subscriber.is_idle())
+pub extern "C" fn is_idle(client: u32) -> bool {
+    with(client, |client| client.subscriber.is_idle())
 }
 
 /// See [`Subscriber::is_fresh`].
 #[unsafe(no_mangle)]
-pub extern "C" fn is_fresh(epoch: f64, now_ms: f64) -> bool {
-    opened(|subscriber, _| subscriber.is_fresh(Epoch(epoch as u64).min(Epoch::MAX), time(now_ms)))
+pub extern "C" fn is_fresh(client: u32, epoch: f64, now_ms: f64) -> bool {
+    with(client, |client| client.subscriber.is_fresh(Epoch(epoch as u64).min(Epoch::MAX), time(now_ms)))
 }
 
-/// See [`Subscriber::lowest_serial`].
-#[unsafe(no_mangle)]
-pub extern "C" fn lowest_serial() -> f64 {
-    opened(|subscriber, _| subscriber.lowest_serial().into())
+impl Client {
+    /// Subscribes to a query that the cursor has as `id`, and describes it in JSON.
+    fn start(
+        &mut self,
+        id: usize,
+        text: &str,
+        first: Option<Epoch>,
+        now_ms: f64,
+    ) -> Result<String, Box<dyn Error>> {
+        let query: Query = text.parse()?;
+        let step = Plan::new(&self.feed, &query)?.step;
+        let columns = Vec::from_iter(query.columns.iter().map(|column| column.name()));
+        self.subscriber.subscribe(Arc::new(query), self.cursor.start(id, first), time(now_ms))?;
+        Ok(format!(r#"{{"id":{id},"step":{step},"columns":{columns:?}}}"#))
+    }
 }
 
-fn opened<T>(act: impl FnOnce(&mut Subscriber, &Feed) -> T) -> T {
-    OPENED.with_borrow_mut(|opened| {
-        let (subscriber, feed) = opened.as_mut().expect("`open` comes first");
-        act(subscriber, feed)
-    })
+fn read_feed(text: &str) -> Result<FeedFile, Box<dyn Error>> {
+    text.parse().map_err(|error| throw("FeedError", format!("the feed file cannot be used: {error}")))
 }
 
-/// Runs `act` on the input and an empty output. An error becomes the output.
-fn attempt(act: impl FnOnce(&[u8], &mut Vec<u8>) -> Outcome) -> bool {
-    OUTPUT.with_borrow_mut(|output| {
-        output.clear();
-        INPUT
-            .with_borrow(|input| act(input, output))
-            .map_err(|error| *output = error.to_string().into())
-            .is_ok()
-    })
+fn first_epoch(from: Option<&str>, feed: &Feed, wall_ms: f64) -> Result<Option<Epoch>, Box<dyn Error>> {
+    let first = from.map(|text| text.parse::<First>()?.epoch(feed, (wall_ms * 1e6) as u64));
+    first.transpose().map_err(|error| throw("RangeError", error))
+}
+
+fn with<T>(client: u32, act: impl FnOnce(&mut Client) -> T) -> T {
+    CLIENTS.with_borrow_mut(|clients| act(clients.get_mut(&client).expect("the client is open")))
 }
 
 fn time(ms: f64) -> Duration {

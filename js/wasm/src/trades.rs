@@ -3,9 +3,11 @@
 //! Writing and parsing an object for each trade took three times as long as verifying it. Times, symbols, prices
 //! and quantities repeat, so this way few strings are made, and the trades that have one share it.
 
+use std::cell::RefCell;
+
 use rustc_hash::FxHashMap;
-use tickproof_core::{Price, Qty, Trade};
-use tickproof_json::{write_decimal, write_integer, write_string};
+use tickproof_core::{Answer, Price, Qty, Trade};
+use tickproof_json::{write_decimal, write_integer, write_result_with, write_string};
 
 /// The low and high halves of `seq`, and then the places in the list of `time_ns`, `symbol`, `price`, `qty`,
 /// `side` and `ref`.
@@ -19,8 +21,29 @@ enum Text<'a> {
     Plain(&'a str),
 }
 
+thread_local! {
+    static TABLE: RefCell<Vec<Record>> = RefCell::default();
+}
+
+/// Where the [`Record`]s of the last result of a `SELECT *` are.
+#[unsafe(no_mangle)]
+pub extern "C" fn table() -> *const Record {
+    TABLE.with_borrow(|table| table.as_ptr())
+}
+
+/// How many there are.
+#[unsafe(no_mangle)]
+pub extern "C" fn table_length() -> usize {
+    TABLE.with_borrow(Vec::len)
+}
+
+/// Appends a result's JSON form. In place of trades, `added` has the texts that [`table`] refers to.
+pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, fresh: bool, relay: Option<&str>) {
+    write_result_with(out, query, answer, fresh, relay, |out, added| TABLE.set(tabulate(out, added)));
+}
+
 /// Appends the list as a JSON array that starts with `null`, and returns the table.
-pub fn tabulate(out: &mut Vec<u8>, trades: &[Trade]) -> Vec<Record> {
+fn tabulate(out: &mut Vec<u8>, trades: &[Trade]) -> Vec<Record> {
     out.extend_from_slice(b"[null");
     let mut places = FxHashMap::default();
     let mut place = |text: Option<_>| {

@@ -45,18 +45,34 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, mark: &str) 
     }
 }
 
-/// For a line of a result: its query, its epoch, and how many further lines it announces.
-pub fn read_line(line: &str) -> Option<(usize, Epoch, u64)> {
+/// Adds to the lines of one `SELECT *` result how many of its trades an earlier run has printed.
+pub fn note_repeated(out: &mut Vec<u8>, repeated: usize) {
+    let at = memchr::memmem::find(out, b" added=").expect("the first line counts the trades");
+    out.splice(at..at, format!(" repeated={repeated}").into_bytes());
+}
+
+/// A result that was printed, as far as a cursor needs it.
+#[derive(Clone, Copy, serde::Deserialize)]
+pub struct Printed {
+    pub query: usize,
+    pub epoch: Epoch,
+    #[serde(default)]
+    pub size: u64,
+}
+
+/// For a line of a result: which result, and how many further lines it announces.
+pub fn read_line(line: &str) -> Option<(Printed, u64)> {
     let mut fields = line.trim_end().split(' ').skip(2).map(|field| field.split_once('='));
     let (Some(("query", query)), Some(("epoch", epoch))) = (fields.next()?, fields.next()?) else {
         return None;
     };
-    let announced = match fields.next()?? {
-        ("rows", count) => count,
-        ("size", _) => fields.nth(1)??.1,
-        _ => "0",
+    let (size, announced) = match fields.next()?? {
+        ("rows", count) => ("0", count),
+        ("size", size) => (size, fields.last()??.1),
+        _ => ("0", "0"),
     };
-    Some((query.parse().ok()?, Epoch(epoch.parse().ok()?), announced.parse().ok()?))
+    let (query, epoch, size) = (query.parse().ok()?, Epoch(epoch.parse().ok()?), size.parse().ok()?);
+    Some((Printed { query, epoch, size }, announced.parse().ok()?))
 }
 
 fn write_trade(out: &mut Vec<u8>, trade: &Trade) {

@@ -108,6 +108,8 @@ fn files_that_hold_something_else_are_refused_and_kept() {
     watch(&network, &["--record", "proofs", COUNT]).refuses("exists");
     watch(&network, &["--cursor", "place", "--record", "feed.toml", COUNT]).refuses("exists");
     watch(&network, &["--from", "yesterday", COUNT]).refuses("2027-01-05T13:00:00Z");
+    watch(&network, &["--from", "1799150470000", COUNT]).refuses("Unix milliseconds");
+    watch(&network, &["--cursor", ".", COUNT]).refuses("not a regular file");
     watch(&network, &["--relay", "7101", COUNT]).refuses("HOST:PORT");
 
     let mut other = network.feed_file();

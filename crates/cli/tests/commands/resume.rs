@@ -1,15 +1,17 @@
 //! `watch` killed and started again.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::fs::symlink;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use serde_json::Value;
+use tickproof_core::Epoch;
 use tickproof_lab::market::Random;
 
-use crate::support::{Ledger, Network, PROGRAM, QUERIES, Scene, results};
+use crate::support::{Ledger, Network, PROGRAM, QUERIES, Scene, results, wait_until};
 
 /// Each query's epochs between results.
 const STEPS: [u64; 4] = [1, 1, 5, 2];
@@ -170,4 +172,71 @@ fn a_cursor_holds_the_place_of_a_first_result_that_could_not_be_printed() {
     let epoch = |args: &[&str]| results(&network.run(args).succeeds().events(), 0)[0]["epoch"].as_u64();
     let later = epoch(&[&args[..4], &args[6..]].concat());
     assert!(epoch(&args) < later);
+}
+
+#[test]
+fn a_cursor_holds_the_place_of_a_first_result_that_is_not_due_yet() {
+    let network = Network::start(1);
+    let query = "SELECT count FROM trades WINDOW 1s EVERY 24h ALIGNED";
+    let saved = || {
+        let place: Value = serde_json::from_slice(&fs::read(network.dir().join("place")).ok()?).ok()?;
+        place["queries"][0]["next_epoch"].as_u64()
+    };
+    let run = network.run(&["watch", "--feed", "feed.toml", "--cursor", "place", query]);
+    wait_until("the place is saved", || saved().is_some());
+    run.killed();
+    assert_eq!(network.feed_file().feed.end_ns(Epoch(saved().unwrap())) % (86_400 * 1_000_000_000), 0);
+}
+
+#[test]
+fn a_resumed_window_says_which_trades_it_repeats_whatever_queries_come_and_go() {
+    let network = traded();
+    let trades = "SELECT * FROM trades WINDOW 1h EVERY 200ms";
+    let (mut seqs, mut repeats) = (Vec::new(), 0);
+    for queries in [&[trades][..], &[QUERIES[0], trades], &[trades, QUERIES[2]]].into_iter().cycle() {
+        let flags =
+            ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--from", "0", "--count", "1"];
+        let events = network.run(&[&flags, queries].concat()).succeeds().events();
+        let result = results(&events, queries.iter().position(|query| *query == trades).unwrap())[0];
+        let repeated = result["repeated"].as_u64().unwrap_or(0) as usize;
+        seqs.extend(
+            result["added"].as_array().unwrap()[repeated..].iter().map(|it| it["seq"].as_u64().unwrap()),
+        );
+        repeats += repeated;
+        if result["size"] == 3000 {
+            break;
+        }
+    }
+    assert!(repeats > 0);
+    assert_eq!(seqs, Vec::from_iter(1..=3000));
+}
+
+#[test]
+fn a_second_writer_is_refused() {
+    let network = Network::start(1);
+    let watch = |flags: &[&str]| network.watch(&[0], flags);
+    let mut first = watch(&["--cursor", "place", "--record", "proofs"]);
+    first.wait_for_event("a result", |event| event["event"] == "result");
+    symlink("place", network.dir().join("link")).unwrap();
+    let seconds =
+        [&["--cursor", "place"][..], &["--cursor", "link"], &["--after", "0=1", "--record", "proofs"]];
+    seconds.map(watch).into_iter().for_each(|second| second.refuses("another process is using it"));
+    first.killed();
+    watch(&["--cursor", "link", "--record", "proofs", "--count", "1"]).succeeds();
+    assert!(network.dir().join("link").is_symlink());
+}
+
+#[test]
+fn a_full_pipe_that_does_not_block_is_waited_for() {
+    let network = traded();
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    let flags = ["--json", "--count", "30", "--cursor", "place"];
+    let mut child = watch(&network, &flags).stdout(writer).spawn().unwrap();
+    thread::sleep(Duration::from_secs(1));
+    let mut text = String::new();
+    reader.read_to_string(&mut text).unwrap();
+    assert!(child.wait().unwrap().success());
+    assert_each_once(text.trim_start());
 }

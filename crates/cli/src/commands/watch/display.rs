@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use tickproof_client::{Client, Event};
+use tickproof_client::{Client, Event, Overlap};
 use tokio::time::Instant;
 
 use crate::output::{Stdout, is_terminal};
@@ -30,7 +30,7 @@ impl Display {
     }
 
     /// A result's freshness is judged last, since the disk or its text may have taken long.
-    pub fn show(&mut self, mut event: Event, client: &Client) -> io::Result<()> {
+    pub fn show(&mut self, mut event: Event, overlap: Option<Overlap>, client: &Client) -> io::Result<()> {
         let out = match self {
             Self::Live { screen, changed, .. } => {
                 unmark_if_aged(&mut event, client);
@@ -45,17 +45,24 @@ impl Display {
             }
             Self::Json(out) => {
                 tickproof_json::write_event(out, &event);
+                if let Some(Overlap { repeated, .. }) = overlap {
+                    out.pop();
+                    write!(out, r#","repeated":{repeated}}}"#)?;
+                }
                 out.push(b'\n');
                 out
             }
             Self::Lines(out) => {
                 lines::write_event(out, &event);
+                if let Some(Overlap { repeated, .. }) = overlap {
+                    lines::note_repeated(out, repeated);
+                }
                 out
             }
         };
         if unmark_if_aged(&mut event, client) {
             out.clear();
-            return self.show(event, client);
+            return self.show(event, overlap, client);
         }
         Stdout.write_all(out).and_then(|()| Stdout.flush()).inspect(|()| out.clear())
     }

@@ -1,29 +1,29 @@
 //! `tickproof watch`: subscribes, and prints verified results.
 
+mod bookmark;
 mod display;
-mod place;
 mod printed;
-mod record;
 
 use std::fs;
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tickproof_client::{
-    Client, Cursor, Epoch, Event, FeedFile, First, Options, RelaysError, Start, choose_relays, load_feed,
+    Client, Cursor, Epoch, Event, FeedFile, First, Options, RecordFile, RelaysError, choose_relays,
+    first_epoch, load_feed,
 };
 use tokio::sync::oneshot;
 
+use self::bookmark::Bookmark;
 use self::display::Display;
-use self::place::Place;
-use self::record::RecordFile;
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::signals;
 
 /// How long after a signal a write to a full pipe may still hold up the exit.
 const LAST_WRITE: Duration = Duration::from_secs(2);
+const UNRECORDED: &str = "cannot write the recording";
 
 /// Subscribe to queries and print their verified results
 #[derive(clap::Args)]
@@ -77,7 +77,9 @@ fn kept_result(text: &str) -> Result<(usize, Epoch), &'static str> {
 struct Watch {
     client: Client,
     display: Display,
-    place: Option<Place>,
+    /// Where the run began, which tells what its first results repeat.
+    start: Cursor,
+    bookmark: Option<Bookmark>,
     record: Option<RecordFile>,
     /// How many results each query still owes.
     owed: Vec<u64>,
@@ -107,8 +109,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     watch.display.refresh()?;
-    watch.record.as_ref().map(RecordFile::sync).transpose()?;
-    watch.place.map(Place::close).transpose()?;
+    watch.record.as_ref().map(RecordFile::sync).transpose().context(UNRECORDED)?;
+    watch.bookmark.map(Bookmark::close).transpose()?;
     if watch.ended > 0 {
         bail!("no relay would serve {} of the {} queries", watch.ended, args.queries.len());
     }
@@ -119,52 +121,70 @@ impl Watch {
     /// Checks all input before it touches a file.
     fn new(args: &Args) -> Result<Self> {
         let mut file = load_feed(&args.feed).map_err(bad_input)?;
-        let mut cursor = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
+        let mut start = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
         if let Some((query, _)) = args.after.iter().find(|(query, _)| *query >= args.queries.len()) {
             bail!(BadInput(format!("--after: there is no query {query}; queries count from 0")));
         }
-        let open = |path| Place::open(path, &file.feed, &args.queries);
-        let mut place = args.cursor.as_deref().map(open).transpose()?;
+        let from = args.from.map(|from| first_epoch(from, &file.feed)).transpose();
+        let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
+        let open = |path| Bookmark::open(path, &file.feed, &args.queries);
+        let mut bookmark = args.cursor.as_deref().map(open).transpose()?;
         file.lowest_serial =
-            file.lowest_serial.max(place.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
+            file.lowest_serial.max(bookmark.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
         let mut client = client(args, &file)?;
-        let resumes = place.as_ref().is_some_and(Place::resumes) || !args.after.is_empty();
-        let mut record =
-            args.record.as_deref().map(|path| RecordFile::open(path, &file.feed, resumes)).transpose()?;
+        let resumes = bookmark.as_ref().is_some_and(Bookmark::resumes) || !args.after.is_empty();
+        let open = |path: &Path| {
+            RecordFile::open(path, &file.feed, resumes)
+                .map_err(|error| BadInput(format!("--record {}: {error}", path.display())))
+        };
+        let mut record = args.record.as_deref().map(open).transpose()?;
         // The header, so that the file is a recording however early the watch ends.
-        record.iter_mut().try_for_each(|record| record.append(&client.take_recording()))?;
+        record
+            .iter_mut()
+            .try_for_each(|record| record.append(&client.take_recording()))
+            .context(UNRECORDED)?;
 
         let overrule = |cursor: &mut Cursor| {
             args.after.iter().for_each(|(query, epoch)| cursor.advance(*query, *epoch));
+            (0..args.queries.len()).for_each(|query| _ = cursor.start(query, from));
         };
-        match &mut place {
-            Some(place) => cursor = place.recover(overrule).map(|()| place.cursor().clone())?,
-            None => overrule(&mut cursor),
+        match &mut bookmark {
+            Some(bookmark) => {
+                bookmark.recover(&args.queries, overrule)?;
+                start = bookmark.cursor().clone();
+            }
+            None => overrule(&mut start),
         }
-        let from = args.from.map(|from| from.epoch(&file.feed));
-        for (query, next) in args.queries.iter().zip(cursor.next_epochs()) {
-            client.subscribe_from(query, next.or(from).map_or(Start::Now, Start::At))?;
+        for (number, query) in args.queries.iter().enumerate() {
+            client.subscribe_from(query, start.start(number, None))?;
         }
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
-        Ok(Self { client, display: Display::new(args.json, &args.queries), place, record, owed, ended: 0 })
+        let display = Display::new(args.json, &args.queries);
+        Ok(Self { client, display, start, bookmark, record, owed, ended: 0 })
     }
 
     /// A result's proof is written before it, and the cursor moves after it. So a kill at any line skips nothing.
     fn deliver(&mut self, event: Event) -> Result<()> {
         self.account(&event);
         if let Some(record) = &mut self.record {
-            record.append(&self.client.take_recording())?;
+            record.append(&self.client.take_recording()).context(UNRECORDED)?;
         }
-        if let Event::Started { query, first } = event {
-            return self.place.iter_mut().try_for_each(|place| place.anchor(query.0 as usize, first));
+        match &event {
+            Event::Started { query, first } => {
+                self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.anchor(query.0 as usize, *first))
+            }
+            Event::Result { query, answer, .. } => {
+                let (query, lowest_serial) = (query.0 as usize, self.client.lowest_serial());
+                let (overlap, after) =
+                    (self.start.overlap(query, answer), self.start.place_after(query, answer));
+                self.bookmark.iter_mut().try_for_each(Bookmark::prepare)?;
+                self.display.show(event, overlap, &self.client)?;
+                self.bookmark
+                    .iter_mut()
+                    .try_for_each(|bookmark| bookmark.advance(query, after, lowest_serial))
+            }
+            _ => Ok(self.display.show(event, None, &self.client)?),
         }
-        let Event::Result { query, answer, .. } = &event else {
-            return Ok(self.display.show(event, &self.client)?);
-        };
-        let (query, epoch, lowest_serial) = (query.0 as usize, answer.epoch(), self.client.lowest_serial());
-        self.place.iter_mut().try_for_each(|place| place.anchor(query, epoch))?;
-        self.display.show(event, &self.client)?;
-        self.place.iter_mut().try_for_each(|place| place.advance(query, epoch, lowest_serial))
     }
 
     fn account(&mut self, event: &Event) {

@@ -8,9 +8,10 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tickproof_client::{Cursor, Epoch};
+use tickproof_client::{Cursor, Epoch, Place};
+use tickproof_disk::Lock;
 
-use crate::show::lines;
+use crate::show::lines::{self, Printed};
 
 /// Leads to standard output's file, under whatever name it has by now.
 const STDOUT: &str = "/proc/self/fd/1";
@@ -24,23 +25,33 @@ pub struct Mark {
     length: u64,
     fingerprint: String,
     next_epochs: Vec<Option<Epoch>>,
+    #[serde(default)]
+    sizes: Vec<Option<u64>>,
 }
 
-/// Standard output, opened again for reading.
-pub struct OutputFile(File);
+/// Standard output, opened again for reading. No other `watch` with a cursor can write to it meanwhile.
+pub struct OutputFile(Lock);
 
 impl OutputFile {
     /// `None` unless standard output is a regular file.
     pub fn open() -> io::Result<Option<Self>> {
-        stdout()?.metadata()?.is_file().then(|| File::open(STDOUT).map(Self)).transpose()
+        stdout()?.metadata()?.is_file().then(|| File::open(STDOUT).and_then(Lock::file).map(Self)).transpose()
     }
 
     /// Syncs the file, which must hold exactly the results before `cursor`.
     pub fn mark(&self, cursor: &Cursor) -> io::Result<Mark> {
-        let length = self.0.metadata()?.len();
-        self.0.sync_data()?;
-        let (path, next_epochs) = (fs::read_link(STDOUT)?, cursor.next_epochs().collect());
-        Ok(Mark { path, length, fingerprint: fingerprint(&self.0, length)?.unwrap_or_default(), next_epochs })
+        let file = self.0.held();
+        let length = file.metadata()?.len();
+        file.sync_data()?;
+        let (path, next_epochs) = (fs::read_link(STDOUT)?, Vec::from_iter(cursor.next_epochs()));
+        let sizes = (0..next_epochs.len()).map(|query| cursor.place(query).size).collect();
+        Ok(Mark {
+            path,
+            length,
+            fingerprint: fingerprint(file, length)?.unwrap_or_default(),
+            next_epochs,
+            sizes,
+        })
     }
 }
 
@@ -52,18 +63,21 @@ impl Mark {
     /// Sets `cursor` to just after the last whole result in the marked file, and cuts off a torn one after it.
     /// Returns false, and changes nothing, if the file has been removed or rewritten.
     pub fn reconcile(&self, cursor: &mut Cursor) -> io::Result<bool> {
-        if !self.path.is_file() || self.next_epochs.len() != cursor.next_epochs().count() {
+        if !self.path.is_file() || self.next_epochs.len() > cursor.next_epochs().count() {
             return Ok(false);
         }
         let mut file = File::open(&self.path)?;
         if fingerprint(&file, self.length)?.as_ref() != Some(&self.fingerprint) {
             return Ok(false);
         }
-        self.next_epochs.iter().enumerate().for_each(|(query, epoch)| cursor.seek(query, *epoch));
+        // A query that had not started has printed nothing since, and keeps any place that it was given.
+        for (query, &next_epoch) in self.next_epochs.iter().enumerate().filter(|(_, epoch)| epoch.is_some()) {
+            cursor.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().flatten() });
+        }
         file.seek(SeekFrom::Start(self.length))?;
-        let torn_at = scan(BufReader::new(&file), |query, epoch| {
+        let torn_at = scan(BufReader::new(&file), |Printed { query, epoch, size }| {
             if query < self.next_epochs.len() && cursor.next_epoch(query) == Some(epoch) {
-                cursor.advance(query, epoch);
+                cursor.seek(query, cursor.place_after_epoch(query, epoch, size));
             }
         })?;
         if let Some(torn_at) = torn_at {
@@ -95,25 +109,26 @@ fn fingerprint(file: &File, length: u64) -> io::Result<Option<String>> {
 
 /// Reports each whole result, in either form. Returns where an unfinished event starts, if the text ends in one.
 /// Other lines, such as those of standard error, are passed over.
-fn scan(mut text: impl BufRead, mut found: impl FnMut(usize, Epoch)) -> io::Result<Option<u64>> {
+fn scan(mut text: impl BufRead, mut found: impl FnMut(Printed)) -> io::Result<Option<u64>> {
     /// A result of which some lines have been read.
     struct Open {
         at: u64,
-        result: (usize, Epoch),
+        result: Printed,
         lines_left: u64,
     }
     let (mut at, mut line, mut open) = (0, Vec::new(), None::<Open>);
     while text.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
         let place = json_result(&line).or_else(|| lines::read_line(str::from_utf8(&line).ok()?));
-        open = place.and_then(|(query, epoch, announced)| {
-            let result = (query, epoch);
-            let continued = open.take().filter(|open| open.result == result && announced == 0);
+        open = place.and_then(|(result, announced)| {
+            let is_same =
+                |open: &Open| (open.result.query, open.result.epoch) == (result.query, result.epoch);
+            let continued = open.take().filter(|open| is_same(open) && announced == 0);
             let open = continued.map_or(Open { at, result, lines_left: announced }, |open| Open {
                 lines_left: open.lines_left - 1,
                 ..open
             });
             if open.lines_left == 0 {
-                found(query, epoch);
+                found(open.result);
             }
             Some(open).filter(|open| open.lines_left > 0)
         });
@@ -125,14 +140,9 @@ fn scan(mut text: impl BufRead, mut found: impl FnMut(usize, Epoch)) -> io::Resu
     Ok(open.map(|open| open.at).filter(|_| torn || line.is_empty()).or(torn.then_some(at)))
 }
 
-fn json_result(line: &[u8]) -> Option<(usize, Epoch, u64)> {
-    /// No other event has an epoch.
-    #[derive(Deserialize)]
-    struct Result {
-        query: usize,
-        epoch: Epoch,
-    }
-    serde_json::from_slice(line).ok().map(|Result { query, epoch }| (query, epoch, 0))
+/// No other event has an epoch.
+fn json_result(line: &[u8]) -> Option<(Printed, u64)> {
+    serde_json::from_slice(line).ok().map(|result| (result, 0))
 }
 
 #[cfg(test)]
@@ -142,31 +152,32 @@ mod tests {
     #[test]
     fn output_cut_at_any_byte_gives_its_whole_results_and_where_the_rest_starts() {
         let events = [
-            ("{\"event\":\"result\",\"query\":0,\"epoch\":7,\"rows\":[]}\n", Some((0, 7))),
+            ("{\"event\":\"result\",\"query\":0,\"epoch\":7,\"rows\":[]}\n", Some((0, 7, 0))),
             ("{\"event\":\"stale\",\"query\":0}\n", None),
-            ("2027 fresh query=1 epoch=7 rows=0\n", Some((1, 7))),
+            ("2027 fresh query=1 epoch=7 rows=0\n", Some((1, 7, 0))),
             ("# stale: query 1 has no fresh result\n", None),
-            ("2027 stale query=2 epoch=7 count=5\n", Some((2, 7))),
+            ("2027 stale query=2 epoch=7 count=5\n", Some((2, 7, 0))),
             (
                 "2027 fresh query=1 epoch=8 rows=2\n2027 fresh query=1 epoch=8 symbol=A\n\
                  2027 fresh query=1 epoch=8 symbol=\"B rows=9\"\n",
-                Some((1, 8)),
+                Some((1, 8, 0)),
             ),
             (
                 "2027 fresh query=3 epoch=8 size=4 expired=0 added=1\n2027 fresh query=3 epoch=8 seq=1\n",
-                Some((3, 8)),
+                Some((3, 8, 4)),
             ),
         ];
         let (mut before, mut results) = (String::from("cannot reach a relay\n"), Vec::new());
         for (event, result) in events {
             for cut in 0..event.len() {
                 let (text, mut found) = (before.clone() + &event[..cut], Vec::new());
-                let torn_at = scan(text.as_bytes(), |query, epoch| found.push((query, epoch.0))).unwrap();
+                let torn_at =
+                    scan(text.as_bytes(), |it| found.push((it.query, it.epoch.0, it.size))).unwrap();
                 assert_eq!((&found, torn_at), (&results, (cut > 0).then_some(before.len() as u64)), "{text}");
             }
             before += event;
             results.extend(result);
         }
-        assert_eq!(scan((before + "somebody's own").as_bytes(), |_, _| ()).unwrap(), None);
+        assert_eq!(scan((before + "somebody's own").as_bytes(), |_| ()).unwrap(), None);
     }
 }

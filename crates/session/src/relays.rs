@@ -28,7 +28,11 @@ pub fn choose_relays(file: &FeedFile, named: Option<&[String]>) -> Result<Option
 
 fn address(text: &str) -> Result<Arc<str>, RelaysError> {
     match text.strip_prefix("tls://").unwrap_or(text).rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+        Some((host, port))
+            if !host.is_empty()
+                && !host.contains(|it: char| it.is_whitespace() || "/?#@".contains(it))
+                && port.parse::<u16>().is_ok() =>
+        {
             Ok(text.into())
         }
         _ => Err(RelaysError::Malformed(text.into())),

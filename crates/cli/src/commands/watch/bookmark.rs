@@ -1,0 +1,110 @@
+//! The file of `--cursor`, kept in step with standard output.
+//!
+//! No system call both prints and saves. So where the output is a regular file it is the truth, and the cursor
+//! says from where to read it back. Anywhere else the cursor follows each result by one write.
+
+use std::io;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, Place};
+
+use super::printed::{Mark, OutputFile};
+use crate::exit::BadInput;
+use crate::show::harmless;
+
+/// How often the output is synced and marked, which bounds what a resume reads back.
+const MARK_EVERY: Duration = Duration::from_millis(900);
+const UNSAVED: &str = "cannot save the cursor";
+
+pub struct Bookmark {
+    file: CursorFile,
+    output: Option<OutputFile>,
+    mark_at: Instant,
+    /// Whether a query has started since the last mark, which therefore cannot account for its results.
+    unmarked: bool,
+}
+
+impl Bookmark {
+    /// Changes no file, but creates a missing one.
+    pub fn open(path: &Path, feed: &Feed, queries: &[String]) -> Result<Self> {
+        let refuse = |error: CursorError| BadInput(format!("--cursor {}: {error}", path.display()));
+        let file = CursorFile::read(path, feed).map_err(refuse)?;
+        file.cursor().follow(queries).map_err(refuse)?;
+        let output = match OutputFile::open() {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                bail!(BadInput(format!("standard output's file: {error}")))
+            }
+            opened => opened.unwrap_or_else(|error| {
+                errln!("cannot read standard output back, so a kill may repeat one result: {error}");
+                None
+            }),
+        };
+        Ok(Self { file, output, mark_at: Instant::now(), unmarked: false })
+    }
+
+    pub fn cursor(&self) -> &Cursor {
+        self.file.cursor()
+    }
+
+    pub fn resumes(&self) -> bool {
+        self.cursor().next_epochs().any(|epoch| epoch.is_some())
+    }
+
+    /// Settles what a run that was cut short has printed, and then lets `overrule` change the place of `queries`.
+    pub fn recover(&mut self, queries: &[String], overrule: impl FnOnce(&mut Cursor)) -> Result<()> {
+        let (resumes, cursor) = (self.resumes(), self.file.cursor_mut());
+        if let Some(mark) = cursor.output.take() {
+            let mark: Mark = serde_json::from_value(mark).context("the cursor is damaged")?;
+            if !mark.reconcile(cursor).context("cannot read the last run's output back")? {
+                errln!(
+                    "the last run was cut short and its output is gone, so its last result may come again"
+                );
+            }
+        }
+        *cursor = cursor.follow(queries)?;
+        for (query, _) in cursor.next_epochs().enumerate().filter(|(_, next)| resumes && next.is_none()) {
+            errln!("query {query} is new to the cursor");
+        }
+        cursor.resting().for_each(|query| errln!("the cursor also keeps the place of: {}", harmless(query)));
+        overrule(cursor);
+        self.mark().context(UNSAVED)
+    }
+
+    /// See [`CursorFile::anchor`].
+    pub fn anchor(&mut self, query: usize, first: Epoch) -> Result<()> {
+        self.unmarked |= self.output.is_some() && self.cursor().next_epoch(query).is_none();
+        self.file.anchor(query, first).context(UNSAVED)
+    }
+
+    /// Call before printing a result.
+    pub fn prepare(&mut self) -> Result<()> {
+        if self.unmarked { self.mark().context(UNSAVED) } else { Ok(()) }
+    }
+
+    /// Call after printing a result, with the place after it.
+    pub fn advance(&mut self, query: usize, place: Place, lowest_serial: u32) -> Result<()> {
+        self.file.advance(query, place, lowest_serial).context(UNSAVED)?;
+        if self.output.is_some() && Instant::now() >= self.mark_at {
+            self.mark().context(UNSAVED)?;
+        }
+        Ok(())
+    }
+
+    /// After a clean end the cursor stands alone, and the output may be moved or changed.
+    pub fn close(mut self) -> Result<()> {
+        self.output.iter().try_for_each(|output| output.mark(self.cursor()).map(drop)).context(UNSAVED)?;
+        self.file.save(None).context(UNSAVED)
+    }
+
+    fn mark(&mut self) -> io::Result<()> {
+        let mark = self.output.as_ref().map(|output| output.mark(self.cursor())).transpose()?;
+        // Any file begins with no bytes, so such a mark is replaced after the first result.
+        let lasts = if mark.as_ref().is_some_and(Mark::is_at_start) { Duration::ZERO } else { MARK_EVERY };
+        // JSON cannot hold a path that is not UTF-8. That output then counts as a pipe.
+        self.file.save(mark.and_then(|mark| serde_json::to_value(mark).ok()))?;
+        (self.mark_at, self.unmarked) = (Instant::now() + lasts, false);
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! Cursor files, and the cursors in them.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, First, FirstError, Start, load_feed};
+
+const TRADES: &str = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 5m";
+const VWAP: &str = "SELECT vwap FROM trades WINDOW 60s EVERY 1s";
+const COUNT: &str = "SELECT count FROM trades WINDOW 60s EVERY 1s";
+
+fn vector(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors/v1/cursor").join(name)
+}
+
+fn feed() -> Feed {
+    load_feed(vector("feed.toml")).unwrap().feed
+}
+
+fn released(queries: &[&str]) -> Result<Cursor, CursorError> {
+    Cursor::resume(&fs::read(vector("cursor.json")).unwrap(), &feed(), queries)
+}
+
+fn epochs(cursor: &Cursor) -> Vec<Option<u64>> {
+    cursor.next_epochs().map(|next| next.map(|epoch| epoch.0)).collect()
+}
+
+fn stored_again(cursor: &Cursor, queries: &[&str]) -> Cursor {
+    Cursor::resume(cursor.to_string().as_bytes(), &feed(), queries).unwrap()
+}
+
+#[test]
+fn a_file_of_the_first_release_opens_and_carries_on() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("place");
+    fs::copy(vector("cursor.json"), &path).unwrap();
+    let open = || CursorFile::open(&path, &feed(), &[TRADES, VWAP]);
+    let mut file = open().unwrap();
+    assert_eq!((epochs(file.cursor()), file.cursor().lowest_serial()), (vec![Some(5), Some(23)], 1));
+
+    let after = file.cursor().place_after_epoch(0, Epoch(5), 412);
+    file.advance(0, after, 1).unwrap();
+    assert!(matches!(open(), Err(CursorError::Io(error)) if error.kind() == io::ErrorKind::ResourceBusy));
+    drop(file);
+    let cursor = open().unwrap().cursor().clone();
+    assert_eq!((epochs(&cursor), cursor.place(0).size), (vec![Some(6), Some(23)], Some(412)));
+}
+
+#[test]
+fn a_query_keeps_its_place_when_others_come_and_go_and_while_it_is_left_out() {
+    let respelt = "select vwap from trades window 1m every 1000ms";
+    let mut cursor = released(&[COUNT, respelt]).unwrap();
+    assert_eq!((epochs(&cursor), Vec::from_iter(cursor.resting())), (vec![None, Some(23)], vec![TRADES]));
+    assert_eq!([0, 1].map(|query| cursor.start(query, Some(Epoch(40)))), [40, 23].map(Epoch).map(Start::At));
+    assert_eq!(
+        epochs(&stored_again(&cursor, &[VWAP, TRADES, COUNT, VWAP])),
+        [Some(23), Some(5), Some(40), None]
+    );
+    assert!(matches!(released(&[COUNT]), Err(CursorError::OtherQueries(_))));
+}
+
+#[test]
+fn a_query_that_is_added_later_resumes_once() {
+    let mut cursor = released(&[VWAP]).unwrap();
+    assert_eq!((cursor.add(TRADES).unwrap(), epochs(&cursor)), (1, vec![Some(23), Some(5)]));
+    (0..2).for_each(|query| cursor.remove(query));
+    assert_eq!(epochs(&stored_again(&cursor, &[VWAP, TRADES])), [Some(23), None]);
+    assert_eq!((cursor.add(VWAP).unwrap(), epochs(&cursor)), (2, vec![None]));
+}
+
+#[test]
+fn unix_times_in_other_units_are_refused_by_name() {
+    let feed = feed();
+    let first = |text: &str, now_ns| text.parse::<First>()?.epoch(&feed, now_ns);
+    let (now_ns, seconds) = (feed.end_ns(Epoch(99)), feed.genesis_ns / 1_000_000_000);
+    for (zeros, unit) in [("", "seconds"), ("000", "milliseconds"), ("000000", "microseconds")] {
+        let error = first(&format!("{seconds}{zeros}"), now_ns).unwrap_err();
+        assert!(
+            matches!(error, FirstError::Unit(_, named, time) if named == unit && time.as_second() == seconds as i64)
+        );
+    }
+    assert_eq!(first(&format!("{seconds}.5"), now_ns), Err(FirstError::Unreadable));
+    assert!(matches!(first("1970-01-21T19:45:50Z", now_ns), Err(FirstError::Misread(_))));
+    assert_eq!(first(&now_ns.to_string(), now_ns), Ok(Epoch(99)));
+    assert_eq!(first("1000000", now_ns), Ok(Epoch(1_000_000)));
+    // Years on, the feed has that epoch.
+    assert_eq!(first(&seconds.to_string(), feed.end_ns(Epoch(seconds))), Ok(Epoch(seconds)));
+}

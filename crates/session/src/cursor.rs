@@ -1,0 +1,324 @@
+//! A subscriber's place, as a value that an application can store with its own state.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+use tickproof_core::proof::plan::Plan;
+
+use tickproof_core::{Answer, Column, Content, Digest, Epoch, Feed, Query, QueryError, Start};
+
+const VERSION: u32 = 1;
+/// A disk writes this much whole or not at all, and so does a process that is killed.
+const SECTOR_BYTES: usize = 512;
+/// Room for any 64-bit number.
+const NUMBER_WIDTH: usize = 20;
+
+/// The [`Place`] of each of a client's queries, which it numbers as the client does. It prints as JSON, which
+/// [`Self::resume`] reads.
+///
+/// Stored in the same transaction as a result's effect, it makes that effect happen exactly once.
+#[derive(Clone, Debug)]
+pub struct Cursor {
+    feed: Feed,
+    lowest_serial: u32,
+    queries: BTreeMap<usize, Entry>,
+    /// Queries that this run does not follow. They keep their places for a run that does.
+    resting: VecDeque<Entry>,
+    next_number: usize,
+    /// How many queries the run began with.
+    first_count: usize,
+    /// What the program that saved it knew of its output at that moment.
+    pub output: Option<serde_json::Value>,
+}
+
+/// How far one query has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The epoch of its next result, once that has been chosen.
+    pub next_epoch: Option<Epoch>,
+    /// How many trades its last result listed, if it has had a result.
+    #[serde(default)]
+    pub size: Option<u64>,
+}
+
+/// How the first result of a resumed `SELECT *`, which carries its whole window, follows the last run's last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Overlap {
+    /// How many trades at the start of `added` were in that result.
+    pub repeated: usize,
+    /// How many trades of that result have left, if its size is known.
+    pub expired: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+struct Entry {
+    text: String,
+    /// With the plan, what makes two texts the same query.
+    columns: Vec<Column>,
+    plan: Plan,
+    place: Place,
+    /// Whether this run has ended it, so that adding it again starts afresh.
+    ended: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    version: u32,
+    feed: Digest,
+    lowest_serial: u32,
+    queries: Vec<StoredQuery>,
+    #[serde(default)]
+    output: Option<serde_json::Value>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredQuery {
+    query: String,
+    next_epoch: Option<Epoch>,
+    #[serde(default)]
+    size: Option<u64>,
+}
+
+/// Why a cursor cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum CursorError {
+    /// Its file cannot be read or written, or is in use.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// One of the queries is not valid.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    /// It holds something else.
+    #[error("it is no cursor file: {0}")]
+    Damaged(serde_json::Error),
+    /// Another release wrote it.
+    #[error("it has version {0}, and this program reads version {VERSION}")]
+    Version(u32),
+    /// It names another feed.
+    #[error("it belongs to another feed")]
+    OtherFeed,
+    /// It names these queries, and none of those that were given.
+    #[error("it holds only the place of other queries; use another, or give one of these too: {0:?}")]
+    OtherQueries(Vec<String>),
+}
+
+impl Entry {
+    fn new(feed: &Feed, text: &str) -> Result<Self, QueryError> {
+        let query: Query = text.parse()?;
+        let plan = Plan::new(feed, &query)?;
+        Ok(Self { text: text.into(), columns: query.columns, plan, place: Place::default(), ended: false })
+    }
+}
+
+impl Cursor {
+    /// The place of queries that have not started.
+    pub fn new(feed: &Feed, queries: &[impl AsRef<str>]) -> Result<Self, QueryError> {
+        let mut cursor = Self {
+            feed: *feed,
+            lowest_serial: 0,
+            queries: BTreeMap::new(),
+            resting: VecDeque::new(),
+            next_number: 0,
+            first_count: queries.len(),
+            output: None,
+        };
+        queries.iter().try_for_each(|query| cursor.add(query.as_ref()).map(drop)).map(|()| cursor)
+    }
+
+    /// Reads a cursor that was stored, for these queries. See [`Self::follow`].
+    pub fn resume(stored: &[u8], feed: &Feed, queries: &[impl AsRef<str>]) -> Result<Self, CursorError> {
+        Self::read(stored, feed)?.follow(queries)
+    }
+
+    /// Reads a cursor that was stored, with its queries numbered as they were then.
+    pub fn read(stored: &[u8], feed: &Feed) -> Result<Self, CursorError> {
+        let stored: Stored = serde_json::from_slice(stored).map_err(CursorError::Damaged)?;
+        if stored.version != VERSION {
+            return Err(CursorError::Version(stored.version));
+        } else if stored.feed != feed.id {
+            return Err(CursorError::OtherFeed);
+        }
+        let mut cursor = Self::new(feed, &Vec::from_iter(stored.queries.iter().map(|it| &it.query)))?;
+        for (entry, StoredQuery { next_epoch, size, .. }) in cursor.queries.values_mut().zip(stored.queries) {
+            entry.place = Place { next_epoch, size };
+        }
+        Ok(Self { lowest_serial: stored.lowest_serial, output: stored.output, ..cursor })
+    }
+
+    /// The cursor for a run with these queries. Each keeps its place, whatever its order or spelling, and so does
+    /// any that is left out. If none of them has a place and others do, it is taken for the wrong cursor.
+    pub fn follow(&self, queries: &[impl AsRef<str>]) -> Result<Self, CursorError> {
+        let mut cursor = Self {
+            lowest_serial: self.lowest_serial,
+            resting: self.entries().filter(|entry| entry.place.next_epoch.is_some()).cloned().collect(),
+            first_count: queries.len(),
+            ..Self::new(&self.feed, &[""; 0])?
+        };
+        queries.iter().try_for_each(|query| cursor.add(query.as_ref()).map(drop))?;
+        if !queries.is_empty() && !cursor.resting.is_empty() && cursor.next_epochs().all(|it| it.is_none()) {
+            return Err(CursorError::OtherQueries(cursor.resting().map(String::from).collect()));
+        }
+        Ok(cursor)
+    }
+
+    /// Adds a query under the next number, which it returns. It has the place that an earlier run left it.
+    pub fn add(&mut self, query: &str) -> Result<usize, QueryError> {
+        let mut entry = Entry::new(&self.feed, query)?;
+        let twin =
+            self.resting.iter().position(|it| (&it.plan, &it.columns) == (&entry.plan, &entry.columns));
+        if let Some(twin) = twin.and_then(|at| self.resting.remove(at)).filter(|twin| !twin.ended) {
+            entry.place = twin.place;
+        }
+        self.queries.insert(self.next_number, entry);
+        self.next_number += 1;
+        Ok(self.next_number - 1)
+    }
+
+    /// Ends a query. One that the run began with keeps its place, since the next run will begin with it too.
+    pub fn remove(&mut self, query: usize) {
+        if let Some(entry) = self.queries.remove(&query).filter(|_| query < self.first_count) {
+            self.resting.push_back(Entry { ended: true, ..entry });
+        }
+    }
+
+    /// The queries that have a place here and are not being followed.
+    pub fn resting(&self) -> impl Iterator<Item = &str> {
+        self.resting.iter().map(|entry| entry.text.as_str())
+    }
+
+    /// Signing keys below this are retired. Put it in the feed file's value when resuming.
+    pub fn lowest_serial(&self) -> u32 {
+        self.lowest_serial
+    }
+
+    /// Notes a client's lowest serial, and says whether it was news.
+    pub fn retire_keys(&mut self, lowest_serial: u32) -> bool {
+        let before = self.lowest_serial;
+        self.lowest_serial = before.max(lowest_serial);
+        lowest_serial > before
+    }
+
+    /// A query's place.
+    pub fn place(&self, query: usize) -> Place {
+        self.queries.get(&query).map(|entry| entry.place).unwrap_or_default()
+    }
+
+    /// Where a query resumes, if that has been chosen.
+    pub fn next_epoch(&self, query: usize) -> Option<Epoch> {
+        self.place(query).next_epoch
+    }
+
+    /// [`Self::next_epoch`] of every query that is being followed.
+    pub fn next_epochs(&self) -> impl Iterator<Item = Option<Epoch>> {
+        self.queries.values().map(|entry| entry.place.next_epoch)
+    }
+
+    /// Where to start a query: at its place, or else at `first`, which becomes its place, or else at the present.
+    pub fn start(&mut self, query: usize, first: Option<Epoch>) -> Start {
+        first.map(|first| self.anchor(query, first));
+        self.next_epoch(query).map_or(Start::Now, Start::At)
+    }
+
+    /// Notes the first epoch that was chosen for a query, and says whether it was news.
+    pub fn anchor(&mut self, query: usize, first: Epoch) -> bool {
+        let unplaced = self.queries.get_mut(&query).filter(|entry| entry.place.next_epoch.is_none());
+        unplaced.map(|entry| entry.place.next_epoch = Some(entry.plan.align(first))).is_some()
+    }
+
+    /// Puts a query at a place.
+    pub fn seek(&mut self, query: usize, place: Place) {
+        self.queries.entry(query).and_modify(|entry| entry.place = place);
+    }
+
+    /// Notes that a query has had this result.
+    pub fn pass(&mut self, query: usize, answer: &Answer) {
+        self.seek(query, self.place_after(query, answer));
+    }
+
+    /// Like [`Self::pass`], for a result of which only the epoch is known.
+    pub fn advance(&mut self, query: usize, epoch: Epoch) {
+        self.seek(query, self.place_after_epoch(query, epoch, 0));
+    }
+
+    /// A query's place after this result.
+    pub fn place_after(&self, query: usize, answer: &Answer) -> Place {
+        let size = match answer.content() {
+            Content::Trades(change) => change.size,
+            Content::Rows(_) => 0,
+        };
+        self.place_after_epoch(query, answer.epoch(), size)
+    }
+
+    /// A query's place after its result for `epoch`, which listed `size` trades.
+    pub fn place_after_epoch(&self, query: usize, epoch: Epoch, size: u64) -> Place {
+        let step = self.queries.get(&query).map_or(0, |entry| entry.plan.step);
+        Place { next_epoch: Some(Epoch(epoch.0.saturating_add(step))), size: Some(size) }
+    }
+
+    /// For the result at a query's place, before it is passed: what an earlier run has already had of it.
+    pub fn overlap(&self, query: usize, answer: &Answer) -> Option<Overlap> {
+        let (Content::Trades(change), entry) = (answer.content(), self.queries.get(&query)?) else {
+            return None;
+        };
+        let size =
+            entry.place.size.filter(|_| change.reset && entry.place.next_epoch == Some(answer.epoch()))?;
+        let last_end_ns = answer.end_ns().saturating_sub(entry.plan.step * self.feed.epoch_ns);
+        let repeated = change.added.partition_point(|trade| trade.time_ns < last_end_ns);
+        Some(Overlap { repeated, expired: size.checked_sub(repeated as u64) })
+    }
+
+    /// The JSON for a file, and where in it each query's [`Place::field`] is. No field crosses a sector's end.
+    pub fn lay_out(&self) -> (String, BTreeMap<usize, u64>) {
+        let mut text = format!("{{\n  \"version\": {VERSION},\n  \"feed\": {},\n", json(&self.feed.id));
+        text += &format!("  \"lowest_serial\": {},\n  \"queries\": [", self.lowest_serial);
+        let mut offsets = Vec::new();
+        for entry in self.entries() {
+            text += if offsets.is_empty() { "\n" } else { ",\n" };
+            text += &format!("    {{ \"query\": {}, ", json(&entry.text));
+            let field = entry.place.field();
+            while text.len() % SECTOR_BYTES + field.len() > SECTOR_BYTES {
+                text.push(' ');
+            }
+            offsets.push(text.len() as u64);
+            text += &(field + "}");
+        }
+        text += &format!("\n  ],\n  \"output\": {}\n}}\n", json(&self.output));
+        (text, self.queries.keys().copied().zip(offsets).collect())
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.queries.values().chain(&self.resting)
+    }
+}
+
+impl Place {
+    /// Its part of a cursor's JSON, always of the same length, so that a file can be changed in place.
+    pub fn field(&self) -> String {
+        let (next_epoch, size) = (json(&self.next_epoch), json(&self.size));
+        format!("\"next_epoch\": {next_epoch:NUMBER_WIDTH$}, \"size\": {size:NUMBER_WIDTH$}")
+    }
+}
+
+impl Serialize for Cursor {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = |Entry { text, place, .. }: &Entry| StoredQuery {
+            query: text.clone(),
+            next_epoch: place.next_epoch,
+            size: place.size,
+        };
+        let (queries, output) = (self.entries().map(stored).collect(), self.output.clone());
+        Stored { version: VERSION, feed: self.feed.id, lowest_serial: self.lowest_serial, queries, output }
+            .serialize(serializer)
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&json(self))
+    }
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("a cursor holds only what JSON can")
+}

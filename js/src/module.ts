@@ -1,0 +1,129 @@
+/** The WebAssembly module, which all clients share. `wasm/src/` describes each call. */
+
+import { readFile } from "#platform";
+
+import { ERRORS } from "./errors.js";
+import type { Trade } from "./events.js";
+
+type Flag = 0 | 1;
+
+/** The content of `tickproof/tickproof.wasm`, where a bundler leaves that file behind. */
+export type Wasm = BufferSource | WebAssembly.Module;
+
+interface Exports {
+  memory: WebAssembly.Memory;
+  input(length: number): number;
+  output(): number;
+  output_length(): number;
+  table(): number;
+  table_length(): number;
+  is_sound(): Flag;
+  read_clock(monotonicMs: number, wallMs: number): number;
+  open(client: number, nowMs: number, wallMs: number): Flag;
+  close(client: number): void;
+  subscribe(client: number, nowMs: number, wallMs: number): Flag;
+  unsubscribe(client: number, query: number, nowMs: number): void;
+  cursor(client: number): Flag;
+  take_recording(client: number): Flag;
+  handle_bytes(client: number, link: number, nowMs: number): void;
+  handle_closed(client: number, link: number, nowMs: number): void;
+  handle_timeout(client: number, nowMs: number): void;
+  handle_clock_jump(client: number, nowMs: number): void;
+  poll_event(client: number, nowMs: number): Flag;
+  poll_action(client: number): Flag;
+  poll_timeout(client: number): number;
+  wants_bytes(client: number): Flag;
+  is_idle(client: number): Flag;
+  is_fresh(client: number, epoch: number, nowMs: number): Flag;
+}
+
+/** The numbers in each record of `wasm/src/trades.rs`. */
+const RECORD_LENGTH = 8;
+const encoder = new TextEncoder();
+const decoder = new TextDecoder();
+
+let compiled: WebAssembly.Module | undefined;
+/** Held weakly, since only the garbage collector can give its memory back. */
+let shared: WeakRef<Module> | undefined;
+let loading: Promise<Module> | undefined;
+
+export class Module {
+  readonly calls: Exports;
+
+  /** The instance in use, or else a new one. */
+  static async load(wasm?: Wasm): Promise<Module> {
+    const module = shared?.deref();
+    if (module?.calls.is_sound()) return module;
+    return (loading ??= Module.#instantiate(wasm).finally(() => (loading = undefined)));
+  }
+
+  static async #instantiate(wasm?: Wasm): Promise<Module> {
+    if (wasm) compiled = wasm instanceof WebAssembly.Module ? wasm : await WebAssembly.compile(wasm);
+    compiled ??= await WebAssembly.compile(await readFile(new URL("./tickproof.wasm", import.meta.url)));
+    const module = new Module(await WebAssembly.instantiate(compiled));
+    shared = new WeakRef(module);
+    return module;
+  }
+
+  private constructor(instance: WebAssembly.Instance) {
+    this.calls = instance.exports as unknown as Exports;
+  }
+
+  write(input: Uint8Array | string): void {
+    const bytes = typeof input === "string" ? encoder.encode(input) : input;
+    this.#view(this.calls.input(bytes.length), bytes.length).set(bytes);
+  }
+
+  /** The last call's output, copied. */
+  bytes(): Uint8Array<ArrayBuffer> {
+    return this.#output().slice();
+  }
+
+  /** The last call's output, or the error that it holds if the call failed. */
+  text(succeeded: Flag = 1): string {
+    const text = decoder.decode(this.#output());
+    if (succeeded) return text;
+    const name = text.slice(0, text.indexOf(" "));
+    throw new (ERRORS[name] ?? Error)(text.slice(name.length + 1));
+  }
+
+  /** The last call's output, which is an event. */
+  event(): object {
+    const event = JSON.parse(this.text()) as { added?: unknown[] };
+    if (event.added) event.added = this.#trades(event.added);
+    return event;
+  }
+
+  #trades(texts: readonly unknown[]): Trade[] {
+    const { calls } = this;
+    const table = new Uint32Array(
+      calls.memory.buffer,
+      calls.table() >>> 0,
+      calls.table_length() * RECORD_LENGTH,
+    );
+    const text = (at: number) => texts[table[at]!] as string;
+    const trades: Trade[] = [];
+    for (let at = 0; at < table.length; at += RECORD_LENGTH) {
+      const trade: Trade = {
+        seq: table[at]! + table[at + 1]! * 2 ** 32,
+        time_ns: text(at + 2),
+        symbol: text(at + 3),
+        price: text(at + 4),
+        qty: text(at + 5),
+        side: text(at + 6) as Trade["side"],
+      };
+      if (table[at + 7]) trade.ref = text(at + 7);
+      trades.push(trade);
+    }
+    return trades;
+  }
+
+  #output(): Uint8Array {
+    return this.#view(this.calls.output(), this.calls.output_length());
+  }
+
+  /** Good until the next call, which may move the memory. Addresses past 2 GiB arrive negative. */
+  #view(address: number, length: number): Uint8Array {
+    return new Uint8Array(this.calls.memory.buffer, address >>> 0, length);
+  }
+}

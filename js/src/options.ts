@@ -1,0 +1,48 @@
+/** What an application may ask for, and the checks that JavaScript's types do not make. */
+
+import type { Cursor } from "./cursor.js";
+import type { Wasm } from "./module.js";
+
+/**
+ * A first result: by its epoch, or as the first whose window ends at or after a time. A time is a `Date`, RFC 3339
+ * text, or nanoseconds as a `bigint` or as text.
+ */
+export type From = number | Date | bigint | string;
+
+export interface Options {
+  /** Replaces the feed's list, and is tried in this order. Each is `host:port` or `tls://host:port`. */
+  relays?: readonly string[];
+  /** Where results begin, if not at the present. A cursor's place comes first. */
+  from?: From;
+  /** From `Client.cursor()`. */
+  cursor?: Cursor;
+  /** Keeps the proofs, for `Client.takeRecording()`. */
+  record?: boolean;
+  /** Lets the iteration go on while there is no query. */
+  keepOpen?: boolean;
+  /** Closes the client. */
+  signal?: AbortSignal;
+  /** The content of `tickproof/tickproof.wasm`, where a bundler leaves that file behind. */
+  wasm?: Wasm;
+}
+
+export const OPTIONS = ["relays", "from", "cursor", "record", "keepOpen", "signal", "wasm"] as const;
+
+/** An option that is misspelt would otherwise be ignored, and results would start somewhere else. */
+export function checkOptions(options: unknown, known: readonly string[]): void {
+  if (Object.prototype.toString.call(options) !== "[object Object]") {
+    throw new TypeError("give the options as an object");
+  }
+  const unknown = Object.keys(options as object).find((name) => !known.includes(name));
+  if (unknown !== undefined) {
+    throw new TypeError(`there is no option ${JSON.stringify(unknown)}; there are ${known.join(", ")}`);
+  }
+}
+
+/** As the verifier reads it. */
+export function fromText(from: From | undefined): string | undefined {
+  if (from instanceof Date) return from.toISOString();
+  if (from === undefined) return undefined;
+  if (["number", "bigint", "string"].includes(typeof from)) return String(from);
+  throw new TypeError("results begin at an epoch or a time, such as a Date");
+}

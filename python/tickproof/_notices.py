@@ -1,0 +1,78 @@
+"""What a subscriber is told besides its results."""
+
+from __future__ import annotations
+
+import json
+from dataclasses import dataclass
+from typing import Literal, get_args
+
+
+@dataclass(frozen=True)
+class Started:
+    """A query that starts at the present has been given its first epoch, so `place()` now covers it."""
+
+    query: int
+    epoch: int
+
+
+@dataclass(frozen=True)
+class Stale:
+    """A query's last result has grown too old. It is fresh again with its next fresh result."""
+
+    query: int
+
+
+@dataclass(frozen=True)
+class Ended:
+    """No relay will serve a query. This is its last event."""
+
+    query: int
+    reason: str
+
+
+@dataclass(frozen=True)
+class Rejected:
+    """A relay's message failed verification and changed nothing."""
+
+    relay: str
+    reason: str
+
+
+@dataclass(frozen=True)
+class Refused:
+    """A relay declined one query, or all. The reason is in its own untrusted words."""
+
+    relay: str
+    query: int | None
+    reason: str
+    refusal: Literal["busy", "over_limit", "history_gone", "invalid", "draining", "congested"]
+
+
+@dataclass(frozen=True)
+class Unreachable:
+    """A connection to a relay failed before it brought anything."""
+
+    relay: str
+    reason: str
+
+
+@dataclass(frozen=True)
+class Switched:
+    """Results come over another connection from here on."""
+
+    from_relay: str
+    to_relay: str
+    reason: str
+
+
+Notice = Started | Stale | Ended | Rejected | Refused | Unreachable | Switched
+_CLASSES: dict[str, type[Notice]] = {kind.__name__.lower(): kind for kind in get_args(Notice)}
+
+
+def read_notice(text: bytes) -> Notice:
+    """From its JSON form."""
+    fields = json.loads(text)
+    kind = _CLASSES[fields.pop("event").replace("_", "")]
+    if kind is Switched:
+        return Switched(fields["from"], fields["to"], fields["reason"])
+    return kind(**({"query": None} | fields if kind is Refused else fields))

@@ -1,0 +1,168 @@
+"""Verified results."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta, timezone
+from decimal import Decimal
+from functools import cached_property
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypedDict
+
+from ._native import Table, Tape, Witness
+
+if TYPE_CHECKING:
+    import pandas
+
+UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+_SHOWN_ROWS = 20
+
+
+class Trade(NamedTuple):
+    """One verified trade. Its time is the exchange's, in nanoseconds since 1970."""
+
+    seq: int
+    time_ns: int
+    symbol: str
+    price: Decimal
+    qty: Decimal
+    side: Literal["buy", "sell"] | None
+    ref: str | None
+
+
+class Row(TypedDict, total=False):
+    """One row of an aggregate, with the columns that the query selects."""
+
+    symbol: str
+    count: int
+    volume: Decimal
+    turnover: Decimal
+    vwap: Decimal | None
+    open: Decimal | None
+    high: Decimal | None
+    low: Decimal | None
+    close: Decimal | None
+
+
+@dataclass(frozen=True, eq=False)
+class _Result:
+    fresh: bool
+    """Whether the window provably ended at most 2 s before this result was taken."""
+    query: int
+    """Which of the client's queries this answers, counted from 0."""
+    epoch: int
+    """The last epoch of the window."""
+    end_ns: int
+    """The first instant after the window, in nanoseconds since 1970."""
+    relay: str | None
+    """Who delivered it, unless it comes from a recording."""
+    _witness: Witness | None = field(default=None, kw_only=True)
+
+    @property
+    def end(self) -> datetime:
+        """The first instant after the window."""
+        return UNIX_EPOCH + timedelta(microseconds=self.end_ns // 1000)
+
+    def __getstate__(self) -> dict[str, object]:
+        """A copy cannot know how long it has been kept, so it is not fresh."""
+        return {name: getattr(self, name) for name in self.__dataclass_fields__} | {
+            "_witness": None,
+            "fresh": False,
+        }
+
+    def _title(self) -> str:
+        end, mark = self.end.isoformat(timespec="milliseconds"), "fresh" if self.fresh else "not fresh"
+        return f"{type(self).__name__} of query {self.query}, epoch {self.epoch}, ending {end}, {mark}"
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Aggregate(_Result):
+    """A verified result of a query that selects columns."""
+
+    _table: Table | _PickledTable
+
+    @cached_property
+    def rows(self) -> list[Row]:
+        """The whole result, sorted by symbol. Without GROUP BY there is exactly one row."""
+        return self._table.rows()
+
+    def to_pandas(self, *, floats: bool = False) -> pandas.DataFrame:
+        """The rows as a DataFrame. Numbers are `Decimal`, or with `floats` the nearest float64."""
+        from ._frames import table_frame
+
+        return table_frame(self._table.columns(), self._table.rows(), floats)
+
+    def __getstate__(self) -> dict[str, object]:
+        return super().__getstate__() | {"_table": _PickledTable(self._table.columns(), self._table.rows())}
+
+    def __repr__(self) -> str:
+        shown = [row.values() for row in self.rows[:_SHOWN_ROWS]]
+        return f"{self._title()}\n{_show(self._table.columns(), shown, len(self.rows) - len(shown))}"
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Trades(_Result):
+    """A verified result of `SELECT *`. It stays as it is while later results slide the window."""
+
+    reset: bool
+    """Whether this is the query's very first result, whose `added` is the whole window."""
+    expired: int
+    """How many of the oldest trades left since the last result."""
+    size: int
+    """How many trades the window holds."""
+    _added: int
+    _tape: Tape
+
+    @cached_property
+    def added(self) -> list[Trade]:
+        """The trades that entered since the last result, in sequence order. A resume repeats none."""
+        return self._tape.trades(Trade, self._added)
+
+    @cached_property
+    def window(self) -> list[Trade]:
+        """All trades in the window, in sequence order."""
+        return self._tape.trades(Trade, self.size)
+
+    def to_pandas(self, *, floats: bool = False) -> pandas.DataFrame:
+        """The whole window as a DataFrame. Numbers are `Decimal`, or with `floats` the nearest float64."""
+        from ._frames import tape_frame
+
+        return tape_frame(self._tape, floats)
+
+    def __repr__(self) -> str:
+        newest = self._tape.trades(Trade, _SHOWN_ROWS)
+        counts = f"{self.size:,} trades, {self._added:,} added, {self.expired:,} expired. The newest:"
+        return f"{self._title()}: {counts}\n{_show(Trade._fields, newest, self.size - len(newest))}"
+
+
+@dataclass(frozen=True)
+class _PickledTable:
+    """A `Table` as plain values, since only the verifier can make a real one."""
+
+    _columns: list[str]
+    _rows: list[Row]
+
+    def columns(self) -> list[str]:
+        return self._columns
+
+    def rows(self) -> list[Row]:
+        return [row.copy() for row in self._rows]
+
+
+def _show(columns: Sequence[str], rows: Sequence[Iterable[object]], more: int) -> str:
+    """A table of right-aligned cells. Other people's text is escaped."""
+    cells = [
+        list(columns),
+        *([repr(cell)[1:-1] if isinstance(cell, str) else _text(cell) for cell in row] for row in rows),
+    ]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    lines = ["  ".join(map(str.rjust, row, widths)) for row in cells]
+    return "\n".join(lines + [f"... and {more:,} more"] * (more > 0))
+
+
+def _text(value: object) -> str:
+    return f"{value:f}" if isinstance(value, Decimal) else str(value)
+
+
+Result = Aggregate | Trades
+RESULTS: dict[str, Callable[..., Result]] = {"Aggregate": Aggregate, "Trades": Trades}
