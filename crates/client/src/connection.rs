@@ -1,79 +1,90 @@
 //! The connection of one link.
 
 use std::io;
-use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use tickproof_failover::{LinkId, Subscriber};
+use tickproof_delivery::LinkId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::clock;
-use crate::dial::{Dialed, Dialing};
+use crate::dial::{Dialer, Dialing, Pipe};
 
 /// Requests that may wait for a relay to read them: two thousand of the longest query.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
+/// How a web server's answer starts. One that has failed to read a request may leave its headers out.
+const WEB_ANSWERS: [&[u8]; 3] = [b"HTTP/1.", b"<html", b"<!DOCTYPE"];
 
 pub(crate) struct Connection {
     pub link: LinkId,
+    relay: Arc<str>,
     state: State,
-    unsent: Vec<u8>,
+    /// What is to be written. Until the peer has spoken, it also holds what may have to be written again.
+    outgoing: Vec<u8>,
+    written: usize,
+    has_spoken: bool,
 }
 
 enum State {
     Dialing(Dialing),
-    Open(Dialed),
+    Open(Box<dyn Pipe>),
 }
 
 impl Connection {
-    pub fn new(link: LinkId, dialing: Dialing) -> Self {
-        Self { link, state: State::Dialing(dialing), unsent: Vec::new() }
+    pub fn new(link: LinkId, relay: Arc<str>, dialer: &Dialer) -> Self {
+        let state = State::Dialing(dialer.dial(&relay));
+        Self { link, relay, state, outgoing: Vec::new(), written: 0, has_spoken: false }
     }
 
     pub fn send(&mut self, bytes: &[u8]) {
-        self.unsent.extend_from_slice(bytes);
-    }
-
-    /// Where to knock for datagrams.
-    pub fn peer(&self) -> Option<SocketAddr> {
-        let State::Open(Dialed { peer, .. }) = &self.state else { return None };
-        *peer
+        self.outgoing.extend_from_slice(bytes);
     }
 
     /// Writes what the socket takes. A failure shows when reading, after the relay's last words.
     pub fn flush(&mut self, context: &mut Context<'_>) {
-        let State::Open(Dialed { pipe, .. }) = &mut self.state else { return };
-        while !self.unsent.is_empty()
-            && let Poll::Ready(Ok(written @ 1..)) = Pin::new(&mut *pipe).poll_write(context, &self.unsent)
+        let State::Open(pipe) = &mut self.state else { return };
+        while let unsent @ [_, ..] = &self.outgoing[self.written..]
+            && let Poll::Ready(Ok(written @ 1..)) = Pin::new(&mut *pipe).poll_write(context, unsent)
         {
-            self.unsent.drain(..written);
+            self.written += written;
         }
         let _ = Pin::new(pipe).poll_flush(context);
+        if self.has_spoken {
+            self.outgoing.drain(..std::mem::take(&mut self.written));
+        }
     }
 
-    /// Ready when it has connected, or has passed something to `subscriber`, or has ended with an error.
-    pub fn poll_receive(
+    /// The next bytes from the relay. They are empty when it has only become ready to be written to.
+    pub fn poll_receive<'a>(
         &mut self,
         context: &mut Context<'_>,
-        buffer: &mut [u8],
-        subscriber: &mut Subscriber,
-    ) -> Poll<io::Result<()>> {
-        if self.unsent.len() > MAX_UNSENT_BYTES {
+        buffer: &'a mut [u8],
+        dialer: &mut Dialer,
+    ) -> Poll<io::Result<&'a [u8]>> {
+        if self.outgoing.len() > MAX_UNSENT_BYTES {
             return Poll::Ready(Err(io::Error::other("it does not read requests")));
         }
         let pipe = match &mut self.state {
-            State::Open(Dialed { pipe, .. }) => pipe,
+            State::Open(pipe) => pipe,
             State::Dialing(dialing) => {
                 self.state = State::Open(ready!(dialing.as_mut().poll(context))?);
-                return Poll::Ready(Ok(()));
+                return Poll::Ready(Ok(&[]));
             }
         };
-        let mut buffer = ReadBuf::new(buffer);
-        ready!(Pin::new(pipe).poll_read(context, &mut buffer))?;
-        if buffer.filled().is_empty() {
-            return Poll::Ready(Err(io::Error::other("it closed the connection")));
-        }
-        subscriber.handle_bytes(self.link, buffer.filled(), clock::now());
-        Poll::Ready(Ok(()))
+        let mut read = ReadBuf::new(buffer);
+        ready!(Pin::new(pipe).poll_read(context, &mut read))?;
+        let length = read.filled().len();
+        let bytes = &buffer[..length];
+        Poll::Ready(if bytes.is_empty() {
+            Err(io::Error::other("it closed the connection"))
+        } else if self.has_spoken || !WEB_ANSWERS.iter().any(|start| bytes.starts_with(start)) {
+            self.has_spoken = true;
+            Ok(bytes)
+        } else if dialer.note_web_server(&self.relay) {
+            (self.state, self.written) = (State::Dialing(dialer.dial(&self.relay)), 0);
+            Ok(&[])
+        } else {
+            Err(io::Error::other("a web server answered in its place"))
+        })
     }
 }

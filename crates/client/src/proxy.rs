@@ -1,0 +1,81 @@
+//! The HTTP proxy that `HTTPS_PROXY` and `NO_PROXY` name, as curl reads them.
+
+use std::{env, io};
+
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use tickproof_session::Address;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::dial::Pipe;
+
+/// The most that a proxy may say before the tunnel opens.
+const MAX_REPLY_BYTES: usize = 16 * 1024;
+
+/// Which relays are reached through a proxy.
+pub(crate) enum Proxies {
+    None,
+    Some(Box<Matcher>),
+    /// Going around it could break the network's rules, or show the queries to others.
+    Unreadable,
+}
+
+pub(crate) struct Proxy(Intercept);
+
+impl Proxies {
+    pub fn from_environment() -> Self {
+        let read = |name: &str| env::var(name).or_else(|_| env::var(name.to_uppercase())).unwrap_or_default();
+        match read("https_proxy") {
+            proxy if proxy.is_empty() => Self::None,
+            proxy => {
+                let matcher = Matcher::builder().https(proxy).no(read("no_proxy")).build_strict();
+                matcher.map_or(Self::Unreadable, |matcher| Self::Some(Box::new(matcher)))
+            }
+        }
+    }
+
+    /// The proxy for a relay, if it has one.
+    pub fn find(&self, relay: &Address) -> io::Result<Option<Proxy>> {
+        let unusable = || io::Error::other("HTTPS_PROXY must be an http:// or https:// URL");
+        let matcher = match self {
+            Self::None => return Ok(None),
+            Self::Some(matcher) => matcher,
+            Self::Unreadable => return Err(unusable()),
+        };
+        let url = format!("https://{}", relay.endpoint()).parse().map_err(io::Error::other)?;
+        match matcher.intercept(&url) {
+            Some(proxy) if !matches!(proxy.uri().scheme_str(), Some("http" | "https")) => Err(unusable()),
+            proxy => Ok(proxy.map(Proxy)),
+        }
+    }
+}
+
+impl Proxy {
+    pub fn address(&self) -> Address {
+        let (url, tls) = (self.0.uri(), self.0.uri().scheme_str() == Some("https"));
+        let port = url.port_u16().unwrap_or(if tls { 443 } else { 1080 });
+        Address { host: url.host().unwrap_or_default().into(), port, tls, path: None }
+    }
+
+    /// Turns a connection to the proxy into one to the relay.
+    pub async fn tunnel(&self, pipe: &mut impl Pipe, relay: &Address) -> io::Result<()> {
+        let mut request = format!("CONNECT {0} HTTP/1.1\r\nHost: {0}\r\n", relay.endpoint());
+        if let Some(credentials) = self.0.basic_auth().and_then(|value| value.to_str().ok()) {
+            request += &format!("Proxy-Authorization: {credentials}\r\n");
+        }
+        pipe.write_all((request + "\r\n").as_bytes()).await?;
+        pipe.flush().await?;
+        // A relay never speaks first, so nothing follows the reply.
+        let mut reply = Vec::new();
+        while reply.len() < MAX_REPLY_BYTES && pipe.read_buf(&mut reply).await? > 0 {
+            let mut headers = [httparse::EMPTY_HEADER; 64];
+            let mut response = httparse::Response::new(&mut headers);
+            if response.parse(&reply).map_err(io::Error::other)?.is_complete() {
+                return match response.code.unwrap_or_default() {
+                    200..300 => Ok(()),
+                    code => Err(io::Error::other(format!("it answered with status {code}"))),
+                };
+            }
+        }
+        Err(io::Error::other("it gave no answer"))
+    }
+}
