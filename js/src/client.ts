@@ -5,6 +5,7 @@ import type { ClientEvent, Result } from "./events.js";
 import { Link } from "./link.js";
 import { Module } from "./module.js";
 import { checkOptions, type From, fromText, OPTIONS, type Options } from "./options.js";
+import type { Stats } from "./stats.js";
 import { type Query, Verifier } from "./verifier.js";
 
 /** Timers stop while the machine is suspended, so none is trusted for longer than this. */
@@ -54,13 +55,13 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     if (typeof feed !== "string") throw new TypeError("give the feed file's text, as a string");
     if (!Array.isArray(queries)) throw new TypeError("give the queries as an array");
     checkOptions(options, OPTIONS);
-    const { signal, record = false, keepOpen = false } = options;
+    const { prefer, signal, record = false, keepOpen = false } = options;
     const relays = options.relays?.length === 0 ? undefined : options.relays;
     const [from, cursor] = [fromText(options.from), JSON.stringify(options.cursor)];
     const module = await Module.load(options.wasm);
     signal?.throwIfAborted();
     const client = new Client(
-      new Verifier(module, { feed, queries, from, relays, cursor, record }),
+      new Verifier(module, { feed, queries, from, relays, prefer, cursor, record }),
       keepOpen,
     );
     signal?.addEventListener("abort", () => client.close(), { signal: client.#life.signal });
@@ -95,6 +96,11 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   /** Whether a result that was taken earlier is still fresh. None is once the client is closed. */
   isFresh(result: Pick<Result, "epoch">): boolean {
     return this.#verifier?.isFresh(result.epoch) ?? false;
+  }
+
+  /** The relay in use, those that are shunned, each query's age, and counts of what has happened. */
+  stats(): Stats {
+    return this.#open().stats();
   }
 
   /**

@@ -26,7 +26,7 @@ export class Link {
       onChange();
     };
     try {
-      this.#socket = openSocket(relay.startsWith("tls://") ? relay.replace("tls", "wss") : `ws://${relay}`);
+      this.#socket = openSocket(relay.includes("://") ? relay.replace(/^tls/, "wss") : `ws://${relay}`);
     } catch (error) {
       // A malformed address, or a plain one from a secure page.
       queueMicrotask(() => end(String(error)));

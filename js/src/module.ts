@@ -24,6 +24,7 @@ interface Exports {
   subscribe(client: number, nowMs: number, wallMs: number): Flag;
   unsubscribe(client: number, query: number, nowMs: number): void;
   cursor(client: number): Flag;
+  stats(client: number, nowMs: number): Flag;
   take_recording(client: number): Flag;
   handle_bytes(client: number, link: number, nowMs: number): void;
   handle_closed(client: number, link: number, nowMs: number): void;

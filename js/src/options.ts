@@ -10,8 +10,10 @@ import type { Wasm } from "./module.js";
 export type From = number | Date | bigint | string;
 
 export interface Options {
-  /** Replaces the feed's list, and is tried in this order. Each is `host:port` or `tls://host:port`. */
+  /** Replaces the feed's list, and is tried in this order. Each is `host:port`, `tls://host:port` or a URL. */
   relays?: readonly string[];
+  /** A relay, listed or not, to use whenever it serves on time. */
+  prefer?: string;
   /** Where results begin, if not at the present. A cursor's place comes first. */
   from?: From;
   /** From `Client.cursor()`. */
@@ -26,7 +28,16 @@ export interface Options {
   wasm?: Wasm;
 }
 
-export const OPTIONS = ["relays", "from", "cursor", "record", "keepOpen", "signal", "wasm"] as const;
+export const OPTIONS = [
+  "relays",
+  "prefer",
+  "from",
+  "cursor",
+  "record",
+  "keepOpen",
+  "signal",
+  "wasm",
+] as const;
 
 /** An option that is misspelt would otherwise be ignored, and results would start somewhere else. */
 export function checkOptions(options: unknown, known: readonly string[]): void {

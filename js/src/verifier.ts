@@ -4,6 +4,7 @@ import { Clock } from "./clock.js";
 import type { Cursor } from "./cursor.js";
 import type { ClientEvent, Column, TradesResult } from "./events.js";
 import type { Module } from "./module.js";
+import type { Stats } from "./stats.js";
 
 export type Action =
   | { kind: "connect"; link: number; relay: string }
@@ -27,6 +28,7 @@ export interface Opening {
   queries: readonly string[];
   from: string | undefined;
   relays: readonly string[] | undefined;
+  prefer: string | undefined;
   cursor: string | undefined;
   record: boolean;
 }
@@ -78,6 +80,10 @@ export class Verifier {
 
   cursor(): Cursor {
     return JSON.parse(this.#module.text(this.#calls.cursor(this.#id))) as Cursor;
+  }
+
+  stats(): Stats {
+    return JSON.parse(this.#module.text(this.#calls.stats(this.#id, this.#clock.now()))) as Stats;
   }
 
   takeRecording(): Uint8Array<ArrayBuffer> {

@@ -42,7 +42,10 @@ test("several queries give what the native client gives", async () => {
 test("values that no float holds, and any text, arrive unchanged", async () => {
   const [symbol, price, qty] = ["<b>é😀", "9223372036.854775807", "18446744073.709551615"];
   const [csv, acks] = [join(cluster.dir, "odd.csv"), join(cluster.dir, "acks")];
-  writeFileSync(csv, `symbol,price,qty,ref\n${symbol},${price},${qty},a\\b\u202e\n${symbol},-0.000000001,0,\n`);
+  writeFileSync(
+    csv,
+    `symbol,price,qty,ref\n${symbol},${price},${qty},a\\b\u202e\n${symbol},-0.000000001,0,\n`,
+  );
   await run(PROGRAM, ["publish", "--to", cluster.publisher, "--acks", acks, csv]);
   /** @type {{ seq: number, time_ns: string }[]} */
   const [first, second] = parse(`[${readFileSync(acks, "utf8").trim().replace("\n", ",")}]`);

@@ -3,9 +3,9 @@
 mod bell;
 mod bookmark;
 mod content;
-mod publish;
 mod errors;
 mod offer;
+mod publish;
 mod session;
 mod submission;
 mod window;
@@ -18,8 +18,8 @@ mod _native {
     #[pymodule_export]
     use super::{
         content::{Table, Tape},
-        publish::{Outbox, PublishError},
         errors::QueryError,
+        publish::{Outbox, PublishError},
         session::Session,
         witness::Witness,
     };

@@ -12,9 +12,10 @@ use pyo3::prelude::*;
 use pyo3::sync::MutexExt;
 use pyo3::types::PyTuple;
 use tickproof_client::{
-    Client, Epoch, Event, Feed, First, Options, Place, QueryId, RecordFile, choose_relays, first_epoch,
-    load_feed,
+    Client, Epoch, Event, Feed, First, Options, Place, QueryId, RecordFile, check_relay, choose_relays,
+    first_epoch, load_feed,
 };
+use tickproof_session::stats_json;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::bell::Bell;
@@ -38,6 +39,7 @@ pub struct Session {
 #[pyo3(from_item_all)]
 struct Settings {
     relays: Option<Vec<String>>,
+    prefer: Option<String>,
     start: Option<String>,
     cursor: Option<PathBuf>,
     place: Option<String>,
@@ -76,14 +78,16 @@ struct Offer {
 impl Session {
     #[new]
     fn new(feed: PathBuf, queries: Vec<String>, settings: Settings) -> PyResult<Self> {
-        let Settings { relays, start, cursor, place, record, tls_ca, datagrams } = settings;
+        let Settings { relays, prefer, start, cursor, place, record, tls_ca, datagrams } = settings;
         let mut file = load_feed(feed).map_err(load_error)?;
         let (feed, first) = (file.feed, parse_start(start.as_deref(), &file.feed)?);
         let mut bookmark = Bookmark::open(cursor.as_deref(), place.as_deref(), &feed, &queries)?;
         file.lowest_serial = file.lowest_serial.max(bookmark.cursor().lowest_serial());
         let options = choose_relays(&file, relays.as_deref())
             .map_err(|error| value_error(format!("relays: {error}")))?;
-        let mut client = Client::with(Options { datagrams, record: record.is_some(), ..options });
+        let prefer = prefer.as_deref().map(check_relay).transpose();
+        let prefer = prefer.map_err(|error| value_error(format!("prefer: {error}")))?;
+        let mut client = Client::with(Options { prefer, datagrams, record: record.is_some(), ..options });
         if let Some(path) = tls_ca {
             let pem = std::fs::read(&path).map_err(|error| file_error(path.display(), error))?;
             client.trust(&pem).map_err(value_error)?;
@@ -173,6 +177,11 @@ impl Session {
     /// Whether a result of `epoch` is still fresh.
     fn is_fresh(&self, py: Python<'_>, epoch: u64) -> PyResult<bool> {
         Ok(self.lock(py)?.as_ref().is_some_and(|state| state.client.is_fresh(Epoch(epoch))))
+    }
+
+    /// As JSON.
+    fn stats(&self, py: Python<'_>) -> PyResult<String> {
+        Ok(stats_json(&self.lock(py)?.as_ref().ok_or_else(closed)?.client.stats()).to_string())
     }
 
     /// Whether every query's first epoch has been chosen.

@@ -13,9 +13,10 @@
 
 from ._client import Client, Closed, Event, Subscription, SubscriptionEnded, subscribe
 from ._native import PublishError, QueryError
-from ._publisher import Ack, Publisher
 from ._notices import Ended, Refused, Rejected, Stale, Started, Switched, Unreachable
+from ._publisher import Ack, Publisher
 from ._results import Aggregate, Result, Row, Trade, Trades
+from ._stats import Shunned, Stats
 
 __all__ = [
     "Ack",
@@ -31,8 +32,10 @@ __all__ = [
     "Rejected",
     "Result",
     "Row",
+    "Shunned",
     "Stale",
     "Started",
+    "Stats",
     "Subscription",
     "SubscriptionEnded",
     "Switched",

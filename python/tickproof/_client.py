@@ -17,6 +17,7 @@ from ._bell import Bell
 from ._native import Session, Witness
 from ._notices import Ended, Notice, Started, Switched, read_notice
 from ._results import RESULTS, Aggregate, Result, Trades
+from ._stats import Stats, read_stats
 
 _log = logging.getLogger("tickproof")
 
@@ -41,6 +42,7 @@ class _Stream(Generic[_Item]):
         feed: StrPath,
         *queries: str,
         relays: Sequence[str] | None = None,
+        prefer: str | None = None,
         start: Start = None,
         cursor: StrPath | None = None,
         place: str | None = None,
@@ -53,6 +55,7 @@ class _Stream(Generic[_Item]):
         Args:
             feed: `feed.toml`, from the exchange's operator and never from a relay.
             relays: Addresses to try in order, in place of the feed's: `host:port` or `tls://host:port`.
+            prefer: A relay, listed or not, to use whenever it serves on time.
             start: The first result: an epoch, or the time at which its window ends. By default, now.
             cursor: A file that keeps the place. A query with a place there resumes, and ignores `start`.
             place: What `place()` gave an earlier client, to resume there in the same way.
@@ -65,6 +68,7 @@ class _Stream(Generic[_Item]):
         """
         settings = {
             "relays": [relays] if isinstance(relays, str) else relays,
+            "prefer": prefer,
             "start": time_text(start),
             "cursor": cursor,
             "place": place,
@@ -114,6 +118,10 @@ class _Stream(Generic[_Item]):
     def is_fresh(self, result: Result) -> bool:
         """Whether a result that was taken earlier is still provably at most 2 s old."""
         return self._session.is_fresh(result.epoch)
+
+    def stats(self) -> Stats:
+        """The relay in use, those that are shunned, each query's age, and counts of what has happened."""
+        return read_stats(self._session.stats())
 
     def place(self) -> str:
         """The place after the last result taken, as text for a later client's `place`.
@@ -256,6 +264,7 @@ def subscribe(
     query: str,
     *,
     relays: Sequence[str] | None = None,
+    prefer: str | None = None,
     start: Start = None,
     cursor: StrPath | None = None,
     place: str | None = None,
@@ -268,6 +277,7 @@ def subscribe(
         feed,
         query,
         relays=relays,
+        prefer=prefer,
         start=start,
         cursor=cursor,
         place=place,

@@ -52,7 +52,8 @@ impl Datagrams {
         let is_due = name.route.is_empty() || name.looked_up_at.is_none_or(|at| at.elapsed() > NAMES_LAST);
         if is_due && self.lookups.iter().all(|(other, _)| *other != relay) {
             name.looked_up_at = Some(Instant::now());
-            self.lookups.push((relay.clone(), Box::pin(async move { tickproof_dial::resolve(&relay).await })));
+            self.lookups
+                .push((relay.clone(), Box::pin(async move { tickproof_dial::resolve(&relay).await })));
         }
         name.route.choose(Instant::now()).iter().for_each(|to| self.sockets.send(*to, &bytes));
         if name.route.is_empty() {
@@ -61,8 +62,9 @@ impl Datagrams {
         }
     }
 
-    /// Takes in the lookups that have ended, and sends what waited for them.
-    pub fn flush(&mut self, context: &mut Context<'_>) {
+    /// Takes in the lookups that have ended, and sends what waited for them. Returns whether any had.
+    pub fn flush(&mut self, context: &mut Context<'_>) -> bool {
+        let before = self.lookups.len();
         self.lookups.retain_mut(|(relay, lookup)| {
             let Poll::Ready(found) = lookup.as_mut().poll(context) else { return true };
             let name = self.names.entry(relay.clone()).or_default();
@@ -73,6 +75,7 @@ impl Datagrams {
             }
             false
         });
+        self.lookups.len() < before
     }
 
     /// Passes the next datagram to `take`, which names the relay that it came from if it was genuine.

@@ -30,7 +30,7 @@ pub struct TrustError;
 
 pub(crate) struct Dialer {
     tls: Tls,
-    pub proxies: Proxies,
+    proxies: Proxies,
     /// Relays at whose addresses a web server has answered.
     fronted: HashSet<Arc<str>>,
 }
@@ -40,8 +40,8 @@ pub(crate) struct Dialer {
 struct Tls(Arc<OnceLock<TlsConnector>>);
 
 impl Dialer {
-    pub fn new() -> Self {
-        Self { tls: Tls::default(), proxies: Proxies::from_environment(), fronted: HashSet::new() }
+    pub fn new(proxies: Proxies) -> Self {
+        Self { tls: Tls::default(), proxies, fronted: HashSet::new() }
     }
 
     pub fn trust(&mut self, pem: &[u8]) -> Result<(), TrustError> {
@@ -71,7 +71,10 @@ impl Dialer {
             let (proxy, relay): (_, Address) = route?;
             let pipe = match proxy {
                 Some(proxy) => tunnel(&proxy, &relay, &tls).await.map_err(|error| {
-                    io::Error::other(format!("the proxy {} (HTTPS_PROXY): {error}", proxy.address().endpoint()))
+                    io::Error::other(format!(
+                        "the proxy {} (HTTPS_PROXY): {error}",
+                        proxy.address().endpoint()
+                    ))
                 })?,
                 None => connect(&relay).await?,
             };
@@ -89,8 +92,10 @@ impl Tls {
         if !peer.tls {
             return Ok(pipe);
         }
-        let name = ServerName::try_from(peer.host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)?;
-        let connector = self.0.get_or_init(|| connector(roots(rustls_native_certs::load_native_certs().certs)));
+        let name =
+            ServerName::try_from(peer.host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)?;
+        let connector =
+            self.0.get_or_init(|| connector(roots(rustls_native_certs::load_native_certs().certs)));
         Ok(Box::new(connector.connect(name, pipe).await?))
     }
 }

@@ -15,7 +15,7 @@
 //! # }
 //! ```
 //!
-//! Every decision is made by [`tickproof_failover`]. This crate adds sockets, a clock and randomness.
+//! Every decision is made by [`tickproof_delivery`]. This crate adds sockets, a clock and randomness.
 
 mod clock;
 mod connection;
@@ -23,38 +23,44 @@ mod cursor_file;
 mod datagrams;
 mod dial;
 mod feed_file;
+mod proxy;
 mod record_file;
+mod route;
+mod websocket;
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
 pub use cursor_file::CursorFile;
 pub use dial::TrustError;
 pub use feed_file::{LoadError, load_feed};
 pub use record_file::RecordFile;
-pub use tickproof_core::wire::Refusal;
 pub use tickproof_core::{
-    Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, Query, QueryError, Rejection, Row, Rows,
-    Trade, Value,
+    Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, Query, QueryError, Refusal, Rejection,
+    Row, Rows, Trade, Value,
 };
-use tickproof_failover::{Action, Subscriber};
-pub use tickproof_failover::{Choice, Event, Options, QueryId, Start};
+use tickproof_delivery::{Action, Subscriber};
+pub use tickproof_delivery::{Choice, Counts, Event, Options, QueryId, Shunned, Start, Stats};
 pub use tickproof_session::{
-    Cursor, CursorError, First, FirstError, Overlap, Place, RelaysError, choose_relays,
+    AddressError, Cursor, CursorError, First, FirstError, Overlap, Place, RelaysError, check_relay,
+    choose_relays,
 };
 use tokio::time::{Instant, Sleep};
 
 use crate::connection::Connection;
 use crate::datagrams::Datagrams;
 use crate::dial::Dialer;
+use crate::proxy::Proxies;
 
 /// How much is read from a connection at once.
 const READ_BYTES: usize = 64 * 1024;
 /// How far reading goes ahead of the application, so that a flood cannot hold up its results.
 const MAX_READS_AHEAD: u32 = 4096;
+/// An application that was away for this long may have kept its runtime from seeing what has arrived.
+const LONG_ABSENCE: Duration = Duration::from_millis(10);
 /// Tokio's timers stop while the machine is suspended, so none is trusted for longer than this.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
@@ -76,6 +82,8 @@ pub struct Client {
     buffer: Box<[u8]>,
     /// Reads since the sockets were last empty.
     reads: u32,
+    /// When the application took the last event, until it comes back.
+    left_at: Option<Duration>,
     /// The process that made it.
     process: u32,
 }
@@ -86,16 +94,30 @@ impl Client {
         Self::with(Options { datagrams: true, ..Options::new(feed) })
     }
 
-    /// A client with other relays or settings. An address is `host:port`, or `tls://host:port`.
+    /// A client with other relays or settings. An address is `host:port`, `tls://host:port`, or a `ws://` or
+    /// `wss://` URL. Relays are reached through the proxy in `HTTPS_PROXY`, unless `NO_PROXY` names them.
     pub fn with(options: Options) -> Self {
+        Self::through(Proxies::from_environment(), options)
+    }
+
+    /// Like [`Self::with`], but it uses no proxy.
+    pub fn direct(options: Options) -> Self {
+        Self::through(Proxies::None, options)
+    }
+
+    fn through(proxies: Proxies, mut options: Options) -> Self {
+        let dialer = Dialer::new(proxies);
+        options.datagrams &=
+            options.relays.relays().iter().chain(&options.prefer).any(|it| dialer.is_direct(it));
         Self {
             subscriber: Subscriber::new(options, secret()),
-            dialer: Dialer::default(),
+            dialer,
             connections: Vec::new(),
             datagrams: Datagrams::default(),
             timer: None,
             buffer: vec![0; READ_BYTES].into(),
             reads: 0,
+            left_at: None,
             process: std::process::id(),
         }
     }
@@ -132,6 +154,11 @@ impl Client {
         self.subscriber.is_fresh(epoch, clock::now())
     }
 
+    /// The relay in use, those that are shunned, each query's age, and counts of what has happened.
+    pub fn stats(&self) -> Stats {
+        self.subscriber.stats(clock::now())
+    }
+
     /// Signing keys below this serial are retired. Put it in the [`FeedFile`] after a restart.
     pub fn lowest_serial(&self) -> u32 {
         self.subscriber.lowest_serial()
@@ -150,85 +177,85 @@ impl Client {
 
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Option<Event>> {
         assert!(!self.is_forked(), "a client does not work across a fork; make a new one in this process");
+        if self.left_at.take().is_some_and(|at| clock::now() > at + LONG_ABSENCE) {
+            ready!(pin!(tokio::task::yield_now()).poll(context));
+        }
         loop {
-            self.act(context);
-            // If every clock has stood still, only what waits in the sockets can show that a result is old.
-            if self.reads < MAX_READS_AHEAD && self.subscriber.wants_bytes() {
-                // Sockets seem empty once the task has used up its turn.
-                drop(std::task::ready!(tokio::task::coop::poll_proceed(context)));
-                if self.receive(context) {
-                    continue;
-                }
+            // Sockets seem empty once the task has used up its turn.
+            drop(ready!(tokio::task::coop::poll_proceed(context)));
+            // Reading comes first. A relay is not to blame for what waits in a socket, and if every clock has stood
+            // still, only that can show that a result is old.
+            let has_read = self.subscriber.wants_bytes() && self.receive(context);
+            self.reads = if has_read { self.reads.saturating_add(1) } else { 0 };
+            if has_read && self.reads < MAX_READS_AHEAD {
+                self.act(context);
+                continue;
             }
-            if let Some(event) = self.subscriber.poll_event(clock::now()) {
+            self.subscriber.handle_timeout(clock::now());
+            let has_acted = self.act(context);
+            let now = clock::now();
+            if let Some(event) = self.subscriber.poll_event(now) {
+                self.left_at = Some(now);
                 return Poll::Ready(Some(event));
-            }
-            if self.subscriber.is_idle() {
+            } else if self.subscriber.is_idle() {
                 return Poll::Ready(None);
-            }
-            // Timers come last, so that a relay is not blamed for what waits in its socket.
-            if !self.receive(context) && self.poll_timer(context).is_pending() {
-                return Poll::Pending;
+            } else if !has_read && !has_acted {
+                ready!(self.poll_timer(context));
             }
         }
     }
 
-    /// Carries out the subscriber's actions, and writes what the sockets take.
-    fn act(&mut self, context: &mut Context<'_>) {
+    /// Carries out the subscriber's actions and writes what the sockets take. Returns whether there may be a new
+    /// socket, which has yet to be polled.
+    fn act(&mut self, context: &mut Context<'_>) -> bool {
+        let mut has_acted = false;
         while let Some(action) = self.subscriber.poll_action() {
-            let connection = |link| self.connections.iter().position(|connection| connection.link == link);
+            has_acted = true;
             match action {
                 Action::Connect { link, relay } => {
-                    self.connections.push(Connection::new(link, self.dialer.dial(relay)))
+                    self.connections.push(Connection::new(link, relay, &self.dialer))
                 }
                 Action::Send { link, bytes } => {
-                    connection(link).into_iter().for_each(|index| self.connections[index].send(&bytes));
+                    self.connections.iter_mut().filter(|it| it.link == link).for_each(|it| it.send(&bytes));
                 }
-                Action::Knock { link, bytes } => {
-                    let peer = connection(link).and_then(|index| self.connections[index].peer());
-                    peer.into_iter().for_each(|peer| self.datagrams.send(peer, &bytes));
-                }
-                Action::Ping { relay, bytes } => self.datagrams.ping(relay, bytes),
                 Action::Close { link } => self.connections.retain(|connection| connection.link != link),
+                Action::Datagram { relay, bytes } if self.dialer.is_direct(&relay) => {
+                    self.datagrams.send(relay, bytes)
+                }
+                Action::Datagram { .. } => {}
             }
         }
         self.connections.iter_mut().for_each(|connection| connection.flush(context));
-        self.datagrams.flush(context);
+        self.datagrams.flush(context) || has_acted
     }
 
-    /// Passes on one read from each connection, or else one datagram, and returns whether anything happened.
+    /// Passes on one read from each connection and one datagram, and returns whether anything happened.
     fn receive(&mut self, context: &mut Context<'_>) -> bool {
-        let happened = self.read_once(context);
-        self.reads = if happened { self.reads.saturating_add(1) } else { 0 };
-        happened
-    }
-
-    fn read_once(&mut self, context: &mut Context<'_>) -> bool {
+        let Self { subscriber, connections, datagrams, dialer, buffer, .. } = self;
         let mut happened = false;
-        self.connections.retain_mut(|connection| {
-            let outcome = connection.poll_receive(context, &mut self.buffer, &mut self.subscriber);
-            happened |= outcome.is_ready();
-            let Poll::Ready(Err(error)) = outcome else { return true };
-            self.subscriber.handle_closed(connection.link, &error.to_string(), clock::now());
-            false
+        connections.retain_mut(|connection| {
+            let Poll::Ready(read) = connection.poll_receive(context, buffer, dialer) else { return true };
+            happened = true;
+            match &read {
+                Ok([]) => {}
+                Ok(bytes) => subscriber.handle_bytes(connection.link, bytes, clock::now()),
+                Err(error) => subscriber.handle_closed(connection.link, &error.to_string(), clock::now()),
+            }
+            read.is_ok()
         });
-        if !happened && let Poll::Ready(datagram) = self.datagrams.poll_receive(context, &mut self.buffer) {
-            self.subscriber.handle_datagram(datagram, clock::now());
-            return true;
-        }
-        happened
+        let take = |datagram: &[u8]| subscriber.handle_datagram(datagram, clock::now());
+        datagrams.poll_receive(context, buffer, take).is_ready() || happened
     }
 
     fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let Some(at) = self.subscriber.poll_timeout() else { return Poll::Pending };
         let wait = at.saturating_sub(clock::now());
-        if !wait.is_zero() {
-            let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(wait)));
-            timer.as_mut().reset(Instant::now() + wait.min(LONGEST_SLEEP));
-            std::task::ready!(timer.as_mut().poll(context));
+        if wait.is_zero() {
+            return Poll::Ready(());
         }
-        self.subscriber.handle_timeout(clock::now());
-        Poll::Ready(())
+        let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(wait)));
+        timer.as_mut().reset(Instant::now() + wait.min(LONGEST_SLEEP));
+        timer.as_mut().poll(context)
     }
 }
 
@@ -239,7 +266,7 @@ fn secret() -> [u8; 32] {
     secret
 }
 
-impl futures_core::Stream for Client {
+impl futures_util::Stream for Client {
     type Item = Event;
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Event>> {

@@ -28,13 +28,18 @@ impl WebSocket {
         let url = format!("{}://{}{path}", if relay.tls { "wss" } else { "ws" }, relay.endpoint());
         let limit = Some(MAX_RECEIVED_BYTES);
         let config = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
-        let (messages, _) = client_async_with_config(url, pipe, Some(config)).await.map_err(io::Error::other)?;
+        let (messages, _) =
+            client_async_with_config(url, pipe, Some(config)).await.map_err(io::Error::other)?;
         Ok(Self { messages, unread: Bytes::new() })
     }
 }
 
 impl AsyncRead for WebSocket {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        out: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         while self.unread.is_empty() {
             match ready!(self.messages.poll_next_unpin(context)).transpose().map_err(io::Error::other)? {
                 Some(Message::Binary(bytes)) => self.unread = bytes,
@@ -54,7 +59,11 @@ impl AsyncRead for WebSocket {
 }
 
 impl AsyncWrite for WebSocket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         let piece = &bytes[..bytes.len().min(MAX_SENT_BYTES)];
         let sent = ready!(self.messages.poll_ready_unpin(context))
             .and_then(|()| self.messages.start_send_unpin(Message::binary(piece.to_vec())));

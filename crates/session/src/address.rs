@@ -37,7 +37,8 @@ impl Address {
             Some((host, port)) => (host, port.parse().ok()?),
             None => (endpoint, web_port?),
         };
-        let is_plain = text.bytes().all(|byte| byte.is_ascii_graphic()) && !host.contains(['/', '?', '#', '@']);
+        let is_plain =
+            text.bytes().all(|byte| byte.is_ascii_graphic()) && !host.contains(['/', '?', '#', '@']);
         let path = web_port.map(|_| if path.is_empty() { "/" } else { path }.into());
         (is_plain && !host.is_empty()).then(|| Self { host: host.into(), port, tls, path })
     }
@@ -66,7 +67,9 @@ mod tests {
             let address: Address = text.parse().unwrap();
             assert_eq!((&*address.endpoint(), address.tls, address.path.as_deref()), (endpoint, tls, path));
         }
-        for text in ["7101", "host", ":1", "host:65536", "tls://host:1/a", "http://host:1", "a@b:1", "a\r\nb:1"] {
+        for text in
+            ["7101", "host", ":1", "host:65536", "tls://host:1/a", "http://host:1", "a@b:1", "a\r\nb:1"]
+        {
             assert_eq!(text.parse::<Address>(), Err(AddressError(text.into())));
         }
     }

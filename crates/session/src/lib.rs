@@ -1,10 +1,14 @@
 //! What every client does around its subscriber, without I/O. The command and the Rust, Python and JavaScript
 //! libraries share it.
 
+mod address;
 mod cursor;
 mod first;
 mod relays;
+mod stats;
 
+pub use address::{Address, AddressError};
 pub use cursor::{Cursor, CursorError, Overlap, Place};
 pub use first::{First, FirstError};
-pub use relays::{RelaysError, choose_relays};
+pub use relays::{RelaysError, check_relay, choose_relays};
+pub use stats::stats_json;

@@ -17,8 +17,10 @@ use std::time::Duration;
 use serde::Deserialize;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Stopwatch};
-use tickproof_failover::{Action, LinkId, Options, Subscriber};
-use tickproof_session::{Cursor, CursorError, First, Overlap, RelaysError, choose_relays};
+use tickproof_delivery::{Action, LinkId, Options, Subscriber};
+use tickproof_session::{
+    Cursor, CursorError, First, Overlap, RelaysError, check_relay, choose_relays, stats_json,
+};
 
 use crate::memory::{attempt, read_input, throw};
 
@@ -40,6 +42,7 @@ struct Opening {
     queries: Vec<String>,
     from: Option<String>,
     relays: Option<Vec<String>>,
+    prefer: Option<String>,
     cursor: Option<String>,
     record: bool,
 }
@@ -62,7 +65,7 @@ pub extern "C" fn read_clock(monotonic_ms: f64, wall_ms: f64) -> f64 {
 #[unsafe(no_mangle)]
 pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
     attempt(|input, output| {
-        let Opening { seed, feed, queries, from, relays, cursor, record } =
+        let Opening { seed, feed, queries, from, relays, prefer, cursor, record } =
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         let mut file = read_feed(&feed)?;
         let first = first_epoch(from.as_deref(), &file.feed, wall_ms)?;
@@ -79,7 +82,9 @@ pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
             RelaysError::None => throw("FeedError", error),
             RelaysError::Malformed(_) => throw("TypeError", error),
         })?;
-        let subscriber = Subscriber::new(Options { record, ..options }, seed);
+        let prefer =
+            prefer.as_deref().map(check_relay).transpose().map_err(|error| throw("TypeError", error))?;
+        let subscriber = Subscriber::new(Options { prefer, record, ..options }, seed);
         let mut opened = Client { subscriber, feed: file.feed, cursor };
         let started = queries.iter().enumerate().map(|(id, query)| opened.start(id, query, first, now_ms));
         write!(output, "[{}]", started.collect::<Result<Vec<_>, _>>()?.join(","))?;
@@ -125,6 +130,13 @@ pub extern "C" fn cursor(client: u32) -> bool {
         cursor.retire_keys(subscriber.lowest_serial());
         attempt(|_, output| Ok(write!(output, "{cursor}")?))
     })
+}
+
+/// The output is [`Subscriber::stats`].
+#[unsafe(no_mangle)]
+pub extern "C" fn stats(client: u32, now_ms: f64) -> bool {
+    let stats = with(client, |client| client.subscriber.stats(time(now_ms)));
+    attempt(|_, output| Ok(write!(output, "{}", stats_json(&stats))?))
 }
 
 /// The output is the next bytes of the recording.
@@ -194,7 +206,7 @@ pub extern "C" fn poll_action(client: u32) -> bool {
         Action::Connect { link, relay } => (0, link, relay.as_bytes()),
         Action::Send { link, bytes } => (1, link, bytes),
         Action::Close { link } => (2, link, &[]),
-        Action::Knock { .. } | Action::Ping { .. } => unreachable!("datagrams are off"),
+        Action::Datagram { .. } => unreachable!("datagrams are off"),
     };
     attempt(|_, output| Ok(output.write_all(&[&[kind], &link.to_le_bytes()[..], rest].concat())?))
 }

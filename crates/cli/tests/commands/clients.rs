@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use tickproof_client::{Client, Event, QueryId};
-use tickproof_core::Digest;
+use tickproof_core::{Digest, Side, Submission};
+use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 
 use crate::support::{Network, Run, results, wait_until};
 
@@ -147,16 +148,17 @@ fn a_tls_relay_is_used_only_if_its_certificate_is_trusted() {
     assert!(epochs(&doubting).is_empty() && doubting.stderr().contains("certificate"));
 }
 
-#[test]
-fn symbols_and_refs_stay_text_in_every_form() {
+#[tokio::test]
+async fn symbols_and_refs_stay_text_in_every_form() {
     let network = Network::start(1);
     let (symbol, reference) = ("\u{1b}[2J\u{9b}A\u{202e}", "x qty=9\n# fresh");
-    fs::write(
-        network.dir().join("odd.csv"),
-        format!("symbol,price,qty,ref\n{symbol},1.50,2,\"{reference}\"\n"),
-    )
-    .unwrap();
-    network.run(&["publish", "--to", "publisher.toml", "odd.csv"]).succeeds();
+    // `publish` refuses such a symbol, and the library does not.
+    let (mut batch, (price, qty)) = (TradeBatch::default(), ("1.50".parse().unwrap(), "2".parse().unwrap()));
+    batch.push(&Submission { symbol, price, qty, side: Side::ALL[0], reference });
+    let file = PublisherFile::load(&network.dir().join("publisher.toml")).unwrap();
+    let (mut publisher, mut acks) = Publisher::open(&file, "odd", Start::New).await.unwrap();
+    publisher.send(batch).await.unwrap();
+    acks.next().await.unwrap().unwrap();
     let queries =
         ["SELECT * FROM trades WINDOW 1h", "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 1h"];
     let [plain, json] = [&[][..], &["--json"]]

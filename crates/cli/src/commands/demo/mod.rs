@@ -104,7 +104,8 @@ async fn trade(cluster: &Cluster, show: &Mutex<Show>) -> Result<()> {
 /// Plays a subscriber, who knows the public feed file and nothing else.
 async fn subscribe(cluster: &Cluster, show: &Mutex<Show>) -> Result<()> {
     // In order, so that it starts at the relay that is going to lie.
-    let mut client = Client::with(Options { choice: Choice::InOrder, ..Options::new(&cluster.feed_file()) });
+    let mut client =
+        Client::direct(Options { choice: Choice::InOrder, ..Options::new(&cluster.feed_file()) });
     for query in QUERIES {
         client.subscribe(query)?;
     }

@@ -7,12 +7,13 @@ mod printed;
 use std::fs;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tickproof_client::{
-    Client, Cursor, Epoch, Event, FeedFile, First, Options, RecordFile, RelaysError, choose_relays,
-    first_epoch, load_feed,
+    Client, Cursor, Epoch, Event, FeedFile, First, Options, RecordFile, RelaysError, check_relay,
+    choose_relays, first_epoch, load_feed,
 };
 use tokio::sync::oneshot;
 
@@ -37,6 +38,9 @@ pub struct Args {
     /// A relay to use in place of the feed's, as HOST:PORT or tls://HOST:PORT. Several are tried in order
     #[arg(long = "relay", value_name = "ADDR")]
     relays: Vec<String>,
+    /// A relay, listed or not, to use whenever it serves on time
+    #[arg(long, value_name = "ADDR", value_parser = check_relay)]
+    prefer: Option<Arc<str>>,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
@@ -210,8 +214,12 @@ fn client(args: &Args, file: &FeedFile) -> Result<Client> {
         }
         RelaysError::Malformed(_) => BadInput(format!("--relay: {error}")),
     })?;
-    let mut client =
-        Client::with(Options { datagrams: !args.no_datagrams, record: args.record.is_some(), ..options });
+    let mut client = Client::with(Options {
+        datagrams: !args.no_datagrams,
+        record: args.record.is_some(),
+        prefer: args.prefer.clone(),
+        ..options
+    });
     if let Some(path) = &args.tls_ca {
         let trusted = fs::read(path).map_err(bad_input).and_then(|pem| client.trust(&pem).map_err(bad_input));
         trusted.with_context(|| format!("--tls-ca {}", path.display()))?;
