@@ -1,11 +1,12 @@
-//! No decoder panics, and a frame that decodes has no other encoding.
+//! No decoder panics, and a relay's frame that decodes has no other encoding.
 #![no_main]
 
+use tickproof_core::evidence::{Evidence, split_frame};
 use tickproof_core::recording::{self, Replay};
-use tickproof_core::wire::{Ping, Repair, Reply, Request, knock, read_knock, split_frame};
 use tickproof_core::{FeedFile, Keyring};
 use tickproof_feed::wire as feed;
 use tickproof_fuzz::random;
+use tickproof_protocol::{Datagram, Reply, Request, Tag};
 use tickproof_relay::websocket::WebSocket;
 
 const HANDSHAKE: &[u8] = b"GET / HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
@@ -19,17 +20,16 @@ fn assert_canonical(bytes: &[u8], encode: impl FnOnce(&mut Vec<u8>)) {
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(request) = Request::decode(bytes) {
-        assert_canonical(bytes, |out| request.encode(out));
+        let datagram = request.to_datagram(Tag(0));
+        assert_eq!(Request::from_datagram(&datagram), Ok((Tag(0), request)));
     }
     if let Ok(reply) = Reply::decode(bytes) {
         assert_canonical(bytes, |out| reply.encode(out));
     }
-    Ping::decode(bytes).inspect(|ping| assert_eq!(ping.encode(), bytes));
-    if let Some((tag, verdict)) = Ping::read_answer(bytes) {
-        assert_eq!(Ping { tag, joins: false, needed: None }.answer(verdict), bytes);
+    if let Ok(evidence) = Evidence::decode(bytes) {
+        assert_canonical(bytes, |out| evidence.encode(out));
     }
-    read_knock(bytes).inspect(|ticket| assert_eq!(knock(ticket), bytes));
-    Repair::decode(bytes).inspect(|repair| assert_eq!(repair.encode(), bytes));
+    _ = Datagram::decode(bytes);
     _ = feed::Request::decode(bytes).map(|request| request.frame());
     _ = feed::Reply::decode(&bytes::Bytes::copy_from_slice(bytes)).map(|reply| reply.frame());
     _ = str::from_utf8(bytes).map(str::parse::<FeedFile>);

@@ -1,5 +1,6 @@
-//! Whatever its relays send and whenever, a subscriber yields exact results in order, marks none falsely fresh,
-//! and rejects no connection that has been honest.
+//! A subscriber and its relays, on a network that delays, drops, repeats and edits what either sends. The subscriber
+//! yields exact results in order, marks none falsely fresh, and rejects nothing while nothing was edited. Neither end
+//! panics or spins.
 #![no_main]
 
 use std::collections::{BTreeMap, VecDeque};
@@ -7,16 +8,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use tickproof_core::merkle::Path;
-use tickproof_core::proof::plan::Plan;
-use tickproof_failover::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
-use tickproof_core::wire::{DatagramTag, PREAMBLE, Ping, Refusal, Reply, Request, Verdict, split_frame};
-use tickproof_core::{Answer, Cursor, Details, Epoch, Head, Keyring, Nonce, TimeProof};
-use tickproof_forest::{Prover, Stream};
+use tickproof_core::evidence::Evidence;
+use tickproof_core::merkle;
+use tickproof_core::{Answer, Details, Epoch, Head, Keyring, KnownRelays, MS, Nanos, Nonce, TimeProof};
+use tickproof_delivery::relay::{self, Asker, Path, Relay, StreamId, Wire};
+use tickproof_delivery::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
+use tickproof_forest::{Prover, View};
 use tickproof_fuzz::{EPOCHS, Edit, SCENE, edited, world::signer};
+use tickproof_proving::{Errand, Proving};
 
-/// Exchange time when the subscriber's clock reads zero.
-const START_MS: u64 = 6000;
+/// Exchange time when every clock reads zero.
+const START: Nanos = 6000 * MS;
+const EPOCH: Nanos = 100 * MS;
+const PATH: Path = Path {
+    remote: std::net::SocketAddr::V4(std::net::SocketAddrV4::new(std::net::Ipv4Addr::LOCALHOST, 1)),
+    local: None,
+};
 
 #[derive(Arbitrary, Debug)]
 enum Step {
@@ -26,243 +33,240 @@ enum Step {
     },
     Unsubscribe(u8),
     Wait(u8),
-    /// Answers a recent ping, perhaps again.
-    Answer {
-        ping: u8,
-        verdict: u8,
-    },
-    /// A link's relay reads the requests that have reached it, and then acts.
-    Relay {
-        link: u8,
-        reads: bool,
+    /// A relay gets the feed, up to so many epochs ago, and does all that it has to.
+    Work {
+        relay: u8,
         behind: u8,
-        act: Act,
+    },
+    Drain(u8),
+    /// All that is on its way arrives.
+    Deliver,
+    /// Something befalls one datagram, or the first bytes of one connection.
+    Befall {
+        packet: u8,
+        fate: Fate,
     },
 }
 
 #[derive(Arbitrary, Debug)]
-enum Act {
-    Head,
-    Time { spread: u8 },
-    Update { stream: u8, cut: Option<u8>, route: Route },
-    Refuse { stream: Option<u8>, kind: u8 },
-    Stalled,
-    Late(u32),
-    Ticket { by_datagram: bool },
-    Close,
-}
-
-#[derive(Arbitrary, Debug)]
-enum Route {
-    Connection,
-    Datagram { lost: bool },
+enum Fate {
+    Arrives,
+    Repeated,
+    /// A connection closes.
+    Lost,
     Edited(Vec<Edit>),
 }
 
-#[derive(Default)]
-struct Link {
-    unread: VecDeque<Vec<u8>>,
-    streams: BTreeMap<u32, Stream>,
-    nonce: Option<Nonce>,
-    tag: Option<DatagramTag>,
-    confirmed: bool,
-    has_lied: bool,
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Route {
+    relay: usize,
+    link: Option<LinkId>,
+    to_relay: bool,
 }
 
-impl Link {
-    fn read_requests(&mut self) {
-        for bytes in self.unread.drain(..) {
-            let mut bytes = bytes.strip_prefix(&PREAMBLE).unwrap_or(&bytes);
-            while let Some((frame, used)) = split_frame(bytes, usize::MAX).unwrap() {
-                bytes = &bytes[used..];
-                match Request::decode(frame).unwrap() {
-                    Request::Subscribe { id, cursor, query } => {
-                        let plan = Plan::new(&SCENE.0.feed, &query.parse().unwrap()).unwrap();
-                        assert!(self.streams.insert(id, Stream::new(plan, cursor).unwrap()).is_none());
-                    }
-                    Request::Unsubscribe(id) => _ = self.streams.remove(&id),
-                    Request::Resend { id, known } => {
-                        if let Some(stream) =
-                            self.streams.get_mut(&id).filter(|stream| stream.cursor().known > known)
-                        {
-                            *stream = Stream::new(stream.plan().clone(), Cursor { known, ..stream.cursor() })
-                                .unwrap();
-                        }
-                    }
-                    Request::Nonce(nonce) => self.nonce = Some(nonce),
-                    Request::Datagrams(tag) => self.tag = Some(tag),
-                    Request::Confirm(_) => self.confirmed = true,
-                    _ => {}
-                }
-            }
-        }
+/// Packets on their way. An empty one closes its connection.
+#[derive(Default)]
+struct Network {
+    packets: VecDeque<(Route, Vec<u8>)>,
+    /// Whose turn it is to send.
+    relay: usize,
+}
+
+impl Wire for Network {
+    fn datagrams(&mut self, _: &Path, bytes: &[u8], segment_bytes: usize) {
+        let route = Route { relay: self.relay, link: None, to_relay: false };
+        self.packets.extend(bytes.chunks(segment_bytes).map(|bytes| (route, bytes.to_vec())));
     }
 
-    fn stream_id(&self, pick: u8) -> Option<u32> {
-        self.streams.keys().nth(usize::from(pick) % self.streams.len().max(1)).copied()
+    fn write(&mut self, stream: StreamId, bytes: &[u8]) -> bool {
+        let route = Route { relay: self.relay, link: Some(LinkId(stream.0 as u32)), to_relay: false };
+        self.packets.push_back((route, bytes.to_vec()));
+        true
+    }
+
+    fn close(&mut self, stream: StreamId) {
+        self.write(stream, &[]);
     }
 }
 
 struct Run {
     subscriber: Subscriber,
-    links: BTreeMap<LinkId, Link>,
+    relays: Vec<Relay<Proving>>,
+    /// Each with its relay, and the epoch in which it reached the exchange.
+    nonces: Vec<(usize, Asker, Nonce, u64)>,
+    links: BTreeMap<LinkId, usize>,
+    network: Network,
     /// By id.
     queries: Vec<(&'static str, Vec<Answer>)>,
-    pings: Vec<Ping>,
-    now_ms: u64,
+    was_edited: bool,
+    now: Nanos,
 }
 
 impl Run {
     fn now(&self) -> Duration {
-        Duration::from_millis(self.now_ms)
+        Duration::from_nanos(self.now as u64)
     }
 
-    /// Returns whether the step is a lie, or follows one on its connection.
-    fn take(&mut self, step: Step) -> bool {
+    fn take(&mut self, step: Step) {
+        let relays = self.relays.len();
         match step {
             Step::Subscribe { query, first } => {
-                let (text, start) = (
-                    &SCENE.1[usize::from(query)],
-                    first.map_or(Start::Now, |first| Start::At(Epoch(first.into()))),
-                );
+                let text = &SCENE.1[usize::from(query)];
+                let start = first.map_or(Start::Now, |first| Start::At(Epoch(first.into())));
                 self.subscriber.subscribe(Arc::new(text.parse().unwrap()), start, self.now()).unwrap();
                 self.queries.push((text, Vec::new()));
             }
             Step::Unsubscribe(query) => self.subscriber.unsubscribe(QueryId(query.into()), self.now()),
-            Step::Wait(time) => {
-                self.now_ms += u64::from(time) * 8;
-                self.subscriber.handle_timeout(self.now());
-            }
-            Step::Answer { ping, verdict } => {
-                let verdict = [Verdict::Yes, Verdict::No, Verdict::Elsewhere][usize::from(verdict % 3)];
-                if let Some(ping) = self.pings.iter().nth_back(ping.into()) {
-                    self.subscriber.handle_datagram(&ping.answer(verdict), self.now());
+            Step::Wait(time) => self.now += Nanos::from(time) * 8 * MS,
+            Step::Work { relay, behind } => self.work(usize::from(relay) % relays, u64::from(behind % 32)),
+            Step::Drain(relay) => self.relays[usize::from(relay) % relays].drain(self.now),
+            Step::Deliver => {
+                for (route, bytes) in std::mem::take(&mut self.network.packets) {
+                    self.deliver(route, &bytes);
                 }
             }
-            Step::Relay { link, reads, behind, act } => {
-                if let Some(id) = self.links.keys().nth(usize::from(link) % self.links.len().max(1)).copied()
-                {
-                    reads.then(|| self.links.get_mut(&id).unwrap().read_requests());
-                    self.act(id, behind, act);
-                    return self.links.get(&id).is_some_and(|link| link.has_lied);
-                }
-            }
+            Step::Befall { packet, fate } => _ = self.befall(packet.into(), fate),
         }
-        false
     }
 
-    fn act(&mut self, id: LinkId, behind: u8, act: Act) -> Option<()> {
-        let (world, link) = (&SCENE.0, self.links.get_mut(&id)?);
-        let current = (START_MS + self.now_ms) / 100;
-        let view = &world.views[(current.min(EPOCHS) - 1 - u64::from(behind % 32)) as usize];
-        let (latest, mut out, mut by_datagram) = (view.latest()?, Vec::new(), false);
-        let mut grant = Vec::new();
-        Reply::Delegation(latest.delegation).encode(&mut grant);
-        match act {
-            Act::Head => Reply::Head(latest.head).encode(&mut out),
-            Act::Time { spread } => {
-                let details = Details { nonces: link.nonce.take()?, ..latest.details };
-                let head = Head { epoch: Epoch(current), details: details.digest(), ..latest.head.head };
-                let head = signer(&world.feed, 1, Epoch(0), Epoch::MAX).sign(&world.feed, head);
-                Reply::Time { spread, proof: Box::new(TimeProof { head, details, path: Path::default() }) }
-                    .encode(&mut out);
-                self.now_ms = (current + 1) * 100 - START_MS;
+    fn befall(&mut self, index: usize, fate: Fate) -> Option<()> {
+        let packets = &mut self.network.packets;
+        let (route, _) = *packets.get(index)?;
+        let first = packets.iter().position(|(other, _)| *other == route).filter(|_| route.link.is_some());
+        let (_, bytes) = packets.remove(first.unwrap_or(index))?;
+        match fate {
+            Fate::Lost if route.link.is_some() => {
+                packets.retain(|(other, _)| other.link != route.link);
+                [true, false].into_iter().for_each(|to_relay| self.deliver(Route { to_relay, ..route }, &[]));
             }
-            Act::Update { stream, cut, route } => {
-                let stream_id = link.stream_id(stream)?;
-                let stream = link.streams.get_mut(&stream_id)?;
-                let limit = cut.map_or(view.end(), |cut| Epoch(stream.cursor().known.0 + u64::from(cut)));
-                Reply::Head(latest.head).encode(&mut out);
-                Prover::default().advance_to(view, stream, stream_id, limit, &mut out).unwrap();
-                match route {
-                    Route::Datagram { lost: true } if link.confirmed => return None,
-                    Route::Datagram { .. } => by_datagram = link.confirmed,
-                    Route::Edited(edits) => (out, link.has_lied) = (edited(&out, &edits), true),
-                    Route::Connection => {}
-                }
+            Fate::Lost => {}
+            Fate::Repeated if route.link.is_none() => {
+                packets.push_back((route, bytes.clone()));
+                self.deliver(route, &bytes);
             }
-            Act::Refuse { stream, kind } => {
-                let kinds = [
-                    Refusal::Busy,
-                    Refusal::OverLimit,
-                    Refusal::HistoryGone,
-                    Refusal::Invalid,
-                    Refusal::Draining,
-                    Refusal::Congested,
-                ];
-                let id = stream
-                    .and_then(|stream| link.stream_id(stream))
-                    .inspect(|id| _ = link.streams.remove(id));
-                Reply::Refused { id, refusal: kinds[usize::from(kind % 6)], reason: "" }.encode(&mut out);
+            Fate::Edited(edits) => {
+                self.was_edited = true;
+                self.deliver(route, &edited(&bytes, &edits));
             }
-            Act::Stalled => Reply::Stalled.encode(&mut out),
-            Act::Late(millis) => Reply::Late(millis).encode(&mut out),
-            Act::Ticket { by_datagram: route } => {
-                by_datagram = route;
-                Reply::Ticket([0; 16]).encode(&mut out);
-            }
-            Act::Close => {
-                self.links.remove(&id);
-                self.subscriber.handle_closed(id, "", self.now());
-                return None;
-            }
-        }
-        let now = Duration::from_millis(self.now_ms);
-        if by_datagram {
-            self.subscriber.handle_datagram(&[&link.tag?, &out[..]].concat(), now);
-        } else {
-            self.subscriber.handle_bytes(id, &[grant, out].concat(), now);
+            _ => self.deliver(route, &bytes),
         }
         Some(())
     }
 
-    fn drain(&mut self, after_lie: bool) {
+    fn deliver(&mut self, route: Route, bytes: &[u8]) {
+        let (now, relay) = (self.now(), &mut self.relays[route.relay]);
+        match (route.to_relay, route.link, bytes.is_empty()) {
+            (true, None, _) => relay.handle_datagram(PATH, bytes, self.now),
+            (true, Some(link), true) => relay.handle_closed(StreamId(link.0 as usize)),
+            (true, Some(link), false) => relay.handle_bytes(StreamId(link.0 as usize), bytes, self.now),
+            (false, None, _) => _ = self.subscriber.handle_datagram(bytes, now),
+            (false, Some(link), true) => self.subscriber.handle_closed(link, "", now),
+            (false, Some(link), false) => self.subscriber.handle_bytes(link, bytes, now),
+        }
+    }
+
+    fn work(&mut self, index: usize, behind: u64) {
+        let (current, relay) = (((START + self.now) / EPOCH) as u64, &mut self.relays[index]);
+        let end = (current.min(EPOCHS) - behind).max(relay::Source::end(relay.source()).0);
+        let view = &SCENE.0.views[end as usize - 1];
+        relay.source_mut().set_view(view.clone());
+        relay.handle_epoch(self.now);
+        for (_, asker, nonce, epoch) in
+            self.nonces.extract_if(.., |(relay, .., epoch)| *relay == index && *epoch < end)
+        {
+            relay.handle_time(asker, &time_proof(&SCENE.0.views[epoch as usize], nonce), self.now);
+        }
+        self.network.relay = index;
+        while relay.work(self.now, &mut self.network, 64) {}
+        while let Some(errand) = relay.source_mut().poll_errand() {
+            match errand {
+                Errand::Prove(task) => {
+                    Proving::finish(relay, task.run(view, &mut Prover::default()).unwrap(), self.now)
+                }
+                Errand::Time(asker, nonce) => self.nonces.push((index, asker, nonce, current)),
+                Errand::Cancel(_) => {}
+            }
+        }
+    }
+
+    fn drain(&mut self) {
+        self.subscriber.handle_timeout(self.now());
+        assert!(self.subscriber.poll_timeout().is_none_or(|at| at > self.now()));
         while let Some(event) = self.subscriber.poll_event(self.now()) {
             match event {
                 Event::Result { query, answer, fresh, .. } => {
-                    assert!(!fresh || START_MS + self.now_ms <= (answer.epoch().0 + 1) * 100 + 2000);
+                    assert!(
+                        !fresh || START + self.now <= (answer.epoch().0 as Nanos + 1) * EPOCH + 2000 * MS
+                    );
                     self.queries[query.0 as usize].1.push(answer);
                 }
-                Event::Rejected { rejection, .. } => assert!(after_lie, "{rejection}"),
+                Event::Rejected { rejection, .. } => assert!(self.was_edited, "{rejection}"),
                 _ => {}
             }
         }
         while let Some(action) = self.subscriber.poll_action() {
-            match action {
-                Action::Connect { link, .. } => _ = self.links.insert(link, Link::default()),
-                Action::Send { link, bytes } => {
-                    _ = self.links.get_mut(&link).map(|link| link.unread.push_back(bytes))
+            let (relay, link, bytes) = match action {
+                Action::Connect { link, relay } => {
+                    let relay: usize = relay.parse().unwrap();
+                    self.links.insert(link, relay);
+                    self.relays[relay].handle_connect(StreamId(link.0 as usize), PATH.remote.ip(), self.now);
+                    continue;
                 }
-                Action::Close { link } => _ = self.links.remove(&link),
-                Action::Knock { .. } => {}
-                Action::Ping { bytes, .. } => self.pings.push(Ping::decode(&bytes).unwrap()),
-            }
+                Action::Send { link, bytes } => (self.links[&link], Some(link), bytes),
+                Action::Close { link } => (self.links[&link], Some(link), Vec::new()),
+                Action::Datagram { relay, bytes } => (relay.parse().unwrap(), None, bytes),
+            };
+            self.network.packets.push_back((Route { relay, link, to_relay: true }, bytes));
         }
-        assert!(self.links.len() <= 4);
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Step>)| {
-    let (relays, datagrams, steps) = input;
+/// The proof that the view's epoch would have given, had it committed `nonce`.
+fn time_proof(view: &View, nonce: Nonce) -> Vec<u8> {
+    let (feed, latest, mut out) = (&SCENE.0.feed, view.latest().unwrap(), Vec::new());
+    let details = Details { nonces: nonce, ..latest.details };
+    let head = signer(feed, 1, Epoch(0), Epoch::MAX)
+        .sign(feed, Head { details: details.digest(), ..latest.head.head });
+    Evidence::Time { spread: 3, proof: Box::new(TimeProof { head, details, path: merkle::Path::default() }) }
+        .encode(&mut out);
+    out
+}
+
+libfuzzer_sys::fuzz_target!(|input: (u8, bool, bool, Vec<Step>)| {
+    let ((relays, datagrams, prefers, steps), feed) = (input, SCENE.0.feed);
+    let names: Arc<[Arc<str>]> = (0..=relays % 4).map(|relay| relay.to_string().into()).collect();
+    let relay = |_| {
+        let config =
+            relay::Config { feed, limits: Default::default(), census: Arc::default(), seed: [1; 32] };
+        let proving = tickproof_proving::Config {
+            feed,
+            lowest_serial: 0,
+            query_bytes_per_second: 2 << 20,
+            linger_epochs: 0,
+        };
+        Relay::new(config, Proving::new(proving), 0)
+    };
     let options = Options {
-        keyring: Keyring::new(SCENE.0.feed, 0).sharing(Default::default()),
-        relays: (0..=relays % 5).map(|relay| relay.to_string().into()).collect(),
-        follow_list: false,
-        list_serial: Some(0),
-        choice: Choice::InOrder,
+        keyring: Keyring::new(feed, 0).sharing(Default::default()),
+        relays: KnownRelays::fixed(names.clone()),
+        choice: Choice::Spread,
+        prefer: prefers.then(|| names[0].clone()),
         datagrams,
         record: false,
     };
     let mut run = Run {
         subscriber: Subscriber::new(options, [0; 32]),
+        relays: names.iter().map(relay).collect(),
+        nonces: Vec::new(),
         links: BTreeMap::new(),
+        network: Network::default(),
         queries: Vec::new(),
-        pings: Vec::new(),
-        now_ms: 0,
+        was_edited: false,
+        now: 0,
     };
     for step in steps {
-        let after_lie = run.take(step);
-        run.drain(after_lie);
+        run.take(step);
+        run.drain();
     }
     run.queries.iter().for_each(|(query, answers)| SCENE.0.oracle.assert_exact(query, answers));
 });
