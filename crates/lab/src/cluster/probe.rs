@@ -6,9 +6,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use tickproof_core::wire::{MAX_REPLY_BYTES, PREAMBLE, Reply, Request, split_frame};
-use tickproof_core::{Digest, Feed};
+use tickproof_core::evidence::split_frame;
+use tickproof_core::{Digest, Epoch, Feed};
 use tickproof_exchange::{NodeStatus, Operator};
+use tickproof_protocol::{FeedPrefix, Intent, MAX_REPLY_BYTES, PREAMBLE, Reply, Request, Want};
 
 use crate::threads::joined;
 
@@ -20,14 +21,27 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
     let mut socket = TcpStream::connect(address)?;
     socket.set_read_timeout(Some(ANSWER_TIMEOUT + Duration::from_nanos(feed.epoch_ns) * 2))?;
     let mut request = PREAMBLE.to_vec();
-    Request::Hello { feed: feed.id, lowest_serial: 0 }.encode(&mut request);
-    Request::Nonce(Digest(rand::random())).encode(&mut request);
+    let want = Want {
+        counter: 0,
+        feed: FeedPrefix::of(feed),
+        intent: Intent::Join,
+        needs: Epoch(0),
+        key_serial: 0,
+        has_key: false,
+        list_serial: None,
+        nonce: Some(Digest(rand::random())),
+        cookie: None,
+        holes: None,
+        entries: Vec::new(),
+    };
+    Request::Want(want).encode_frame(&mut request);
     socket.write_all(&request)?;
     let (mut received, mut chunk) = (Vec::new(), [0; 4096]);
     loop {
         while let Some((frame, length)) = split_frame(&received, MAX_REPLY_BYTES)? {
             match Reply::decode(frame)? {
-                Reply::Time { .. } => return Ok(()),
+                // It sends no evidence, not even its key, before the time proof.
+                Reply::Evidence(..) => return Ok(()),
                 Reply::Refused { reason, .. } => bail!("it refuses: {reason}"),
                 _ => drop(received.drain(..length)),
             }
