@@ -7,7 +7,7 @@ use crate::Epoch;
 use crate::codec::{Encoded, Malformed, Reader};
 
 /// With the query, all that any relay needs to carry on a subscription.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Cursor {
     /// The epoch of the subscription's first result.
     pub first: Epoch,

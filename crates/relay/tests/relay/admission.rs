@@ -1,7 +1,6 @@
 //! Who is refused, and that the refusal says why.
 
-use tickproof_core::wire::{Refusal, Request};
-use tickproof_core::{Cursor, Digest, Epoch, Price, Qty, Side, Submission};
+use tickproof_core::{Price, Qty, Refusal, Side, Submission};
 
 use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
 use crate::source::{Source, TestRelay, wait_until};
@@ -71,40 +70,32 @@ fn silent_connections_give_way_when_files_run_out() {
     silent[39].expect_refusal(None, Refusal::Congested, "no open files left");
     hold(&mut source, &mut held, 10);
     for peer in &mut silent[..29] {
-        peer.expect_refusal(None, Refusal::Busy, "it has no query");
         assert_eq!(peer.note(), Note::Closed);
     }
-    Peer::held(&source, &relay, VWAP);
+    Peer::held(&source, with_a_clear_door(&relay), VWAP);
     hold(&mut source, &mut held, 2);
 }
 
-/// Its queries are due a hundred times as often as usual, and are guessed to cost that much more. Measured load is
-/// by the clock, and counts each moment that a thread waits for a core, so only such guesses stand out from it.
-fn quick_source() -> Source {
-    Source::with_epochs_of(1_000_000, 10)
-}
-
 #[test]
-fn a_crowd_that_would_use_up_the_processor_is_refused_before_it_has() {
-    let mut source = quick_source();
-    let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 0.2));
-    let mut peers = crowd(&source, &relay, 300, Refusal::Congested);
-    // The guesses alone admit about 25. Load is by the clock, so a busy machine may admit fewer.
-    assert!((1..150).contains(&peers.len()), "{} were admitted", peers.len());
-    hold(&mut source, &mut peers, 10);
-}
-
-#[test]
-fn a_query_past_the_byte_budget_is_told_so_and_the_others_stay_held() {
-    let mut source = Source::new(2000);
-    source.step(20);
-    let relay = source.relay(|config| config.limits.query_bytes_per_second = 100_000);
+fn a_query_past_the_byte_budget_is_told_so_and_for_good_only_if_it_is_no_burst() {
+    // With epochs of a second, five minutes are soon over.
+    let mut source = Source::with_epochs_of(1_000_000_000, 10);
+    source.step(40);
+    source.trades_per_epoch = 500;
+    source.step(10);
+    let relay = source.relay(|config| config.limits.query_bytes_per_second = 3000);
     let mut held = [Peer::held(&source, &relay, "SELECT * FROM trades WHERE symbol = 'S1' WINDOW 1s")];
-    for query in [EVERYTHING, "SELECT * FROM trades WINDOW 5m EVERY 1m"] {
-        let mut greedy = Peer::join(&source, &relay, query);
-        greedy.expect_refusal(Some(0), Refusal::OverLimit, "byte budget for one is 100000");
+    for (refusal, epochs) in [(Refusal::Busy, 40), (Refusal::Busy, 270), (Refusal::OverLimit, 5)] {
+        for query in [EVERYTHING, "SELECT * FROM trades WINDOW 5m EVERY 1m"] {
+            Peer::join(&source, &relay, query).expect_refusal(
+                Some(0),
+                refusal,
+                "byte budget for one is 3000",
+            );
+        }
+        hold(&mut source, &mut held, epochs);
+        relay.catch_up(&source);
     }
-    hold(&mut source, &mut held, 5);
 }
 
 #[test]
@@ -130,14 +121,13 @@ fn an_update_too_long_for_a_frame_is_refused_and_the_connection_carries_on() {
         source.newest(),
     );
     peer.expect_refusal(Some(1), Refusal::OverLimit, "a frame holds 67108864");
-    peer.queries.pop();
     hold(&mut source, &mut [peer], 2);
 }
 
 #[test]
-fn queries_nonces_and_requests_have_limits() {
+fn queries_have_limits() {
     let mut source = Source::new(10);
-    let relay = source.relay(|config| (config.limits.queries_per_connection, config.limits.queries) = (2, 3));
+    let relay = source.relay(|config| (config.limits.queries_per_subscriber, config.limits.queries) = (2, 3));
     let mut peers = [(); 2].map(|()| Peer::held(&source, &relay, VWAP));
     peers[0].subscribe(VWAP, source.newest());
     peers[0].follow(&source);
@@ -147,35 +137,8 @@ fn queries_nonces_and_requests_have_limits() {
         let peer = &mut peers[peer];
         peer.subscribe(VWAP, source.newest());
         peer.expect_refusal(Some(peer.queries.len() as u32 - 1), refusal, words);
-        peer.queries.pop();
-    }
-    for (request, words) in
-        [(Request::Nonce(Digest([1; 32])), "nonces"), (Request::Unsubscribe(0), "requests")]
-    {
-        let (mut flood, mut bytes) = (Peer::connect(&source, &relay), Vec::new());
-        (0..1000).for_each(|_| request.encode(&mut bytes));
-        flood.write(&bytes);
-        flood.expect_refusal(None, Refusal::OverLimit, words);
     }
     hold(&mut source, &mut peers, 3);
-}
-
-#[test]
-fn queries_that_come_and_go_leave_no_load_behind() {
-    let source = quick_source();
-    let relay = source.relay(|config| (config.threads, config.limits.load) = (1, 5.0));
-    let mut held = Peer::held(&source, &relay, VWAP);
-    let cursor = Cursor { first: Epoch(1000), known: Epoch(1000) };
-    for _ in 0..10 {
-        let mut passing = Peer::held(&source, &relay, VWAP);
-        for id in 1..1000 {
-            passing.send(&Request::Subscribe { id, cursor, query: VWAP });
-            passing.send(&Request::Unsubscribe(id));
-        }
-        passing.probe();
-    }
-    held.subscribe(VWAP, source.newest());
-    held.follow(&source);
 }
 
 #[test]
@@ -186,6 +149,6 @@ fn a_connection_with_many_queries_gets_them_all_over_several_turns() {
     (0..300).for_each(|_| peers[0].subscribe("SELECT * FROM trades WINDOW 100ms", source.newest()));
     for _ in 0..5 {
         hold(&mut source, &mut peers, 1);
-        peers[0].send(&Request::Probe);
+        peers[0].want(Vec::new(), None);
     }
 }

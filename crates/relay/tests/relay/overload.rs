@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::peer::{EVERYTHING, Note, Peer, VWAP, hold};
+use tickproof_core::Refusal;
+
+use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
 use crate::source::{Source, wait_until};
 
 fn files(dir: &Path) -> Vec<PathBuf> {
@@ -41,7 +43,7 @@ fn stopped_readers_are_closed_when_memory_runs_out_and_resume_exactly() {
         assert!(relay.metric("buffered_bytes") < 10e6);
         hold(&mut source, &mut held, 1);
         std::thread::sleep(Duration::from_millis(100));
-        relay.metric("evicted_total") > 18.0
+        relay.metric("evicted_total") + relay.metric("refused_total") > 18.0
     });
     Peer::held(&source, &relay, VWAP);
     let mut peer =
@@ -54,13 +56,22 @@ fn stopped_readers_are_closed_when_memory_runs_out_and_resume_exactly() {
 fn a_query_that_outgrows_its_budget_is_delayed_and_never_skipped() {
     let mut source = Source::new(10);
     let relay = source.relay(|config| config.limits.query_bytes_per_second = 20_000);
-    let mut grown = Peer::held(&source, &relay, EVERYTHING);
+    let socket = dial(&relay);
+    let mut grown = Peer::over(&source, socket.try_clone().unwrap());
+    grown.subscribe(EVERYTHING, source.newest());
+    grown.follow(&source);
     let mut held = [Peer::held(&source, &relay, VWAP)];
     source.trades_per_epoch = 2000;
     hold(&mut source, &mut held, 20);
     wait_until("it was held back", || relay.metric("delayed_total") > 0.0);
     source.trades_per_epoch = 1;
-    hold(&mut source, &mut held, 600);
+    // A relay proves nothing for a reader that has stopped, so it reads while its budget comes back.
+    for _ in 0..600 {
+        hold(&mut source, &mut held, 1);
+        while rustix::io::ioctl_fionread(&socket).unwrap() > 0 {
+            grown.read_frame();
+        }
+    }
     grown.follow(&source);
     grown.assert_exact(&source);
 }
@@ -85,36 +96,57 @@ fn first_windows_get_only_the_bandwidth_that_live_updates_leave() {
 #[test]
 fn first_windows_that_wait_for_the_link_hold_only_their_own_bytes() {
     let mut source = Source::new(2000);
-    source.step(20);
-    let relay = source.relay(|config| (config.threads, config.limits.bytes_per_second) = (1, Some(1000)));
+    source.step(40);
+    let relay = source.relay(|_| {});
     let (mut joiners, mut views) = (Vec::new(), Vec::new());
     for _ in 0..30 {
         joiners.push(Peer::join(&source, &relay, EVERYTHING));
-        // All but the first wait.
-        let least = (joiners.len() - 1) as f64 * 100e3;
-        wait_until("its first piece was counted", || relay.metric("buffered_bytes") >= least);
+        wait_until("it was admitted", || relay.subscribers() == joiners.len());
         views.push(Arc::downgrade(&relay.view().unwrap()));
         source.step(1);
         relay.catch_up(&source);
     }
     source.step(100);
+    wait_until("what waits was counted", || relay.metric("buffered_bytes") > 30.0 * 20e3);
     wait_until("the old views were freed", || views.iter().all(|view| view.strong_count() == 0));
 }
 
 #[test]
 fn a_relay_out_of_bandwidth_refuses_new_subscribers() {
-    let mut source = Source::new(1000);
+    let mut source = Source::new(100);
     let relay = source.relay(|config| {
         config.threads = 1;
-        (config.limits.bytes_per_second, config.limits.load) = (Some(200_000), 0.2);
+        (config.limits.bytes_per_second, config.limits.admission) = (Some(20_000), true);
     });
-    let mut held = [Peer::held(&source, &relay, EVERYTHING)];
-    wait_until("a join was refused", || {
-        hold(&mut source, &mut held, 10);
-        let refusal = Peer::join(&source, &relay, VWAP).try_follow(&source);
-        matches!(refusal, Err(Note::Refused(_, _, reason)) if reason.contains("fully loaded"))
-    });
+    let mut held = Vec::new();
+    loop {
+        let mut peer = Peer::join(&source, &relay, VWAP);
+        match peer.try_follow(&source) {
+            Ok(()) => held.push(peer),
+            Err(Note::Refused(None, Refusal::Congested, _)) => break,
+            Err(note) => panic!("{note:?}"),
+        }
+        assert!(held.len() < 100, "all were admitted");
+        hold(&mut source, &mut held, 1);
+    }
     hold(&mut source, &mut held, 2);
+}
+
+#[test]
+fn the_address_that_takes_most_is_named() {
+    let mut source = Source::new(3000);
+    let relay = source.relay(|_| {});
+    let socket = dial(&relay);
+    let name = format!("heaviest_bytes_per_second{{address=\"{}\"}}", socket.local_addr().unwrap().ip());
+    let mut peers = [Peer::over(&source, socket), Peer::held(&source, &relay, VWAP)];
+    peers[0].subscribe("SELECT * FROM trades WINDOW 100ms", source.newest());
+    wait_until("it was named", || {
+        source.step(1);
+        peers.iter_mut().for_each(|peer| peer.follow(&source));
+        std::thread::sleep(Duration::from_millis(100));
+        relay.metrics().contains(&name)
+    });
+    assert!(relay.metric(&name) > 0.0);
 }
 
 #[test]
@@ -128,7 +160,8 @@ fn a_relay_whose_feed_lags_waits_and_then_sends_every_epoch() {
     hold(&mut source, &mut ahead, 50);
     let [ahead] = ahead;
     let mut ahead = ahead.resume(&source, &lagging);
-    assert_eq!(ahead.probe().0, 0);
+    ahead.settle();
+    assert_eq!(lagging.view().unwrap().end().0, 1);
 
     let config = tickproof_relay::Config::new(source.file.clone(), dir.path().into());
     let _back = tickproof_relay::Relay::start(config, std::net::TcpListener::bind(address).unwrap()).unwrap();

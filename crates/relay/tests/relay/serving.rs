@@ -2,10 +2,9 @@
 
 use std::io::{ErrorKind, Read};
 use std::net::TcpListener;
-use std::time::{Duration, Instant};
 
-use tickproof_core::wire::{Refusal, Request};
-use tickproof_core::{Cursor, Digest, Epoch};
+use tickproof_core::{Epoch, Refusal};
+use tickproof_protocol::Entry;
 use tickproof_relay::MAX_LINGER;
 
 use crate::peer::{EVERYTHING, Note, Peer, VWAP, dial, hold};
@@ -89,13 +88,18 @@ fn a_relay_whose_disk_predates_a_key_refuses_those_who_have_seen_it() {
     let cut_off =
         source.start_relay(dir, |config| config.upstreams = vec![silent.local_addr().unwrap().to_string()]);
     wait_until("the disk was read", || cut_off.view().is_some());
-    let mut peer = Peer::silent(&source, dial(&cut_off)).greet(11);
-    peer.send(&Request::Probe);
-    peer.expect_refusal(None, Refusal::Busy, "change of key");
-    assert!(Peer::silent(&source, dial(&cut_off)).greet(10).probe() < source.newest());
+    let join = |relay, lowest_serial| {
+        let mut peer = Peer::connect(&source, relay).knowing(lowest_serial);
+        peer.subscribe(VWAP, source.newest());
+        peer
+    };
+    join(&cut_off, 11).expect_refusal(None, Refusal::Busy, "has not caught up");
+    join(&cut_off, 10).settle();
 
     let relay = source.relay_in(cut_off.stop(), |_| {});
-    assert_eq!(Peer::silent(&source, dial(&relay)).greet(11).probe(), source.newest());
+    let mut peer = Peer::connect(&source, &relay).knowing(11);
+    peer.subscribe(VWAP, source.newest());
+    hold(&mut source, &mut [peer], 1);
 }
 
 #[test]
@@ -104,20 +108,16 @@ fn lingering_halves_the_packets_of_quick_queries_and_delays_no_other() {
     let relay = source.relay(|config| config.linger = MAX_LINGER);
     let mut quick = Peer::held(&source, &relay, VWAP);
     let mut slow = Peer::held(&source, &relay, &format!("{VWAP} EVERY 300ms"));
-    let mut packets = 0;
     for _ in 0..40 {
         source.step(1);
         slow.follow(&source);
-        while quick.queries[0].1.due() < source.newest() {
-            let due = quick.queries[0].1.due();
-            // A packet of updates is a head and one update. Notices that the feed is late may come between.
+        while quick.due() < source.newest() {
             quick.read_frame();
-            packets += usize::from(quick.queries[0].1.due() > due);
         }
     }
-    assert!(packets <= 21, "{packets} packets");
+    assert!(quick.bundles <= 22, "{} packets", quick.bundles);
     slow.assert_exact(&source);
-    source.oracle.assert_exact(VWAP, &quick.queries[0].2);
+    source.oracle.assert_exact(VWAP, &quick.queries[0].1);
 }
 
 #[test]
@@ -125,22 +125,20 @@ fn a_lone_joiner_starts_at_once_and_a_crowd_is_spread() {
     let mut source = Source::new(10);
     let relay = source.relay(|_| {});
     for (crowd, spread) in [(1, 1..=1), (400, 3..=10)] {
-        let nonce = |index: usize| {
-            Digest::of(tickproof_core::Tag::Head, &[crowd, index].map(usize::to_le_bytes).concat())
+        let ask = |_| {
+            let mut peer = Peer::connect(&source, &relay);
+            peer.ask_time();
+            peer.settle();
+            peer
         };
-        let mut peers: Vec<_> = (0..crowd).map(|_| Peer::connect(&source, &relay)).collect();
-        for (index, peer) in peers.iter_mut().enumerate() {
-            peer.send(&Request::Nonce(nonce(index)));
-            assert_eq!(peer.probe(), source.newest());
-        }
+        let mut peers: Vec<_> = (0..crowd).map(ask).collect();
         wait_until("a nonce reached the exchange", || source.has_nonce());
         for _ in 0..10 {
             source.step(1);
             std::thread::sleep(std::time::Duration::from_millis(50));
         }
-        let advice = peers.iter_mut().enumerate().map(|(index, peer)| {
-            let Note::Time(spread, proof) = peer.note() else { panic!("no time") };
-            proof.verify(&mut peer.keyring, nonce(index)).unwrap();
+        let advice = peers.iter_mut().map(|peer| {
+            let Note::Time(spread) = peer.note() else { panic!("no time") };
             spread
         });
         let widest = advice.max().unwrap();
@@ -155,13 +153,14 @@ fn a_bad_query_is_refused_and_the_connection_carries_on() {
     source.step(50);
     let relay = source.relay(|_| {});
     let mut peer = Peer::held(&source, &relay, VWAP);
-    let cursor = Cursor { first: Epoch(50), known: Epoch(0) };
+    let mut cursor = peer.cursor(0);
+    cursor.known = Epoch(0);
     for (id, query, words) in [
         (7, "SELECT nonsense", "nonsense"),
         (8, "SELECT * FROM trades WINDOW 150ms", "whole number of epochs"),
         (9, VWAP, "cursor does not fit"),
     ] {
-        peer.send(&Request::Subscribe { id, cursor, query });
+        peer.want(vec![Entry { id, lacking: false, cursor, text: query }], None);
         peer.expect_refusal(Some(id), Refusal::Invalid, words);
     }
     hold(&mut source, &mut [peer], 3);
@@ -171,13 +170,14 @@ fn a_bad_query_is_refused_and_the_connection_carries_on() {
 fn a_bad_connection_is_told_why_and_closed() {
     let source = Source::new(10);
     let relay = source.relay(|_| {});
-    let other_feed = [&b"TPS1\x22\0"[..], &[9; 32], &[0]].concat();
+    let mut of_another_feed = Source::new(0);
+    of_another_feed.file.feed.id.0[0] ^= 1;
+    Peer::join(&of_another_feed, &relay, VWAP).expect_refusal(None, Refusal::Invalid, "another feed");
     for (bytes, words) in [
-        (&b"TPS9"[..], "another protocol or version"),
-        (&other_feed, "another feed"),
-        (b"TPS1\x01\x04", "starts with one hello"),
-        (b"TPS1\xff\xff\x7f", "too long"),
-        (b"TPS1\x01\xee", "unknown request"),
+        (&b"TPS1"[..], "use a client of the same release"),
+        (b"TPS9", "use a client of the same release"),
+        (b"TPS2\xff\xff\x7f", "too long"),
+        (b"TPS2\x01\xee", "unknown request"),
     ] {
         let mut peer = Peer::silent(&source, dial(&relay));
         bytes.chunks(1).for_each(|byte| peer.write(byte));
@@ -219,24 +219,15 @@ fn a_draining_relay_admits_nobody_and_serves_its_subscribers_until_they_leave() 
     relay.drain();
     assert_eq!(relay.readiness()(), Err("draining".into()));
     peer.expect_refusal(None, Refusal::Draining, "about to stop");
-    Peer::connect(&source, &relay).expect_refusal(None, Refusal::Busy, "about to stop");
+    // Each thread hears of it by itself.
+    let is_refused = |_| {
+        matches!(
+            Peer::join(&source, &relay, VWAP).try_follow(&source),
+            Err(Note::Refused(None, Refusal::Busy, _))
+        )
+    };
+    wait_until("every thread refused", || (0..2).all(is_refused));
+    Peer::join(&source, &relay, VWAP).expect_refusal(None, Refusal::Busy, "about to stop");
     hold(&mut source, &mut [peer], 5);
     wait_until("it was empty", || relay.subscribers() == 0);
-}
-
-#[test]
-fn a_stall_is_told_to_each_connection_once_its_own_result_is_late() {
-    let mut source = Source::new(10);
-    let relay = source.relay(|_| {});
-    let mut peers =
-        [VWAP, "SELECT count FROM trades WINDOW 1s EVERY 3s"].map(|query| Peer::held(&source, &relay, query));
-    let began = Instant::now();
-    hold(&mut source, &mut peers, 1);
-    let [often, rare] = peers.map(|mut peer| {
-        while !peer.stalled {
-            peer.read_frame();
-        }
-        began.elapsed()
-    });
-    assert!(rare >= Duration::from_millis(2500), "{often:?} and {rare:?}");
 }

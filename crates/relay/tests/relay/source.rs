@@ -1,6 +1,6 @@
 //! A stand-in exchange, and relays that follow it.
 
-use std::net::TcpListener;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -151,15 +151,24 @@ impl Source {
         relay
     }
 
+    pub fn relay_on(&self, ip: IpAddr) -> TestRelay {
+        let relay = self.start_relay_on(ip, TempDir::new().unwrap(), |_| {});
+        relay.catch_up(self);
+        relay
+    }
+
     pub fn start_relay(&self, dir: TempDir, configure: impl FnOnce(&mut Config)) -> TestRelay {
+        self.start_relay_on(Ipv4Addr::LOCALHOST.into(), dir, configure)
+    }
+
+    fn start_relay_on(&self, ip: IpAddr, dir: TempDir, configure: impl FnOnce(&mut Config)) -> TestRelay {
         let mut config = Config::new(self.file.clone(), dir.path().into());
         config.threads = 2;
-        // A busy test machine must not look like load. Tests of that limit set their own.
-        config.limits.load = f64::INFINITY;
+        // A busy test machine must not look like load. Tests of admission turn it on.
+        config.limits.admission = false;
         configure(&mut config);
-        let relay =
-            Relay::start(config, TcpListener::bind(self.ports.lock().take().unwrap()).unwrap()).unwrap();
-        TestRelay { relay, dir }
+        let port = self.ports.lock().take().unwrap().parse::<SocketAddr>().unwrap().port();
+        TestRelay { relay: Relay::start(config, TcpListener::bind((ip, port)).unwrap()).unwrap(), dir }
     }
 }
 
@@ -173,12 +182,16 @@ impl TestRelay {
         self.dir
     }
 
-    pub fn metric(&self, name: &str) -> f64 {
+    pub fn metrics(&self) -> String {
         let (mut registry, mut text) = (Registry::default(), String::new());
         self.register(&mut registry);
         prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        text
+    }
+
+    pub fn metric(&self, name: &str) -> f64 {
         let prefix = format!("relay_{name} ");
-        text.lines().find_map(|line| line.strip_prefix(&prefix)).expect(name).parse().unwrap()
+        self.metrics().lines().find_map(|line| line.strip_prefix(&prefix)).expect(name).parse().unwrap()
     }
 }
 

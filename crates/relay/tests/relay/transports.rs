@@ -28,6 +28,7 @@ impl<S: Pipe> Read for Messages<S> {
             match self.0.read() {
                 Ok(Message::Binary(bytes)) => self.1 = bytes,
                 Err(tungstenite::Error::Io(error)) => return Err(error),
+                Ok(Message::Close(frame)) => return Err(io::Error::other(format!("{frame:?}"))),
                 other => assert_eq!(other.unwrap(), Message::Pong("ping".into())),
             }
         }
@@ -110,6 +111,16 @@ fn every_transport_carries_small_and_large_results() {
         peer.subscribe(EVERYTHING, source.newest());
     }
     hold(&mut source, &mut peers, 10);
+}
+
+#[test]
+fn a_refused_browser_hears_why_and_then_gets_a_code() {
+    let source = Source::new(10);
+    let relay = source.relay(|_| {});
+    let (mut socket, mut answer) = (Messages::open(dial(&relay)), Vec::new());
+    socket.write_all(b"TPS1").unwrap();
+    assert!(socket.read_to_end(&mut answer).unwrap_err().to_string().contains("code: Normal"));
+    assert!(answer.ends_with(b"use a client of the same release"));
 }
 
 #[test]
