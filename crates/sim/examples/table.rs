@@ -1,70 +1,160 @@
 //! Prints how the delivery layer fares in each kind of trouble, in simulated time.
+//!
+//! A cell is the median of its runs, one for each seed and each kind of limit, with the worst in brackets.
 
 use std::time::Duration;
 
+use clap::Parser;
 use rayon::prelude::*;
-use tickproof_sim::cases::{Crowd, Limit, Setup, overload, passing, search};
-use tickproof_sim::judge::{Waits, quantile};
+use tickproof_sim::World;
+use tickproof_sim::cases::passing::{self, Aftermath};
+use tickproof_sim::cases::search::{self, TRICKS};
+use tickproof_sim::cases::{Crowd, Limit, Setup, overload};
+use tickproof_sim::judge::quantile;
 use tickproof_sim::net::Paths;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-fn time(span: Duration) -> String {
-    if span == Duration::MAX { "never".into() } else { format!("{:.2} s", span.as_secs_f64()) }
+const LINKS: &[Limit] = &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::Policer];
+const LIMITS: &[Limit] = &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::Policer, Limit::Processor];
+const PROCESSOR: &[Limit] = &[Limit::Processor];
+const NO_LIMIT: &[Limit] = &[Limit::None];
+
+#[derive(Parser)]
+struct Args {
+    /// Runs only the cases whose names contain one of these
+    cases: Vec<String>,
+    /// How many are in before the trouble
+    #[arg(long, default_value_t = 12_000)]
+    subscribers: usize,
+    /// How many are listed
+    #[arg(long, default_value_t = 60)]
+    relays: usize,
+    /// How many trade
+    #[arg(long, default_value_t = 1000)]
+    symbols: u32,
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// Runs only the settings whose names contain this, such as `Far datagram Bytes`
+    #[arg(long, default_value = "")]
+    only: String,
+    /// Prints each run
+    #[arg(long)]
+    verbose: bool,
 }
 
-fn after(aftermath: passing::Aftermath) -> String {
-    format!("{}, burst {:.0}", time(aftermath.recovery), aftermath.burst)
+/// A name, the limits under which it runs, and its figure. A higher one is worse, unless the name ends in `%`.
+type Case = (String, &'static [Limit], Box<dyn Fn(Setup) -> f64 + Sync>);
+
+fn case(name: &str, limits: &'static [Limit], run: impl Fn(Setup) -> f64 + Sync + 'static) -> Case {
+    (name.into(), limits, Box::new(run))
 }
 
-fn found(times: Vec<Duration>) -> String {
-    let lost = times.iter().filter(|time| time.as_secs() >= 45).count();
-    format!("p50 {}, {lost} of {} not within 45 s", time(quantile(&times, 0.5)), times.len())
+fn seconds(span: Duration) -> f64 {
+    if span == Duration::MAX { f64::INFINITY } else { span.as_secs_f64() }
+}
+
+fn recovery(aftermath: Aftermath) -> f64 {
+    seconds(aftermath.recovery)
+}
+
+fn cases() -> Vec<Case> {
+    let near = |setup| Setup { paths: Paths::Near, ..setup };
+    let mut cases = vec![
+        case("undisturbed: wait p99, s", LIMITS, |setup| {
+            seconds(quantile(&Crowd::settle(setup).waits(10_000).all, 0.99))
+        }),
+        case("undisturbed: packets a second", NO_LIMIT, |setup| {
+            Crowd::settle(setup).demand[0] / setup.subscribers as f64
+        }),
+        case("near cut 5 s: recovery, s", NO_LIMIT, move |setup| {
+            recovery(passing::cut(near(setup), 5000, (true, true)))
+        }),
+        case("cut 5 s: recovery, s", LIMITS, |setup| recovery(passing::cut(setup, 5000, (true, true)))),
+        case("cut 30 s: recovery, s", LIMITS, |setup| recovery(passing::cut(setup, 30_000, (true, true)))),
+        case("narrow 15 s: recovery, s", LINKS, |setup| recovery(passing::narrow(setup))),
+        case("halt 3 s: recovery, s", LIMITS, |setup| recovery(passing::halt(setup, 3000, 0))),
+        case("halt 20 s: recovery, s", LIMITS, |setup| recovery(passing::halt(setup, 20_000, 0))),
+        case("hiccups: recovery, s", LIMITS, |setup| recovery(passing::hiccups(setup))),
+        case("stalls: recovery, s", LIMITS, |setup| recovery(passing::stalls(setup))),
+        case("relay off: longest wait p99, s", LIMITS, |setup| {
+            seconds(passing::lose(setup, 1, World::switch_off).p99)
+        }),
+        case("near relay of four off: longest wait p99, s", NO_LIMIT, move |setup| {
+            seconds(passing::lose(Setup { relays: 4, ..near(setup) }, 1, World::switch_off).p99)
+        }),
+        case("twice, slowly: link held, %", LINKS, |setup| 100.0 * overload::twice(setup, 15_000).held),
+        case("twice, in 2 s: link held, %", LINKS, |setup| 100.0 * overload::twice(setup, 2000).held),
+        case("twice, slowly: processor held, %", PROCESSOR, |setup| {
+            100.0 * overload::twice(setup, 15_000).held
+        }),
+        case("twice, in 2 s: processor held, %", PROCESSOR, |setup| {
+            100.0 * overload::twice(setup, 2000).held
+        }),
+        case("returns empty: share, %", &[Limit::Bytes], |setup| 100.0 * passing::return_empty(setup).0),
+        case("downloads: wait p99, s", &[Limit::Bytes], |setup| {
+            seconds(quantile(&passing::downloads(setup, 4).all, 0.99))
+        }),
+        case("10,000 queries: stale", NO_LIMIT, |setup| {
+            overload::many_queries(Setup { subscribers: 600, ..setup }, 10_000).0 as f64
+        }),
+    ];
+    for (name, trick) in TRICKS {
+        let few = |setup: Setup| Setup { subscribers: setup.subscribers.min(1200), symbols: 30, ..setup };
+        cases.extend([
+            case(&format!("one honest, {name}: unserved p99, s"), NO_LIMIT, move |setup| {
+                seconds(quantile(&search::find(few(setup), 1, trick, 200_000).unserved, 0.99))
+            }),
+            case(&format!("half honest, {name}: longest wait p99, s"), NO_LIMIT, move |setup| {
+                seconds(quantile(&search::find(few(setup), setup.relays / 2, trick, 30_000).longest, 0.99))
+            }),
+            case(&format!("joiner, {name}: first result p99, s"), NO_LIMIT, move |setup| {
+                seconds(quantile(&search::join(few(setup), trick), 0.99))
+            }),
+        ]);
+    }
+    cases
+}
+
+fn cell(args: &Args, (name, limits, run): &Case, paths: Paths, datagrams: bool) -> String {
+    let Args { subscribers, relays, symbols, .. } = *args;
+    let setting =
+        |limit: &Limit| format!("{paths:?} {} {limit:?}", if datagrams { "datagram" } else { "stream" });
+    let limits = limits.iter().filter(|limit| setting(limit).contains(&args.only));
+    let runs: Vec<_> = limits.flat_map(|limit| (0..args.seeds).map(|seed| (*limit, seed))).collect();
+    let figure = |(limit, seed)| {
+        let figure = run(Setup { paths, datagrams, limit, relays, subscribers, load: 0.5, symbols, seed });
+        if args.verbose {
+            eprintln!("{name}, {}, seed {seed}: {figure:.3}", setting(&limit));
+        }
+        figure
+    };
+    let mut figures: Vec<f64> = runs.into_par_iter().with_max_len(1).map(figure).collect();
+    figures.sort_by(|a, b| if name.ends_with('%') { b.total_cmp(a) } else { a.total_cmp(b) });
+    let show =
+        |figure: f64| format!("{figure:.*}", [10.0, 1.0].iter().filter(|limit| figure < **limit).count());
+    match figures[..] {
+        [] => String::new(),
+        [only] => show(only),
+        [.., worst] => format!("{} ({})", show(figures[figures.len() / 2]), show(worst)),
+    }
+    .replace("inf", "never")
 }
 
 fn main() {
-    type Case = (&'static str, Paths, Limit, usize, usize, fn(Setup) -> String);
-    let quiet = |setup| {
-        let mut crowd = Crowd::settle(setup);
-        let (before, span) = (crowd.usage(), crowd.watch(9000));
-        let [packets, bytes, _] =
-            [0, 1, 2].map(|kind| (crowd.usage()[kind] - before[kind]) / 10.0 / setup.subscribers as f64);
-        let p99 = quantile(&Waits::of(&crowd.world, span, crowd.settled()).all, 0.99);
-        format!("p99 {p99:.0?}, {packets:.1} packets and {bytes:.0} B a second")
-    };
-    let twice = |setup| format!("{:.0}% held", 100.0 * overload::twice(setup, 2000));
-    let cases: [Case; 13] = [
-        ("quiet", Paths::Far, Limit::Packets, 6, 3000, quiet),
-        ("cut 5 s, near", Paths::Near, Limit::Processor, 3, 3000, |setup| after(passing::cut(setup, 5000))),
-        ("cut 5 s, far", Paths::Far, Limit::Packets, 3, 3000, |setup| after(passing::cut(setup, 5000))),
-        ("cut 5 s, far, 60 relays", Paths::Far, Limit::ShortQueue, 60, 3000, |setup| {
-            after(passing::cut(setup, 5000))
-        }),
-        ("59 frozen", Paths::Near, Limit::None, 60, 300, |setup| {
-            found(search::find(setup, 1, |conduct| conduct.frozen = true, 100_000))
-        }),
-        ("9 of 10 feign", Paths::Near, Limit::None, 10, 300, |setup| {
-            found(search::find(setup, 1, |conduct| conduct.feigns = true, 100_000))
-        }),
-        ("processor", Paths::Near, Limit::Processor, 4, 2000, twice),
-        ("short queue", Paths::Near, Limit::ShortQueue, 2, 1500, twice),
-        ("pause", Paths::Near, Limit::Packets, 6, 3600, |setup| {
-            after(passing::halt(Setup { load: 0.7, ..setup }, 3000))
-        }),
-        ("hiccups", Paths::Near, Limit::Packets, 8, 4700, |setup| {
-            after(passing::hiccups(Setup { load: 0.8, ..setup }))
-        }),
-        ("narrow", Paths::Near, Limit::Packets, 2, 3000, |setup| after(passing::narrow(setup))),
-        ("narrow, far", Paths::Far, Limit::Bytes, 6, 3000, |setup| after(passing::narrow(setup))),
-        ("halt 20 s, far", Paths::Far, Limit::Packets, 6, 3000, |setup| after(passing::halt(setup, 20_000))),
-    ];
-    let rows = cases.par_iter().with_max_len(1).map(|&(name, paths, limit, relays, subscribers, run)| {
-        let cell = |datagrams| {
-            run(Setup { paths, datagrams, limit, relays, subscribers, load: 0.5, symbols: 200, seed: 0 })
-        };
-        let (by_datagram, by_stream) = rayon::join(|| cell(true), || cell(false));
-        format!("| {name} | {by_datagram} | {by_stream} |")
-    });
-    println!("| Case | By datagram | By stream |\n|---|---|---|\n{}", rows.collect::<Vec<_>>().join("\n"));
+    let args = Args::parse();
+    let settings = [(Paths::Far, true), (Paths::Far, false), (Paths::Mixed, true), (Paths::Mixed, false)];
+    println!(
+        "| Case | Far, by datagram | Far, by stream | Mixed, by datagram | Mixed, by stream |\n|---|---|---|---|---|"
+    );
+    for case in cases()
+        .iter()
+        .filter(|case| args.cases.is_empty() || args.cases.iter().any(|part| case.0.contains(part)))
+    {
+        let cells: Vec<_> =
+            settings.par_iter().map(|(paths, datagrams)| cell(&args, case, *paths, *datagrams)).collect();
+        println!("| {} | {} |", case.0, cells.join(" | "));
+    }
 }

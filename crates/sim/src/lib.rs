@@ -17,9 +17,9 @@ use std::time::Duration;
 
 pub use exchange::{EPOCH, Exchange, end_of};
 pub use processor::Processor;
-pub use relay::{Conduct, Relay};
+pub use relay::{Conduct, Pick, Relay};
 pub use trading::{Mix, Trading};
-pub use user::{Asked, Taken, User};
+pub use user::{Activity, Asked, Taken, User};
 pub use world::World;
 
 /// So many milliseconds.

@@ -12,10 +12,15 @@ pub(crate) mod cost {
     pub const SEND: Duration = Duration::from_micros(5);
     /// Accepting a connection and closing it later, its packets left out.
     pub const CONNECTION: Duration = Duration::from_micros(30);
+    pub const LEASE: Duration = Duration::from_micros(15);
+    /// Handing a proof to another thread, and reading its history.
+    pub const TASK: Duration = Duration::from_micros(20);
     pub const PROOF: Duration = Duration::from_nanos(700);
     pub const PROOF_PER_KILOBYTE: Duration = Duration::from_nanos(500);
 }
 
+/// How often a relay looks at the clock, as a timer in milliseconds lets it.
+pub(crate) const TICK: Duration = Duration::from_millis(1);
 /// The kernel's work cannot stop a program for longer than this at a time.
 const MAX_DEBT: Duration = Duration::from_millis(10);
 

@@ -56,6 +56,12 @@ impl Mix {
         Self { market, popular: Zipf::new(0..symbols, 1.0), quiet: Zipf::new(19..symbols, 1.0) }
     }
 
+    /// A small query with a result each second, as a desk has thousands of.
+    pub fn draw_one_symbol(&self, random: &mut Random) -> String {
+        let (name, window) = (self.market.name(self.popular.draw(random)), random.between(2, 10));
+        format!("SELECT vwap, volume FROM trades WHERE symbol = '{name}' WINDOW {window}s EVERY 1s")
+    }
+
     /// One subscriber's query.
     pub fn draw(&self, random: &mut Random) -> String {
         let (market, rank, window) =

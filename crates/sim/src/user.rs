@@ -5,12 +5,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tickproof_core::{Epoch, Rejection};
-use tickproof_failover::{Action, Event, LinkId, QueryId, Start, Subscriber};
+use tickproof_delivery::{Action, Event, LinkId, QueryId, Start, Subscriber};
 use tickproof_oracle::Seen;
 
 use crate::end_of;
 use crate::judge::Packets;
 use crate::net::{ConnectionId, End, Line, Net, Notice};
+
+/// The datagrams that a socket's default buffer holds.
+const SOCKET_PACKETS: usize = 92;
+const READ_BYTES: usize = 64 << 10;
+
+/// What a subscriber's process does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// Its application takes each event at once.
+    Reading,
+    /// The library runs, and the application takes nothing.
+    Busy,
+    /// The whole process is stopped.
+    Stopped,
+}
 
 /// One subscriber's machine.
 pub struct User {
@@ -22,10 +37,17 @@ pub struct User {
     pub events: Vec<(Duration, Event)>,
     /// What it has sent unprompted.
     pub packets: Packets,
+    /// The connections that it has opened.
+    pub connections: usize,
+    /// Its clock's reading at the genesis.
+    pub origin: Duration,
+    /// How many millionths its clock gains.
+    pub drift: f64,
+    activity: Activity,
     /// Whether it has always been running and reading.
     pub(crate) attentive: bool,
     number: usize,
-    links: Vec<(LinkId, ConnectionId, usize)>,
+    links: Vec<(LinkId, ConnectionId)>,
     socket: VecDeque<Notice>,
     alarm: Option<Duration>,
 }
@@ -59,6 +81,13 @@ pub struct Taken {
     pub relay: usize,
 }
 
+impl Asked {
+    /// How long its first result took to come, or [`Duration::MAX`].
+    pub fn first_wait(&self) -> Duration {
+        self.results.first().map_or(Duration::MAX, |first| first.at - self.since)
+    }
+}
+
 impl Taken {
     /// The last epoch of its window.
     pub fn epoch(&self) -> Epoch {
@@ -78,6 +107,10 @@ impl User {
             queries: Vec::new(),
             events: Vec::new(),
             packets: Packets::default(),
+            connections: 0,
+            origin: Duration::from_millis(123_456),
+            drift: 0.0,
+            activity: Activity::Reading,
             attentive: true,
             number,
             links: Vec::new(),
@@ -90,49 +123,78 @@ impl User {
         let (results, stales) = (Vec::new(), Vec::new());
         self.queries.push(Asked { text: text.into(), since: now, until: None, results, stales, step });
         let query = Arc::new(text.parse().expect("the query is sound"));
-        self.subscriber.subscribe(query, start, now).expect("the query fits the feed")
+        self.subscriber.subscribe(query, start, self.clock(now)).expect("the query fits the feed")
+    }
+
+    pub(crate) fn unsubscribe(&mut self, query: QueryId, now: Duration) {
+        self.queries[query.0 as usize].until.get_or_insert(now);
+        self.subscriber.unsubscribe(query, self.clock(now));
+    }
+
+    pub(crate) fn set_activity(&mut self, activity: Activity) {
+        (self.activity, self.attentive) = (activity, self.attentive && activity == Activity::Reading);
+    }
+
+    /// What its clock reads at the true time `now`.
+    pub fn clock(&self, now: Duration) -> Duration {
+        self.origin + if self.drift == 0.0 { now } else { now.mul_f64(1.0 + self.drift / 1e6) }
     }
 
     pub(crate) fn receive(&mut self, notice: Notice, net: &mut Net) {
-        self.socket.push_back(notice);
+        if self.socket.len() < SOCKET_PACKETS || !matches!(notice, Notice::Datagram(..)) {
+            self.socket.push_back(notice);
+        }
         self.drive(net);
     }
 
     pub(crate) fn drive(&mut self, net: &mut Net) {
-        let (now, mut prompted) = (net.now(), false);
+        if self.activity == Activity::Stopped {
+            return;
+        }
+        let (now, mut prompted) = (self.clock(net.now()), false);
         loop {
-            while let Some(event) = self.subscriber.poll_event(now) {
-                self.note(event, now);
+            while self.activity == Activity::Reading
+                && let Some(event) = self.subscriber.poll_event(now)
+            {
+                self.note(event, net.now());
             }
             while let Some(action) = self.subscriber.poll_action() {
-                if !matches!(action, Action::Close { .. }) && !std::mem::take(&mut prompted) {
-                    self.packets.note(now);
-                }
-                self.act(action, net);
+                self.act(action, prompted, net);
             }
-            let notice = self.socket.pop_front();
-            prompted = notice.is_some();
-            let link = |id| self.links.iter().find(|link| link.1 == id).map(|link| link.0);
-            match notice {
-                Some(Notice::Datagram(_, bytes)) => self.subscriber.handle_datagram(&bytes, now),
-                Some(Notice::Readable(id)) if let Some(link) = link(id) => {
-                    self.subscriber.handle_bytes(link, &net.read(id, End::User, usize::MAX), now);
-                }
-                Some(Notice::Closed(id, reason)) if let Some(link) = link(id) => {
-                    self.act(Action::Close { link }, net);
-                    self.subscriber.handle_closed(link, reason, now);
-                }
-                Some(_) => {}
-                None if self.subscriber.poll_timeout().is_some_and(|at| at <= now) => {
-                    self.subscriber.handle_timeout(now)
-                }
-                None => break,
+            if let Some(notice) = self.socket.pop_front_if(|_| self.subscriber.wants_bytes()) {
+                prompted = true;
+                self.read(notice, now, net);
+            } else if self.subscriber.poll_timeout().is_some_and(|at| at <= now) {
+                self.subscriber.handle_timeout(now);
+                assert!(self.subscriber.poll_timeout().is_none_or(|at| at > now), "a timer spins");
+            } else {
+                break;
             }
         }
-        let timer = self.subscriber.poll_timeout();
-        if let Some(at) = timer.filter(|at| self.alarm.is_none_or(|alarm| alarm <= now || *at < alarm)) {
-            self.alarm = timer;
+        let Some(at) = self.subscriber.poll_timeout() else { return };
+        let at = net.now() + (at - now).div_f64(1.0 + self.drift / 1e6) + Duration::from_micros(1);
+        if self.alarm.is_none_or(|alarm| alarm <= net.now() || at < alarm) {
+            self.alarm = Some(at);
             net.set_alarm(self.number, at);
+        }
+    }
+
+    fn read(&mut self, notice: Notice, now: Duration, net: &mut Net) {
+        let link = |id| self.links.iter().find(|link| link.1 == id).map(|link| link.0);
+        match notice {
+            Notice::Datagram(_, bytes) => _ = self.subscriber.handle_datagram(&bytes, now),
+            Notice::Readable(id) if let Some(link) = link(id) => {
+                let bytes = net.read(id, End::User, READ_BYTES);
+                if bytes.len() == READ_BYTES {
+                    self.socket.push_front(notice);
+                }
+                self.subscriber.handle_bytes(link, &bytes, now);
+            }
+            Notice::Closed(id, reason) if let Some(link) = link(id) => {
+                self.act(Action::Close { link }, true, net);
+                self.subscriber.handle_closed(link, reason, now);
+            }
+            _ => {}
         }
     }
 
@@ -143,23 +205,70 @@ impl User {
                 self.queries[query.0 as usize].results.push(taken);
             }
             Event::Stale { query } => self.queries[query.0 as usize].stales.push(at),
-            event => self.events.push((at, event)),
+            event => {
+                if let Event::Ended { query, .. } = event {
+                    self.queries[query.0 as usize].until = Some(at);
+                }
+                self.events.push((at, event));
+            }
         }
     }
 
-    fn act(&mut self, action: Action, net: &mut Net) -> Option<()> {
+    /// A packet is `prompted` if it leaves at the moment at which one has come.
+    fn act(&mut self, action: Action, prompted: bool, net: &mut Net) -> Option<()> {
         let place = |wanted| self.links.iter().position(|link| link.0 == wanted);
+        if !prompted && !matches!(action, Action::Close { .. }) {
+            self.packets.note(net.now());
+        }
         match action {
             Action::Connect { link, relay } => {
-                let relay = Line::number_of(&relay);
-                self.links.push((link, net.connect(self.number, relay), relay));
+                self.connections += 1;
+                self.links.push((link, net.connect(self.number, Line::number_of(&relay))));
             }
             Action::Send { link, bytes } => _ = net.write(self.links[place(link)?].1, End::User, &bytes),
-            Action::Knock { link, bytes } => net.send_up(self.number, self.links[place(link)?].2, bytes),
-            Action::Ping { relay, bytes } => net.send_up(self.number, Line::number_of(&relay), bytes),
+            Action::Datagram { relay, bytes } => net.send_up(self.number, Line::number_of(&relay), bytes),
             Action::Close { link } => net.reset(self.links.remove(place(link)?).1, End::User),
         }
         Some(())
+    }
+
+    /// A query's results.
+    pub fn results(&self, id: u32) -> &[Taken] {
+        &self.queries[id as usize].results
+    }
+
+    /// When it was told that a query is stale.
+    pub fn stales(&self, id: u32) -> &[Duration] {
+        &self.queries[id as usize].stales
+    }
+
+    /// The longest wait of a query that has had a result.
+    #[track_caller]
+    pub fn longest_wait(&self, id: u32) -> Duration {
+        self.results(id).iter().map(Taken::wait).max().expect("it has had a result")
+    }
+
+    /// Whether a query was ever said to be stale, or had a result that was not fresh.
+    pub fn was_stale(&self) -> bool {
+        self.queries
+            .iter()
+            .any(|query| !query.stales.is_empty() || query.results.iter().any(|taken| !taken.fresh))
+    }
+
+    /// Its moves, each from a relay to another.
+    pub fn switches(&self) -> Vec<(usize, usize)> {
+        self.picked(|event| match event {
+            Event::Switched { from, to, .. } => Some((Line::number_of(from), Line::number_of(to))),
+            _ => None,
+        })
+    }
+
+    /// The queries that have ended, each with the reason.
+    pub fn endings(&self) -> Vec<(u32, String)> {
+        self.picked(|event| match event {
+            Event::Ended { query, reason } => Some((query.0, reason.clone())),
+            _ => None,
+        })
     }
 
     /// The relay that delivered its last result.
@@ -174,6 +283,11 @@ impl User {
             Event::Rejected { relay, rejection } => Some((Line::number_of(relay), *rejection)),
             _ => None,
         })
+    }
+
+    /// Whether a relay has refused it after this time.
+    pub fn was_refused_since(&self, since: Duration) -> bool {
+        self.events.iter().any(|(at, event)| *at > since && matches!(event, Event::Refused { .. }))
     }
 
     /// The relays that refused, in order.

@@ -3,15 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{Keyring, SignatureCache};
-use tickproof_failover::{Choice, Options, QueryId, Start, Subscriber};
+use tickproof_core::{Keyring, KnownRelays, SignatureCache};
+use tickproof_delivery::{Choice, Options, QueryId, Start, Subscriber};
 use tickproof_market::Random;
 
 use crate::net::{Arrival, Kernel, Line, Net, Paths};
-use crate::{Conduct, Exchange, Relay, User, ms};
-
-/// How often the exchange and the relays look at the clock, as a timer in milliseconds lets them.
-pub(crate) const TICK: Duration = ms(1);
+use crate::processor::TICK;
+use crate::{Activity, Conduct, Exchange, Relay, User};
 
 /// One run.
 pub struct World {
@@ -35,22 +33,25 @@ impl World {
         let exchange = Exchange::new(seed);
         let options = Options {
             keyring: Keyring::new(exchange.feed, 0).sharing(Arc::new(SignatureCache::default())),
-            relays: (0..relays).map(|relay| Line::address(relay).to_string().into()).collect(),
-            follow_list: true,
-            list_serial: Some(0),
+            relays: Self::listed(0..relays),
+            prefer: None,
             choice: Choice::InOrder,
             datagrams: true,
             record: false,
         };
         let (net, random) = (Net::new(paths, relays, seed), Random::keyed(seed, 3));
-        Self {
-            net,
-            exchange,
-            relays: (0..relays).map(Relay::new).collect(),
-            users: Vec::new(),
-            options,
-            random,
-        }
+        let relays = (0..relays).map(Relay::new).collect();
+        let mut world = Self { net, exchange, relays, users: Vec::new(), options, random };
+        (0..world.relays.len()).for_each(|relay| world.restart(relay));
+        world
+    }
+
+    /// The relays with these numbers, as the operator's first list.
+    pub fn listed(relays: impl IntoIterator<Item = usize>) -> KnownRelays {
+        KnownRelays::new(
+            relays.into_iter().map(|relay| Line::address(relay).to_string().into()).collect(),
+            Some(0),
+        )
     }
 
     /// True time, from the feed's genesis.
@@ -78,6 +79,18 @@ impl World {
         self.users[user].subscribe(query, step, start, self.net.now())
     }
 
+    /// Withdraws a query.
+    pub fn unsubscribe(&mut self, user: usize, query: QueryId) {
+        self.net.set_alarm(user, self.now());
+        self.users[user].unsubscribe(query, self.net.now());
+    }
+
+    /// Changes what a subscriber's process does.
+    pub fn set_activity(&mut self, user: usize, activity: Activity) {
+        self.net.set_alarm(user, self.now());
+        self.users[user].set_activity(activity);
+    }
+
     /// Ends a relay's process. Its machine resets the connections.
     pub fn kill(&mut self, relay: usize) {
         self.net.set_kernel(relay, Kernel::Refusing);
@@ -90,23 +103,30 @@ impl World {
         self.relays[relay].stop();
     }
 
-    /// Starts a relay that had stopped. It knows no subscriber.
+    /// Starts a relay, unless it runs. It knows no subscriber.
     pub fn restart(&mut self, relay: usize) {
-        if self.relays[relay].start() {
+        if !self.relays[relay].is_running() {
             self.net.set_kernel(relay, Kernel::Listening);
+            self.relays[relay].start(self.exchange.feed, &mut self.random, self.net.now());
         }
+    }
+
+    /// Has a relay ask its subscribers to move.
+    pub fn drain(&mut self, relay: usize) {
+        self.relays[relay].drain(self.net.now());
     }
 
     /// Lets this many milliseconds pass.
     pub fn run(&mut self, milliseconds: u64) {
         let Self { net, exchange, relays, users, .. } = self;
+        relays.iter_mut().for_each(Relay::obey);
         for _ in 0..milliseconds {
             exchange.step(net.now());
             relays.iter_mut().for_each(|relay| relay.tick(exchange, net));
             let until = net.now() + TICK;
             while let Some(arrival) = net.next(until) {
                 match arrival {
-                    Arrival::Relay(relay, notice) => relays[relay].receive(notice, exchange, net),
+                    Arrival::Relay(relay, notice) => relays[relay].receive(notice, net),
                     Arrival::User(user, notice) => users[user].receive(notice, net),
                     Arrival::Alarm(user) => users[user].drive(net),
                 }

@@ -43,7 +43,8 @@ fn a_stream_carries_every_byte_in_order_through_loss_and_an_outage() {
 #[test]
 fn a_far_download_is_as_slow_as_loss_makes_tcp() {
     let mut net = Net::new(Paths::Far, 1, 0);
-    let id = net.compete(0);
+    let user = net.add_access();
+    let id = net.compete(user, 0);
     run(&mut net, ms(60_000));
     assert!((450_000..800_000).contains(&(net.downloaded(id) / 60)), "{}", net.downloaded(id) / 60);
 }
@@ -52,7 +53,8 @@ fn a_far_download_is_as_slow_as_loss_makes_tcp() {
 fn downloads_fill_a_link_and_its_queue() {
     let mut net = Net::new(Paths::Near, 1, 0);
     net.lines[0].link = Some(net.add_link(Link::queueing(Unit::Bytes, 1e6, ms(100))));
-    let (ids, user) = ([net.compete(0), net.compete(0)], net.add_access());
+    let user = net.add_access();
+    let ids = [net.compete(user, 0), net.compete(user, 0)];
     run(&mut net, ms(30_000));
     assert!((27_000_000..30_000_000).contains(&ids.map(|id| net.downloaded(id)).iter().sum::<u64>()));
     let probe = |_| {

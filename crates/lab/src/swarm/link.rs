@@ -63,8 +63,6 @@ impl Link {
             outcome => outcome,
         }
     }
-
-    
 }
 
 /// One subscriber's socket for datagrams. It has its own, since a shared one would flatter the relay's cost on loopback.

@@ -96,7 +96,7 @@ fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
         let options = Options::new(&scene.run.feed);
         let keyring = options.keyring.sharing(Arc::default());
         let relays = KnownRelays::fixed(options.relays.relays().clone());
-let options = Arc::new(Options { keyring, relays, datagrams: share.datagrams, ..options });
+        let options = Arc::new(Options { keyring, relays, datagrams: share.datagrams, ..options });
         let seats = share.seats().map(|number| Seat::new(&scene, options.clone(), number));
         for worker in Worker::pair(seats.collect())? {
             let (scene, outcomes) = (scene.clone(), outcomes_in.clone());

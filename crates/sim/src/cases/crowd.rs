@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_failover::Choice;
+use tickproof_delivery::Choice;
 use tickproof_market::{Market, MarketSpec};
 
+use crate::judge::{Waits, assert_safe};
 use crate::net::{End, Link, Paths, Unit};
 use crate::{Mix, Trading, World, ms};
 
@@ -54,12 +55,23 @@ pub struct Crowd {
     pub world: World,
     /// Its conditions.
     pub setup: Setup,
-    mix: Mix,
+    /// The packets, bytes and seconds of a processor that it takes in a second, undisturbed.
+    pub demand: [f64; 3],
+    /// Draws its queries.
+    pub mix: Mix,
 }
 
 impl Crowd {
+    /// When the trouble starts: at the end of an epoch in which `ALIGNED` queries are due.
+    pub const SETTLED_AT: Duration = ms(13_700);
+
     /// Lets the crowd join, measures what it takes, and sets the limit from that.
     pub fn settle(setup: Setup) -> Self {
+        Self::settle_in(setup, |_| {})
+    }
+
+    /// The same, in a world that `prepare` has seen before anybody joined.
+    pub fn settle_in(setup: Setup, prepare: impl FnOnce(&mut World)) -> Self {
         let spec = MarketSpec {
             rate: 20 * u64::from(setup.symbols),
             symbols: setup.symbols,
@@ -69,15 +81,17 @@ impl Crowd {
         let mut world = World::new(setup.paths, setup.relays, setup.seed);
         world.exchange.trading = Trading::Market(market.clone());
         (world.options.choice, world.options.datagrams) = (Choice::Spread, setup.datagrams);
+        prepare(&mut world);
         world.run(5000);
-        let mut crowd = Self { world, setup, mix: Mix::new(market) };
+        let mut crowd = Self { world, setup, demand: [0.0; 3], mix: Mix::new(market) };
         crowd.join(setup.subscribers, 2000);
-        crowd.world.run(3000);
+        crowd.world.run(2000);
         let before = crowd.usage();
         crowd.world.run(2000);
         let after = crowd.usage();
-        crowd.limit([0, 1, 2].map(|kind| (after[kind] - before[kind]) / 2.0 / setup.load));
-        crowd.world.run(3000);
+        crowd.demand = [0, 1, 2].map(|kind| (after[kind] - before[kind]) / 2.0);
+        crowd.limit(crowd.demand.map(|demand| demand / setup.load));
+        crowd.world.run((Self::SETTLED_AT - crowd.world.now()).as_millis() as u64);
         crowd
     }
 
@@ -97,6 +111,20 @@ impl Crowd {
             self.world.run(1);
         }
         first..first + count
+    }
+
+    /// The waits of those who were in before the trouble, over the next so many milliseconds.
+    pub fn waits(&mut self, milliseconds: u64) -> Waits {
+        let span = self.watch(milliseconds);
+        assert_safe(&self.world);
+        Waits::of(&self.world, span, self.settled())
+    }
+
+    /// Those of them whom a relay of these served last.
+    pub fn served_by(&self, relays: Range<usize>) -> Vec<usize> {
+        self.settled()
+            .filter(|user| self.world.users[*user].relay().is_some_and(|relay| relays.contains(&relay)))
+            .collect()
     }
 
     /// Lets so many milliseconds pass and one second more, and returns the span without that second.

@@ -3,42 +3,99 @@
 use std::time::Duration;
 
 use super::{Crowd, Setup};
-use crate::judge::{Waits, assert_safe};
+use crate::judge::{Waits, assert_safe, quantile};
+use crate::net::{Link, Unit};
+use crate::{World, ms};
+
+/// A crowd that has not recovered by then never does.
+const LONGEST_RECOVERY: Duration = ms(40_000);
 
 /// What became of a crowd after its trouble had ended.
 #[derive(Clone, Copy, Debug)]
 pub struct Aftermath {
     /// Until results were on time again for good, or [`Duration::MAX`].
     pub recovery: Duration,
-    /// The subscribers that were refused at any time.
+    /// The subscribers that were refused since the trouble began.
     pub refused: usize,
+    /// Those that still lacked a result of the time of trouble when the run ended.
+    pub stuck: usize,
     /// The largest burst of unprompted packets that any needed on top of 4 a second.
     pub burst: f64,
 }
 
-/// Watches for up to `most_ms`, and less once all has been well for a while.
-pub fn aftermath(crowd: &mut Crowd, most_ms: u64) -> Aftermath {
+/// What the subscribers of a lost relay went through.
+#[derive(Clone, Copy, Debug)]
+pub struct Failover {
+    /// The 99th percentile of their longest waits.
+    pub p99: Duration,
+    /// The share of them that turned stale.
+    pub stale: f64,
+}
+
+/// Watches `watched` until all has been well with them for a while.
+#[track_caller]
+pub fn aftermath(crowd: &mut Crowd, watched: impl Iterator<Item = usize> + Clone) -> Aftermath {
     let (start, mut recovery) = (crowd.world.now(), Duration::MAX);
-    while recovery == Duration::MAX && crowd.world.now() < start + crate::ms(most_ms) {
-        let end = crowd.watch(3000).end;
-        recovery = Waits::of(&crowd.world, start..end, crowd.settled()).recovery();
+    let is_stuck = |world: &World, user: usize| {
+        world.users[user].results(0).last().is_none_or(|last| last.at - last.wait() < start)
+    };
+    let stuck = |world: &World| watched.clone().filter(|user| is_stuck(world, *user)).count();
+    crowd.world.run(2000);
+    while (recovery == Duration::MAX || stuck(&crowd.world) > 0)
+        && crowd.world.now() < start + LONGEST_RECOVERY
+    {
+        let end = crowd.watch(1000).end;
+        recovery = Waits::of(&crowd.world, start..end, watched.clone()).recovery();
     }
     assert_safe(&crowd.world);
-    let users = &crowd.world.users[crowd.settled()];
+    let users = || watched.clone().map(|user| &crowd.world.users[user]);
     Aftermath {
         recovery,
-        refused: users.iter().filter(|user| !user.refusals().is_empty()).count(),
-        burst: users.iter().map(|user| user.packets.burst).fold(0.0, f64::max),
+        refused: users().filter(|user| user.was_refused_since(Crowd::SETTLED_AT)).count(),
+        stuck: stuck(&crowd.world),
+        burst: users().map(|user| user.packets.burst).fold(0.0, f64::max),
     }
 }
 
-/// Every subscriber is cut off.
-pub fn cut(setup: Setup, milliseconds: u64) -> Aftermath {
+/// Makes sure that the trouble so far has made results late, and then watches everybody.
+#[track_caller]
+fn after_harm(mut crowd: Crowd) -> Aftermath {
+    let (everyone, trouble) = (crowd.settled(), Crowd::SETTLED_AT..crowd.world.now());
+    let aftermath = aftermath(&mut crowd, everyone.clone());
+    assert!(!Waits::of(&crowd.world, trouble, everyone).is_normal(), "the trouble hit nothing");
+    aftermath
+}
+
+/// Every subscriber is cut off: towards the relays, and from them.
+pub fn cut(setup: Setup, milliseconds: u64, ways: (bool, bool)) -> Aftermath {
     let mut crowd = Crowd::settle(setup);
-    crowd.world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (true, true));
+    crowd.world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = ways);
     crowd.world.run(milliseconds);
     crowd.world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (false, false));
-    aftermath(&mut crowd, 60_000)
+    assert!(crowd.world.net.accesses.iter().any(|access| access.dropped > 0), "the cut hit nothing");
+    let everyone = crowd.settled();
+    aftermath(&mut crowd, everyone)
+}
+
+/// A tenth are behind a link of their own, which for 15 s carries this share of their demand. Also gives the others'
+/// waits meanwhile.
+pub fn tenth(setup: Setup, share: f64) -> (Aftermath, Waits) {
+    let mut crowd = Crowd::settle(setup);
+    let (tenth, net) = (crowd.settled().step_by(10), &mut crowd.world.net);
+    let demand = crowd.demand[1] / 10.0;
+    let link = net.add_link(Link::queueing(Unit::Bytes, demand * 4.0, ms(25)));
+    net.links[link].rate = (demand * share).max(1.0);
+    for user in tenth.clone() {
+        let access = &mut net.accesses[user];
+        (access.link, access.cut_up, access.cut_down) = (Some(link), share == 0.0, share == 0.0);
+    }
+    crowd.world.run(15_000);
+    let (trouble, net) = (Crowd::SETTLED_AT..crowd.world.now(), &mut crowd.world.net);
+    net.links[link].rate = demand * 4.0;
+    net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (false, false));
+    let aftermath = aftermath(&mut crowd, tenth.clone());
+    assert!(!Waits::of(&crowd.world, trouble.clone(), tenth).is_normal(), "the trouble hit nothing");
+    (aftermath, Waits::of(&crowd.world, trouble, crowd.settled().filter(|user| user % 10 > 0)))
 }
 
 /// The links carry a third of the demand for 15 s.
@@ -47,16 +104,30 @@ pub fn narrow(setup: Setup) -> Aftermath {
     crowd.world.net.links.iter_mut().for_each(|link| link.rate *= share);
     crowd.world.run(15_000);
     crowd.world.net.links.iter_mut().for_each(|link| link.rate /= share);
-    aftermath(&mut crowd, 60_000)
+    after_harm(crowd)
 }
 
-/// The exchange signs nothing for a while.
-pub fn halt(setup: Setup, milliseconds: u64) -> Aftermath {
+/// Every relay's machine stalls for 200 ms in every 700, for 7 s.
+pub fn stalls(setup: Setup) -> Aftermath {
+    let mut crowd = Crowd::settle(setup);
+    for turn in 0..10 {
+        crowd.world.run(if turn > 0 { 500 } else { 0 });
+        let now = crowd.world.now();
+        crowd.world.relays.iter_mut().for_each(|relay| relay.processor.stall(ms(200), now));
+        crowd.world.run(200);
+    }
+    after_harm(crowd)
+}
+
+/// The exchange signs nothing for a while, and halfway so many relays lose their power.
+pub fn halt(setup: Setup, milliseconds: u64, lost: usize) -> Aftermath {
     let mut crowd = Crowd::settle(setup);
     crowd.world.exchange.down = true;
-    crowd.world.run(milliseconds);
+    crowd.world.run(milliseconds / 2);
+    (0..lost).for_each(|relay| crowd.world.switch_off(relay));
+    crowd.world.run(milliseconds / 2);
     crowd.world.exchange.down = false;
-    aftermath(&mut crowd, 60_000)
+    after_harm(crowd)
 }
 
 /// For 3 s the exchange stops for 200 ms in every 400, and a relay is killed.
@@ -67,5 +138,51 @@ pub fn hiccups(setup: Setup) -> Aftermath {
         crowd.world.exchange.down = turn % 2 == 0;
         crowd.world.run(200);
     }
-    aftermath(&mut crowd, 60_000)
+    after_harm(crowd)
+}
+
+/// A relay is lost just as an epoch with `ALIGNED` queries is about to leave, and a second later the next, `count` in all.
+pub fn lose(setup: Setup, count: usize, strike: fn(&mut World, usize)) -> Failover {
+    let mut crowd = Crowd::settle(setup);
+    let displaced = crowd.served_by(0..count);
+    crowd.world.run(20);
+    for relay in 0..count {
+        strike(&mut crowd.world, relay);
+        crowd.world.run(1000);
+    }
+    let end = crowd.watch(2000).end;
+    assert_safe(&crowd.world);
+    let has_staled =
+        |user: &&usize| crowd.world.users[**user].stales(0).iter().any(|at| *at > Crowd::SETTLED_AT);
+    Failover {
+        p99: quantile(
+            &Waits::of(&crowd.world, Crowd::SETTLED_AT..end, displaced.iter().copied()).longest,
+            0.99,
+        ),
+        stale: displaced.iter().filter(has_staled).count() as f64 / displaced.len() as f64,
+    }
+}
+
+/// A relay dies and returns empty. Gives its part of an even share a minute later, and the waits of that minute.
+pub fn return_empty(setup: Setup) -> (f64, Waits) {
+    let mut crowd = Crowd::settle(setup);
+    crowd.world.kill(0);
+    crowd.world.run(4000);
+    assert_eq!(crowd.served_by(0..1), []);
+    crowd.world.restart(0);
+    let waits = crowd.waits(59_000);
+    ((crowd.served_by(0..1).len() * setup.relays) as f64 / setup.subscribers as f64, waits)
+}
+
+/// So many downloads by TCP share each relay's link. Gives the waits of ten seconds, after ten for them to grow.
+pub fn downloads(setup: Setup, count: usize) -> Waits {
+    let mut crowd = Crowd::settle(setup);
+    let mut flows = Vec::new();
+    for relay in (0..setup.relays).flat_map(|relay| std::iter::repeat_n(relay, count)) {
+        let user = crowd.world.join(&[""; 0]);
+        flows.push(crowd.world.net.compete(user, relay));
+    }
+    crowd.world.run(10_000);
+    assert!(flows.iter().all(|flow| crowd.world.net.downloaded(*flow) > 0), "a download has not started");
+    crowd.waits(10_000)
 }

@@ -2,26 +2,86 @@
 
 use std::time::Duration;
 
-use super::{Crowd, Setup};
-use crate::judge::assert_safe;
-use crate::{Conduct, ms};
+use tickproof_core::Refusal;
+use tickproof_liar::Mode;
 
-/// All but `honest` relays turn bad. Gives each of their subscribers' time until an honest relay served it.
-pub fn find(setup: Setup, honest: usize, trick: fn(&mut Conduct), most_ms: u64) -> Vec<Duration> {
-    let Crowd { mut world, .. } = Crowd::settle(setup);
-    let displaced: Vec<_> =
-        (0..world.users.len()).filter(|user| world.users[*user].relay() >= Some(honest)).collect();
-    world.relays[honest..].iter_mut().for_each(|relay| trick(&mut relay.conduct));
-    let start = world.now();
-    while world.now() < start + ms(most_ms) && world.users.iter().any(|user| user.relay() >= Some(honest)) {
-        world.run(1000);
+use super::{Crowd, Setup};
+use crate::judge::{Waits, assert_safe};
+use crate::{EPOCH, Taken, World, end_of, ms};
+
+/// Turns one relay bad.
+pub type Trick = fn(&mut World, usize);
+
+/// The ways in which relays keep subscribers from being served on time.
+pub const TRICKS: [(&str, Trick); 13] = [
+    ("dead", World::kill),
+    ("off", World::switch_off),
+    ("frozen", |world, relay| world.conduct(relay).frozen = true),
+    ("full", |world, relay| world.conduct(relay).lie = Some(Mode::Full)),
+    ("heads", |world, relay| world.conduct(relay).lie = Some(Mode::Heads)),
+    ("stall", |world, relay| world.conduct(relay).lie = Some(Mode::Stall)),
+    ("any", |world, relay| world.conduct(relay).lie = Some(Mode::Any)),
+    ("late", |world, relay| world.conduct(relay).lie = Some(Mode::Late)),
+    ("behind 1.7 s", |world, relay| world.conduct(relay).lag = ms(1700)),
+    ("behind 3 s", |world, relay| world.conduct(relay).lag = ms(3000)),
+    ("refuse", |world, relay| world.conduct(relay).lie = Some(Mode::Refuse)),
+    ("history gone", |world, relay| world.conduct(relay).refuses = Some((|_| true, Refusal::HistoryGone))),
+    ("no seats", |world, relay| {
+        world.relays[relay].limits.subscribers = 0;
+        world.kill(relay);
+        world.restart(relay);
+    }),
+];
+
+/// A result that waits no longer than this is service: it is what a subscriber puts up with before it searches.
+const SERVED_WITHIN: Duration = ms(750);
+
+/// What the subscribers of the bad relays went through.
+pub struct Search {
+    /// Each one's time without service until an honest relay served it, or [`Duration::MAX`].
+    pub unserved: Vec<Duration>,
+    /// Each one's longest wait.
+    pub longest: Vec<Duration>,
+    /// The largest burst of unprompted packets that any needed on top of 4 a second.
+    pub burst: f64,
+}
+
+/// All but `honest` relays turn bad, and the run goes on until they have been left, or for `most_ms`.
+pub fn find(setup: Setup, honest: usize, trick: Trick, most_ms: u64) -> Search {
+    let mut crowd = Crowd::settle(setup);
+    let (displaced, start) = (crowd.served_by(honest..setup.relays), crowd.world.now());
+    (honest..setup.relays).for_each(|relay| trick(&mut crowd.world, relay));
+    while crowd.world.now() < start + ms(most_ms) && !crowd.served_by(honest..setup.relays).is_empty() {
+        crowd.world.run(1000);
     }
-    assert_safe(&world);
-    let found = |user: usize| {
-        let mut results = world.users[user].queries[0].results.iter();
-        results
-            .find(|taken| taken.at > start && taken.relay < honest)
-            .map_or(Duration::MAX, |taken| taken.at - start)
+    let end = crowd.watch(0).end;
+    let world = &crowd.world;
+    assert_safe(world);
+    assert!(world.users.iter().all(|user| user.endings().is_empty()), "a query has ended");
+    let unserved = |user: &usize| {
+        let query = &world.users[*user].queries[0];
+        let found = query.results.iter().find(|taken| taken.at > start && taken.relay < honest)?.at;
+        let is_service =
+            |taken: &&Taken| (start..found).contains(&end_of(taken.epoch())) && taken.wait() <= SERVED_WITHIN;
+        Some(
+            (found - start)
+                .saturating_sub(EPOCH * query.step * query.results.iter().filter(is_service).count() as u32),
+        )
     };
-    displaced.into_iter().map(found).collect()
+    Search {
+        unserved: displaced.iter().map(|user| unserved(user).unwrap_or(Duration::MAX)).collect(),
+        longest: Waits::of(world, start..end, displaced).longest,
+        burst: world.users.iter().map(|user| user.packets.burst).fold(0.0, f64::max),
+    }
+}
+
+/// Half of the relays turn bad, and then as many join as were in. Gives each one's time to a first result.
+pub fn join(setup: Setup, trick: Trick) -> Vec<Duration> {
+    let mut crowd = Crowd::settle(setup);
+    (setup.relays / 2..setup.relays).for_each(|relay| trick(&mut crowd.world, relay));
+    crowd.world.run(3000);
+    let joiners = crowd.join(setup.subscribers, 1000);
+    crowd.world.run(8000);
+    assert_safe(&crowd.world);
+    joiners.map(|user| crowd.world.users[user].queries[0].first_wait()).collect()
 }

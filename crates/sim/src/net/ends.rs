@@ -7,6 +7,8 @@ use super::paths::Place;
 
 /// Subscribers' addresses start here. The next 24 bits are their number.
 const FIRST_NETWORK: u32 = 20;
+/// Those who share an address have this one, and their number as their port.
+const SHARED: Ipv4Addr = Ipv4Addr::new(9, 0, 0, 1);
 const RELAY_NETWORK: u8 = 10;
 const RELAY_PORT: u16 = 7100;
 
@@ -24,7 +26,9 @@ pub struct Access {
     pub nat_timeout: Option<Duration>,
     /// A bottleneck on the way to it, by its place in [`super::Net::links`].
     pub link: Option<usize>,
-    /// Packets that any of the above dropped, but for the link.
+    /// Whether it has the one address that all such share, as one party with many sockets has.
+    pub shares_address: bool,
+    /// Packets that a cut, the firewall, the MTU or the NAT dropped.
     pub dropped: u64,
     pub(super) place: Place,
     /// By [`super::End`], when the last packet arrives and the relay of its path. A path keeps packets in order.
@@ -86,6 +90,7 @@ impl Access {
             mtu: 1500,
             nat_timeout: None,
             link: None,
+            shares_address: false,
             dropped: 0,
             place,
             last: [(Duration::ZERO, 0); 2],
@@ -98,6 +103,9 @@ impl Access {
 
     /// Where relays see its datagrams come from.
     pub fn address(&self) -> SocketAddr {
+        if self.shares_address {
+            return (SHARED, self.number as u16).into();
+        }
         (Ipv4Addr::from_bits((FIRST_NETWORK + u32::from(self.moves)) << 24 | self.number), self.port).into()
     }
 
@@ -108,7 +116,11 @@ impl Access {
 
     pub(super) fn number_of(address: SocketAddr) -> Option<usize> {
         let SocketAddr::V4(address) = address else { return None };
-        Some((address.ip().to_bits() & 0xff_ffff) as usize)
+        Some(if *address.ip() == SHARED {
+            address.port().into()
+        } else {
+            address.ip().to_bits() as usize & 0xff_ffff
+        })
     }
 
     /// The source of a datagram that leaves now.

@@ -113,7 +113,7 @@ pub struct Net {
     agenda: Agenda<Event>,
     arrivals: VecDeque<Arrival>,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
-    opened: u64,
+    opened: usize,
 }
 
 impl End {

@@ -14,7 +14,7 @@ const LOW_WATER_BYTES: usize = 32 << 10;
 
 /// Names a connection. None is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
+pub struct ConnectionId(pub usize);
 
 #[derive(Clone, Copy)]
 pub(super) enum Segment {
@@ -71,8 +71,7 @@ impl Net {
     }
 
     /// Starts an endless download from a relay's machine, which competes for its link.
-    pub fn compete(&mut self, relay: usize) -> ConnectionId {
-        let user = self.add_access();
+    pub fn compete(&mut self, user: usize, relay: usize) -> ConnectionId {
         let id = self.connect(user, relay);
         let connection = self.connections.get_mut(&id).expect("it was just opened");
         connection.floods = true;

@@ -1,0 +1,104 @@
+//! Updates by datagram keep every promise, whatever the network does to them.
+
+use tickproof_delivery::Choice;
+use tickproof_sim::judge::assert_well;
+use tickproof_sim::net::{End, Impairment, Overheard};
+use tickproof_sim::{Trading, World, ms};
+
+use crate::support::*;
+
+/// One subscriber for each of a few small queries, all taking datagrams from relay 0.
+fn by_datagram() -> World {
+    let mut world = started(true, 1);
+    world.exchange.trading = Trading::Few(3);
+    [&[VWAP][..], &[TRADES], &[TABLE], &[VWAP, TABLE]].iter().for_each(|queries| _ = world.join(queries));
+    world.run(1500);
+    world
+}
+
+#[track_caller]
+fn assert_undisturbed(world: &World, longest: u64) {
+    assert_well(world);
+    assert_eq!(movers(world), 0);
+    assert!(longest_wait(world) < ms(longest), "{:?}", longest_wait(world));
+}
+
+#[test]
+fn without_loss_nothing_is_asked_for_twice_and_nobody_connects() {
+    let mut world = by_datagram();
+    world.run(45_000);
+    assert_undisturbed(&world, 50);
+    assert!(world.relays[0].stats().datagrams > 1000 && world.users.iter().all(|user| user.connections == 0));
+    assert_eq!(world.relays[0].stats().repairs, 0);
+}
+
+#[test]
+fn lost_repeated_late_and_damaged_datagrams_cost_less_than_freshness() {
+    for impairment in [
+        Impairment { loss: 0.2, ..Impairment::default() },
+        Impairment { loss: 1.0, ..Impairment::default() },
+        Impairment { loss: 0.4, request_loss: 0.4, ..Impairment::default() },
+        Impairment { repeats: 0.5, jitter: ms(400), ..Impairment::default() },
+        Impairment { damage: 0.5, ..Impairment::default() },
+    ] {
+        let mut world = by_datagram();
+        world.net.lines[0].impairment = impairment;
+        world.run(30_000);
+        world.net.lines[0].impairment = Impairment::default();
+        world.run(1000);
+        assert_well(&world);
+        assert!(never_stale(&world), "{impairment:?}: {:?}", longest_wait(&world));
+        assert!(world.relays[0].stats().repairs > 0, "{impairment:?}");
+    }
+}
+
+#[test]
+fn where_no_datagram_gets_through_all_goes_by_stream_and_failover_is_as_quick() {
+    let mut world = started(true, 4);
+    join(&mut world, 40, &[VWAP]);
+    world.net.accesses.iter_mut().for_each(|access| access.blocks_datagrams = true);
+    world.run(2500);
+    assert_well(&world);
+    let before: u64 = world.net.accesses.iter().map(|access| access.dropped).sum();
+    world.run(60_000);
+    let tries = (world.net.accesses.iter().map(|access| access.dropped).sum::<u64>() - before) / 40;
+    assert!(tries < 10, "{tries} datagrams in a minute");
+    let start = world.now();
+    let homes: Vec<_> = (0..4).filter(|relay| world.relays[*relay].stats().leases > 0).take(3).collect();
+    freeze(&mut world, homes);
+    world.run(2500);
+    assert_well(&world);
+    let waits = world.users.iter().flat_map(|user| user.results(0)).filter(|taken| taken.at > start);
+    let longest = waits.map(|taken| taken.wait()).max().unwrap();
+    assert!(longest < ms(900), "{longest:?}");
+}
+
+/// With a relay that answers and withholds among them, and without.
+#[test]
+fn the_only_good_relay_is_found_although_it_takes_no_datagrams() {
+    for (relays, withholds, longest) in [(3, true, 7000), (8, false, 9000), (8, true, 9000)] {
+        let mut world = crowd(true, relays, 40, Choice::InOrder);
+        (1..relays - 1).for_each(|relay| world.kill(relay));
+        if withholds {
+            world.restart(1);
+            world.conduct(1).withholds = Some(ANY);
+        }
+        world.net.lines[relays - 1].impairment.request_loss = 1.0;
+        freeze(&mut world, [0]);
+        world.run(30_000);
+        assert_well(&world);
+        assert!(longest_wait(&world) < ms(longest), "{relays} {withholds}: {:?}", longest_wait(&world));
+    }
+}
+
+#[test]
+fn a_strangers_datagrams_change_nothing() {
+    let mut world = by_datagram();
+    for (length, to) in (0..200).flat_map(|length| [(length, End::User), (length, End::Relay)]) {
+        let address = world.net.accesses[0].address();
+        world.net.send(Overheard { address, relay: 0, to, bytes: vec![length as u8; length] });
+        world.run(10);
+    }
+    assert_undisturbed(&world, 50);
+    assert_eq!(world.relays[0].stats().repairs, 0);
+}

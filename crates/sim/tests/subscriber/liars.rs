@@ -1,0 +1,125 @@
+//! Relays that lie are caught or left, for every kind of query.
+
+use tickproof_core::Rejection;
+use tickproof_liar::Mode;
+use tickproof_sim::judge::assert_well;
+use tickproof_sim::{Trading, World, ms};
+
+use super::DATAGRAMS;
+use crate::support::*;
+
+const FALSIFY: [Mode; 7] =
+    [Mode::Drop, Mode::Forge, Mode::Alter, Mode::Replay, Mode::Swap, Mode::Skip, Mode::Garbage];
+
+/// A subscriber for each kind of query, which starts at a liar.
+fn deceived(mode: Mode, mut world: World) -> World {
+    world.conduct(0).lie = Some(mode);
+    QUERIES.iter().for_each(|query| _ = world.join(&[query]));
+    world.run(8000);
+    assert_well(&world);
+    world
+}
+
+#[test]
+fn every_kind_of_liar_serves_for_a_second_and_is_left_before_anything_is_stale() {
+    for mode in Mode::ALL.into_iter().chain([Mode::Full, Mode::Heads]) {
+        let mut world = started(DATAGRAMS, 2);
+        world.exchange.trading = Trading::Few(40);
+        let (joined_at, world) = (world.now(), deceived(mode, world));
+        for user in &world.users {
+            let (query, rejections) = (&user.queries[0].text, user.rejections());
+            assert_eq!(user.switches(), [(0, 1)], "{mode}: {query}");
+            assert!(user.stales(0).is_empty(), "{mode}: {query}");
+            let moved_at = user.results(0).iter().find(|taken| taken.relay == 1).unwrap().at - joined_at;
+            assert!(
+                !Mode::ALL.contains(&mode) || (ms(1000)..ms(2500)).contains(&moved_at),
+                "{mode}: {moved_at:?}"
+            );
+            // A genuine update for another place is no proof of a lie, since networks repeat and lose packets.
+            let is_provable = FALSIFY.contains(&mode) && !matches!(mode, Mode::Replay | Mode::Skip);
+            assert!(!is_provable || rejections.len() == 1, "{mode}: {query}: {rejections:?}");
+            if matches!(mode, Mode::Drop | Mode::Forge | Mode::Alter) {
+                // Nothing but the cryptography gives these away.
+                assert!(
+                    matches!(rejections[0].1, Rejection::WrongRoot | Rejection::BadSignature),
+                    "{mode}: {query}"
+                );
+            }
+        }
+        assert!(
+            !FALSIFY.contains(&mode) || world.users.iter().any(|user| !user.rejections().is_empty()),
+            "{mode}"
+        );
+    }
+}
+
+#[test]
+fn in_an_empty_market_nothing_can_be_dropped_or_altered_and_the_other_lies_are_still_told() {
+    for mode in FALSIFY {
+        let mut world = genesis(DATAGRAMS, 2);
+        world.exchange.trading = Trading::Few(0);
+        world.run(5000);
+        let movers = movers(&deceived(mode, world));
+        assert_eq!(
+            movers,
+            if matches!(mode, Mode::Drop | Mode::Alter) { 0 } else { QUERIES.len() },
+            "{mode}"
+        );
+    }
+}
+
+#[test]
+fn all_relays_but_one_lie() {
+    let modes = Mode::ALL.into_iter().chain([Mode::Full, Mode::Heads, Mode::Late, Mode::Refuse]);
+    let mut world = started(DATAGRAMS, modes.clone().count() + 1);
+    modes.enumerate().for_each(|(relay, mode)| world.conduct(relay).lie = Some(mode));
+    world.join(&QUERIES);
+    world.run(30_000);
+    assert_well(&world);
+    assert_eq!(world.users[0].relay(), Some(world.relays.len() - 1));
+}
+
+#[test]
+fn a_proven_liar_is_shunned_unless_all_are() {
+    let mut world = started(DATAGRAMS, 2);
+    world.conduct(0).lie = Some(Mode::Alter);
+    world.join(&[VWAP]);
+    world.run(3000);
+    world.kill(1);
+    world.run(20_000);
+    assert_eq!(world.relays[0].stats().admitted, 1);
+
+    world.conduct(0).lie = None;
+    world.conduct(1).lie = Some(Mode::Alter);
+    world.restart(1);
+    world.run(6000);
+    assert_well(&world);
+    assert_eq!(world.users[0].relay(), Some(0));
+}
+
+#[test]
+fn a_dead_relay_does_not_hide_one_that_once_lied() {
+    let mut world = started(DATAGRAMS, 3);
+    world.conduct(0).lie = Some(Mode::Garbage);
+    world.kill(2);
+    world.join(&[VWAP]);
+    world.run(3000);
+    assert_eq!(world.users[0].relay(), Some(1));
+    world.conduct(0).lie = None;
+    freeze(&mut world, [1]);
+    world.run(45_000);
+    assert_well(&world);
+}
+
+#[test]
+fn a_relay_that_serves_on_time_but_repeats_itself_without_end_is_left() {
+    let mut world = started(false, 2);
+    world.join(&[VWAP]);
+    world.conduct(0).repeats = 10;
+    world.run(20_000);
+    assert_eq!(world.users[0].switches(), []);
+    world.conduct(0).repeats = 2000;
+    world.run(3000);
+    assert_well(&world);
+    assert_eq!((world.users[0].switches(), world.users[0].rejections()), (vec![(0, 1)], vec![]));
+}

@@ -1,0 +1,32 @@
+//! A few subscribers and relays, each test with one trouble. Most run twice: with datagrams, and with streams alone.
+#![expect(clippy::duplicate_mod, reason = "the same tests run on each transport")]
+
+mod datagrams;
+mod storms;
+mod support;
+
+#[path = "."]
+mod by_datagram {
+    const DATAGRAMS: bool = true;
+
+    mod budgets;
+    mod failover;
+    mod freshness;
+    mod liars;
+    mod order;
+    mod recording;
+    mod refusals;
+}
+
+#[path = "."]
+mod by_stream {
+    const DATAGRAMS: bool = false;
+
+    mod budgets;
+    mod failover;
+    mod freshness;
+    mod liars;
+    mod order;
+    mod recording;
+    mod refusals;
+}
