@@ -204,6 +204,16 @@ test("a query has a place before its first result is due", async () => {
   assert.equal(client.cursor().queries[0]?.next_epoch, started.epoch);
 });
 
+test("a preferred relay is used, and `stats` says so", async () => {
+  const prefer = `ws://${cluster.addresses(0)[0]}/`;
+  const client = await Client.open(feed, [TABLE], { prefer });
+  await takeUntil(client, (event) => event.event === "result" && event.fresh && event.relay === prefer);
+  const { relay, shunned, queries, bytes, results } = client.stats();
+  client.close();
+  assert.deepEqual([relay, shunned, queries.map(({ query }) => query)], [prefer, [], [0]]);
+  assert.ok(bytes > results && results > 0 && typeof queries[0]?.age_s === "number");
+});
+
 test("a signal ends a wait", async () => {
   const stop = new AbortController();
   const client = await Client.open(feed, [TABLE], { signal: stop.signal });

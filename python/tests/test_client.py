@@ -242,12 +242,17 @@ def test_a_lie_is_caught_and_changes_no_result(network: Network) -> None:
         publishing = pool.submit(network.publish_many, "LIE", 100, "--rate", "100")
         for event in client:
             results.append(event) if isinstance(event, Trades) else notices.append(event)
+            stats = client.stats()
             if publishing.done():
                 trades += publishing.result()
                 if results and results[-1].relay == honest:
                     break
                 publishing = pool.submit(network.publish_many, "LIE", 100, "--rate", "100")
 
+    assert (stats.relay, [relay.relay for relay in stats.shunned]) == (honest, [liar])
+    assert stats.bytes > stats.results >= len(results)
+    assert stats.moves >= 1
+    assert stats.ages_s.keys() == {0}
     assert {event.relay for event in notices if isinstance(event, Rejected)} == {liar}
     assert any(isinstance(event, Switched) and event.to_relay == honest for event in notices)
     assert_consecutive([result.epoch for result in results])

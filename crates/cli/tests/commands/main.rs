@@ -13,6 +13,7 @@ mod operator;
 mod publish;
 mod relay;
 mod resume;
+mod routes;
 mod status;
 mod up;
 mod usage;
