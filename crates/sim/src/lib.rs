@@ -9,6 +9,7 @@ pub mod judge;
 pub mod net;
 mod processor;
 mod relay;
+mod trace;
 mod trading;
 mod user;
 mod world;

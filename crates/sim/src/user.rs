@@ -11,6 +11,7 @@ use tickproof_oracle::Seen;
 use crate::end_of;
 use crate::judge::Packets;
 use crate::net::{ConnectionId, End, Line, Net, Notice};
+use crate::trace::{self, trace};
 
 /// The datagrams that a socket's default buffer holds.
 const SOCKET_PACKETS: usize = 92;
@@ -182,9 +183,13 @@ impl User {
     fn read(&mut self, notice: Notice, now: Duration, net: &mut Net) {
         let link = |id| self.links.iter().find(|link| link.1 == id).map(|link| link.0);
         match notice {
-            Notice::Datagram(_, bytes) => _ = self.subscriber.handle_datagram(&bytes, now),
+            Notice::Datagram(from, bytes) => {
+                trace(self.number, net.now(), || format!("<- {from} {}", trace::datagram(&bytes)));
+                self.subscriber.handle_datagram(&bytes, now);
+            }
             Notice::Readable(id) if let Some(link) = link(id) => {
                 let bytes = net.read(id, End::User, READ_BYTES);
+                trace(self.number, net.now(), || format!("<- {link:?} {}", trace::replies(&bytes)));
                 if bytes.len() == READ_BYTES {
                     self.socket.push_front(notice);
                 }
@@ -199,6 +204,12 @@ impl User {
     }
 
     fn note(&mut self, event: Event, at: Duration) {
+        trace(self.number, at, || match &event {
+            Event::Result { query, answer, fresh, .. } => {
+                format!("{query:?} {:?} fresh {fresh}", answer.epoch())
+            }
+            other => format!("{other:?}"),
+        });
         match event {
             Event::Result { query, answer, fresh, relay, .. } => {
                 let taken = Taken { at, seen: Seen::of(&answer), fresh, relay: Line::number_of(&relay) };
@@ -217,6 +228,11 @@ impl User {
     /// A packet is `prompted` if it leaves at the moment at which one has come.
     fn act(&mut self, action: Action, prompted: bool, net: &mut Net) -> Option<()> {
         let place = |wanted| self.links.iter().position(|link| link.0 == wanted);
+        trace(self.number, net.now(), || match &action {
+            Action::Send { link, bytes } => format!("-> {link:?} {}", trace::requests(bytes, false)),
+            Action::Datagram { relay, bytes } => format!("-> {relay} {}", trace::requests(bytes, true)),
+            other => format!("-> {other:?}"),
+        });
         if !prompted && !matches!(action, Action::Close { .. }) {
             self.packets.note(net.now());
         }
