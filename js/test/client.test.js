@@ -242,7 +242,7 @@ test("bad input is refused with its cause", async () => {
   await assert.rejects(Client.open(feed, ["SELECT vwap FROM trades WINDOW 150ms"]), QueryError);
   await assert.rejects(Client.open("feed.toml", [TABLE]), FeedError);
   await assert.rejects(Client.open(feed.replace(/^relays = \[[^\]]*\]/m, "relays = []")), /no relay/);
-  await assert.rejects(Client.open(feed, [TABLE], { relays: ["ws://127.0.0.1:1"] }), /HOST:PORT/);
+  await assert.rejects(Client.open(feed, [TABLE], { relays: ["http://127.0.0.1:1"] }), /HOST:PORT/);
   for (const from of [
     -1,
     0.5,
