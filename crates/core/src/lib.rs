@@ -19,6 +19,7 @@ pub mod query;
 pub mod recording;
 mod rejection;
 mod relay_list;
+mod series;
 mod time_proof;
 mod trade;
 mod verifier;

@@ -7,6 +7,7 @@ use super::action::LinkId;
 use super::clock::Arrivals;
 use super::connect::Fault;
 use super::link::{Question, Stream};
+use super::slot::Standing;
 use super::timing::{CONGESTED_LATENESS, MS, NEVER, Nanos, PATIENCE, RESUME_GRACE, nanos};
 use tickproof_core::Event;
 use tickproof_core::codec::Malformed;
@@ -267,7 +268,21 @@ impl Subscriber {
             }
             _ => return Ok(()),
         };
-        self.slots[slot].progress = self.verifier.progress(query);
+        let Some(progress) = self.verifier.progress(query) else {
+            self.remove(query);
+            self.tick_soon();
+            return Ok(());
+        };
+        if self.slots[slot]
+            .progress
+            .replace(progress)
+            .is_some_and(|old| old.cursor.first != progress.cursor.first)
+        {
+            (0..self.links.len()).for_each(|link| self.cancel(link, query));
+            self.slots[slot].standing = Standing::Unasked;
+            self.tick_soon();
+            return Ok(());
+        }
         self.links[link].waste.progress(length);
         let on_time = results > 0 && arrival.is_some_and(|at| now <= at + PATIENCE);
         self.probing.updated(on_time, now);

@@ -8,7 +8,7 @@ mod text;
 pub use text::{is_harmless, write_decimal, write_integer, write_string};
 use tickproof_core::Event;
 use tickproof_core::Refusal;
-use tickproof_core::{Answer, Change, Content, Rows, Trade, Value};
+use tickproof_core::{Answer, Change, Content, Query, Rows, Trade, Value};
 
 /// Appends an event as one JSON object.
 pub fn write_event(out: &mut Vec<u8>, event: &Event) {
@@ -61,6 +61,22 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, fresh: bool,
     write_result_with(out, query, answer, fresh, relay, |out, added| {
         write_list(out, added.iter(), write_trade)
     });
+}
+
+/// Appends the `result` event for an entry of a recording.
+pub fn write_recorded(out: &mut Vec<u8>, number: u32, query: &Query, answer: &Answer) {
+    write_result(out, number, answer, false, None);
+    add_interval(out, query);
+}
+
+/// If `query` is over a fixed interval, adds its `start_ns` and `text` to the `result` event that ends `out`.
+pub fn add_interval(out: &mut Vec<u8>, query: &Query) {
+    if let Some(interval) = &query.interval {
+        out.pop();
+        string_field(out, "start_ns", &interval.start.to_string());
+        string_field(out, "text", &query.text);
+        out.push(b'}');
+    }
 }
 
 /// Like [`write_result`], but `write_added` writes the value of `added`.

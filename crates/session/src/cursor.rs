@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::proof::plan::Plan;
-
-use tickproof_core::{Answer, Column, Content, Digest, Epoch, Feed, Query, QueryError, Start};
+use tickproof_core::query::{Meaning, Timetable};
+use tickproof_core::{Answer, Content, Digest, Epoch, Feed, Query, QueryError, Start};
 
 const VERSION: u32 = 1;
 /// A disk writes this much whole or not at all, and so does a process that is killed.
@@ -54,9 +53,8 @@ pub struct Overlap {
 #[derive(Clone, Debug)]
 struct Entry {
     text: String,
-    /// With the plan, what makes two texts the same query.
-    columns: Vec<Column>,
-    plan: Plan,
+    meaning: Meaning,
+    timetable: Timetable,
     place: Place,
     /// Whether this run has ended it, so that adding it again starts afresh.
     ended: bool,
@@ -106,8 +104,16 @@ pub enum CursorError {
 impl Entry {
     fn new(feed: &Feed, text: &str) -> Result<Self, QueryError> {
         let query: Query = text.parse()?;
-        let plan = Plan::new(feed, &query)?;
-        Ok(Self { text: text.into(), columns: query.columns, plan, place: Place::default(), ended: false })
+        let (timetable, meaning) = (Timetable::new(feed, &query)?, Meaning::new(feed, &query)?);
+        Ok(Self { text: text.into(), meaning, timetable, place: Place::default(), ended: false })
+    }
+
+    /// A change of clocks puts two results less than two steps apart.
+    fn result_before(&self, epoch: Epoch) -> Option<Epoch> {
+        let earlier = self.timetable.first_from(Epoch(
+            epoch.0.checked_sub(2 * self.timetable.step()).unwrap_or(epoch.0 % self.timetable.step()),
+        ));
+        std::iter::successors(earlier, |at| self.timetable.after(*at)).take_while(|at| *at < epoch).last()
     }
 }
 
@@ -165,8 +171,7 @@ impl Cursor {
     /// Adds a query under the next number, which it returns. It has the place that an earlier run left it.
     pub fn add(&mut self, query: &str) -> Result<usize, QueryError> {
         let mut entry = Entry::new(&self.feed, query)?;
-        let twin =
-            self.resting.iter().position(|it| (&it.plan, &it.columns) == (&entry.plan, &entry.columns));
+        let twin = self.resting.iter().position(|it| it.meaning == entry.meaning);
         if let Some(twin) = twin.and_then(|at| self.resting.remove(at)).filter(|twin| !twin.ended) {
             entry.place = twin.place;
         }
@@ -223,7 +228,7 @@ impl Cursor {
     /// Notes the first epoch that was chosen for a query, and says whether it was news.
     pub fn anchor(&mut self, query: usize, first: Epoch) -> bool {
         let unplaced = self.queries.get_mut(&query).filter(|entry| entry.place.next_epoch.is_none());
-        unplaced.map(|entry| entry.place.next_epoch = Some(entry.plan.align(first))).is_some()
+        unplaced.map(|entry| entry.place.next_epoch = entry.timetable.first_from(first)).is_some()
     }
 
     /// Puts a query at a place.
@@ -252,8 +257,8 @@ impl Cursor {
 
     /// A query's place after its result for `epoch`, which listed `size` trades.
     pub fn place_after_epoch(&self, query: usize, epoch: Epoch, size: u64) -> Place {
-        let step = self.queries.get(&query).map_or(0, |entry| entry.plan.step);
-        Place { next_epoch: Some(Epoch(epoch.0.saturating_add(step))), size: Some(size) }
+        let next = self.queries.get(&query).and_then(|entry| entry.timetable.after(epoch));
+        Place { next_epoch: next.or(Some(Epoch(epoch.0.saturating_add(1)))), size: Some(size) }
     }
 
     /// For the result at a query's place, before it is passed: what an earlier run has already had of it.
@@ -263,7 +268,7 @@ impl Cursor {
         };
         let size =
             entry.place.size.filter(|_| change.reset && entry.place.next_epoch == Some(answer.epoch()))?;
-        let last_end_ns = answer.end_ns().saturating_sub(entry.plan.step * self.feed.epoch_ns);
+        let last_end_ns = entry.result_before(answer.epoch()).map_or(0, |last| self.feed.end_ns(last));
         let repeated = change.added.partition_point(|trade| trade.time_ns < last_end_ns);
         Some(Overlap { repeated, expired: size.checked_sub(repeated as u64) })
     }

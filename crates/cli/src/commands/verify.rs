@@ -92,7 +92,7 @@ impl Printer {
                     self.queries.insert(number, query);
                 }
                 Entry::Result(number, answer) if self.json => {
-                    tickproof_json::write_result(&mut out, number, &answer, false, None);
+                    tickproof_json::write_recorded(&mut out, number, &self.queries[&number], &answer);
                     out.push(b'\n');
                 }
                 Entry::Result(number, answer) => lines::write_result(&mut out, number, &answer, "recorded"),

@@ -2,16 +2,23 @@
 
 mod filter;
 mod lex;
+mod meaning;
 mod parse;
+mod timetable;
 
 use std::{ops::Range, time::Duration};
 
 pub use filter::{Bounds, Filter, Overlap};
+pub use meaning::Meaning;
+pub use timetable::Timetable;
 
 use crate::Symbol;
 
 /// The longest query text, which a relay parses for anyone.
 pub const MAX_QUERY_BYTES: usize = 16 * 1024;
+
+/// Its first result has a row for each symbol that has traded in the last day.
+pub const SYMBOLS: &str = "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 1d EVERY 1d";
 
 /// A parsed query. Get one from `str::parse`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,19 +34,40 @@ pub struct Query {
     pub filter: Filter,
     /// Whether it has `GROUP BY symbol`.
     pub grouped: bool,
-    /// The `WINDOW`.
+    /// The `WINDOW`, or the length of `DURING`.
     pub window: Length,
     /// The `EVERY`.
     pub every: Option<Length>,
-    /// Whether it has `ALIGNED`.
+    /// Whether it has `ALIGNED` with no `TO`.
     pub aligned: bool,
+    /// The `ALIGNED TO`.
+    pub anchor: Option<Anchor>,
+    /// The `DURING`, in nanoseconds since 1970.
+    pub interval: Option<Range<u64>>,
 }
 
 impl Query {
+    /// Adds `DURING` to a text that has no `WINDOW`. The times are in nanoseconds since 1970.
+    pub fn over(text: &str, start_ns: u64, end_ns: u64) -> Result<Self, QueryError> {
+        let [start, end] = [start_ns, end_ns].map(timetable::timestamp);
+        format!("{} DURING '{start}' TO '{end}'", text.trim_end().trim_end_matches(';')).parse()
+    }
+
     /// Where its window starts, if it ends at `end_ns`.
     pub fn start_ns(&self, end_ns: u64) -> u64 {
         end_ns.saturating_sub(self.window.duration.as_nanos() as u64)
     }
+}
+
+/// A time of day that results are aligned to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Anchor {
+    /// Minutes past midnight.
+    pub minutes: u16,
+    /// The name or offset of its time zone, which only a [`Timetable`] checks.
+    pub zone: String,
+    /// Its bytes in the text.
+    pub place: Range<usize>,
 }
 
 /// A duration in a query.

@@ -1,9 +1,12 @@
 //! Turns text into a query.
 
-use std::{ops::Range, str::FromStr, time::Duration};
+mod time;
 
+use std::{ops::Range, str::FromStr};
+
+use self::time::Timing;
 use super::lex::{Kind, Token};
-use super::{Column, Filter, Length, MAX_QUERY_BYTES, Query, QueryError};
+use super::{Column, Filter, MAX_QUERY_BYTES, Query, QueryError};
 use crate::number::parse_units;
 use crate::{MAX_SYMBOL_BYTES, Price, Qty, Side, Symbol};
 
@@ -98,7 +101,10 @@ impl<'a> Parser<'a> {
             self.expect("symbol", "the only grouping is GROUP BY symbol")?;
             may_follow = "";
         }
-        self.expect("WINDOW", &format!("expected {may_follow}WINDOW and its length, as in WINDOW 5m"))?;
+        let is_fixed = self.accept("DURING");
+        if !is_fixed {
+            self.expect("WINDOW", &format!("expected {may_follow}WINDOW and its length, as in WINDOW 5m"))?;
+        }
         if grouped && columns.is_empty() {
             return Err(self.error(
                 star.place(),
@@ -109,15 +115,8 @@ impl<'a> Parser<'a> {
             return Err(self.error(place.clone(), "selecting symbol needs GROUP BY symbol before WINDOW"));
         }
 
-        let window = self.length()?;
-        let every = self.accept("EVERY").then(|| self.length()).transpose()?;
-        let aligned = every.is_some() && self.accept("ALIGNED");
-        self.end(match (&every, aligned) {
-            (None, _) if self.next.is("ALIGNED") => "ALIGNED follows a step, as in EVERY 1m ALIGNED",
-            (None, _) => "expected EVERY and a step, or the end of the query",
-            (Some(_), false) => "expected ALIGNED or the end of the query",
-            (Some(_), true) => "expected the end of the query",
-        })?;
+        let Timing { window, every, aligned, anchor, interval } =
+            if is_fixed { self.fixed()? } else { self.sliding()? };
         Ok(Query {
             text: self.text.to_owned(),
             columns: columns.into_iter().map(|(column, _)| column).collect(),
@@ -127,6 +126,8 @@ impl<'a> Parser<'a> {
             window,
             every,
             aligned,
+            anchor,
+            interval,
         })
     }
 
@@ -230,26 +231,17 @@ impl<'a> Parser<'a> {
             return Err(self.unexpected("expected a number without quotes, such as 9101.25"));
         }
         let token = self.take();
-        parse_units(token.text).map_err(|error| self.error(token.place(), &format!("{} {error}", token.text)))
-    }
-
-    fn length(&mut self) -> Result<Length, QueryError> {
-        let text = self.next.text.to_ascii_lowercase();
-        let units = [("ms", 1), ("s", 1000), ("m", 60_000), ("h", 3_600_000)];
-        let picoseconds = units
-            .into_iter()
-            .find_map(|(unit, millis)| {
-                Some(parse_units(text.strip_suffix(unit)?).ok()?.saturating_mul(millis))
-            })
-            .ok_or_else(|| {
-                self.unexpected("expected a duration with its unit, such as 500ms, 60s, 5m or 1h")
-            })?;
-        if picoseconds <= 0 || picoseconds % 1000 != 0 {
-            return Err(self.unexpected("a duration must be a whole number of epochs, at least one"));
+        if self.next.is(",") {
+            let rest = &self.text[token.start..];
+            let written =
+                rest.split(|c: char| !c.is_ascii_digit() && !",.+-".contains(c)).next().unwrap_or(rest);
+            let advice = format!(
+                "a number has no comma: write {}, or a point before decimals",
+                written.replace(',', "")
+            );
+            return Err(self.error(token.start..token.start + written.len(), &advice));
         }
-        // Whatever saturates here is far past the limits that a plan checks.
-        let duration = Duration::from_nanos(u64::try_from(picoseconds / 1000).unwrap_or(u64::MAX));
-        Ok(Length { duration, place: self.take().place() })
+        parse_units(token.text).map_err(|error| self.error(token.place(), &format!("{} {error}", token.text)))
     }
 
     fn end(&mut self, advice: &str) -> Result<(), QueryError> {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use super::RecordingError;
-use crate::proof::plan::Plan;
-use crate::{Answer, Column, Content, Epoch, Feed, Query};
+use crate::query::{Meaning, Timetable};
+use crate::{Answer, Content, Epoch, Feed, Query, QueryError};
 
 /// The results that a recording proves for one query, with none missing between the first and the last.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub struct Extent {
 /// A query is known by its meaning, so that neither another number nor another spelling hides a gap.
 #[derive(Debug, Default)]
 pub(super) struct Extents {
-    places: HashMap<(Plan, Vec<Column>), usize>,
+    places: HashMap<Meaning, usize>,
     queries: Vec<Results>,
     /// Keyed at random, so that no two results can be made to share a fingerprint.
     hasher: RandomState,
@@ -30,21 +30,18 @@ pub(super) struct Extents {
 #[derive(Debug)]
 struct Results {
     query: Query,
-    step: u64,
+    timetable: Timetable,
     fingerprints: BTreeMap<Epoch, u64>,
 }
 
 impl Extents {
     /// Returns the query's place, for [`Self::add`].
-    pub fn place(&mut self, query: &Query, plan: &Plan) -> usize {
-        *self.places.entry((plan.clone(), query.columns.clone())).or_insert_with(|| {
-            self.queries.push(Results {
-                query: query.clone(),
-                step: plan.step,
-                fingerprints: BTreeMap::new(),
-            });
+    pub fn place(&mut self, query: &Query, feed: &Feed) -> Result<usize, QueryError> {
+        let timetable = Timetable::new(feed, query)?;
+        Ok(*self.places.entry(Meaning::new(feed, query)?).or_insert_with(|| {
+            self.queries.push(Results { query: query.clone(), timetable, fingerprints: BTreeMap::new() });
             self.queries.len() - 1
-        })
+        }))
     }
 
     /// Fails if the query has had another result for that epoch.
@@ -56,7 +53,8 @@ impl Extents {
             }
             // A first result has the whole window, and a later one only its last step.
             Content::Trades(change) => {
-                let step_ns = feed.start_ns(Epoch(answer.epoch().next().0.saturating_sub(results.step)));
+                let step_ns =
+                    feed.start_ns(Epoch(answer.epoch().next().0.saturating_sub(results.timetable.step())));
                 change.size.hash(hasher);
                 change
                     .added
@@ -80,10 +78,10 @@ impl Extents {
 
 impl Results {
     fn finish(self) -> Result<Extent, RecordingError> {
-        let Self { query, step, fingerprints } = self;
+        let Self { query, timetable, fingerprints } = self;
         let mut epochs = fingerprints.keys().copied();
         let mut pairs = epochs.clone().zip(epochs.clone().skip(1));
-        if let Some((after, before)) = pairs.find(|(after, before)| before.0 - after.0 > step) {
+        if let Some((after, before)) = pairs.find(|(after, before)| timetable.after(*after) < Some(*before)) {
             return Err(RecordingError::Gap { query: query.text, after, before });
         }
         Ok(Extent {

@@ -6,7 +6,8 @@ use super::extents::{Extent, Extents};
 use super::{DELIVERED, HEADER_BYTES, MAGIC, QUERY, checksum};
 use crate::codec::{Encoded, Malformed, Reader};
 use crate::evidence::{Evidence, MAX_FRAME_BYTES, split_frame};
-use crate::{Answer, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription, VerifiedHead};
+use crate::series::Series;
+use crate::{Answer, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection, VerifiedHead};
 
 /// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
 const MAX_UNDELIVERED: usize = 8192;
@@ -80,7 +81,7 @@ pub struct Replay {
 
 #[derive(Debug)]
 struct Replayed {
-    subscription: Subscription,
+    series: Series,
     undelivered: VecDeque<Answer>,
     /// Its place among the extents.
     place: usize,
@@ -161,9 +162,9 @@ impl Replay {
             return Err(Malformed("a damaged query").into());
         }
         let query = text.parse()?;
-        let subscription = Subscription::new(self.keyring.feed(), &query, first)?;
-        let place = self.extents.place(&query, subscription.plan());
-        self.queries.insert(id, Replayed { subscription, undelivered: VecDeque::new(), place });
+        let series = Series::new(self.keyring.feed(), &query, first)?;
+        let place = self.extents.place(&query, self.keyring.feed())?;
+        self.queries.insert(id, Replayed { series, undelivered: VecDeque::new(), place });
         Ok(Entry::Query(id, query))
     }
 
@@ -191,7 +192,7 @@ impl Replay {
             Evidence::Update(update) => {
                 let head = self.head.as_ref().ok_or(Malformed("an update before any head"))?;
                 let query = self.queries.get_mut(&update.id).ok_or(Malformed("no such query"))?;
-                query.undelivered.extend(query.subscription.apply(head, &update)?);
+                query.undelivered.extend(query.series.apply(head, &update)?);
                 if query.undelivered.len() > MAX_UNDELIVERED {
                     return Err(Malformed("too many results that were never delivered").into());
                 }

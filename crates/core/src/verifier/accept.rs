@@ -11,7 +11,8 @@ use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof, VerifiedHead};
 /// What came of a claim that was not found to be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// An update verified, and moved its query's cursor.
+    /// An update verified, and moved its query's cursor. A query that has had its last result is gone, and a change of
+    /// clocks gives one that is aligned to a time of day a new [`Cursor::first`](crate::Cursor::first).
     Advanced {
         /// How many results it completed. A piece of a first window completes none.
         results: usize,
@@ -92,7 +93,7 @@ impl Verifier {
         }
         let head = self.verify_head(signed, now)?;
         let slot = self.queries.get_mut(query).expect("it has progress");
-        let answers = slot.subscription.as_mut().expect("it has progress").apply(&head, update)?;
+        let answers = slot.series.as_mut().expect("it has progress").apply(&head, update)?;
 
         if let Some(recorder) = &mut self.recorder {
             recorder.update(signed, *update);
@@ -103,6 +104,9 @@ impl Verifier {
             let bytes = std::mem::take(&mut slot.bytes);
             Event::Result { query, answer, fresh: false, relay: relay.clone(), bytes }
         }));
+        if slot.progress().is_none() {
+            self.queries.remove(query);
+        }
         self.queries.set_timer(query, &self.clock, now);
         Ok(Outcome::Advanced { results })
     }
@@ -120,7 +124,7 @@ impl Verifier {
         // The advice is unproven, so it may delay a first result by less than a step and a second.
         let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
         for query in self.queries().collect::<Vec<_>>() {
-            if let Some(slot) = self.queries.get(query).filter(|slot| slot.subscription.is_none()) {
+            if let Some(slot) = self.queries.get(query).filter(|slot| slot.series.is_none()) {
                 let phase = self.nonces.below(spread.min(slot.step));
                 self.start_now(query, Epoch(epoch.0 + phase), now);
             }

@@ -19,9 +19,10 @@ pub use stopwatch::Stopwatch;
 use self::nonces::Nonces;
 use self::queries::Queries;
 use self::queue::Queue;
-use crate::proof::plan::Plan;
+use crate::query::Timetable;
 use crate::recording::Recorder;
-use crate::{Epoch, Keyring, Nonce, Query, QueryError, Subscription};
+use crate::series::Series;
+use crate::{Epoch, Keyring, Nonce, Query, QueryError};
 
 /// Where a query's results begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,16 +65,24 @@ impl Verifier {
         }
     }
 
-    /// Adds a query. Fails if its durations do not fit the feed's epochs.
+    /// Adds a query. Fails if its times do not fit the feed's epochs.
     ///
     /// If it is to start now and the [present](Clock::present) is not known, it starts when a nonce is answered.
     pub fn subscribe(&mut self, query: Arc<Query>, start: Start, now: Nanos) -> Result<QueryId, QueryError> {
-        let (step, now) = (Plan::new(self.keyring.feed(), &query)?.step, self.clock.advance(now));
+        let (feed, now) = (self.keyring.feed(), self.clock.advance(now));
+        let step = Timetable::new(feed, &query)?.step();
+        let series = match start {
+            Start::At(first) => Some(Series::new(feed, &query, first)?),
+            Start::Now if query.interval.is_some() => Some(Series::new(feed, &query, Epoch(0))?),
+            Start::Now => None,
+        };
         let id = self.queries.add(query, step, now);
-        match (start, self.clock.present(now).filter(|present| self.clock.has_seen_near(*present))) {
-            (Start::At(first), _) => _ = self.start(id, first, now),
-            (Start::Now, Some(present)) => self.start_now(id, present, now),
-            (Start::Now, None) => {}
+        if let Some(series) = series {
+            self.start(id, series, now);
+        } else if let Some(present) =
+            self.clock.present(now).filter(|present| self.clock.has_seen_near(*present))
+        {
+            self.start_now(id, present, now);
         }
         Ok(id)
     }
@@ -125,7 +134,10 @@ impl Verifier {
     pub fn handle_timeout(&mut self, now: Nanos) {
         let now = self.clock.advance(now);
         while let Some(query) = self.queries.pop_stale(now) {
-            self.queue.push(Event::Stale { query });
+            // A fixed interval is not meant to be fresh.
+            if self.query(query).is_some_and(|query| query.interval.is_none()) {
+                self.queue.push(Event::Stale { query });
+            }
         }
     }
 
@@ -191,15 +203,16 @@ impl Verifier {
     }
 
     fn start_now(&mut self, query: QueryId, present: Epoch, now: Nanos) {
-        let first = self.start(query, present, now);
+        let series =
+            Series::new(self.keyring.feed(), self.query(query).expect("only live queries start"), present);
+        let first = self.start(query, series.expect("its timetable was made before"), now);
         self.queue.push(Event::Started { query, first });
     }
 
     /// Returns the epoch of the query's first result.
-    fn start(&mut self, id: QueryId, first: Epoch, now: Nanos) -> Epoch {
+    fn start(&mut self, id: QueryId, series: Series, now: Nanos) -> Epoch {
         let slot = self.queries.get_mut(id).expect("only live queries start");
-        let subscription = Subscription::new(self.keyring.feed(), &slot.query, first);
-        let first = slot.subscription.insert(subscription.expect("its plan was made before")).due();
+        let first = slot.series.insert(series).subscription().expect("it has had no result").due();
         if let Some(recorder) = &mut self.recorder {
             recorder.query(id.0, first, &slot.query.text);
         }

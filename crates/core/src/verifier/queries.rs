@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use super::clock::{Clock, FRESH_FOR, Nanos, SECOND};
 use super::event::QueryId;
-use crate::{Cursor, Epoch, Query, Subscription};
+use crate::series::Series;
+use crate::{Cursor, Epoch, Query};
 
 /// How long a query with a long step may be overdue before it is stale.
 const STALE_PAST_STEP: Nanos = SECOND;
@@ -34,7 +35,7 @@ impl Progress {
 pub(super) struct Slot {
     pub query: Arc<Query>,
     /// `None` until signed time has shown where the present is.
-    pub subscription: Option<Subscription>,
+    pub series: Option<Series>,
     pub step: u64,
     /// The bytes of its updates since its last result.
     pub bytes: u32,
@@ -44,7 +45,8 @@ pub(super) struct Slot {
 
 impl Slot {
     pub fn progress(&self) -> Option<Progress> {
-        let (subscription, step, stale_at) = (self.subscription.as_ref()?, self.step, self.stale_at);
+        let (subscription, step, stale_at) =
+            (self.series.as_ref()?.subscription()?, self.step, self.stale_at);
         Some(Progress { cursor: subscription.cursor(), due: subscription.due(), step, stale_at })
     }
 
@@ -70,10 +72,8 @@ impl Queries {
     pub fn add(&mut self, query: Arc<Query>, step: u64, now: Nanos) -> QueryId {
         let (id, stale_at) = (QueryId(self.added), now + FRESH_FOR);
         self.added = self.added.checked_add(1).expect("no subscriber adds four billion queries");
-        self.slots.insert(
-            id,
-            Box::new(Slot { query, subscription: None, step, bytes: 0, added_at: now, stale_at }),
-        );
+        self.slots
+            .insert(id, Box::new(Slot { query, series: None, step, bytes: 0, added_at: now, stale_at }));
         self.timers.insert((stale_at, id));
         id
     }

@@ -15,6 +15,7 @@ mod recordings;
 mod rig;
 mod sizes;
 mod stored;
+mod timetables;
 mod vectors;
 mod verifier;
 mod world;

@@ -18,7 +18,11 @@ fn record(exchange: &Exchange, query: &str, epochs: RangeInclusive<u64>) -> Vec<
     user.verifier.take_recording()
 }
 
-fn replay(feed: Feed, lowest_serial: u32, bytes: &[u8]) -> (Vec<Entry>, Result<Vec<Extent>, RecordingError>) {
+pub fn replay(
+    feed: Feed,
+    lowest_serial: u32,
+    bytes: &[u8],
+) -> (Vec<Entry>, Result<Vec<Extent>, RecordingError>) {
     let (mut replay, mut entries) = (Replay::new(feed, lowest_serial), Vec::new());
     let outcome = bytes.chunks(100).try_for_each(|piece| replay.read(piece, &mut entries));
     assert!(

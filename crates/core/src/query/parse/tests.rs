@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::*;
 
 fn filter(conditions: &str) -> Filter {
@@ -67,7 +69,20 @@ fn errors_point_at_the_place_and_say_what_is_right() {
         ("SELECT * FROM trades WHERE price > [1e3] WINDOW 1s", "decimal number"),
         ("SELECT * FROM trades WHERE price > [0.0000000001] WINDOW 1s", "9 decimals"),
         ("SELECT * FROM trades WHERE side = ['bid'] WINDOW 1s", "'buy'"),
-        ("SELECT * FROM trades WINDOW [5] m", "with its unit"),
+        ("SELECT * FROM trades WHERE price > [9,100.5] WINDOW 1s", "write 9100.5,"),
+        ("SELECT * FROM trades WINDOW [60 s]", "as 60s"),
+        ("SELECT * FROM trades WINDOW 1h EVERY [5Mins]", "as 5m"),
+        ("SELECT * FROM trades WINDOW [1 day]", "as 1d"),
+        ("SELECT * FROM trades WINDOW [5] EVERY 1s", "with its unit"),
+        ("SELECT * FROM trades WINDOW [day]", "with its unit"),
+        ("SELECT * FROM trades WINDOW 1s EVERY 1s ALIGNED TO ['09:30']", "and its zone"),
+        ("SELECT * FROM trades WINDOW 1s EVERY 1s ALIGNED TO ['24:30 UTC']", "a time of day"),
+        ("SELECT * FROM trades WINDOW 1s EVERY 1s ALIGNED [AT] '09:30 UTC'", "TO '09:30"),
+        ("SELECT * FROM trades WINDOW 1s EVERY 1s [TO] '09:30 UTC'", "expected ALIGNED"),
+        ("SELECT * FROM trades WINDOW 1s [DURING]", "takes no WINDOW"),
+        ("SELECT * FROM trades DURING ['2027-01-05T13:00:00'] TO ''", "its offset"),
+        ("SELECT * FROM trades DURING ['2027-01-05T13:00Z' TO '2027-01-05T13:00Z']", "after it starts"),
+        ("SELECT * FROM trades DURING '2027-01-05T13:00Z' TO '2027-01-05T14:00Z' [EVERY] 1s", "one result"),
         ("SELECT * FROM trades WINDOW [0s]", "at least one"),
         ("SELECT * FROM trades WINDOW [100.0000001ms]", "whole number"),
         ("SELECT * FROM trades WINDOW 1s [ALIGNED]", "EVERY 1m ALIGNED"),

@@ -1,0 +1,118 @@
+//! The clauses about time: `WINDOW`, `EVERY`, `ALIGNED` and `DURING`.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use jiff::civil::Time;
+
+use super::Parser;
+use crate::number::parse_units;
+use crate::query::lex::Token;
+use crate::query::{Anchor, Length, QueryError};
+
+/// Each unit with its milliseconds, and the words that someone may write for it.
+const UNITS: [(&str, i128, &[&str]); 5] = [
+    ("ms", 1, &["msec", "millisecond"]),
+    ("s", 1000, &["sec", "second"]),
+    ("m", 60_000, &["min", "minute"]),
+    ("h", 3_600_000, &["hr", "hour"]),
+    ("d", 86_400_000, &["day"]),
+];
+
+pub(super) struct Timing {
+    pub window: Length,
+    pub every: Option<Length>,
+    pub aligned: bool,
+    pub anchor: Option<Anchor>,
+    pub interval: Option<Range<u64>>,
+}
+
+impl Parser<'_> {
+    /// All that follows `WINDOW`.
+    pub(super) fn sliding(&mut self) -> Result<Timing, QueryError> {
+        let window = self.length()?;
+        let every = self.accept("EVERY").then(|| self.length()).transpose()?;
+        let aligned = every.is_some() && self.accept("ALIGNED");
+        let anchor = (aligned && self.accept("TO")).then(|| self.anchor()).transpose()?;
+        self.end(match (&every, aligned) {
+            _ if self.next.is("DURING") => {
+                "a query over a fixed interval takes no WINDOW or EVERY; leave them out"
+            }
+            (None, _) if self.next.is("ALIGNED") => "ALIGNED follows a step, as in EVERY 1m ALIGNED",
+            (None, _) => "expected EVERY and a step, or the end of the query",
+            (Some(_), false) => "expected ALIGNED or the end of the query",
+            (Some(_), true) => {
+                "expected the end of the query, or one TO and a time, as in TO '09:30 America/New_York'"
+            }
+        })?;
+        Ok(Timing { window, every, aligned: aligned && anchor.is_none(), anchor, interval: None })
+    }
+
+    /// All that follows `DURING`.
+    pub(super) fn fixed(&mut self) -> Result<Timing, QueryError> {
+        let (from, start_ns) = (self.next.start, self.instant()?);
+        self.expect("TO", "expected TO and the end of the interval")?;
+        let (place, end_ns) = (from..self.next.place().end, self.instant()?);
+        if end_ns <= start_ns {
+            return Err(self.error(place, "an interval must end after it starts"));
+        }
+        self.end("expected the end of the query, since a fixed interval has one result")?;
+        let window = Length { duration: Duration::from_nanos(end_ns - start_ns), place };
+        // Windows that do not overlap need nothing kept for the next.
+        let every = Some(window.clone());
+        Ok(Timing { window, every, aligned: false, anchor: None, interval: Some(start_ns..end_ns) })
+    }
+
+    fn instant(&mut self) -> Result<u64, QueryError> {
+        let time = self.next.unquoted().and_then(|text| text.parse::<Timestamp>().ok());
+        let time_ns = time.and_then(|time| u64::try_from(time.as_nanosecond()).ok()).ok_or_else(|| {
+            self.unexpected(
+                "expected a time with its offset, in single quotes, such as '2027-01-05T13:00:00Z'",
+            )
+        })?;
+        self.take();
+        Ok(time_ns)
+    }
+
+    fn anchor(&mut self) -> Result<Anchor, QueryError> {
+        let text = self.next.unquoted().unwrap_or_default();
+        let parts =
+            text.split_once(' ').and_then(|(time, zone)| Some((Time::strptime("%H:%M", time).ok()?, zone)));
+        let (time, zone) = parts.ok_or_else(|| {
+            self.unexpected(
+                "expected a time of day and its zone, in single quotes, such as '09:30 America/New_York'",
+            )
+        })?;
+        let minutes = time.hour() as u16 * 60 + time.minute() as u16;
+        Ok(Anchor { minutes, zone: zone.trim().to_owned(), place: self.take().place() })
+    }
+
+    fn length(&mut self) -> Result<Length, QueryError> {
+        let text = self.next.text.to_ascii_lowercase();
+        let picoseconds = UNITS
+            .into_iter()
+            .find_map(|(unit, millis, _)| {
+                Some(parse_units(text.strip_suffix(unit)?).ok()?.saturating_mul(millis))
+            })
+            .ok_or_else(|| self.no_length())?;
+        if picoseconds <= 0 || picoseconds % 1000 != 0 {
+            return Err(self.unexpected("a duration must be a whole number of epochs, at least one"));
+        }
+        // Whatever saturates here is far past the limits that a plan checks.
+        let duration = Duration::from_nanos(u64::try_from(picoseconds / 1000).unwrap_or(u64::MAX));
+        Ok(Length { duration, place: self.take().place() })
+    }
+
+    /// Names the duration that was meant, where its unit stands apart or is spelt out.
+    fn no_length(&self) -> QueryError {
+        let number = self.next.text.trim_end_matches(char::is_alphabetic);
+        let word = Token::after(self.text, self.next.start + number.len());
+        let spelt = |name: &&str| word.is(name) || word.is(&format!("{name}s"));
+        match UNITS.into_iter().find(|(unit, _, names)| word.is(unit) || names.iter().any(spelt)) {
+            Some((unit, ..)) if parse_units(number).is_ok() => self
+                .error(self.next.start..word.place().end, &format!("write this duration as {number}{unit}")),
+            _ => self.unexpected("expected a duration with its unit, such as 500ms, 60s, 5m, 1h or 1d"),
+        }
+    }
+}

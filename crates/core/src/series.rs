@@ -1,0 +1,53 @@
+//! A query's results by its [`Timetable`], where that is not one step after another for ever.
+
+use crate::evidence::Update;
+use crate::query::Timetable;
+use crate::{Answer, Epoch, Feed, Query, QueryError, Rejection, Subscription, VerifiedHead};
+
+/// A subscription, which begins anew where a change of clocks moves its results, and ends after its last.
+#[derive(Debug)]
+pub(crate) struct Series {
+    /// `None` after the last result.
+    subscription: Option<Subscription>,
+    irregular: Option<Box<(Feed, Query, Timetable)>>,
+}
+
+impl Series {
+    /// Its first result is for `first`, or for the next epoch that the query allows.
+    pub fn new(feed: &Feed, query: &Query, first: Epoch) -> Result<Self, QueryError> {
+        let timetable = Timetable::new(feed, query)?;
+        let first = timetable.first_from(first).ok_or_else(|| QueryError {
+            message: format!("its one result is from before epoch {first}, where it was to start or resume"),
+            text: query.text.clone(),
+            place: query.window.place.clone(),
+        })?;
+        let irregular = (!timetable.is_regular()).then(|| Box::new((*feed, query.clone(), timetable)));
+        Ok(Self { subscription: Some(Subscription::new(feed, query, first)?), irregular })
+    }
+
+    /// `None` after the last result.
+    pub fn subscription(&self) -> Option<&Subscription> {
+        self.subscription.as_ref()
+    }
+
+    /// See [`Subscription::apply`].
+    pub fn apply(&mut self, head: &VerifiedHead, update: &Update<'_>) -> Result<Vec<Answer>, Rejection> {
+        let subscription =
+            self.subscription.as_mut().ok_or(Rejection::Shape("it has had its last result"))?;
+        let mut due = Some(subscription.due());
+        let mut answers = subscription.apply(head, update)?;
+        if let Some((feed, query, timetable)) = self.irregular.as_deref() {
+            let is_due = |answer: &&Answer| {
+                due.take_if(|due| *due == answer.epoch())
+                    .inspect(|epoch| due = timetable.after(*epoch))
+                    .is_some()
+            };
+            answers.truncate(answers.iter().take_while(is_due).count());
+            if due != Some(subscription.due()) {
+                self.subscription =
+                    due.map(|due| Subscription::new(feed, query, due).expect("its plan was made before"));
+            }
+        }
+        Ok(answers)
+    }
+}
