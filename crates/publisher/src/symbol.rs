@@ -19,5 +19,10 @@ pub fn clean_symbol(text: &str) -> Result<&str, Invisible> {
             || matches!(c, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{206f}')
             || matches!(c, '\u{fe00}'..='\u{fe0f}' | '\u{feff}')
     };
-    symbol.chars().find(is_invisible).map_or(Ok(symbol), |c| Err(Invisible(c)))
+    // In emoji and many scripts, joiners and variation selectors shape what is shown.
+    let shapes = |c: &char| {
+        matches!(c, '\u{200c}' | '\u{200d}' | '\u{fe0f}')
+            && symbol.chars().any(|c| !c.is_ascii() && !is_invisible(&c))
+    };
+    symbol.chars().find(|c| is_invisible(c) && !shapes(c)).map_or(Ok(symbol), |c| Err(Invisible(c)))
 }

@@ -171,7 +171,8 @@ fn a_first_trade_is_never_taken_for_the_header() {
 fn unseen_characters_never_split_a_symbol() {
     let file = "symbol,price,qty\nTIN,10,1\n\u{feff}TIN,20,1\nTIN\0\0,30,1\n TIN\u{a0} ,100,1\n\u{feff}\"TIN\",5,1\n";
     assert_eq!(read_with(file, ""), "TIN,10,1,,\nTIN,20,1,,\nTIN,30,1,,\nTIN,100,1,,\nTIN,5,1,,\n");
-    for symbol in ["\0\0TIN", "T\u{200b}IN", "TIN\u{200e}", "T\u{a0}IN", "TIN\u{1b}"] {
+    assert_eq!(read_with("symbol,price,qty\n❤\u{fe0f}USD,1,1\n", ""), "❤\u{fe0f}USD,1,1,,\n");
+    for symbol in ["TIN\u{200d}", "\0\0TIN", "T\u{200b}IN", "TIN\u{200e}", "T\u{a0}IN", "TIN\u{1b}"] {
         let message = read_with(format!("symbol,price,qty\n{symbol},1,1\n"), "");
         assert!(message.starts_with("line 2: the symbol has the invisible character U+"), "{message}");
     }
