@@ -40,6 +40,8 @@ pub struct Market {
     spec: MarketSpec,
     seed: u64,
     listings: Vec<Listing>,
+    /// The symbols in the order of the opening, if there is one.
+    opening: Vec<u32>,
     activity: Zipf,
 }
 
@@ -47,10 +49,15 @@ impl Market {
     /// The market that `spec` and `seed` describe.
     pub fn new(spec: &MarketSpec, seed: u64) -> anyhow::Result<Self> {
         spec.check()?;
+        let mut opening = Vec::from_iter(0..spec.listed.unwrap_or(0));
+        opening.sort_by_cached_key(|symbol| Random::keyed(seed ^ 1 << 63, (*symbol).into()).word());
         Ok(Self {
+            opening,
             spec: spec.clone(),
             seed,
-            listings: (0..spec.symbols).map(|rank| Listing::new(seed, rank, spec.symbols)).collect(),
+            listings: (0..spec.listed.unwrap_or(spec.symbols))
+                .map(|rank| Listing::new(seed, rank, spec.symbols))
+                .collect(),
             activity: Zipf::new(0..spec.symbols, spec.zipf),
         })
     }
@@ -91,12 +98,34 @@ impl Market {
     /// Appends the trades of one millisecond, in order.
     pub fn slice(&self, ms: i64, out: &mut Vec<Fill>) {
         let mut random = Random::keyed(self.seed, ms as u64);
+        let first = out.len();
         let usual = |ms| arrivals::count_before(self.seed, self.spec.rate as f64, ms);
         self.trade(ms, usual(ms + 1) - usual(ms), None, &mut random, out);
         for burst in &self.spec.burst {
             let count = self.extra_before(burst, ms + 1) - self.extra_before(burst, ms);
             self.trade(ms, count, burst.symbol_rank.map(|rank| rank - 1), &mut random, out);
         }
+        if !self.opening.is_empty() {
+            self.open(ms, &mut out[first..]);
+        }
+    }
+
+    /// Gives the feed's first trades to each listed symbol in turn. That takes at least a second and two trades a
+    /// symbol, so that no one epoch lists them all.
+    fn open(&self, ms: i64, fills: &mut [Fill]) {
+        let trades = (2 * self.opening.len() as i64).max(self.spec.rate as i64);
+        for (index, fill) in (self.count_before(ms)..trades).zip(fills).filter(|(index, _)| *index >= 0) {
+            fill.symbol = self.opening[(index * self.opening.len() as i64 / trades) as usize];
+            fill.price = self.price(fill.symbol, ms, 0.0);
+        }
+    }
+
+    /// The symbol that has a rank's share of the trading at `ms`.
+    fn holder(&self, rank: u32, ms: i64) -> u32 {
+        let Some(drift) = self.spec.drift else { return rank };
+        let spell = ms.div_euclid(drift.as_millis() as i64).cast_unsigned();
+        let mut random = Random::keyed(self.seed ^ spell.rotate_left(32) ^ 1 << 62, rank.into());
+        if random.below(4) == 0 { random.below(self.spec.symbols.into()) as u32 } else { rank }
     }
 
     /// A symbol's bid at `ms`, moved by a fraction and put on a tick.
@@ -107,8 +136,16 @@ impl Market {
     /// The size that this fraction of all trades does not exceed: whole lots, in a Pareto tail of index 4/3.
     #[inline]
     pub fn qty_quantile(fraction: f64) -> Qty {
-        let rarity = 1.0 / (1.0 - fraction);
-        Qty((rarity * rarity.sqrt()).sqrt().min(MAX_LOTS) as u64 * 1_000_000_000)
+        Qty(lots(fraction) as u64 * 1_000_000_000)
+    }
+
+    #[inline]
+    fn qty(&self, fraction: f64) -> Qty {
+        if self.spec.fractional {
+            Qty((lots(fraction) * 1e6) as u64 * 1000)
+        } else {
+            Self::qty_quantile(fraction)
+        }
     }
 
     fn extra_before(&self, burst: &Burst, ms: i64) -> i64 {
@@ -125,7 +162,7 @@ impl Market {
     fn trade(&self, ms: i64, count: i64, only: Option<u32>, random: &mut Random, out: &mut Vec<Fill>) {
         let mut left = count as u64;
         while left > 0 {
-            let symbol = only.unwrap_or_else(|| self.activity.draw(random));
+            let symbol = only.unwrap_or_else(|| self.holder(self.activity.draw(random), ms));
             let (side, direction) = [(Side::Buy, 1), (Side::Sell, -1)][random.below(2) as usize];
             let touch = self.bid(symbol, ms) as i64 + i64::from(side == Side::Buy);
             let (fills, levels) = if random.below(ORDERS_PER_SWEEP) == 0 {
@@ -139,12 +176,18 @@ impl Market {
             out.extend((1..=fills).map(|fill| Fill {
                 symbol,
                 price: listing.price(touch + direction * (fill * levels / fills) as i64),
-                qty: Self::qty_quantile(random.fraction()),
+                qty: self.qty(random.fraction()),
                 side,
             }));
             left -= fills;
         }
     }
+}
+
+#[inline]
+fn lots(fraction: f64) -> f64 {
+    let rarity = 1.0 / (1.0 - fraction);
+    (rarity * rarity.sqrt()).sqrt().min(MAX_LOTS)
 }
 
 #[cfg(test)]

@@ -21,6 +21,13 @@ pub struct MarketSpec {
     pub zipf: f64,
     /// A symbol's typical price movement in a second.
     pub ticks_per_second: f64,
+    /// If set, the feed opens by listing this many symbols in random order. Those past `symbols` never trade again.
+    pub listed: Option<u32>,
+    /// If set, this often a quarter of the ranks hand their trading to a random symbol, and the last ones take it back.
+    #[serde(with = "humantime_serde")]
+    pub drift: Option<Duration>,
+    /// Whether sizes have six decimals, and are not whole lots.
+    pub fractional: bool,
     /// Spells of extra load.
     pub burst: Vec<Burst>,
 }
@@ -46,7 +53,16 @@ pub struct Burst {
 
 impl Default for MarketSpec {
     fn default() -> Self {
-        Self { rate: 400_000, symbols: 1000, zipf: 1.1, ticks_per_second: 5.0, burst: Vec::new() }
+        Self {
+            rate: 400_000,
+            symbols: 1000,
+            zipf: 1.1,
+            ticks_per_second: 5.0,
+            listed: None,
+            drift: None,
+            fractional: false,
+            burst: Vec::new(),
+        }
     }
 }
 
@@ -57,6 +73,11 @@ impl MarketSpec {
             (1..=MAX_SYMBOLS).contains(&(self.symbols as usize)),
             "symbols must be from 1 to {MAX_SYMBOLS}"
         );
+        ensure!(
+            self.listed.is_none_or(|listed| listed >= self.symbols && listed as usize <= MAX_SYMBOLS),
+            "listed must be from symbols to {MAX_SYMBOLS}"
+        );
+        ensure!(self.drift.is_none_or(|drift| drift.as_millis() > 0), "drift must be at least 1ms");
         ensure!((0.0..=10.0).contains(&self.zipf), "zipf must be from 0 to 10");
         ensure!((0.0..=1e4).contains(&self.ticks_per_second), "ticks_per_second must be from 0 to 10000");
         for burst in &self.burst {

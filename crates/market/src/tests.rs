@@ -78,3 +78,24 @@ fn prices_move_as_asked_and_sometimes_sweep() {
     let large = fills.iter().filter(|fill| fill.qty >= Market::qty_quantile(0.999)).count();
     assert!((1800..2200).contains(&large), "{large}");
 }
+
+#[test]
+fn an_aged_market_lists_at_random_and_changes_its_busy_symbols() {
+    let (listed, drift) = (Some(3000), Some(Duration::from_secs(1)));
+    let spec = MarketSpec { rate: 50_000, listed, drift, fractional: true, ..Default::default() };
+    let market = Market::new(&spec, 1).unwrap();
+    let mut order: Vec<_> = fills(&market, 0..1000).iter().map(|fill| fill.symbol).collect();
+    order.dedup();
+    assert_eq!((order.len(), HashSet::<_>::from_iter(&order).len()), (3000, 3000));
+    assert!(order[..100].iter().filter(|symbol| **symbol < 100).count() < 15);
+
+    let busiest = |second: i64| {
+        let mut counts = vec![0; 1000];
+        fills(&market, second * 1000..second * 1000 + 1000)
+            .iter()
+            .for_each(|fill| counts[fill.symbol as usize] += 1);
+        (0..1000).filter(|symbol| counts[*symbol] > 500).collect::<Vec<_>>()
+    };
+    assert!((1..5).all(|second| busiest(second) != busiest(second + 1)));
+    assert!(fills(&market, 1000..1010).iter().any(|fill| fill.qty.0 % 10_000 != 0));
+}

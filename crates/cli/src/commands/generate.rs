@@ -27,6 +27,15 @@ pub struct Args {
     /// How many symbols trade
     #[arg(long, value_name = "N", default_value_t = 1000)]
     symbols: u32,
+    /// Open by listing this many symbols in random order. Those past --symbols never trade again
+    #[arg(long, value_name = "N")]
+    listed: Option<u32>,
+    /// Change which symbols are busy this often
+    #[arg(long, value_name = "T", value_parser = humantime::parse_duration)]
+    drift: Option<Duration>,
+    /// Give sizes six decimals
+    #[arg(long)]
+    fractional: bool,
     /// Picks the market
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
@@ -36,7 +45,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let spec = MarketSpec { rate: args.rate, symbols: args.symbols, ..MarketSpec::default() };
+    let Args { rate, symbols, listed, drift, fractional, .. } = args;
+    let spec = MarketSpec { rate, symbols, listed, drift, fractional, ..MarketSpec::default() };
     let market = Market::new(&spec, args.seed).map_err(|error| BadInput(format!("--{error}")))?;
     let span_ms = 0..args.seconds.map_or(i64::MAX, |seconds| seconds.as_millis() as i64);
     match args.to {
