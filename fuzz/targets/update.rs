@@ -3,7 +3,7 @@
 
 use arbitrary::Arbitrary;
 use tickproof_core::Epoch;
-use tickproof_core::wire::{Method, Update};
+use tickproof_core::evidence::{Method, Update};
 use tickproof_fuzz::world::update;
 use tickproof_fuzz::{EPOCHS, Edit, SCENE, edited};
 

@@ -25,7 +25,6 @@ mod trade;
 mod verifier;
 mod verify;
 mod window;
-pub mod wire;
 
 pub use ethnum::I256;
 pub use feed::{Epoch, FORMAT_VERSION, Feed, FeedFile, FeedFileError};

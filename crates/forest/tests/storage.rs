@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tickproof_core::codec::Encoded;
-use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, split_frame};
+use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, split_frame};
 use tickproof_core::*;
 use tickproof_forest::*;
 
@@ -76,8 +76,8 @@ fn answers(view: &View) -> Result<Vec<Answer>, Unavailable> {
         let mut stream = Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap();
         let mut out = Vec::new();
         while Prover::default().advance(view, &mut stream, 0, &mut out)? {
-            let frame = split_frame(&out, MAX_REPLY_BYTES).unwrap().unwrap().0;
-            let Ok(Reply::Update(update)) = Reply::decode(frame) else { panic!("not an update") };
+            let frame = split_frame(&out, MAX_FRAME_BYTES).unwrap().unwrap().0;
+            let Ok(Evidence::Update(update)) = Evidence::decode(frame) else { panic!("not an update") };
             answers.extend(subscription.apply(&head, &update).unwrap());
             out.clear();
         }

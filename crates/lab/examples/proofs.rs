@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rayon::prelude::*;
+use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, split_frame};
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::wire::{DatagramTag, MAX_REPLY_BYTES, Reply, split_frame};
 use tickproof_core::{
     Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Signer, Subscription, VerifiedHead,
 };
@@ -144,7 +144,7 @@ fn main() -> Result<()> {
         let started = Instant::now();
         let (head, mut head_frame) = (keyring.verify(&signed.head)?, Vec::new());
         signatures.push(started.elapsed());
-        Reply::Head(signed.head).encode(&mut head_frame);
+        Evidence::Head(signed.head).encode(&mut head_frame);
         if epoch + per_second + 1 == history + seconds * per_second {
             for seat in &mut seats {
                 (seat.stream, seat.moved) =
@@ -169,7 +169,7 @@ fn main() -> Result<()> {
             cost.proving += started.elapsed();
             (cost.count, cost.bytes, cost.most_bytes) =
                 (cost.count + 1, cost.bytes + bytes, cost.most_bytes.max(bytes));
-            cost.long += u32::from(size_of::<DatagramTag>() + bytes > PACKET_BYTES);
+            cost.long += u32::from(size_of::<tickproof_protocol::Tag>() + bytes > PACKET_BYTES);
             seat.frames.clone_from(&out);
             Ok(())
         };
@@ -218,8 +218,8 @@ fn main() -> Result<()> {
 fn verify(seat: &mut Seat, head: &VerifiedHead) -> Result<Duration> {
     let (frames, started) = (std::mem::take(&mut seat.frames), Instant::now());
     let mut rest = frames.as_slice();
-    while let Some((frame, used)) = split_frame(rest, MAX_REPLY_BYTES)? {
-        let Reply::Update(update) = Reply::decode(frame)? else { bail!("the prover made no update") };
+    while let Some((frame, used)) = split_frame(rest, MAX_FRAME_BYTES)? {
+        let Evidence::Update(update) = Evidence::decode(frame)? else { bail!("the prover made no update") };
         seat.subscription.apply(head, &update)?;
         rest = &rest[used..];
     }

@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rand::prelude::*;
+use tickproof_core::evidence::Evidence;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::query::Filter;
-use tickproof_core::wire::Reply;
 use tickproof_core::{Cursor, Epoch, Feed, PublicKey, Qty, RootKey, Seq, Side, Signer, Symbol, Trade};
 use tickproof_forest::{Batch, Prover, Stream, View};
 
@@ -94,8 +94,8 @@ impl Doctor {
                 (update, if fits_genuine && self.rng.random_bool(0.75) { &*genuine } else { fork })
             };
             let mut frames = Vec::new();
-            Reply::Delegation(genuine.latest()?.delegation).encode(&mut frames);
-            Reply::Head(signed_by.latest()?.head).encode(&mut frames);
+            Evidence::Delegation(genuine.latest()?.delegation).encode(&mut frames);
+            Evidence::Head(signed_by.latest()?.head).encode(&mut frames);
             frames.extend(update);
             Some(frames)
         };

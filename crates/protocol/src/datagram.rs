@@ -139,6 +139,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn datagrams_are_laid_out_as_the_manual_says() {
+        let fragment = Fragment { train: 9, index: 0, count: 1, marked: false, bytes: b"ab" };
+        let datagrams: [(_, &[u8]); 3] = [
+            (
+                Datagram::Cookie { counter: 3, cookie: Cookie([8; 12]) },
+                &[0, 3, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8],
+            ),
+            (Datagram::Fragment(fragment), b"\x01\x09ab"),
+            (
+                Datagram::Fragment(Fragment { index: 1, count: 2, marked: true, ..fragment }),
+                b"\x07\x09\x01\x02ab",
+            ),
+        ];
+        for (datagram, after_tag) in datagrams {
+            let (mut out, expected) = (Vec::new(), [&[1, 2, 0, 0, 0, 0, 0, 0], after_tag].concat());
+            datagram.encode(Tag(0x201), &mut out);
+            assert_eq!((Datagram::decode(&expected), &out), (Ok((Tag(0x201), datagram)), &expected));
+        }
+    }
+
+    #[test]
     fn a_train_is_cut_into_equal_datagrams_that_join_again() {
         let bytes: Vec<u8> = (0..Train::capacity(MAX_DATAGRAM_BYTES)).map(|index| index as u8).collect();
         for length in [1, 1440, 1441, 5000, bytes.len()] {

@@ -264,6 +264,36 @@ mod tests {
     }
 
     #[test]
+    fn a_want_is_laid_out_as_the_manual_says() {
+        let entries =
+            vec![Entry { id: 2, lacking: true, cursor: Cursor::from_bytes(&[5, 9]).unwrap(), text: "Q" }];
+        let holes = Some(Holes { train: 3, missing: 0x81 });
+        let want = Want {
+            counter: 7,
+            needs: Epoch(8),
+            key_serial: 4,
+            list_serial: Some(6),
+            nonce: None,
+            holes,
+            entries,
+            ..longest_want()
+        };
+        let fields: [&[u8]; 8] = [
+            b"TPS2",
+            &[9, 0, 0, 0, 0, 0, 0, 0],
+            &[0, 7],
+            &[1; 8],
+            &[2, 8, 4, 0b11011, 6],
+            &[2; 12],
+            &[3, 0x81, 1],
+            &[1, 5, 5, 9, 1, b'Q'],
+        ];
+        let mut expected = fields.concat();
+        expected.resize(LEAST_WANT_BYTES, 0);
+        assert_eq!(Request::Want(want).to_datagram(Tag(9)), expected);
+    }
+
+    #[test]
     fn a_header_keeps_to_its_limit() {
         assert!(Request::Want(longest_want()).to_datagram(Tag(6)).len() <= Want::MAX_HEADER_BYTES);
     }

@@ -1,8 +1,8 @@
 //! Damaged and monstrous messages give an error or the right result, and cost little.
 
 use tickproof_core::codec::Put;
+use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, Method, Update, split_frame};
 use tickproof_core::proof::node::Node;
-use tickproof_core::wire::{MAX_REPLY_BYTES, Method, Reply, Update, split_frame};
 use tickproof_core::{Content, Epoch, Rejection, Tag};
 
 use crate::history::{EPOCHS, FIRST, MOMENTS, QUERIES, history, trades};
@@ -26,10 +26,10 @@ fn every_byte_of_an_update_is_checked() {
     for (moment, query) in MOMENTS.iter().flat_map(|moment| QUERIES.map(|query| (moment, query))) {
         let mut trial = Trial::new(moment.subscriber(&world, query), moment.head);
         let frame = moment.subscriber(&world, query).peek(&world.views[moment.head as usize]).unwrap();
-        let (payload, _) = split_frame(&frame, MAX_REPLY_BYTES).unwrap().unwrap();
+        let (payload, _) = split_frame(&frame, MAX_FRAME_BYTES).unwrap().unwrap();
         // The work grows with the square of the length, so long proofs have one bit of each byte flipped.
         for payload in damaged(payload, if payload.len() < 1000 { 8 } else { 1 }) {
-            if let Ok(Reply::Update(changed)) = Reply::decode(&payload) {
+            if let Ok(Evidence::Update(changed)) = Evidence::decode(&payload) {
                 // Another id is the driver's business, and another end may be proven by the same bytes.
                 let accepted = trial.offer(&changed).is_ok();
                 assert!(!accepted || changed.proof == update(&frame).proof, "{query} at {moment:?}");
@@ -92,9 +92,9 @@ fn endless_nesting_does_not_overflow_the_stack() {
 #[test]
 fn a_frame_that_would_never_end_is_refused_by_its_length() {
     let mut length = Vec::new();
-    length.put_varint(MAX_REPLY_BYTES as u64 + 1);
-    assert!(split_frame(&length, MAX_REPLY_BYTES).is_err());
-    assert!(split_frame(&[0xff; 5], MAX_REPLY_BYTES).is_err());
+    length.put_varint(MAX_FRAME_BYTES as u64 + 1);
+    assert!(split_frame(&length, MAX_FRAME_BYTES).is_err());
+    assert!(split_frame(&[0xff; 5], MAX_FRAME_BYTES).is_err());
 }
 
 #[test]

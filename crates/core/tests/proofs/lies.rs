@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use tickproof_core::codec::Encoded;
-use tickproof_core::wire::{Method, Update};
+use tickproof_core::evidence::{Method, Update};
 use tickproof_core::{Digest, Epoch, Feed, Price, Qty, Rejection, Seq, Side, Trade};
 
 use crate::history::{EPOCHS, FIRST, MOMENTS, QUERIES, TARGET, history, trades};

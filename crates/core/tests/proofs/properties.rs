@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 
 use rand::prelude::*;
+use tickproof_core::evidence::Method;
 use tickproof_core::proof::plan::Scope;
-use tickproof_core::wire::Method;
 use tickproof_core::{Epoch, Keyring};
 use tickproof_forest::{Forest, Retention};
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tickproof_core::wire::{MAX_REPLY_BYTES, Reply, Update, split_frame};
+use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, Update, split_frame};
 use tickproof_core::{Answer, Epoch, Feed, Keyring, Rejection, Subscription};
 
 use crate::history::{EPOCHS, FIRST, QUERIES, history};
@@ -48,9 +48,11 @@ fn case(world: &World, query: &str) -> Case {
         while let Some(frame) = client.peek(view) {
             let frames = |update| {
                 let (mut frames, latest) = (Vec::new(), view.latest().unwrap());
-                for reply in
-                    [Reply::Delegation(latest.delegation), Reply::Head(latest.head), Reply::Update(update)]
-                {
+                for reply in [
+                    Evidence::Delegation(latest.delegation),
+                    Evidence::Head(latest.head),
+                    Evidence::Update(update),
+                ] {
                     reply.encode(&mut frames);
                 }
                 frames
@@ -81,11 +83,11 @@ fn receive(
     mut frames: &[u8],
 ) -> Result<Vec<Answer>, Rejection> {
     let mut next = || {
-        let (frame, used) = split_frame(frames, MAX_REPLY_BYTES)?.expect("a whole frame");
+        let (frame, used) = split_frame(frames, MAX_FRAME_BYTES)?.expect("a whole frame");
         frames = &frames[used..];
-        Reply::decode(frame)
+        Evidence::decode(frame)
     };
-    let (Reply::Delegation(delegation), Reply::Head(head), Reply::Update(update)) =
+    let (Evidence::Delegation(delegation), Evidence::Head(head), Evidence::Update(update)) =
         (next()?, next()?, next()?)
     else {
         panic!("a step is a delegation, a head and an update")

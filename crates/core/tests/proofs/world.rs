@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tickproof_core::wire::{MAX_REPLY_BYTES, Method, Reply, Update, split_frame};
+use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, Method, Update, split_frame};
 use tickproof_core::{
     Answer, Epoch, Feed, Keyring, PublicKey, Rejection, RootKey, Seq, Signer, Subscription, Trade,
     VerifiedHead,
@@ -88,8 +88,8 @@ pub struct Client<'a> {
 
 /// The update in a frame that still has its length.
 pub fn update(frame: &[u8]) -> Update<'_> {
-    let (payload, _) = split_frame(frame, MAX_REPLY_BYTES).unwrap().unwrap();
-    let Ok(Reply::Update(update)) = Reply::decode(payload) else { panic!("no update") };
+    let (payload, _) = split_frame(frame, MAX_FRAME_BYTES).unwrap().unwrap();
+    let Ok(Evidence::Update(update)) = Evidence::decode(payload) else { panic!("no update") };
     update
 }
 

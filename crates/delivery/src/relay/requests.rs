@@ -204,9 +204,7 @@ impl<S: Source> Relay<S> {
     fn rewind(&mut self, slot: u32, index: usize, entry: &Entry<'_>) -> Result<(), Declined> {
         let lease = &mut self.leases[slot as usize];
         let (ours, theirs) = (lease.queries[index].stream.cursor(), entry.cursor);
-        if ours.first == theirs.first
-            && (ours.known == theirs.known || (ours.known > theirs.known && !entry.lacking))
-        {
+        if ours == theirs || (ours.known > theirs.known && !entry.lacking) {
             return Ok(());
         }
         lease.take_job(slot, index).inspect(|job| self.source.cancel(*job));

@@ -149,7 +149,7 @@ impl Subscriber {
             (query.streamed_until, self.home.is_outdated) = (None, true);
         }
         // Its windows have moved, as daily bars do when the clocks change.
-        if first != Some(progress.cursor.first) {
+        if first != Some(progress.cursor.first) && progress.is_joining() {
             self.note_gap(origin, place, now);
         }
     }

@@ -1,6 +1,6 @@
 //! Bundles: all that a subscriber needs to verify the next updates of some of its queries.
 
-use tickproof_core::wire::Reply;
+use tickproof_core::evidence::Evidence;
 
 use super::{Prover, Stream, TARGET_BYTES};
 use crate::{Unavailable, View};
@@ -37,9 +37,9 @@ impl Prover {
         let (start, mut packed) = (out.len(), Packed::default());
         let Some(latest) = view.latest() else { return packed };
         if packing.delegation {
-            Reply::Delegation(latest.delegation).encode(out);
+            Evidence::Delegation(latest.delegation).encode(out);
         }
-        Reply::Head(latest.head).encode(out);
+        Evidence::Head(latest.head).encode(out);
         self.target_bytes = packing.budget_bytes.min(TARGET_BYTES);
         'streams: for (id, stream) in streams {
             while stream.due() < view.end() {

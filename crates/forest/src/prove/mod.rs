@@ -11,8 +11,8 @@ mod tree;
 pub use bundle::{Packed, Packing};
 pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::Epoch;
+use tickproof_core::evidence::{Evidence, Method, Update};
 use tickproof_core::proof::pass::{Pass, Use};
-use tickproof_core::wire::{Method, Reply, Update};
 
 use self::tree::Walk;
 use crate::{Unavailable, View};
@@ -81,7 +81,7 @@ impl Prover {
         } else {
             self.prove_lanes(view, stream, limit)?
         };
-        Reply::Update(Update { id, method, from: Epoch(from), to: Epoch(to), proof: &self.proof })
+        Evidence::Update(Update { id, method, from: Epoch(from), to: Epoch(to), proof: &self.proof })
             .encode(out);
         stream.known = to;
         stream.has_totals = stream.plan.uses_totals() && to == end;

@@ -1,6 +1,5 @@
 //! The stored vectors that need more than the verifier.
 
-mod datagrams;
 mod exchange;
 #[allow(dead_code, reason = "shared with the verifier's tests")]
 #[path = "../../../core/tests/proofs/history.rs"]
