@@ -203,9 +203,7 @@ impl Tamper for Liar {
                 let Some(lie) = self.falsify(mode, id, stream, before, &honest) else {
                     return out.extend(honest);
                 };
-                if lie.is_empty() {
-                    stream.rewind(before).expect("it has been there");
-                }
+                stream.rewind(before).expect("it has been there");
                 Some(lie)
             }
         };

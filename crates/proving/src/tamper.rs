@@ -22,7 +22,7 @@ pub trait Tamper: Send {
     /// Whether the next update of a due stream is [answered](Self::answer) here, and not by the honest prover.
     fn takes(&self, stream: &Stream, opened: Epoch) -> bool;
 
-    /// Appends a whole bundle and moves the stream on, or does neither. It is asked again in the next epoch.
+    /// Appends a whole bundle, or else leaves the stream where it is. It is asked again in the next epoch.
     fn answer(&mut self, id: u32, stream: &mut Stream, opened: Epoch, out: &mut Vec<u8>);
 
     /// Sees a stream that the honest prover has moved on.

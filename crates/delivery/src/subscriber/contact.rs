@@ -50,6 +50,9 @@ pub(super) struct Contact {
     pub link: Option<Box<Link>>,
     /// Unless it is home, the queries that it was asked for.
     pub asked: Vec<QueryId>,
+    /// What its streams have brought, and what home's had when it was asked.
+    pub bytes: u64,
+    pub home_bytes: u64,
     pub round_trip: Nanos,
     /// When it was last asked for something new, or brought something that may be of use.
     pub active_at: Nanos,
@@ -96,6 +99,8 @@ impl Contact {
             partial: None,
             link: None,
             asked: Vec::new(),
+            bytes: 0,
+            home_bytes: 0,
             round_trip,
             active_at: now,
             retries: 0,

@@ -61,6 +61,7 @@ impl Subscriber {
         let (Some(index), now) = (self.find_link(link), nanos(now)) else { return };
         let contact = &mut self.contacts[index];
         self.counts.bytes += bytes.len() as u64;
+        contact.bytes += bytes.len() as u64;
         if let Some(link) = contact.link.as_mut().filter(|link| !link.has_spoken) {
             link.has_spoken = true;
             // The handshake and the request took a round trip each.
@@ -78,11 +79,12 @@ impl Subscriber {
     pub fn handle_closed(&mut self, link: LinkId, reason: &str, now: Duration) {
         let (Some(index), now) = (self.find_link(link), nanos(now)) else { return };
         let contact = &mut self.contacts[index];
-        if contact.link.take().is_some_and(|link| !link.has_spoken)
-            && self.relays.note_connection(&contact.relay, false)
-        {
-            self.verifier
-                .notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
+        if contact.link.take().is_some_and(|link| !link.has_spoken) {
+            if self.relays.note_connection(&contact.relay, false) {
+                self.verifier
+                    .notify(Event::Unreachable { relay: contact.relay.clone(), reason: reason.to_owned() });
+            }
+            self.refund_connection(now);
         }
         self.search.note_answered();
         self.end_stream(index, reason, now);

@@ -116,6 +116,8 @@ impl Relays {
         (self.order, self.places) = ((0..self.known.relays().len() as u32).collect(), [0; 2]);
         if self.choice == Choice::Spread {
             self.order.shuffle(random);
+            // While the transports take turns, each step then reaches another relay.
+            self.places[Transport::Stream as usize] = self.order.len() / 2;
         }
     }
 }

@@ -12,14 +12,14 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    CONNECTION_PACKETS, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, PATIENT, PIECE_TIME,
-    PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
+    CONNECTION_PACKETS, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, OPENING, PATIENT,
+    PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
 const STEP: Nanos = (SECOND as f64 / UNPROMPTED.per_second) as Nanos;
-/// A joiner's steps before it turns patient: a burst, which passes seven bad relays.
-const JOIN_STEPS: u32 = UNPROMPTED.burst as u32;
+/// The steps of a burst, which pass seven bad relays. After them a joiner turns patient.
+const FIRST_STEPS: u32 = UNPROMPTED.burst as u32;
 
 #[derive(Debug, Default)]
 pub(super) struct Search {
@@ -95,7 +95,7 @@ impl Subscriber {
             }
             () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
         };
-        let packets = cost(self.next_transport(now));
+        let packets = self.step_cost(self.next_transport(now));
         let paid_at =
             self.budget.ready_at(UNPROMPTED, packets).max(search.purse.ready_at(self.purse(now), packets));
         first.max(search.stepped_at.map_or(-NEVER, |at| at + pause)).max(paid_at)
@@ -130,17 +130,40 @@ impl Subscriber {
             (search.stream_steps, search.streamed_at) = (search.stream_steps.saturating_add(1), Some(now));
         }
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
-        search.purse.spend(purse, cost(transport), now);
-        self.spend(cost(transport), now);
+        let packets = self.step_cost(transport);
+        self.search.purse.spend(purse, packets, now);
+        self.spend(packets, now);
 
         let Some(relay) = relay else { return };
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
         if self.home().is_some() {
             self.contacts[contact].asked = self.overdue(now);
+            self.contacts[contact].home_bytes = self.home().map_or(0, |home| self.contacts[home].bytes);
             self.ask(contact, now);
         } else {
             self.move_to(contact, "", now);
             self.update_home(true, now);
+        }
+    }
+
+    /// When to give up on a contact other than home. One that shares the subscriber's link with a large frame from
+    /// home is kept only if it gets more of that link.
+    pub(super) fn forget_at(&self, contact: &Contact) -> Nanos {
+        let home = self.home().map(|home| &self.contacts[home]).filter(|home| home.unread_bytes() > 0);
+        let is_slower =
+            home.is_some_and(|home| contact.bytes < home.bytes.saturating_sub(contact.home_bytes));
+        match &contact.link {
+            Some(link) if is_slower && contact.role == Role::Candidate => link.opened_at + PATIENT.first,
+            _ => contact.active_at + OPENING,
+        }
+    }
+
+    /// Call when a connection has failed before it brought anything, and so has cost one packet.
+    pub(super) fn refund_connection(&mut self, now: Nanos) {
+        let (purse, packets) = (self.purse(now), self.step_cost(Transport::Stream) - 1.0);
+        if self.search.stream_steps > 0 {
+            self.search.purse.spend(purse, -packets, now);
+            self.budget.spend(UNPROMPTED, -packets, now);
         }
     }
 
@@ -152,7 +175,10 @@ impl Subscriber {
         if self.search.is_noticed() && self.home.has_served {
             let Search { purse, race_at, tries, moved_at, .. } = self.search;
             self.search = Search { purse, race_at, tries, moved_at, ..Search::default() };
-            self.relays.rewind();
+            // Two relays that each serve for a moment must not hide those after them.
+            if now - moved_at > PREFERRED.longest {
+                self.relays.rewind();
+            }
             for contact in 0..self.contacts.len() {
                 if self.contacts[contact].role == Role::Candidate {
                     self.dismiss(contact, now);
@@ -258,7 +284,7 @@ impl Subscriber {
         let transport = self.home().map_or(Transport::Datagrams, |home| self.contacts[home].transport);
         let (backoff, tries) = match self.wish() {
             Some(Wish::Leave) => {
-                (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(JOIN_STEPS))
+                (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(FIRST_STEPS))
             }
             Some(_) => (PREFERRED, self.search.tries),
             None => (Backoff::steady(RACE_EVERY * cost(transport) as Nanos), 0),
@@ -297,13 +323,15 @@ impl Subscriber {
     /// Whether asking quickly is unlikely to help. A query that has had results is never kept waiting by what a
     /// relay says, until most have refused it.
     fn is_patient(&self, survey: &Survey, now: Nanos) -> bool {
-        let quick_steps =
-            if survey.is_refused { self.relays.count() as u32 + JOIN_STEPS } else { JOIN_STEPS };
+        // With no word by datagram, every second step is a stream's, and there is no sign of a crowd.
+        let first_steps =
+            if self.datagrams && !self.datagrams_work(now) { 2 * FIRST_STEPS } else { FIRST_STEPS };
+        let quick_steps = first_steps + if survey.is_refused { self.relays.count() as u32 } else { 0 };
         let is_receiving = self
             .contacts
             .iter()
             .any(|contact| contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME);
-        let was_served = self.home().is_none()
+        let was_served = (self.home().is_none() || self.nonces.overdue_at() <= now)
             && self.queries.iter().any(|query| !query.is_joining && query.refused_by.is_empty());
         !survey.is_urgent && !was_served && (self.search.steps >= quick_steps || is_receiving)
     }
@@ -312,21 +340,30 @@ impl Subscriber {
         now - self.heard_at < LEASE
     }
 
-    /// Where datagrams work, a stream is tried only now and then. Until that is known they take turns.
+    /// Where datagrams work, a stream is tried at growing pauses, or often once a short list has been gone round. Until
+    /// that is known they take turns.
     fn next_transport(&self, now: Nanos) -> Transport {
         let search = &self.search;
         let by_stream = if !self.datagrams {
             true
         } else if self.datagrams_work(now) {
             let since = search.streamed_at.or(search.noticed_at).unwrap_or(now);
-            let is_silent = now - self.heard_at > PATIENT.first;
-            let pause = PATIENT.pause(if is_silent { search.stream_steps + 1 } else { u32::MAX }, 0);
-            search.stepped_at.is_some_and(|stepped_at| stepped_at - since >= pause)
+            let is_time =
+                search.stepped_at.is_some_and(|at| at - since >= PATIENT.pause(search.stream_steps, 0));
+            let has_gone_round =
+                (self.relays.count() as u32..=FIRST_STEPS).contains(&search.steps.min(FIRST_STEPS));
+            is_time || (has_gone_round && search.stepped_at > Some(since + PATIENT.first / 2))
         } else {
             // One that has been served without datagrams starts with a stream.
             search.steps.is_multiple_of(2) == self.announced.is_some()
         };
         if by_stream { Transport::Stream } else { Transport::Datagrams }
+    }
+
+    /// The first connections of a search pay only for opening and closing, since the relay prompts the rest. Most
+    /// searches end within them.
+    fn step_cost(&self, transport: Transport) -> f64 {
+        if self.search.stream_steps < FIRST_STEPS { cost(transport).min(2.0) } else { cost(transport) }
     }
 
     /// Two rounds of the list.

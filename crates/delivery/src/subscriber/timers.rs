@@ -5,7 +5,7 @@ use tickproof_core::{NEVER, Nanos};
 use super::Subscriber;
 use super::contact::{Role, Transport};
 use super::query::AtHome;
-use crate::tuning::{ANSWER_TIME, OPENING, UNPROMPTED};
+use crate::tuning::{ANSWER_TIME, UNPROMPTED};
 
 /// What a timer does. Of those that are due together, the first here goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,7 +134,7 @@ impl Subscriber {
                     .as_ref()
                     .inspect(|partial| set(Timer::Holes(index), partial.ask_at.max(paid_at)));
                 if contact.role != Role::Home {
-                    set(Timer::Forget(index), contact.active_at + OPENING);
+                    set(Timer::Forget(index), self.forget_at(contact));
                 }
             }
         }

@@ -38,7 +38,7 @@ const SERVED_WITHIN: Duration = ms(750);
 
 /// What the subscribers of the bad relays went through.
 pub struct Search {
-    /// Each one's time without service until an honest relay served it, or [`Duration::MAX`].
+    /// Each one's time without service until an honest relay served it, or the run ended.
     pub unserved: Vec<Duration>,
     /// Each one's longest wait.
     pub longest: Vec<Duration>,
@@ -60,16 +60,18 @@ pub fn find(setup: Setup, honest: usize, trick: Trick, most_ms: u64) -> Search {
     assert!(world.users.iter().all(|user| user.endings().is_empty()), "a query has ended");
     let unserved = |user: &usize| {
         let query = &world.users[*user].queries[0];
-        let found = query.results.iter().find(|taken| taken.at > start && taken.relay < honest)?.at;
+        let found = query
+            .results
+            .iter()
+            .find(|taken| taken.at > start && taken.relay < honest)
+            .map_or(end, |taken| taken.at);
         let is_service =
             |taken: &&Taken| (start..found).contains(&end_of(taken.epoch())) && taken.wait() <= SERVED_WITHIN;
-        Some(
-            (found - start)
-                .saturating_sub(EPOCH * query.step * query.results.iter().filter(is_service).count() as u32),
-        )
+        (found - start)
+            .saturating_sub(EPOCH * query.step * query.results.iter().filter(is_service).count() as u32)
     };
     Search {
-        unserved: displaced.iter().map(|user| unserved(user).unwrap_or(Duration::MAX)).collect(),
+        unserved: displaced.iter().map(unserved).collect(),
         longest: Waits::of(world, start..end, displaced).longest,
         burst: world.users.iter().map(|user| user.packets.burst).fold(0.0, f64::max),
     }

@@ -30,7 +30,7 @@ fn an_exchange_outage_opens_no_lease_and_ends_with_its_cause() {
     let mut world = crowd(DATAGRAMS, 6, 40, Choice::Spread);
     world.exchange.down = true;
     let before = admitted(&world);
-    packets(&mut world, 20_000);
+    packets(&mut world, 40_000);
     assert!(packets(&mut world, 20_000) < 20);
     assert_eq!(admitted(&world), before);
     world.exchange.down = false;
@@ -74,7 +74,8 @@ fn the_refused_wait_cheaply_and_come_in_when_there_is_room() {
     let sent = packets(&mut world, 60_000);
     assert!(sent < 40, "{sent} packets");
     (0..20).for_each(|relay| set_full(&mut world, relay, false));
-    world.run(4500);
+    // A joiner's longest pause.
+    world.run(11_000);
     assert_well(&world);
 }
 

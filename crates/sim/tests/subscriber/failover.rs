@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tickproof_core::Refusal;
+use tickproof_core::{Event, Refusal};
 use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
 use tickproof_sim::judge::assert_well;
@@ -158,7 +158,8 @@ fn a_joiner_leaves_a_silent_relay_quickly_but_waits_out_an_election() {
     join(&mut world, 20, &[VWAP]);
     world.run(2000);
     let first = world.users.iter().map(|user| user.results(0)[0].at - joined_at).max().unwrap();
-    assert!(first < ms(600), "{first:?}");
+    // It may be only datagrams that the first relay does not take, so a stream to it is tried before the next.
+    assert!(first < ms(if DATAGRAMS { 1150 } else { 600 }), "{first:?}");
 
     let mut world = started(DATAGRAMS, 2);
     world.exchange.down = true;
@@ -188,7 +189,9 @@ fn an_election_causes_next_to_no_move() {
     world.run(1500);
     assert_well(&world);
     assert!(never_stale(&world));
-    assert!(movers(&world) <= 2, "{} moved", movers(&world));
+    let is_flight = |(_, event): &&(_, Event)| matches!(event, Event::Switched { reason, .. } if !reason.contains("quicker"));
+    let flights = world.users.iter().flat_map(|user| &user.events).filter(is_flight).count();
+    assert!(flights <= 2, "{flights} moves that no race caused");
 }
 
 #[test]

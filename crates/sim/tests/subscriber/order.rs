@@ -11,10 +11,10 @@ use crate::support::*;
 const LONG_WINDOW: &str = "SELECT * FROM trades WINDOW 20s";
 
 /// A subscriber to twenty seconds of a busy market, on a link that takes ten seconds to carry them.
-fn slow_first_window(before: fn(&mut World)) -> World {
+fn slow_first_window(trades: u64, before: fn(&mut World)) -> World {
     let busy = |relays| {
         let mut world = genesis(DATAGRAMS, relays);
-        world.exchange.trading = Trading::Few(400);
+        world.exchange.trading = Trading::Few(trades);
         world.run(21_000);
         world.exchange.trading = Trading::Few(2);
         world.join(&[LONG_WINDOW]);
@@ -146,24 +146,28 @@ fn trades_that_enter_and_expire_during_an_outage_are_all_delivered() {
     world.run(40_000);
     assert!((0..4).all(|id| world.users[0].stales(id).len() == 1));
     world.restart(2);
-    world.run(2500);
+    // A long search asks two relays in three seconds.
+    world.run(if DATAGRAMS { 9000 } else { 4500 });
     assert_well(&world);
     assert_eq!(world.users[0].switches(), [(0, 2)]);
 }
 
 #[test]
 fn a_first_window_on_a_slow_link_completes() {
-    let mut world = slow_first_window(|_| {});
-    world.run(20_000);
-    assert_well(&world);
-    let wait = world.users[0].results(0)[0].wait();
-    assert!((ms(8000)..ms(14_000)).contains(&wait), "{wait:?}");
+    // One piece, and ten.
+    for trades in [400, 4000] {
+        let mut world = slow_first_window(trades, |_| {});
+        world.run(20_000);
+        assert_well(&world);
+        let wait = world.users[0].results(0)[0].wait();
+        assert!((ms(8000)..ms(14_000)).contains(&wait), "{wait:?}");
+    }
 }
 
 #[test]
 fn a_failover_does_not_start_a_slow_first_window_over() {
     for freezes in [false, true] {
-        let mut world = slow_first_window(|world| world.kill(1));
+        let mut world = slow_first_window(4000, |world| world.kill(1));
         world.run(7000);
         assert!(world.users[0].results(0).is_empty());
         world.restart(1);
