@@ -44,7 +44,7 @@ pub const CONNECTION_PACKETS: f64 = 4.0;
 /// The pause after the first step of a search: two round trips on a far network, in which most searches end.
 pub const FIRST_STEP: Nanos = 160 * MS;
 /// Packets a second for a search that has asked every relay twice. The trouble is then everywhere.
-pub const LONG_SEARCH_RATE: f64 = 0.7;
+pub const LONG_SEARCH_RATE: f64 = 0.8;
 /// A shorter list is searched as long as one of this length, which outlasts a brief outage.
 pub const SHORTEST_ROUND: usize = 16;
 /// Between a joiner's first steps, in which a nonce is answered.

@@ -116,6 +116,6 @@ pub struct Counts {
     pub repairs: u64,
     /// Changes of relay.
     pub moves: u64,
-    /// Packets that nothing prompted, where a connection counts as four.
+    /// Packets that nothing prompted, where a connection counts as up to four.
     pub unprompted: u64,
 }

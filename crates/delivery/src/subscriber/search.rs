@@ -121,7 +121,7 @@ impl Subscriber {
                 self.relays.next(transport, avoid.as_ref(), now)
             }
         };
-        let (is_patient, purse, search) = (self.is_patient(survey, now), self.purse(now), &mut self.search);
+        let (is_patient, search) = (self.is_patient(survey, now), &mut self.search);
         search.noticed_at.get_or_insert(now);
         search.steps = search.steps.saturating_add(1);
         search.patient_steps = if is_patient { search.patient_steps.saturating_add(1) } else { 0 };
@@ -130,9 +130,7 @@ impl Subscriber {
             (search.stream_steps, search.streamed_at) = (search.stream_steps.saturating_add(1), Some(now));
         }
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
-        let packets = self.step_cost(transport);
-        self.search.purse.spend(purse, packets, now);
-        self.spend(packets, now);
+        self.spend(self.step_cost(transport), now);
 
         let Some(relay) = relay else { return };
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
@@ -158,12 +156,20 @@ impl Subscriber {
         }
     }
 
+    /// Counts packets that nothing prompted. During a search all of them are taken from its purse too.
+    pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
+        self.budget.spend(UNPROMPTED, packets, now);
+        if self.search.is_noticed() {
+            let purse = self.purse(now);
+            self.search.purse.spend(purse, packets, now);
+        }
+        self.counts.unprompted = self.counts.unprompted.saturating_add_signed(packets as i64);
+    }
+
     /// Call when a connection has failed before it brought anything, and so has cost one packet.
     pub(super) fn refund_connection(&mut self, now: Nanos) {
-        let (purse, packets) = (self.purse(now), self.step_cost(Transport::Stream) - 1.0);
         if self.search.stream_steps > 0 {
-            self.search.purse.spend(purse, -packets, now);
-            self.budget.spend(UNPROMPTED, -packets, now);
+            self.spend(1.0 - self.step_cost(Transport::Stream), now);
         }
     }
 
@@ -340,19 +346,16 @@ impl Subscriber {
         now - self.heard_at < LEASE
     }
 
-    /// Where datagrams work, a stream is tried at growing pauses, or often once a short list has been gone round. Until
-    /// that is known they take turns.
+    /// Where datagrams work, a stream is tried only now and then. Until that is known they take turns.
     fn next_transport(&self, now: Nanos) -> Transport {
         let search = &self.search;
         let by_stream = if !self.datagrams {
             true
         } else if self.datagrams_work(now) {
             let since = search.streamed_at.or(search.noticed_at).unwrap_or(now);
-            let is_time =
-                search.stepped_at.is_some_and(|at| at - since >= PATIENT.pause(search.stream_steps, 0));
-            let has_gone_round =
-                (self.relays.count() as u32..=FIRST_STEPS).contains(&search.steps.min(FIRST_STEPS));
-            is_time || (has_gone_round && search.stepped_at > Some(since + PATIENT.first / 2))
+            let is_silent = now - self.heard_at > PATIENT.first;
+            let pause = PATIENT.pause(if is_silent { search.stream_steps + 1 } else { u32::MAX }, 0);
+            search.stepped_at.is_some_and(|stepped_at| stepped_at - since >= pause)
         } else {
             // One that has been served without datagrams starts with a stream.
             search.steps.is_multiple_of(2) == self.announced.is_some()

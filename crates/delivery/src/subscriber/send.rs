@@ -3,13 +3,13 @@
 use rand::Rng;
 use tickproof_core::{Epoch, Nanos, QueryId};
 use tickproof_protocol::{
-    Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
+    Backoff, Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
 };
 
 use super::contact::{Link, Role, Transport};
 use super::query::{AtHome, Tracked};
 use super::{Action, LinkId, Subscriber};
-use crate::tuning::UNPROMPTED;
+use crate::tuning::PATIENT;
 
 /// What is left of a datagram for queries.
 pub(super) struct Room(usize);
@@ -28,12 +28,6 @@ impl Room {
 }
 
 impl Subscriber {
-    /// Counts packets that nothing prompted.
-    pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
-        self.budget.spend(UNPROMPTED, packets, now);
-        self.counts.unprompted += packets as u64;
-    }
-
     /// Asks a relay other than home for its queries.
     pub(super) fn ask(&mut self, contact: usize, now: Nanos) {
         if self.contacts[contact].transport == Transport::Stream || self.contacts[contact].link.is_some() {
@@ -83,7 +77,8 @@ impl Subscriber {
         if is_home {
             self.home.is_confused = false;
             if is_lacking {
-                self.home.note_asked(timeout, timeout, now);
+                let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
+                self.home.note_asked(timeout, pause.max(timeout), now);
             }
             self.queries
                 .iter_mut()

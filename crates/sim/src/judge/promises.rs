@@ -44,8 +44,9 @@ pub fn assert_safe(world: &World) {
             }
         }
         for (relay, rejection) in user.rejections() {
+            // One damaged datagram must count as a loss. The next cannot be told from a lie.
             assert!(
-                world.relays[relay].lies() > 0,
+                world.relays[relay].lies() > 0 || world.net.lines[relay].damaged > 1,
                 "subscriber {number} blames honest relay {relay}: {rejection}"
             );
         }

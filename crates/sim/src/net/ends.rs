@@ -77,6 +77,8 @@ pub struct Line {
     pub packets: [u64; 2],
     /// The bytes that it has sent, headers included.
     pub bytes: u64,
+    /// Its datagrams that had a byte changed, and passed their checksum.
+    pub damaged: u64,
     pub(super) kernel: Kernel,
     pub(super) place: Place,
 }
@@ -138,7 +140,15 @@ impl Access {
 impl Line {
     pub(super) fn new(place: Place) -> Self {
         let impairment = Impairment::default();
-        Self { impairment, link: None, packets: [0; 2], bytes: 0, kernel: Kernel::Listening, place }
+        Self {
+            impairment,
+            link: None,
+            packets: [0; 2],
+            bytes: 0,
+            damaged: 0,
+            kernel: Kernel::Listening,
+            place,
+        }
     }
 
     /// Where the relay with this number listens.

@@ -73,6 +73,9 @@ pub(super) struct Flow {
     peak: f64,
     cut_at: Duration,
     round_trip: Duration,
+    variation: Duration,
+    /// The window before the first of the timeouts in a row.
+    prior: f64,
     timeouts: u32,
     probed: bool,
     quiet_since: Duration,
@@ -98,6 +101,8 @@ impl Flow {
             peak: 0.0,
             cut_at: Duration::ZERO,
             round_trip,
+            variation: round_trip / 2,
+            prior: 0.0,
             timeouts: 0,
             probed: false,
             quiet_since: Duration::ZERO,
@@ -210,7 +215,14 @@ impl Flow {
         }
         let Some((newest, resent)) = newest else { return };
         if !resent {
+            self.variation = (self.variation * 3 + self.round_trip.abs_diff(now - newest)) / 4;
             self.round_trip = (self.round_trip * 7 + (now - newest)) / 8;
+        }
+        // An answer to a packet that was never sent again shows that a timeout was needless (RFC 5682).
+        if self.timeouts > 0 && !resent {
+            let lost = self.segments.iter_mut().filter(|segment| segment.state == State::Lost);
+            lost.for_each(|segment| segment.state = State::InFlight);
+            (self.in_flight, self.lost, self.window) = (self.in_flight + self.lost, 0, self.prior);
         }
         (self.timeouts, self.probed, self.quiet_since) = (0, false, now);
         // Paths keep the order of a connection's packets, so whatever was sent before one that arrived is lost.
@@ -251,7 +263,7 @@ impl Flow {
     }
 
     fn timeout(&self) -> Duration {
-        (self.round_trip + MIN_TIMEOUT.max(self.round_trip / 2)) * (1 << self.timeouts.min(MAX_DOUBLINGS))
+        (self.round_trip + MIN_TIMEOUT.max(4 * self.variation)) * (1 << self.timeouts.min(MAX_DOUBLINGS))
     }
 
     fn may_probe(&self) -> bool {
@@ -274,6 +286,7 @@ impl Flow {
         }
         if count > 1 && self.lost > 0 {
             if self.timeouts == 0 {
+                self.prior = self.window;
                 self.cut(now);
             }
             (self.window, self.timeouts) = (1.0, self.timeouts + 1);

@@ -206,6 +206,7 @@ impl Net {
         let Impairment { loss, request_loss, repeats, damage, .. } = self.lines[relay].impairment;
         if to == End::User && self.happens(damage) && !bytes.is_empty() {
             let place = self.random.below(bytes.len() as u64) as usize;
+            self.lines[relay].damaged += 1;
             bytes[place] ^= self.random.between(1, 255) as u8;
         }
         if self.happens(repeats) {

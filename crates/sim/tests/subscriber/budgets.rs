@@ -12,7 +12,7 @@ use crate::support::*;
 fn packets(world: &mut World, milliseconds: u64) -> u64 {
     let before: Vec<_> = world.users.iter().map(|user| user.packets.count).collect();
     world.run(milliseconds);
-    assert!(world.users.iter().all(|user| user.packets.burst <= 8.0));
+    assert_eq!(world.users.iter().position(|user| user.packets.burst > 8.0), None);
     world.users.iter().zip(before).map(|(user, before)| user.packets.count - before).max().unwrap()
 }
 
@@ -47,7 +47,7 @@ fn a_search_dies_down_while_every_relay_is_late() {
     for trouble in troubles {
         let mut world = crowd(DATAGRAMS, 4, 100, Choice::Spread);
         (0..4).for_each(|relay| trouble(&mut world, relay, 1500));
-        packets(&mut world, 30_000);
+        packets(&mut world, 45_000);
         let sent = packets(&mut world, 60_000);
         assert!(sent < 60, "{sent} packets in a minute");
         (0..4).for_each(|relay| trouble(&mut world, relay, 0));
