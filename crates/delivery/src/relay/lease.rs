@@ -11,8 +11,9 @@ use super::queues::Filing;
 use super::recent::Kept;
 use super::{JobId, Path, Place, StreamId};
 
-/// Trains with a long datagram that are lost in a row before the path is taken to drop those.
-const LONG_LOSSES: u8 = 2;
+/// A loss of all long datagrams counts as this many trains with one that were sent. Two such losses close together
+/// show that the path drops them.
+const LONG_LOSS: u8 = 8;
 
 pub(super) struct Lease<T> {
     pub route: Route,
@@ -62,6 +63,7 @@ pub(super) struct ByDatagram {
     pub is_paused: bool,
     /// Whether the last train had a long datagram, and has not been reported as lost.
     was_long: bool,
+    /// Rises with each loss of long datagrams, and falls with each train that has one.
     long_losses: u8,
 }
 
@@ -161,25 +163,28 @@ impl ByDatagram {
     /// The longest datagram that the path is thought to carry.
     #[inline]
     pub fn datagram_bytes(&self) -> usize {
-        if self.long_losses < LONG_LOSSES { MAX_DATAGRAM_BYTES } else { SAFE_DATAGRAM_BYTES }
+        if self.long_losses <= LONG_LOSS { MAX_DATAGRAM_BYTES } else { SAFE_DATAGRAM_BYTES }
     }
 
-    /// Notes datagrams of this many bytes together. Long ones before them arrived, or the subscriber would have asked.
+    /// Notes datagrams of this many bytes together.
     #[inline]
     pub fn note_sent(&mut self, bytes: usize) {
-        if self.long_losses < LONG_LOSSES
-            && std::mem::replace(&mut self.was_long, bytes > SAFE_DATAGRAM_BYTES)
-        {
-            self.long_losses = 0;
+        self.was_long = bytes > SAFE_DATAGRAM_BYTES;
+        if self.was_long && self.long_losses <= LONG_LOSS {
+            self.long_losses = self.long_losses.saturating_sub(1);
         }
     }
 
-    /// Notes that the last train was lost, but for any fragments that `holes` shows to have come.
+    /// Notes that a train was lost: the last, or all but the fragments that `holes` shows to have come.
     pub fn note_loss(&mut self, holes: Option<Holes>) {
-        let long_ones = self.kept.map_or(0, |kept| (1 << (kept.count - 1)) - 1);
-        let one_came = holes.is_some_and(|holes| long_ones & !holes.missing != 0);
-        if std::mem::take(&mut self.was_long) && self.long_losses < LONG_LOSSES {
-            self.long_losses = if one_came { 0 } else { self.long_losses + 1 };
+        let was_long = std::mem::take(&mut self.was_long);
+        // Only a train's last fragment is short.
+        let lacks_all_long = |Holes { missing, train }| {
+            let count = self.kept.filter(|kept| kept.number == train).map_or(0, |kept| u32::from(kept.count));
+            missing & missing.wrapping_add(1) == 0 && missing.count_ones() + 1 >= count
+        };
+        if holes.map_or(was_long, lacks_all_long) {
+            self.long_losses = self.long_losses.saturating_add(LONG_LOSS);
         }
     }
 }

@@ -122,13 +122,12 @@ impl Subscriber {
     /// Asks home by datagram for what is overdue.
     pub(super) fn repair(&mut self, now: Nanos) {
         let Some(home) = self.home() else { return };
-        self.spend(1.0, now);
+        self.spend_on_repair(now);
         self.send_want(home, None, now);
         let timeout = self.contacts[home].timeout();
         let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
         self.home.note_asked(timeout, pause, now);
         self.home.repairs = self.home.repairs.saturating_add(1);
-        self.counts.repairs += 1;
     }
 
     /// Asks for the next train of a catch-up, or for a stream if there have been many.

@@ -18,6 +18,9 @@ use crate::tuning::{
 
 /// Between later steps: as fast as the budget allows.
 const STEP: Nanos = (SECOND as f64 / UNPROMPTED.per_second) as Nanos;
+/// What repairs may take of the budget during a search.
+const REPAIRS: Allowance =
+    Allowance { per_second: UNPROMPTED.per_second / 4.0, burst: UNPROMPTED.burst / 2.0 };
 /// The steps of a burst, which pass seven bad relays. After them a joiner turns patient.
 const FIRST_STEPS: u32 = UNPROMPTED.burst as u32;
 
@@ -41,6 +44,8 @@ pub(super) struct Search {
     pub not_before: Nanos,
     /// Limits a search that goes on and on.
     purse: TokenBucket,
+    /// Limits repairs meanwhile, since a relay could otherwise draw so many that no step is paid for.
+    repairs: TokenBucket,
     /// Until when late updates are dropped, so that the cursor stays where a better relay was asked to start.
     pub holds_until: Nanos,
     race_at: Nanos,
@@ -96,8 +101,14 @@ impl Subscriber {
             () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
         };
         let packets = self.step_cost(self.next_transport(now));
-        let paid_at =
-            self.budget.ready_at(UNPROMPTED, packets).max(search.purse.ready_at(self.purse(now), packets));
+        // A contact that makes room may need a Bye.
+        let byes = f64::from(u8::from(
+            self.least_promising(now).is_some_and(|worst| self.contacts[worst].has_lease),
+        ));
+        let paid_at = self
+            .budget
+            .ready_at(UNPROMPTED, packets + byes)
+            .max(search.purse.ready_at(self.purse(now), packets));
         first.max(search.stepped_at.map_or(-NEVER, |at| at + pause)).max(paid_at)
     }
 
@@ -164,6 +175,19 @@ impl Subscriber {
             self.search.purse.spend(purse, packets, now);
         }
         self.counts.unprompted = self.counts.unprompted.saturating_add_signed(packets as i64);
+    }
+
+    /// From when a repair is paid for.
+    pub(super) fn repair_paid_at(&self) -> Nanos {
+        self.budget.ready_at(UNPROMPTED, 1.0).max(self.search.repairs.ready_at(REPAIRS, 1.0))
+    }
+
+    pub(super) fn spend_on_repair(&mut self, now: Nanos) {
+        self.spend(1.0, now);
+        self.counts.repairs += 1;
+        if self.search.steps > 0 {
+            self.search.repairs.spend(REPAIRS, 1.0, now);
+        }
     }
 
     /// Call when a connection has failed before it brought anything, and so has cost one packet.
@@ -382,22 +406,28 @@ impl Subscriber {
         }
     }
 
-    /// Adds a contact, in place of the least promising if there are many.
-    fn add_contact(&mut self, relay: Arc<str>, role: Role, transport: Transport, now: Nanos) -> usize {
+    /// The contact that must make room for another, if there are many.
+    fn least_promising(&self, now: Nanos) -> Option<usize> {
         let others = self.contacts.iter().enumerate().filter(|(_, contact)| contact.role != Role::Home);
         let weight: usize = others.clone().map(|(_, contact)| 1 + usize::from(contact.link.is_some())).sum();
         let promise = |contact: &Contact| {
-            (
-                contact.role != Role::Dismissed,
-                if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 },
-                contact.active_at,
-            )
+            let bytes = if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 };
+            (contact.role != Role::Dismissed, bytes, contact.active_at)
         };
-        if let Some((worst, _)) =
-            others.min_by_key(|(_, contact)| promise(contact)).filter(|_| weight >= MAX_CANDIDATES)
-        {
-            self.drop_contact(worst);
-        }
+        others
+            .min_by_key(|(_, contact)| promise(contact))
+            .filter(|_| weight >= MAX_CANDIDATES)
+            .map(|(worst, _)| worst)
+    }
+
+    /// Drops a contact, although nothing has come from it just now.
+    pub(super) fn forget_contact(&mut self, contact: usize, now: Nanos) {
+        self.spend(f64::from(u8::from(self.contacts[contact].has_lease)), now);
+        self.drop_contact(contact);
+    }
+
+    fn add_contact(&mut self, relay: Arc<str>, role: Role, transport: Transport, now: Nanos) -> usize {
+        self.least_promising(now).inspect(|worst| self.forget_contact(*worst, now));
         self.numbers += 1;
         let tag = Tag(u64::from_le_bytes(secret::derive(&self.seed, "tag", self.numbers.into())));
         self.contacts.reserve_exact(1);

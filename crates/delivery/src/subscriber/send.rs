@@ -50,8 +50,7 @@ impl Subscriber {
     }
 
     pub(super) fn ask_for_holes(&mut self, contact: usize, now: Nanos) {
-        self.spend(1.0, now);
-        self.counts.repairs += 1;
+        self.spend_on_repair(now);
         self.send_want(contact, None, now);
     }
 

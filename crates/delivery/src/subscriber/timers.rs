@@ -67,7 +67,7 @@ impl Subscriber {
                 Timer::Step => self.step(&survey, now),
                 Timer::Renew => self.renew(now),
                 Timer::Race => self.race(now),
-                Timer::Forget(contact) => self.drop_contact(contact),
+                Timer::Forget(contact) => self.forget_contact(contact, now),
             }
         }
     }
@@ -120,7 +120,7 @@ impl Subscriber {
                         paid_at
                     },
                 );
-                set(Timer::Repair, self.home.repair_at(&survey).max(paid_at));
+                set(Timer::Repair, self.home.repair_at(&survey).max(self.repair_paid_at()));
                 set(Timer::Renew, self.nonces.ask_at().max(paid_at));
                 set(Timer::Race, if is_calm { self.race_at(now) } else { NEVER });
             }
@@ -132,9 +132,12 @@ impl Subscriber {
                 contact
                     .partial
                     .as_ref()
-                    .inspect(|partial| set(Timer::Holes(index), partial.ask_at.max(paid_at)));
+                    .inspect(|partial| set(Timer::Holes(index), partial.ask_at.max(self.repair_paid_at())));
                 if contact.role != Role::Home {
-                    set(Timer::Forget(index), self.forget_at(contact));
+                    set(
+                        Timer::Forget(index),
+                        self.forget_at(contact).max(if contact.has_lease { paid_at } else { now }),
+                    );
                 }
             }
         }

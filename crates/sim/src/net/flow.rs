@@ -73,6 +73,7 @@ pub(super) struct Flow {
     peak: f64,
     cut_at: Duration,
     round_trip: Duration,
+    least_round_trip: Duration,
     variation: Duration,
     /// The window before the first of the timeouts in a row.
     prior: f64,
@@ -101,6 +102,7 @@ impl Flow {
             peak: 0.0,
             cut_at: Duration::ZERO,
             round_trip,
+            least_round_trip: Duration::MAX,
             variation: round_trip / 2,
             prior: 0.0,
             timeouts: 0,
@@ -215,6 +217,15 @@ impl Flow {
         }
         let Some((newest, resent)) = newest else { return };
         if !resent {
+            // HyStart ends the slow start once a queue shows.
+            self.least_round_trip = self.least_round_trip.min(now - newest);
+            let queue = (self.least_round_trip / 8).clamp(ms(4), ms(16));
+            if self.threshold.is_infinite()
+                && self.window >= 16.0
+                && self.round_trip > self.least_round_trip + queue
+            {
+                (self.threshold, self.peak, self.cut_at) = (self.window, 0.0, now);
+            }
             self.variation = (self.variation * 3 + self.round_trip.abs_diff(now - newest)) / 4;
             self.round_trip = (self.round_trip * 7 + (now - newest)) / 8;
         }
@@ -256,8 +267,9 @@ impl Flow {
             self.window += acknowledged;
             return;
         }
-        let past_peak = (now - self.cut_at).as_secs_f64() - (self.peak * (1.0 - BETA) / C).cbrt();
-        let cubic = C * past_peak.powi(3) + self.peak - self.window;
+        let past_peak =
+            (now - self.cut_at).as_secs_f64() - ((self.peak - self.threshold).max(0.0) / C).cbrt();
+        let cubic = C * past_peak.powi(3) + self.peak.max(self.threshold) - self.window;
         let reno = 3.0 * (1.0 - BETA) / (1.0 + BETA);
         self.window += acknowledged * cubic.min(self.window / 2.0).max(reno) / self.window;
     }

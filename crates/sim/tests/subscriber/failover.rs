@@ -168,6 +168,7 @@ fn a_joiner_leaves_a_silent_relay_quickly_but_waits_out_an_election() {
     world.exchange.down = false;
     world.run(1000);
     assert_well(&world);
+    world.run(5000);
     assert_eq!((movers(&world), world.relays.iter().map(|relay| relay.stats().leases).sum()), (0, 20));
 }
 
