@@ -9,6 +9,7 @@ use tickproof_core::FeedFile;
 use tickproof_delivery::relay as machine;
 use tickproof_forest::Retention;
 use tickproof_proving::Tamper;
+use tickproof_udp::Interface;
 
 use crate::Certificate;
 
@@ -37,7 +38,7 @@ pub struct Config {
     /// The interface on which datagrams leave as raw frames, at a third of the cost. It is off by default because
     /// they pass by the firewall and traffic control, and need `CAP_NET_RAW`. Turn it on where the relay's processor is
     /// what limits it. See `journal/raw-frames.md`.
-    pub raw: Option<String>,
+    pub raw: Option<Arc<Interface>>,
     /// How long a result may wait to share a packet with the next of its query, at most [`MAX_LINGER`]. That halves
     /// the packets of queries that are due in every epoch. It is off by default because it doubles their wait, and
     /// suits a relay whose link counts packets. See `journal/linger.md`.

@@ -13,7 +13,7 @@ use tickproof_disk::Lock;
 use tickproof_feed::{Event, Follower};
 use tickproof_forest::{PAGE_EPOCHS, View};
 use tickproof_ops::Registry;
-use tickproof_udp::{Interface, Port};
+use tickproof_udp::Port;
 
 use crate::disk::DiskLimit;
 use crate::listener::Listener;
@@ -143,10 +143,8 @@ fn bind_ports(config: &Config, address: SocketAddr) -> Result<Vec<Option<Port>>>
         }
         ports => ports.with_context(|| format!("cannot listen on {address} for UDP"))?,
     };
-    if let Some(name) = &config.raw {
-        Interface::open(name, config.threads)
-            .and_then(|interface| ports.iter_mut().flatten().try_for_each(|port| port.send_raw(&interface)))
-            .with_context(|| format!("cannot send raw frames on {name}"))?;
+    if let Some(interface) = &config.raw {
+        ports.iter_mut().flatten().try_for_each(|port| port.send_raw(interface))?;
     }
     Ok(ports)
 }

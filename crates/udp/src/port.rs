@@ -89,10 +89,10 @@ impl Port {
         }
     }
 
-    /// Sends all that is queued.
-    pub fn flush(&mut self) {
-        self.framer.iter_mut().for_each(|framer| framer.flush(&mut self.sent));
+    /// Sends all that is queued. After a false, raw frames still wait for the card: call it again in a millisecond.
+    pub fn flush(&mut self) -> bool {
         self.batch.send(&self.socket, &mut self.sent);
+        self.framer.as_mut().is_none_or(|framer| framer.flush(&mut self.sent))
     }
 
     /// The counts so far.

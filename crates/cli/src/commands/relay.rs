@@ -1,12 +1,15 @@
 //! `tickproof relay`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tickproof_ops::{Endpoint, Registry};
 use tickproof_relay::{Certificate, Config, Relay};
+use tickproof_udp::Interface;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::bad_input;
@@ -97,7 +100,7 @@ impl Args {
         config.keep_trades = self.keep_trades.unwrap_or(config.keep_trades);
         config.keep_summaries = self.keep_summaries.unwrap_or(config.keep_summaries);
         config.threads = self.threads.map_or(config.threads, usize::from);
-        config.raw = self.raw.clone();
+        config.raw = self.raw.as_ref().map(|name| open_raw(name, config.threads)).transpose()?;
         config.linger = self.linger;
         config.datagrams = !self.no_datagrams;
         if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
@@ -145,6 +148,19 @@ impl Args {
     }
 }
 
+fn open_raw(name: &str, threads: usize) -> Result<Arc<Interface>> {
+    Interface::open(name, threads).map(Arc::new).with_context(|| format!("cannot send raw frames on {name}"))
+}
+
+/// Gives up the capability that `--raw` needs only at the start, for this thread and those that it starts.
+fn drop_net_raw() -> Result<()> {
+    let mut held = capabilities(None)?;
+    for set in [&mut held.effective, &mut held.permitted, &mut held.inheritable] {
+        set.remove(CapabilitySet::NET_RAW);
+    }
+    Ok(set_capabilities(None, held)?)
+}
+
 fn bytes(text: &str) -> Result<u64, &'static str> {
     let size = text.parse::<ByteSize>().ok().map(|size| size.0).filter(|bytes| *bytes > 0);
     size.ok_or("expected a size above zero, such as 500kB or 20GiB")
@@ -160,6 +176,7 @@ fn serve_metrics(address: &str, relay: &Relay) -> Result<Endpoint> {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let config = args.config()?;
+    drop_net_raw()?;
     let listener = bind(&args.listen)?;
     let relay = Relay::start(config, listener)?;
     tracing::info!(address = %relay.address(), "relay listening");

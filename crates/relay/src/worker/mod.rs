@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use tickproof_core::{Nanos, SECOND, nanos};
+use tickproof_core::{MS, Nanos, SECOND, nanos};
 use tickproof_delivery::relay::{self as machine, Path, StreamId, Wire};
 use tickproof_feed::Follower;
 use tickproof_proving::{Errand, Proving};
@@ -40,6 +40,7 @@ pub(crate) struct Worker<'a> {
     sockets: Sockets,
     inbox: Inbox,
     has_datagrams: bool,
+    is_flushed: bool,
     nonces: Nonces,
     /// When the current second began, and how much of it went to work.
     second: (Nanos, Nanos),
@@ -86,6 +87,7 @@ impl<'a> Worker<'a> {
             sockets: Sockets { port, connections, sampler: Sampler::default() },
             inbox: Inbox::default(),
             has_datagrams: false,
+            is_flushed: true,
             nonces: Nonces::new(config),
             second: (0, 0),
             load: 0.0,
@@ -113,7 +115,8 @@ impl<'a> Worker<'a> {
             let has_more = self.take_turn(woke);
             let now = self.now();
             self.report(now - woke, now);
-            let wake_at = self.machine.poll_timeout().unwrap_or(Nanos::MAX).min(self.second.0 + SECOND);
+            let for_own_sake = if self.is_flushed { self.second.0 + SECOND } else { now + MS };
+            let wake_at = self.machine.poll_timeout().unwrap_or(Nanos::MAX).min(for_own_sake);
             pause = if has_more { 0 } else { (wake_at - now).max(0) };
         }
     }
@@ -160,7 +163,7 @@ impl<'a> Worker<'a> {
         self.nonces.answer(machine, now);
 
         let has_work = machine.work(now, &mut self.sockets, TURN_PACKETS);
-        self.sockets.port.iter_mut().for_each(Port::flush);
+        self.is_flushed = self.sockets.port.as_mut().is_none_or(Port::flush);
         self.sockets.connections.close_failed(machine);
         while let Some(errand) = machine.source_mut().poll_errand() {
             match errand {

@@ -81,7 +81,14 @@ impl Hops {
             self.peers.clear();
             self.neighbours.clear();
             self.places.clear();
+            let had_card = self.card.is_some();
             self.card = self.netlink.card(&self.name).ok().filter(|card| card.index == self.index);
+            if had_card && self.card.is_none() {
+                tracing::warn!(
+                    interface = self.name,
+                    "the interface is gone, so no more raw frames are sent"
+                );
+            }
         }
     }
 

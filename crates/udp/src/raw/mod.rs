@@ -1,64 +1,38 @@
 //! Sends datagrams as whole Ethernet frames. Whatever is not a plain case is left to the ordinary socket.
 
 mod hops;
+mod interface;
 mod netlink;
-mod packet;
 mod xdp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use etherparse::PacketBuilder;
 use parking_lot::Mutex;
 
 use self::hops::Hops;
-use self::netlink::Netlink;
+pub use self::interface::Interface;
+use self::xdp::{MAX_PACKET_BYTES, Ring};
 use crate::{Ends, Sent};
 
 /// The hops that a packet may take, as Linux has it by default.
 const HOP_LIMIT: u8 = 64;
-/// The IPv6 and UDP headers, which are longer than IPv4's.
+/// The IP and UDP headers, of IPv4 and of IPv6.
 const HEADER_BYTES: [usize; 2] = [28, 48];
 /// Frames that leave in one system call.
 const BATCH: usize = 32;
 /// A longer train costs less through the socket, where it stays in one piece as far as the card.
 const MAX_TRAIN: usize = 3;
 
-/// A network interface that a process may write frames to.
-pub struct Interface {
-    name: String,
-    index: u32,
-    rings: Vec<Arc<Mutex<xdp::Ring>>>,
-    users: AtomicUsize,
-}
-
-impl Interface {
-    /// Opens it for as many `threads`.
-    pub fn open(name: &str, threads: usize) -> io::Result<Self> {
-        let index = Netlink::open()?.card(name)?.index;
-        let mut rings = Vec::new();
-        if std::env::var_os("TICKPROOF_PACKET_SOCKET").is_none() {
-            rings.push(Arc::new(xdp::Ring::open(index, 0)?.into()));
-            let more = (1..threads as u32).map_while(|queue| xdp::Ring::open(index, queue).ok());
-            rings.extend(more.map(|ring| Arc::new(ring.into())));
-        }
-        Ok(Self { name: name.into(), index, rings, users: 0.into() })
-    }
-}
-
-enum Sender {
-    Xdp(Arc<Mutex<xdp::Ring>>),
-    Packet(packet::Socket),
-}
-
 /// One thread's way to an [`Interface`].
 pub(crate) struct Framer {
     bound: SocketAddr,
     hops: Hops,
-    sender: Sender,
+    ring: Arc<Mutex<Ring>>,
+    is_flushed: bool,
     frames: Vec<u8>,
     /// Where each frame ends.
     ends: Vec<usize>,
@@ -66,12 +40,15 @@ pub(crate) struct Framer {
 
 impl Framer {
     pub fn new(interface: &Interface, bound: SocketAddr) -> io::Result<Self> {
-        let sender = match interface.rings.len() {
-            0 => Sender::Packet(packet::Socket::open(interface.index)?),
-            rings => Sender::Xdp(interface.rings[interface.users.fetch_add(1, Relaxed) % rings].clone()),
-        };
         let hops = Hops::new(&interface.name, interface.index)?;
-        Ok(Self { bound, hops, sender, frames: Vec::new(), ends: Vec::new() })
+        Ok(Self {
+            bound,
+            hops,
+            ring: interface.ring(),
+            is_flushed: true,
+            frames: Vec::new(),
+            ends: Vec::new(),
+        })
     }
 
     /// Says whether it took the train.
@@ -84,7 +61,7 @@ impl Framer {
             [ends.local.unwrap_or(self.bound.ip()), ends.remote.ip()].map(|ip| ip.to_canonical());
         let packet_bytes = HEADER_BYTES[usize::from(to.is_ipv6())] + segment.min(train.len());
         let hop = (train.len() <= MAX_TRAIN * segment).then(|| self.hops.find(from, to)).flatten();
-        let Some(hop) = hop.filter(|hop| packet_bytes <= hop.mtu.min(1500)) else { return false };
+        let Some(hop) = hop.filter(|hop| packet_bytes <= hop.mtu.min(MAX_PACKET_BYTES)) else { return false };
         for datagram in train.chunks(segment) {
             let frame = PacketBuilder::ethernet2(hop.from, hop.to);
             let packet = match (from, to) {
@@ -102,20 +79,20 @@ impl Framer {
         true
     }
 
-    pub fn flush(&mut self, sent: &mut Sent) {
-        if self.ends.is_empty() {
-            return;
+    /// Says whether the card has taken them all. If not, call it again soon.
+    pub fn flush(&mut self, sent: &mut Sent) -> bool {
+        if !self.ends.is_empty() || !self.is_flushed {
+            let mut start = 0;
+            let frames = self.ends.iter().map(|end| &self.frames[std::mem::replace(&mut start, *end)..*end]);
+            let mut ring = self.ring.lock();
+            let taken = ring.queue(frames) as u64;
+            self.is_flushed = ring.kick();
+            sent.datagrams += taken;
+            sent.frames += taken;
+            sent.refused += self.ends.len() as u64 - taken;
+            self.frames.clear();
+            self.ends.clear();
         }
-        let mut start = 0;
-        let frames = self.ends.iter().map(|end| &self.frames[std::mem::replace(&mut start, *end)..*end]);
-        let taken = match &mut self.sender {
-            Sender::Xdp(ring) => ring.lock().send(frames),
-            Sender::Packet(socket) => socket.send(frames),
-        };
-        sent.datagrams += taken as u64;
-        sent.frames += taken as u64;
-        sent.refused += (self.ends.len() - taken) as u64;
-        self.frames.clear();
-        self.ends.clear();
+        self.is_flushed
     }
 }

@@ -1,7 +1,6 @@
 //! Writes frames to an AF_XDP socket in copy mode, which needs no XDP program and nothing of the card's driver.
 #![allow(unsafe_code, reason = "the rings and the frames are memory shared with the kernel")]
 
-use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -18,6 +17,8 @@ use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType, socko
 const FRAMES: u32 = 1024;
 /// The room for each. The kernel allows no less.
 const FRAME_BYTES: usize = 2048;
+/// What that leaves after the Ethernet header.
+pub(super) const MAX_PACKET_BYTES: usize = FRAME_BYTES - 14;
 /// Asked of the kernel, which counts those frames against it.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
@@ -41,7 +42,7 @@ struct Mapping {
 unsafe impl Send for Mapping {}
 
 impl Ring {
-    pub fn open(interface: u32, queue: u32) -> io::Result<Self> {
+    pub fn open(interface: u32, queue: u32) -> Result<Self, Errno> {
         let socket = net::socket_with(AddressFamily::XDP, SocketType::RAW, SocketFlags::CLOEXEC, None)?;
         let frames = Mapping::new(None, FRAMES as usize * FRAME_BYTES)?;
         let memory = XdpUmemReg {
@@ -70,7 +71,7 @@ impl Ring {
     }
 
     /// Returns how many it had room for.
-    pub fn send<'a>(&mut self, frames: impl Iterator<Item = &'a [u8]>) -> usize {
+    pub fn queue<'a>(&mut self, frames: impl Iterator<Item = &'a [u8]>) -> usize {
         self.take_back();
         let first = self.transmit.counter(self.offsets.tx.producer).load(Acquire);
         let mut next = first;
@@ -87,20 +88,20 @@ impl Ring {
             next = next.wrapping_add(1);
         }
         self.transmit.counter(self.offsets.tx.producer).store(next, Release);
-        self.kick(next);
         next.wrapping_sub(first) as usize
     }
 
-    /// Has the kernel send up to the entry `end`, for as long as it gets on. The rest leaves with the next.
-    fn kick(&self, end: u32) {
+    /// Has the kernel send what is queued, for as long as it gets on. Says whether nothing is left that could go soon.
+    pub fn kick(&self) -> bool {
+        let end = self.transmit.counter(self.offsets.tx.producer).load(Acquire);
         let read = self.transmit.counter(self.offsets.tx.consumer);
         loop {
             let before = read.load(Acquire);
             let outcome = net::send(&self.socket, &[], SendFlags::DONTWAIT);
             let after = read.load(Acquire);
-            if after == end || after == before || !matches!(outcome, Ok(_) | Err(Errno::AGAIN | Errno::BUSY))
-            {
-                return;
+            let is_down = !matches!(outcome, Ok(_) | Err(Errno::AGAIN | Errno::BUSY));
+            if after == end || is_down || after == before {
+                return after == end || is_down;
             }
         }
     }
@@ -119,7 +120,7 @@ impl Ring {
 
 impl Mapping {
     /// Of one of a socket's rings, or else of new memory.
-    fn new(ring: Option<(&OwnedFd, u64)>, bytes: usize) -> io::Result<Self> {
+    fn new(ring: Option<(&OwnedFd, u64)>, bytes: usize) -> Result<Self, Errno> {
         let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel chooses an address that nothing uses.
         let start = unsafe {

@@ -1,0 +1,76 @@
+//! Takes a network interface's transmit queues.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use super::netlink::Netlink;
+use super::xdp::Ring;
+
+/// The kernel frees the queues of a process some time after it has ended, and its successor may start sooner.
+const RELEASE_TIME: Duration = Duration::from_secs(2);
+const RETRY_EVERY: Duration = Duration::from_millis(50);
+
+/// A network interface that a process may write frames to. Only opening it takes a capability.
+pub struct Interface {
+    pub(super) name: String,
+    pub(super) index: u32,
+    rings: Vec<Arc<Mutex<Ring>>>,
+    users: AtomicUsize,
+}
+
+impl Interface {
+    /// Takes a queue for each of so many `threads`. If too few are free, threads share them.
+    pub fn open(name: &str, threads: usize) -> io::Result<Self> {
+        let (index, deadline) = (Netlink::open()?.card(name)?.index, Instant::now() + RELEASE_TIME);
+        loop {
+            let rings = open_rings(index, threads).map_err(explain)?;
+            if !rings.is_empty() {
+                return Ok(Self { name: name.into(), index, rings, users: 0.into() });
+            } else if Instant::now() > deadline {
+                return Err(io::Error::new(
+                    ErrorKind::ResourceBusy,
+                    "other AF_XDP sockets hold all of its queues",
+                ));
+            }
+            std::thread::sleep(RETRY_EVERY);
+        }
+    }
+
+    /// The queue for one more thread.
+    pub(super) fn ring(&self) -> Arc<Mutex<Ring>> {
+        self.rings[self.users.fetch_add(1, Relaxed) % self.rings.len()].clone()
+    }
+}
+
+fn open_rings(interface: u32, wanted: usize) -> Result<Vec<Arc<Mutex<Ring>>>, Errno> {
+    let mut rings = Vec::new();
+    for queue in 0.. {
+        match Ring::open(interface, queue) {
+            Ok(ring) => rings.push(Arc::new(ring.into())),
+            Err(Errno::BUSY) => {}
+            // It has no more queues.
+            Err(Errno::INVAL) if queue > 0 => break,
+            Err(Errno::NOBUFS) if !rings.is_empty() => break,
+            Err(error) => return Err(error),
+        }
+        if rings.len() == wanted {
+            break;
+        }
+    }
+    Ok(rings)
+}
+
+fn explain(error: Errno) -> io::Error {
+    let cause = match error {
+        Errno::PERM | Errno::ACCESS => "that takes the capability CAP_NET_RAW",
+        Errno::AFNOSUPPORT => "AF_XDP is not built into this kernel, or is not allowed here",
+        Errno::NOBUFS => "that takes 2 MiB of locked memory for each thread: raise `ulimit -l`",
+        _ => return error.into(),
+    };
+    io::Error::new(error.kind(), cause)
+}
