@@ -19,12 +19,12 @@ pub mod query;
 pub mod recording;
 mod rejection;
 mod relay_list;
+mod series;
 mod time_proof;
 mod trade;
 mod verifier;
 mod verify;
 mod window;
-pub mod wire;
 
 pub use ethnum::I256;
 pub use feed::{Epoch, FORMAT_VERSION, Feed, FeedFile, FeedFileError};

@@ -12,14 +12,17 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    CONNECTION_PACKETS, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, PATIENT, PIECE_TIME,
-    PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
+    CONNECTION_PACKETS, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, OPENING, PATIENT,
+    PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
 const STEP: Nanos = (SECOND as f64 / UNPROMPTED.per_second) as Nanos;
-/// A joiner's steps before it turns patient: a burst, which passes seven bad relays.
-const JOIN_STEPS: u32 = UNPROMPTED.burst as u32;
+/// What repairs may take of the budget during a search.
+const REPAIRS: Allowance =
+    Allowance { per_second: UNPROMPTED.per_second / 4.0, burst: UNPROMPTED.burst / 2.0 };
+/// The steps of a burst, which pass seven bad relays. After them a joiner turns patient.
+const FIRST_STEPS: u32 = UNPROMPTED.burst as u32;
 
 #[derive(Debug, Default)]
 pub(super) struct Search {
@@ -41,6 +44,8 @@ pub(super) struct Search {
     pub not_before: Nanos,
     /// Limits a search that goes on and on.
     purse: TokenBucket,
+    /// Limits repairs meanwhile, since a relay could otherwise draw so many that no step is paid for.
+    repairs: TokenBucket,
     /// Until when late updates are dropped, so that the cursor stays where a better relay was asked to start.
     pub holds_until: Nanos,
     race_at: Nanos,
@@ -95,9 +100,15 @@ impl Subscriber {
             }
             () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
         };
-        let packets = cost(self.next_transport(now));
-        let paid_at =
-            self.budget.ready_at(UNPROMPTED, packets).max(search.purse.ready_at(self.purse(now), packets));
+        let packets = self.step_cost(self.next_transport(now));
+        // A contact that makes room may need a Bye.
+        let byes = f64::from(u8::from(
+            self.least_promising(now).is_some_and(|worst| self.contacts[worst].has_lease),
+        ));
+        let paid_at = self
+            .budget
+            .ready_at(UNPROMPTED, packets + byes)
+            .max(search.purse.ready_at(self.purse(now), packets));
         first.max(search.stepped_at.map_or(-NEVER, |at| at + pause)).max(paid_at)
     }
 
@@ -121,7 +132,7 @@ impl Subscriber {
                 self.relays.next(transport, avoid.as_ref(), now)
             }
         };
-        let (is_patient, purse, search) = (self.is_patient(survey, now), self.purse(now), &mut self.search);
+        let (is_patient, search) = (self.is_patient(survey, now), &mut self.search);
         search.noticed_at.get_or_insert(now);
         search.steps = search.steps.saturating_add(1);
         search.patient_steps = if is_patient { search.patient_steps.saturating_add(1) } else { 0 };
@@ -130,17 +141,59 @@ impl Subscriber {
             (search.stream_steps, search.streamed_at) = (search.stream_steps.saturating_add(1), Some(now));
         }
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
-        search.purse.spend(purse, cost(transport), now);
-        self.spend(cost(transport), now);
+        self.spend(self.step_cost(transport), now);
 
         let Some(relay) = relay else { return };
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
         if self.home().is_some() {
             self.contacts[contact].asked = self.overdue(now);
+            self.contacts[contact].home_bytes = self.home().map_or(0, |home| self.contacts[home].bytes);
             self.ask(contact, now);
         } else {
             self.move_to(contact, "", now);
             self.update_home(true, now);
+        }
+    }
+
+    /// When to give up on a contact other than home. One that shares the subscriber's link with a large frame from
+    /// home is kept only if it gets more of that link.
+    pub(super) fn forget_at(&self, contact: &Contact) -> Nanos {
+        let home = self.home().map(|home| &self.contacts[home]).filter(|home| home.unread_bytes() > 0);
+        let is_slower =
+            home.is_some_and(|home| contact.bytes < home.bytes.saturating_sub(contact.home_bytes));
+        match &contact.link {
+            Some(link) if is_slower && contact.role == Role::Candidate => link.opened_at + PATIENT.first,
+            _ => contact.active_at + OPENING,
+        }
+    }
+
+    /// Counts packets that nothing prompted. During a search all of them are taken from its purse too.
+    pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
+        self.budget.spend(UNPROMPTED, packets, now);
+        if self.search.is_noticed() {
+            let purse = self.purse(now);
+            self.search.purse.spend(purse, packets, now);
+        }
+        self.counts.unprompted = self.counts.unprompted.saturating_add_signed(packets as i64);
+    }
+
+    /// From when a repair is paid for.
+    pub(super) fn repair_paid_at(&self) -> Nanos {
+        self.budget.ready_at(UNPROMPTED, 1.0).max(self.search.repairs.ready_at(REPAIRS, 1.0))
+    }
+
+    pub(super) fn spend_on_repair(&mut self, now: Nanos) {
+        self.spend(1.0, now);
+        self.counts.repairs += 1;
+        if self.search.steps > 0 {
+            self.search.repairs.spend(REPAIRS, 1.0, now);
+        }
+    }
+
+    /// Call when a connection has failed before it brought anything, and so has cost one packet.
+    pub(super) fn refund_connection(&mut self, now: Nanos) {
+        if self.search.stream_steps > 0 {
+            self.spend(1.0 - self.step_cost(Transport::Stream), now);
         }
     }
 
@@ -152,7 +205,10 @@ impl Subscriber {
         if self.search.is_noticed() && self.home.has_served {
             let Search { purse, race_at, tries, moved_at, .. } = self.search;
             self.search = Search { purse, race_at, tries, moved_at, ..Search::default() };
-            self.relays.rewind();
+            // Two relays that each serve for a moment must not hide those after them.
+            if now - moved_at > PREFERRED.longest {
+                self.relays.rewind();
+            }
             for contact in 0..self.contacts.len() {
                 if self.contacts[contact].role == Role::Candidate {
                     self.dismiss(contact, now);
@@ -258,7 +314,7 @@ impl Subscriber {
         let transport = self.home().map_or(Transport::Datagrams, |home| self.contacts[home].transport);
         let (backoff, tries) = match self.wish() {
             Some(Wish::Leave) => {
-                (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(JOIN_STEPS))
+                (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(FIRST_STEPS))
             }
             Some(_) => (PREFERRED, self.search.tries),
             None => (Backoff::steady(RACE_EVERY * cost(transport) as Nanos), 0),
@@ -297,13 +353,15 @@ impl Subscriber {
     /// Whether asking quickly is unlikely to help. A query that has had results is never kept waiting by what a
     /// relay says, until most have refused it.
     fn is_patient(&self, survey: &Survey, now: Nanos) -> bool {
-        let quick_steps =
-            if survey.is_refused { self.relays.count() as u32 + JOIN_STEPS } else { JOIN_STEPS };
+        // With no word by datagram, every second step is a stream's, and there is no sign of a crowd.
+        let first_steps =
+            if self.datagrams && !self.datagrams_work(now) { 2 * FIRST_STEPS } else { FIRST_STEPS };
+        let quick_steps = first_steps + if survey.is_refused { self.relays.count() as u32 } else { 0 };
         let is_receiving = self
             .contacts
             .iter()
             .any(|contact| contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME);
-        let was_served = self.home().is_none()
+        let was_served = (self.home().is_none() || self.nonces.overdue_at() <= now)
             && self.queries.iter().any(|query| !query.is_joining && query.refused_by.is_empty());
         !survey.is_urgent && !was_served && (self.search.steps >= quick_steps || is_receiving)
     }
@@ -329,6 +387,12 @@ impl Subscriber {
         if by_stream { Transport::Stream } else { Transport::Datagrams }
     }
 
+    /// The first connections of a search pay only for opening and closing, since the relay prompts the rest. Most
+    /// searches end within them.
+    fn step_cost(&self, transport: Transport) -> f64 {
+        if self.search.stream_steps < FIRST_STEPS { cost(transport).min(2.0) } else { cost(transport) }
+    }
+
     /// Two rounds of the list.
     fn purse(&self, now: Nanos) -> Allowance {
         let packets = if self.datagrams_work(now) {
@@ -342,22 +406,28 @@ impl Subscriber {
         }
     }
 
-    /// Adds a contact, in place of the least promising if there are many.
-    fn add_contact(&mut self, relay: Arc<str>, role: Role, transport: Transport, now: Nanos) -> usize {
+    /// The contact that must make room for another, if there are many.
+    fn least_promising(&self, now: Nanos) -> Option<usize> {
         let others = self.contacts.iter().enumerate().filter(|(_, contact)| contact.role != Role::Home);
         let weight: usize = others.clone().map(|(_, contact)| 1 + usize::from(contact.link.is_some())).sum();
         let promise = |contact: &Contact| {
-            (
-                contact.role != Role::Dismissed,
-                if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 },
-                contact.active_at,
-            )
+            let bytes = if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 };
+            (contact.role != Role::Dismissed, bytes, contact.active_at)
         };
-        if let Some((worst, _)) =
-            others.min_by_key(|(_, contact)| promise(contact)).filter(|_| weight >= MAX_CANDIDATES)
-        {
-            self.drop_contact(worst);
-        }
+        others
+            .min_by_key(|(_, contact)| promise(contact))
+            .filter(|_| weight >= MAX_CANDIDATES)
+            .map(|(worst, _)| worst)
+    }
+
+    /// Drops a contact, although nothing has come from it just now.
+    pub(super) fn forget_contact(&mut self, contact: usize, now: Nanos) {
+        self.spend(f64::from(u8::from(self.contacts[contact].has_lease)), now);
+        self.drop_contact(contact);
+    }
+
+    fn add_contact(&mut self, relay: Arc<str>, role: Role, transport: Transport, now: Nanos) -> usize {
+        self.least_promising(now).inspect(|worst| self.forget_contact(*worst, now));
         self.numbers += 1;
         let tag = Tag(u64::from_le_bytes(secret::derive(&self.seed, "tag", self.numbers.into())));
         self.contacts.reserve_exact(1);

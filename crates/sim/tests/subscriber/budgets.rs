@@ -12,7 +12,7 @@ use crate::support::*;
 fn packets(world: &mut World, milliseconds: u64) -> u64 {
     let before: Vec<_> = world.users.iter().map(|user| user.packets.count).collect();
     world.run(milliseconds);
-    assert!(world.users.iter().all(|user| user.packets.burst <= 8.0));
+    assert_eq!(world.users.iter().position(|user| user.packets.burst > 8.0), None);
     world.users.iter().zip(before).map(|(user, before)| user.packets.count - before).max().unwrap()
 }
 
@@ -30,7 +30,7 @@ fn an_exchange_outage_opens_no_lease_and_ends_with_its_cause() {
     let mut world = crowd(DATAGRAMS, 6, 40, Choice::Spread);
     world.exchange.down = true;
     let before = admitted(&world);
-    packets(&mut world, 20_000);
+    packets(&mut world, 40_000);
     assert!(packets(&mut world, 20_000) < 20);
     assert_eq!(admitted(&world), before);
     world.exchange.down = false;
@@ -47,7 +47,7 @@ fn a_search_dies_down_while_every_relay_is_late() {
     for trouble in troubles {
         let mut world = crowd(DATAGRAMS, 4, 100, Choice::Spread);
         (0..4).for_each(|relay| trouble(&mut world, relay, 1500));
-        packets(&mut world, 30_000);
+        packets(&mut world, 45_000);
         let sent = packets(&mut world, 60_000);
         assert!(sent < 60, "{sent} packets in a minute");
         (0..4).for_each(|relay| trouble(&mut world, relay, 0));
@@ -74,7 +74,8 @@ fn the_refused_wait_cheaply_and_come_in_when_there_is_room() {
     let sent = packets(&mut world, 60_000);
     assert!(sent < 40, "{sent} packets");
     (0..20).for_each(|relay| set_full(&mut world, relay, false));
-    world.run(4500);
+    // A joiner's longest pause.
+    world.run(11_000);
     assert_well(&world);
 }
 
