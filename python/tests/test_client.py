@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import re
 import signal
 import sqlite3
 import subprocess
@@ -19,7 +20,7 @@ from types import FrameType
 from typing import Any
 
 import pytest
-from network import PROGRAM, Network, window
+from network import Network, window
 
 import tickproof
 from tickproof import Aggregate, Client, Rejected, Switched, Trades
@@ -210,7 +211,7 @@ with tickproof.Client(sys.argv[1], *{queries!r}, relays=sys.argv[2], start=0, pl
             with db:
                 db.execute("INSERT INTO results VALUES (?, ?)", (event.query, event.epoch))
                 db.execute("UPDATE place SET text = ?", (client.place(),))
-            print(flush=True)
+            print(event.query, flush=True)
 """
     db, delays = sqlite3.connect(tmp_path / "kept"), random.Random(1)
     db.executescript(
@@ -220,12 +221,14 @@ with tickproof.Client(sys.argv[1], *{queries!r}, relays=sys.argv[2], start=0, pl
     for _ in range(20):
         with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
             assert process.stdout is not None
-            assert all(process.stdout.readline() for _ in range(3))
+            stored = set()
+            while len(stored) < len(queries):
+                stored.add(int(process.stdout.readline()))
             time.sleep(delays.uniform(0, 0.005))
             process.kill()
     for query, step in enumerate([1, 3]):
         epochs = [epoch for (epoch,) in db.execute("SELECT epoch FROM results WHERE query = ?", (query,))]
-        assert epochs == list(range(0, step * max(len(epochs), 2), step))
+        assert epochs == list(range(0, step * max(len(epochs), 20), step))
     (place,) = db.execute("SELECT text FROM place").fetchone()
     db.close()
     with pytest.raises(ValueError, match="other queries"):
@@ -268,21 +271,13 @@ def test_a_relay_that_dies_costs_no_result(tmp_path: Path) -> None:
     assert_consecutive([result.epoch for result in seen])
 
 
-def test_a_query_that_no_relay_serves_raises(tmp_path: Path) -> None:
-    with (
-        Network.up(tmp_path, "--relays", "1", "--", "--max-query-bytes", "10KiB") as own,
-        subprocess.Popen([PROGRAM, "generate", "--to", tmp_path / "publisher.toml"]) as market,
-    ):
-        try:
-            # A relay weighs a query by the last epochs, so those must be busy.
-            with tickproof.subscribe(own.feed, "SELECT count FROM trades WINDOW 1h") as counts:
-                next(result for result in counts if result.to_pandas()["count"][0] > 20_000)
-            with pytest.raises(tickproof.SubscriptionEnded, match="budget"):
-                next(tickproof.subscribe(own.feed, "SELECT * FROM trades WINDOW 1s"))
-            events = Client(own.feed, "SELECT * FROM trades WINDOW 1s")
-            assert {e.refusal for e in events if isinstance(e, tickproof.Refused)} == {"over_limit"}
-        finally:
-            market.terminate()
+def test_a_query_that_no_relay_serves_raises(network: Network, tmp_path: Path) -> None:
+    other = tmp_path / "other.toml"
+    other.write_text(re.sub(r'(?m)^id = ".*"', f'id = "{"01" * 32}"', network.feed.read_text()))
+    with pytest.raises(tickproof.SubscriptionEnded, match="feed"):
+        next(tickproof.subscribe(other, TICK, relays=network.relays[0]))
+    events = Client(other, TICK, relays=network.relays[0])
+    assert {event.refusal for event in events if isinstance(event, tickproof.Refused)} == {"invalid"}
 
 
 def test_mistakes_are_named(network: Network) -> None:
