@@ -13,11 +13,22 @@ export class CursorError extends Error {
   override name = "CursorError";
 }
 
+/** A recording does not prove its results. */
+export class RecordingError extends Error {
+  override name = "RecordingError";
+}
+
+/** No relay will serve a query. The message is partly in a relay's untrusted words. */
+export class EndedError extends Error {
+  override name = "EndedError";
+}
+
 /** The classes that the verifier names. */
 export const ERRORS: Record<string, new (message: string) => Error> = {
   QueryError,
   FeedError,
   CursorError,
+  RecordingError,
   RangeError,
   TypeError,
 };

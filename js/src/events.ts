@@ -75,6 +75,19 @@ export interface Started {
   epoch: number;
 }
 
+/** A query that started at an epoch or resumed has no result left that is over 2 s old. */
+export interface CaughtUp {
+  event: "caught_up";
+  query: number;
+}
+
+/** A query names symbols that have provably never traded. They are compared byte for byte. */
+export interface NeverTraded {
+  event: "never_traded";
+  query: number;
+  symbols: string[];
+}
+
 /** A query's last result has grown too old. It is fresh again with its next fresh result. */
 export interface Stale {
   event: "stale";
@@ -119,4 +132,7 @@ export interface Switched {
   reason: string;
 }
 
-export type ClientEvent = Result | Started | Stale | Ended | Rejected | Refused | Unreachable | Switched;
+export type Notice =
+  Started | CaughtUp | NeverTraded | Stale | Ended | Rejected | Refused | Unreachable | Switched;
+
+export type ClientEvent = Result | Notice;

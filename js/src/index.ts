@@ -1,7 +1,8 @@
 export { Client } from "./client.js";
 export type { Cursor } from "./cursor.js";
-export { CursorError, FeedError, QueryError } from "./errors.js";
+export { CursorError, EndedError, FeedError, QueryError, RecordingError } from "./errors.js";
 export type * from "./events.js";
+export { query, type QueryOptions, type Recorded, type Reply, symbols, type Time, verify } from "./once.js";
 export type { From, Options } from "./options.js";
 export type { Stats } from "./stats.js";
 export { TradeWindow } from "./trade-window.js";

@@ -18,6 +18,12 @@ interface Exports {
   table(): number;
   table_length(): number;
   is_sound(): Flag;
+  over(): Flag;
+  symbols(): Flag;
+  start_check(): Flag;
+  check(): Flag;
+  poll_checked(): Flag;
+  finish_check(): Flag;
   read_clock(monotonicMs: number, wallMs: number): number;
   open(client: number, nowMs: number, wallMs: number): Flag;
   close(client: number): void;

@@ -5,7 +5,7 @@ import type { Wasm } from "./module.js";
 
 /**
  * A first result: by its epoch, or as the first whose window ends at or after a time. A time is a `Date`, RFC 3339
- * text, or nanoseconds as a `bigint` or as text.
+ * text, or nanoseconds as a `bigint` or as text. `"newest"` is the last result that has ended.
  */
 export type From = number | Date | bigint | string;
 

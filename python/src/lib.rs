@@ -6,6 +6,7 @@ mod content;
 mod errors;
 mod offer;
 mod publish;
+mod recording;
 mod session;
 mod submission;
 mod window;
@@ -16,11 +17,15 @@ use pyo3::prelude::*;
 #[pymodule]
 mod _native {
     #[pymodule_export]
+    const SYMBOLS: &str = tickproof_core::query::SYMBOLS;
+
+    #[pymodule_export]
     use super::{
         content::{Table, Tape},
         errors::QueryError,
         publish::{Outbox, PublishError},
-        session::Session,
+        recording::{RecordingError, verify},
+        session::{Session, query_over},
         witness::Witness,
     };
 }

@@ -12,8 +12,8 @@ use pyo3::prelude::*;
 use pyo3::sync::MutexExt;
 use pyo3::types::PyTuple;
 use tickproof_client::{
-    Client, Epoch, Event, Feed, First, Options, Place, QueryId, RecordFile, check_relay, choose_relays,
-    first_epoch, load_feed,
+    Client, Epoch, Event, Feed, First, IntervalError, Options, Place, QueryId, RecordFile, Start,
+    check_relay, choose_relays, load_feed, start_of,
 };
 use tickproof_session::stats_json;
 use tokio::runtime::{Builder, Runtime};
@@ -124,7 +124,9 @@ impl Session {
         let number = cursor.add(query).map_err(query_error)?;
         let id = state.client.subscribe_from(query, cursor.start(number, first)).map_err(query_error)?;
         self.waker().wake();
-        first.map(|_| state.bookmark.save()).transpose()?;
+        if first != Start::Now {
+            state.bookmark.save()?;
+        }
         Ok(id.0)
     }
 
@@ -294,8 +296,18 @@ impl State {
     }
 }
 
-fn parse_start(start: Option<&str>, feed: &Feed) -> PyResult<Option<Epoch>> {
-    let first = start.map(|text| first_epoch(text.parse::<First>()?, feed)).transpose();
+/// See [`tickproof_client::query_over`].
+#[pyfunction]
+#[pyo3(signature = (query, start, end))]
+pub fn query_over(query: &str, start: Option<&str>, end: Option<&str>) -> PyResult<String> {
+    tickproof_client::query_over(query, start, end).map(|query| query.text).map_err(|error| match error {
+        IntervalError::Query(error) => query_error(error),
+        error => value_error(error),
+    })
+}
+
+fn parse_start(start: Option<&str>, feed: &Feed) -> PyResult<Start> {
+    let first = start.map_or(Ok(Start::Now), |text| start_of(text.parse::<First>()?, feed));
     first.map_err(|error| value_error(format!("start: {error}")))
 }
 

@@ -221,7 +221,7 @@ with tickproof.Client(sys.argv[1], *{queries!r}, relays=sys.argv[2], start=0, pl
     for _ in range(20):
         with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
             assert process.stdout is not None
-            stored = set()
+            stored: set[int] = set()
             while len(stored) < len(queries):
                 stored.add(int(process.stdout.readline()))
             time.sleep(delays.uniform(0, 0.005))

@@ -8,12 +8,14 @@
             print(result.end, result.fresh, result.to_pandas())
 
 `subscribe` gives one query's results. `Client` carries many queries and reports every event.
+`query` gives one result, and `verify` checks its receipt.
 `Publisher` sends trades to the exchange.
 """
 
 from ._client import Client, Closed, Event, Subscription, SubscriptionEnded, subscribe
-from ._native import PublishError, QueryError
-from ._notices import Ended, Refused, Rejected, Stale, Started, Switched, Unreachable
+from ._native import PublishError, QueryError, RecordingError
+from ._notices import CaughtUp, Ended, NeverTraded, Refused, Rejected, Stale, Started, Switched, Unreachable
+from ._once import Recorded, query, symbols, verify
 from ._publisher import Ack, Publisher
 from ._results import Aggregate, Result, Row, Trade, Trades
 from ._stats import Shunned, Stats
@@ -21,13 +23,17 @@ from ._stats import Shunned, Stats
 __all__ = [
     "Ack",
     "Aggregate",
+    "CaughtUp",
     "Client",
     "Closed",
     "Ended",
     "Event",
+    "NeverTraded",
     "PublishError",
     "Publisher",
     "QueryError",
+    "Recorded",
+    "RecordingError",
     "Refused",
     "Rejected",
     "Result",
@@ -42,5 +48,8 @@ __all__ = [
     "Trade",
     "Trades",
     "Unreachable",
+    "query",
     "subscribe",
+    "symbols",
+    "verify",
 ]

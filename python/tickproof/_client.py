@@ -11,11 +11,12 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import replace
 from datetime import datetime
 from os import PathLike
+from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 from ._bell import Bell
 from ._native import Session, Witness
-from ._notices import Ended, Notice, Started, Switched, read_notice
+from ._notices import CaughtUp, Ended, Notice, Started, Switched, read_notice
 from ._results import RESULTS, Aggregate, Result, Trades
 from ._stats import Stats, read_stats
 
@@ -56,7 +57,7 @@ class _Stream(Generic[_Item]):
             feed: `feed.toml`, from the exchange's operator and never from a relay.
             relays: Addresses to try in order, in place of the feed's: `host:port` or `tls://host:port`.
             prefer: A relay, listed or not, to use whenever it serves on time.
-            start: The first result: an epoch, or the time at which its window ends. By default, now.
+            start: The first result: an epoch, when its window ends, or "newest". By default, now.
             cursor: A file that keeps the place. A query with a place there resumes, and ignores `start`.
             place: What `place()` gave an earlier client, to resume there in the same way.
             record: A file to write the proofs to, for `verify`.
@@ -77,6 +78,11 @@ class _Stream(Generic[_Item]):
             "datagrams": datagrams,
         }
         self._session = Session(feed, list(queries), settings)
+        self._queries = queries
+        paths = Path(feed).absolute(), tls_ca and Path(tls_ca).absolute()
+        self._open_twin: Callable[[], Client] = lambda: Client(
+            paths[0], relays=relays, prefer=prefer, tls_ca=paths[1], datagrams=datagrams
+        )
         self._bell = Bell(self._session.fileno())
         self._taken = 0
         self._in_hand: Callable[[], Result | None] = lambda: None
@@ -239,6 +245,35 @@ class Subscription(_Stream[Result]):
     Iterating raises `SubscriptionEnded` if no relay will serve the query.
     """
 
+    caught_up = False
+    """Whether a replay from `start` or a saved place has reached the present."""
+    _newest: Client | None = None
+
+    def latest(self, timeout: float | None = None) -> Result:
+        """The newest result, however far behind the iteration is. That goes on where it was.
+
+        Raises:
+            TimeoutError: It did not come within `timeout` seconds.
+        """
+        if self._newest is None:
+            self._newest = self._open_twin()
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        query = self._newest.subscribe(self._queries[0], start="newest")
+        try:
+            while (result := self._select(self._newest.get(deadline - time.monotonic()))) is None:
+                pass
+            return replace(result, query=0)
+        finally:
+            self._newest.unsubscribe(query)
+
+    def is_fresh(self, result: Result) -> bool:
+        return super().is_fresh(result) or (self._newest is not None and self._newest.is_fresh(result))
+
+    def close(self) -> None:
+        if self._newest is not None:
+            self._newest.close()
+        super().close()
+
     def place(self) -> str:
         """The place after the last result taken, as text for a later client's `place`.
 
@@ -255,7 +290,9 @@ class Subscription(_Stream[Result]):
             return event
         if isinstance(event, Ended):
             raise SubscriptionEnded(repr(event.reason))
-        _log.log(logging.INFO if isinstance(event, (Started, Switched)) else logging.WARNING, "%r", event)
+        self.caught_up |= isinstance(event, CaughtUp)
+        is_trouble = not isinstance(event, (Started, CaughtUp, Switched))
+        _log.log(logging.WARNING if is_trouble else logging.INFO, "%r", event)
         return None
 
 

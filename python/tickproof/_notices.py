@@ -16,6 +16,21 @@ class Started:
 
 
 @dataclass(frozen=True)
+class CaughtUp:
+    """A query that started at an epoch or resumed has no result left that is over 2 s old."""
+
+    query: int
+
+
+@dataclass(frozen=True)
+class NeverTraded:
+    """A query names symbols that have provably never traded. They are compared byte for byte."""
+
+    query: int
+    symbols: list[str]
+
+
+@dataclass(frozen=True)
 class Stale:
     """A query's last result has grown too old. It is fresh again with its next fresh result."""
 
@@ -65,7 +80,7 @@ class Switched:
     reason: str
 
 
-Notice = Started | Stale | Ended | Rejected | Refused | Unreachable | Switched
+Notice = Started | CaughtUp | NeverTraded | Stale | Ended | Rejected | Refused | Unreachable | Switched
 _CLASSES: dict[str, type[Notice]] = {kind.__name__.lower(): kind for kind in get_args(Notice)}
 
 

@@ -18,6 +18,10 @@ UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _SHOWN_ROWS = 20
 
 
+def utc_time(time_ns: int) -> datetime:
+    return UNIX_EPOCH + timedelta(microseconds=time_ns // 1000)
+
+
 class Trade(NamedTuple):
     """One verified trade. Its time is the exchange's, in nanoseconds since 1970."""
 
@@ -61,7 +65,7 @@ class _Result:
     @property
     def end(self) -> datetime:
         """The first instant after the window."""
-        return UNIX_EPOCH + timedelta(microseconds=self.end_ns // 1000)
+        return utc_time(self.end_ns)
 
     def __getstate__(self) -> dict[str, object]:
         """A copy cannot know how long it has been kept, so it is not fresh."""

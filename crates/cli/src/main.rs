@@ -4,9 +4,11 @@
 mod output;
 
 mod commands;
+mod connect;
 mod exit;
 mod listen;
 mod logging;
+mod once;
 mod progress;
 mod seconds;
 mod show;

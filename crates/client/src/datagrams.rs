@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use tokio::io::ReadBuf;
 use tokio::net::UdpSocket;
+use tokio::runtime::Handle;
 
 use crate::route::Route;
 
@@ -108,7 +109,7 @@ impl Datagrams {
 impl Sockets {
     fn send(&mut self, to: SocketAddr, bytes: &[u8]) {
         let socket = &mut self.0[usize::from(to.is_ipv6())];
-        if socket.is_none() {
+        if socket.is_none() && Handle::try_current().is_ok() {
             *socket = bind(to).ok();
         }
         socket.iter().for_each(|(_, sender)| drop(sender.send_to(bytes, to)));

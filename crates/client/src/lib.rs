@@ -23,6 +23,7 @@ mod cursor_file;
 mod datagrams;
 mod dial;
 mod feed_file;
+mod once;
 mod proxy;
 mod record_file;
 mod route;
@@ -37,6 +38,7 @@ use std::time::{Duration, SystemTime};
 pub use cursor_file::CursorFile;
 pub use dial::TrustError;
 pub use feed_file::{LoadError, load_feed};
+pub use once::{NoReply, Reply};
 pub use record_file::RecordFile;
 pub use tickproof_core::{
     Answer, Change, Column, Content, Decimal, Epoch, Feed, FeedFile, Query, QueryError, Refusal, Rejection,
@@ -44,9 +46,10 @@ pub use tickproof_core::{
 };
 use tickproof_delivery::{Action, Subscriber};
 pub use tickproof_delivery::{Choice, Counts, Event, Options, QueryId, Shunned, Start, Stats};
+use tickproof_session::Replays;
 pub use tickproof_session::{
-    AddressError, Cursor, CursorError, First, FirstError, Overlap, Place, RelaysError, check_relay,
-    choose_relays,
+    AddressError, Cursor, CursorError, First, FirstError, IntervalError, Overlap, Place, RelaysError,
+    check_relay, choose_relays, query_over,
 };
 use tokio::time::{Instant, Sleep};
 
@@ -64,9 +67,9 @@ const LONG_ABSENCE: Duration = Duration::from_millis(10);
 /// Tokio's timers stop while the machine is suspended, so none is trusted for longer than this.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
 
-/// The epoch that a person means by `first`. See [`First::epoch`].
-pub fn first_epoch(first: First, feed: &Feed) -> Result<Epoch, FirstError> {
-    first.epoch(feed, SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_nanos() as u64))
+/// The start that a person means by `first`. See [`First::start`].
+pub fn start_of(first: First, feed: &Feed) -> Result<Start, FirstError> {
+    first.start(feed, SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_nanos() as u64))
 }
 
 /// Keeps queries answered through untrusted relays, and yields each result once and in order.
@@ -75,6 +78,8 @@ pub fn first_epoch(first: First, feed: &Feed) -> Result<Epoch, FirstError> {
 /// wait at the relay, and those that have aged are marked as not fresh.
 pub struct Client {
     subscriber: Subscriber,
+    feed: Feed,
+    replays: Replays,
     dialer: Dialer,
     connections: Vec<Connection>,
     datagrams: Datagrams,
@@ -110,6 +115,8 @@ impl Client {
         options.datagrams &=
             options.relays.relays().iter().chain(&options.prefer).any(|it| dialer.is_direct(it));
         Self {
+            feed: *options.keyring.feed(),
+            replays: Replays::default(),
             subscriber: Subscriber::new(options, secret()),
             dialer,
             connections: Vec::new(),
@@ -135,12 +142,20 @@ impl Client {
     /// Adds a query whose results begin at `start`. To resume after a restart, start at its
     /// [`Cursor::next_epoch`].
     pub fn subscribe_from(&mut self, query: &str, start: Start) -> Result<QueryId, QueryError> {
-        self.subscriber.subscribe(Arc::new(query.parse()?), start, clock::now())
+        let query = Arc::new(query.parse::<Query>()?);
+        let id = self.subscriber.subscribe(query.clone(), start, clock::now())?;
+        self.replays.add(id, &query, start, &self.feed);
+        Ok(id)
     }
 
     /// Ends a query. No further event is about it.
     pub fn unsubscribe(&mut self, query: QueryId) {
+        self.replays.remove(query);
         self.subscriber.unsubscribe(query, clock::now());
+        // The relay hears of it now, since the client may never be polled again.
+        if self.subscriber.is_idle() && !self.is_forked() {
+            self.carry_out();
+        }
     }
 
     /// The next event, or `None` while there is no query. Cancelling this loses nothing.
@@ -194,7 +209,7 @@ impl Client {
             self.subscriber.handle_timeout(clock::now());
             let has_acted = self.act(context);
             let now = clock::now();
-            if let Some(event) = self.subscriber.poll_event(now) {
+            if let Some(event) = self.replays.poll_event(&mut self.subscriber, now) {
                 self.left_at = Some(now);
                 return Poll::Ready(Some(event));
             } else if self.subscriber.is_idle() {
@@ -208,6 +223,13 @@ impl Client {
     /// Carries out the subscriber's actions and writes what the sockets take. Returns whether there may be a new
     /// socket, which has yet to be polled.
     fn act(&mut self, context: &mut Context<'_>) -> bool {
+        let has_acted = self.carry_out();
+        self.connections.iter_mut().for_each(|connection| connection.flush(context));
+        self.datagrams.flush(context) || has_acted
+    }
+
+    /// The part of [`Self::act`] that needs no runtime.
+    fn carry_out(&mut self) -> bool {
         let mut has_acted = false;
         while let Some(action) = self.subscriber.poll_action() {
             has_acted = true;
@@ -225,8 +247,7 @@ impl Client {
                 Action::Datagram { .. } => {}
             }
         }
-        self.connections.iter_mut().for_each(|connection| connection.flush(context));
-        self.datagrams.flush(context) || has_acted
+        has_acted
     }
 
     /// Passes on one read from each connection and one datagram, and returns whether anything happened.
@@ -256,6 +277,13 @@ impl Client {
         let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(wait)));
         timer.as_mut().reset(Instant::now() + wait.min(LONGEST_SLEEP));
         timer.as_mut().poll(context)
+    }
+}
+
+impl Drop for Client {
+    /// A relay would go on sending datagrams until the lease ran out.
+    fn drop(&mut self) {
+        self.stats().ages.into_iter().rev().for_each(|(query, _)| self.unsubscribe(query));
     }
 }
 

@@ -51,7 +51,10 @@ fn a_query_keeps_its_place_when_others_come_and_go_and_while_it_is_left_out() {
     let respelt = "select vwap from trades window 1m every 1000ms";
     let mut cursor = released(&[COUNT, respelt]).unwrap();
     assert_eq!((epochs(&cursor), Vec::from_iter(cursor.resting())), (vec![None, Some(23)], vec![TRADES]));
-    assert_eq!([0, 1].map(|query| cursor.start(query, Some(Epoch(40)))), [40, 23].map(Epoch).map(Start::At));
+    assert_eq!(
+        [0, 1].map(|query| cursor.start(query, Start::At(Epoch(40)))),
+        [40, 23].map(Epoch).map(Start::At)
+    );
     assert_eq!(
         epochs(&stored_again(&cursor, &[VWAP, TRADES, COUNT, VWAP])),
         [Some(23), Some(5), Some(40), None]
@@ -71,7 +74,7 @@ fn a_query_that_is_added_later_resumes_once() {
 #[test]
 fn unix_times_in_other_units_are_refused_by_name() {
     let feed = feed();
-    let first = |text: &str, now_ns| text.parse::<First>()?.epoch(&feed, now_ns);
+    let first = |text: &str, now_ns| text.parse::<First>()?.start(&feed, now_ns);
     let (now_ns, seconds) = (feed.end_ns(Epoch(99)), feed.genesis_ns / 1_000_000_000);
     for (zeros, unit) in [("", "seconds"), ("000", "milliseconds"), ("000000", "microseconds")] {
         let error = first(&format!("{seconds}{zeros}"), now_ns).unwrap_err();
@@ -81,8 +84,8 @@ fn unix_times_in_other_units_are_refused_by_name() {
     }
     assert_eq!(first(&format!("{seconds}.5"), now_ns), Err(FirstError::Unreadable));
     assert!(matches!(first("1970-01-21T19:45:50Z", now_ns), Err(FirstError::Misread(_))));
-    assert_eq!(first(&now_ns.to_string(), now_ns), Ok(Epoch(99)));
-    assert_eq!(first("1000000", now_ns), Ok(Epoch(1_000_000)));
+    assert_eq!(first(&now_ns.to_string(), now_ns), Ok(Start::At(Epoch(99))));
+    assert_eq!(first("1000000", now_ns), Ok(Start::At(Epoch(1_000_000))));
     // Years on, the feed has that epoch.
-    assert_eq!(first(&seconds.to_string(), feed.end_ns(Epoch(seconds))), Ok(Epoch(seconds)));
+    assert_eq!(first(&seconds.to_string(), feed.end_ns(Epoch(seconds))), Ok(Start::At(Epoch(seconds))));
 }

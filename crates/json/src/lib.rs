@@ -17,6 +17,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
             return write_result(out, query.0, answer, *fresh, Some(relay));
         }
         Event::Started { .. } => "started",
+        Event::CaughtUp { .. } => "caught_up",
         Event::Stale { .. } => "stale",
         Event::Ended { .. } => "ended",
         Event::Rejected { .. } => "rejected",
@@ -31,7 +32,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
     }
     let mut field = |name, value: &str| string_field(out, name, value);
     match event {
-        Event::Result { .. } | Event::Stale { .. } => {}
+        Event::Result { .. } | Event::CaughtUp { .. } | Event::Stale { .. } => {}
         Event::Started { first, .. } => integer_field(out, "epoch", first.0),
         Event::Ended { reason, .. } => field("reason", reason),
         Event::Rejected { relay, rejection } => {
@@ -66,17 +67,17 @@ pub fn write_result(out: &mut Vec<u8>, query: u32, answer: &Answer, fresh: bool,
 /// Appends the `result` event for an entry of a recording.
 pub fn write_recorded(out: &mut Vec<u8>, number: u32, query: &Query, answer: &Answer) {
     write_result(out, number, answer, false, None);
-    add_interval(out, query);
+    if query.interval.is_some() {
+        add_query(out, query, answer);
+    }
 }
 
-/// If `query` is over a fixed interval, adds its `start_ns` and `text` to the `result` event that ends `out`.
-pub fn add_interval(out: &mut Vec<u8>, query: &Query) {
-    if let Some(interval) = &query.interval {
-        out.pop();
-        string_field(out, "start_ns", &interval.start.to_string());
-        string_field(out, "text", &query.text);
-        out.push(b'}');
-    }
+/// Adds its window's `start_ns` and its query's `text` to the `result` event that ends `out`.
+pub fn add_query(out: &mut Vec<u8>, query: &Query, answer: &Answer) {
+    out.pop();
+    string_field(out, "start_ns", &query.start_ns(answer.end_ns()).to_string());
+    string_field(out, "text", &query.text);
+    out.push(b'}');
 }
 
 /// Like [`write_result`], but `write_added` writes the value of `added`.

@@ -55,6 +55,8 @@ struct Entry {
     text: String,
     meaning: Meaning,
     timetable: Timetable,
+    /// Whether it is over a fixed interval.
+    is_once: bool,
     place: Place,
     /// Whether this run has ended it, so that adding it again starts afresh.
     ended: bool,
@@ -105,15 +107,21 @@ impl Entry {
     fn new(feed: &Feed, text: &str) -> Result<Self, QueryError> {
         let query: Query = text.parse()?;
         let (timetable, meaning) = (Timetable::new(feed, &query)?, Meaning::new(feed, &query)?);
-        Ok(Self { text: text.into(), meaning, timetable, place: Place::default(), ended: false })
+        Ok(Self {
+            text: text.into(),
+            meaning,
+            timetable,
+            is_once: query.interval.is_some(),
+            place: Place::default(),
+            ended: false,
+        })
     }
 
-    /// A change of clocks puts two results less than two steps apart.
     fn result_before(&self, epoch: Epoch) -> Option<Epoch> {
-        let earlier = self.timetable.first_from(Epoch(
-            epoch.0.checked_sub(2 * self.timetable.step()).unwrap_or(epoch.0 % self.timetable.step()),
-        ));
-        std::iter::successors(earlier, |at| self.timetable.after(*at)).take_while(|at| *at < epoch).last()
+        let step_back = epoch.0.checked_sub(self.timetable.step()).map(Epoch);
+        let previous = step_back.filter(|at| self.timetable.first_from(*at) == Some(*at));
+        let previous = previous.filter(|at| self.timetable.after(*at) == Some(epoch));
+        previous.or_else(|| self.timetable.last_by(Epoch(epoch.0.checked_sub(1)?)))
     }
 }
 
@@ -219,10 +227,14 @@ impl Cursor {
         self.queries.values().map(|entry| entry.place.next_epoch)
     }
 
-    /// Where to start a query: at its place, or else at `first`, which becomes its place, or else at the present.
-    pub fn start(&mut self, query: usize, first: Option<Epoch>) -> Start {
-        first.map(|first| self.anchor(query, first));
-        self.next_epoch(query).map_or(Start::Now, Start::At)
+    /// Where to start a query: at its place, or else as `wanted`. An epoch that is known now becomes its place.
+    pub fn start(&mut self, query: usize, wanted: Start) -> Start {
+        if self.queries.get(&query).is_some_and(|entry| entry.is_once) {
+            self.anchor(query, Epoch(0));
+        } else if let Start::At(first) = wanted {
+            self.anchor(query, first);
+        }
+        self.next_epoch(query).map_or(wanted, Start::At)
     }
 
     /// Notes the first epoch that was chosen for a query, and says whether it was news.

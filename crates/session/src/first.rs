@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use jiff::Timestamp;
-use tickproof_core::{Epoch, Feed};
+use tickproof_core::{Epoch, Feed, Start};
 
 const SECOND_NS: u64 = 1_000_000_000;
 const DAY_NS: u64 = 86_400 * SECOND_NS;
@@ -14,13 +14,15 @@ const LIKELY_SECONDS: Range<u64> = 1_262_304_000..7_258_118_400;
 const MISREAD_NS: Range<u64> = 1..365 * DAY_NS;
 const UNITS: [(&str, u64); 3] = [("seconds", SECOND_NS), ("milliseconds", 1_000_000), ("microseconds", 1000)];
 
-/// Parses from an epoch (`42`), an RFC 3339 time (`2027-01-05T13:00:00Z`) or Unix nanoseconds.
+/// Parses from an epoch (`42`), an RFC 3339 time (`2027-01-05T13:00:00Z`), Unix nanoseconds or `newest`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum First {
     /// By its epoch.
     Epoch(Epoch),
     /// By when its window ends, in nanoseconds since 1970.
     Time(u64),
+    /// The last that has ended.
+    Newest,
 }
 
 /// Why a first result is not understood.
@@ -28,8 +30,8 @@ pub enum First {
 pub enum FirstError {
     /// It is neither a whole number nor a time.
     #[error(
-        "expected an epoch such as 42, a time with its offset such as 2027-01-05T13:00:00Z, or whole Unix \
-         nanoseconds (not seconds or milliseconds)"
+        "expected a time with its offset, such as 2027-01-05T13:00:00Z, or whole Unix nanoseconds (not seconds or \
+         milliseconds); a first result may also be an epoch such as 42, or newest"
     )]
     Unreadable,
     /// It is a Unix time in another unit.
@@ -44,14 +46,24 @@ impl First {
     /// For a time, the first epoch that ends then or later. So a result's `end_ns` names that result.
     ///
     /// The wall clock, as `now_ns`, only tells a high epoch of an old feed from a Unix time in the wrong unit.
-    pub fn epoch(self, feed: &Feed, now_ns: u64) -> Result<Epoch, FirstError> {
+    pub fn start(self, feed: &Feed, now_ns: u64) -> Result<Start, FirstError> {
         match self {
-            Self::Epoch(epoch) if feed.start_ns(epoch) <= now_ns + DAY_NS => Ok(epoch),
-            Self::Epoch(epoch) => check_unit(epoch.0).map(|()| epoch),
+            Self::Epoch(epoch) if feed.start_ns(epoch) <= now_ns + DAY_NS => Ok(Start::At(epoch)),
+            Self::Epoch(epoch) => check_unit(epoch.0).map(|()| Start::At(epoch)),
+            Self::Time(_) => self.time_ns().map(|time_ns| Start::At(feed.epoch_ending(time_ns))),
+            Self::Newest => Ok(Start::Newest),
+        }
+    }
+
+    /// Where only a time will do.
+    pub(crate) fn time_ns(self) -> Result<u64, FirstError> {
+        match self {
             Self::Time(time_ns) if MISREAD_NS.contains(&time_ns) => {
                 check_unit(time_ns).and(Err(FirstError::Misread(timestamp(time_ns))))
             }
-            Self::Time(time_ns) => Ok(feed.epoch_ending(time_ns)),
+            Self::Time(time_ns) => Ok(time_ns),
+            Self::Epoch(epoch) => check_unit(epoch.0).and(Err(FirstError::Unreadable)),
+            Self::Newest => Err(FirstError::Unreadable),
         }
     }
 }
@@ -74,6 +86,7 @@ impl FromStr for First {
             // As nanoseconds, the highest epoch is 4 January 1970.
             Ok(number) if number <= Epoch::MAX.0 => Ok(Self::Epoch(Epoch(number))),
             Ok(number) => Ok(Self::Time(number)),
+            Err(_) if text == "newest" => Ok(Self::Newest),
             Err(_) => text
                 .parse::<Timestamp>()
                 .map(|time| Self::Time(time.as_nanosecond().clamp(0, u64::MAX.into()) as u64))

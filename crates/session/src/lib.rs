@@ -4,11 +4,15 @@
 mod address;
 mod cursor;
 mod first;
+mod interval;
 mod relays;
+mod replays;
 mod stats;
 
 pub use address::{Address, AddressError};
 pub use cursor::{Cursor, CursorError, Overlap, Place};
 pub use first::{First, FirstError};
+pub use interval::{IntervalError, query_over};
 pub use relays::{RelaysError, check_relay, choose_relays};
+pub use replays::Replays;
 pub use stats::stats_json;

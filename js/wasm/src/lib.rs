@@ -5,6 +5,7 @@
 //! returns `false` with the error as its output.
 
 mod memory;
+mod once;
 mod trades;
 
 use std::cell::RefCell;
@@ -16,10 +17,10 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Stopwatch};
+use tickproof_core::{Epoch, Event, Feed, FeedFile, Query, QueryId, Start, Stopwatch};
 use tickproof_delivery::{Action, LinkId, Options, Subscriber};
 use tickproof_session::{
-    Cursor, CursorError, First, Overlap, RelaysError, check_relay, choose_relays, stats_json,
+    Cursor, CursorError, First, Overlap, RelaysError, Replays, check_relay, choose_relays, stats_json,
 };
 
 use crate::memory::{attempt, read_input, throw};
@@ -31,6 +32,7 @@ thread_local! {
 struct Client {
     subscriber: Subscriber,
     feed: Feed,
+    replays: Replays,
     /// The place after the last event that was polled.
     cursor: Cursor,
 }
@@ -68,7 +70,7 @@ pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
         let Opening { seed, feed, queries, from, relays, prefer, cursor, record } =
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         let mut file = read_feed(&feed)?;
-        let first = first_epoch(from.as_deref(), &file.feed, wall_ms)?;
+        let first = read_start(from.as_deref(), &file.feed, wall_ms)?;
         let cursor = match cursor {
             Some(stored) => Cursor::resume(stored.as_bytes(), &file.feed, &queries),
             None => Cursor::new(&file.feed, &queries).map_err(CursorError::Query),
@@ -85,7 +87,7 @@ pub extern "C" fn open(client: u32, now_ms: f64, wall_ms: f64) -> bool {
         let prefer =
             prefer.as_deref().map(check_relay).transpose().map_err(|error| throw("TypeError", error))?;
         let subscriber = Subscriber::new(Options { prefer, record, ..options }, seed);
-        let mut opened = Client { subscriber, feed: file.feed, cursor };
+        let mut opened = Client { subscriber, feed: file.feed, replays: Replays::default(), cursor };
         let started = queries.iter().enumerate().map(|(id, query)| opened.start(id, query, first, now_ms));
         write!(output, "[{}]", started.collect::<Result<Vec<_>, _>>()?.join(","))?;
         CLIENTS.with_borrow_mut(|clients| clients.insert(client, opened));
@@ -107,7 +109,7 @@ pub extern "C" fn subscribe(client: u32, now_ms: f64, wall_ms: f64) -> bool {
         let (query, from): (String, Option<String>) =
             serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
         with(client, |client| {
-            let first = first_epoch(from.as_deref(), &client.feed, wall_ms)?;
+            let first = read_start(from.as_deref(), &client.feed, wall_ms)?;
             let id = client.cursor.add(&query).map_err(|error| throw("QueryError", error))?;
             Ok(output.write_all(client.start(id, &query, first, now_ms)?.as_bytes())?)
         })
@@ -119,6 +121,7 @@ pub extern "C" fn subscribe(client: u32, now_ms: f64, wall_ms: f64) -> bool {
 pub extern "C" fn unsubscribe(client: u32, query: u32, now_ms: f64) {
     with(client, |client| {
         client.cursor.remove(query as usize);
+        client.replays.remove(QueryId(query));
         client.subscriber.unsubscribe(QueryId(query), time(now_ms));
     });
 }
@@ -174,8 +177,8 @@ pub extern "C" fn handle_clock_jump(client: u32, now_ms: f64) {
 /// `bytes`, and one that follows an earlier run's its `overlap`: the trades repeated, and those expired.
 #[unsafe(no_mangle)]
 pub extern "C" fn poll_event(client: u32, now_ms: f64) -> bool {
-    with(client, |Client { subscriber, cursor, .. }| {
-        let Some(event) = subscriber.poll_event(time(now_ms)) else { return false };
+    with(client, |Client { subscriber, replays, cursor, .. }| {
+        let Some(event) = replays.poll_event(subscriber, time(now_ms)) else { return false };
         if let Event::Started { query, first } = event {
             cursor.anchor(query.0 as usize, first);
         }
@@ -238,17 +241,13 @@ pub extern "C" fn is_fresh(client: u32, epoch: f64, now_ms: f64) -> bool {
 
 impl Client {
     /// Subscribes to a query that the cursor has as `id`, and describes it in JSON.
-    fn start(
-        &mut self,
-        id: usize,
-        text: &str,
-        first: Option<Epoch>,
-        now_ms: f64,
-    ) -> Result<String, Box<dyn Error>> {
-        let query: Query = text.parse()?;
+    fn start(&mut self, id: usize, text: &str, first: Start, now_ms: f64) -> Result<String, Box<dyn Error>> {
+        let query = Arc::new(text.parse::<Query>()?);
         let step = Plan::new(&self.feed, &query)?.step;
         let columns = Vec::from_iter(query.columns.iter().map(|column| column.name()));
-        self.subscriber.subscribe(Arc::new(query), self.cursor.start(id, first), time(now_ms))?;
+        let start = self.cursor.start(id, first);
+        let subscribed = self.subscriber.subscribe(query.clone(), start, time(now_ms));
+        self.replays.add(subscribed.map_err(|error| throw("QueryError", error))?, &query, start, &self.feed);
         Ok(format!(r#"{{"id":{id},"step":{step},"columns":{columns:?}}}"#))
     }
 }
@@ -257,9 +256,10 @@ fn read_feed(text: &str) -> Result<FeedFile, Box<dyn Error>> {
     text.parse().map_err(|error| throw("FeedError", format!("the feed file cannot be used: {error}")))
 }
 
-fn first_epoch(from: Option<&str>, feed: &Feed, wall_ms: f64) -> Result<Option<Epoch>, Box<dyn Error>> {
-    let first = from.map(|text| text.parse::<First>()?.epoch(feed, (wall_ms * 1e6) as u64));
-    first.transpose().map_err(|error| throw("RangeError", error))
+fn read_start(from: Option<&str>, feed: &Feed, wall_ms: f64) -> Result<Start, Box<dyn Error>> {
+    let first =
+        from.map_or(Ok(Start::Now), |text| text.parse::<First>()?.start(feed, (wall_ms * 1e6) as u64));
+    first.map_err(|error| throw("RangeError", error))
 }
 
 fn with<T>(client: u32, act: impl FnOnce(&mut Client) -> T) -> T {

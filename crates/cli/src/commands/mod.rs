@@ -11,9 +11,11 @@ mod liar;
 mod members;
 mod publish;
 mod publishers;
+mod query;
 mod relay;
 mod relays;
 mod status;
+mod symbols;
 mod up;
 mod verify;
 mod watch;
@@ -43,6 +45,8 @@ commands! {
     Relay => relay,
     Publish => publish,
     Watch => watch,
+    Query => query,
+    Symbols => symbols,
     Verify => verify,
     Generate => generate,
     Bench => bench,

@@ -76,6 +76,13 @@ impl Timetable {
         }
     }
 
+    /// The latest epoch up to `epoch` that can have a result. A change of clocks puts two less than two steps apart.
+    pub fn last_by(&self, epoch: Epoch) -> Option<Epoch> {
+        let earlier = self.first_from(Epoch(epoch.0.saturating_sub(2 * self.step())));
+        let last = std::iter::successors(earlier, |at| self.after(*at)).take_while(|at| *at <= epoch).last();
+        self.first_from(epoch).filter(|first| *first == epoch).or(last)
+    }
+
     pub(crate) fn is_regular(&self) -> bool {
         matches!(self.ends, Ends::Regular)
     }

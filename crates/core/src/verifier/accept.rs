@@ -125,7 +125,7 @@ impl Verifier {
         let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
         for query in self.queries().collect::<Vec<_>>() {
             if let Some(slot) = self.queries.get(query).filter(|slot| slot.series.is_none()) {
-                let phase = self.nonces.below(spread.min(slot.step));
+                let phase = if slot.looks_back { 0 } else { self.nonces.below(spread.min(slot.step)) };
                 self.start_now(query, Epoch(epoch.0 + phase), now);
             }
         }

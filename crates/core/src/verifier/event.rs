@@ -32,6 +32,11 @@ pub enum Event {
         /// The bytes of the query's updates since its last result.
         bytes: u32,
     },
+    /// A query that started at an epoch has no result left that is over 2 s old. It is said once.
+    CaughtUp {
+        /// The query.
+        query: QueryId,
+    },
     /// A query's last result has grown too old. It is fresh again with its next fresh result.
     Stale {
         /// The query.
@@ -103,6 +108,7 @@ impl Event {
         match self {
             Self::Started { query, .. }
             | Self::Result { query, .. }
+            | Self::CaughtUp { query }
             | Self::Stale { query }
             | Self::Ended { query, .. } => Some(*query),
             Self::Refused { query, .. } => *query,

@@ -29,6 +29,8 @@ use crate::{Epoch, Keyring, Nonce, Query, QueryError};
 pub enum Start {
     /// At the present, as the exchange's signed time shows it.
     Now,
+    /// At the last result whose window has ended by the present, or the first if there is none.
+    Newest,
     /// At this epoch, or at the next that `ALIGNED` allows.
     At(Epoch),
 }
@@ -73,10 +75,10 @@ impl Verifier {
         let step = Timetable::new(feed, &query)?.step();
         let series = match start {
             Start::At(first) => Some(Series::new(feed, &query, first)?),
-            Start::Now if query.interval.is_some() => Some(Series::new(feed, &query, Epoch(0))?),
-            Start::Now => None,
+            _ if query.interval.is_some() => Some(Series::new(feed, &query, Epoch(0))?),
+            _ => None,
         };
-        let id = self.queries.add(query, step, now);
+        let id = self.queries.add(query, step, start == Start::Newest, now);
         if let Some(series) = series {
             self.start(id, series, now);
         } else if let Some(present) =
@@ -203,8 +205,9 @@ impl Verifier {
     }
 
     fn start_now(&mut self, query: QueryId, present: Epoch, now: Nanos) {
-        let series =
-            Series::new(self.keyring.feed(), self.query(query).expect("only live queries start"), present);
+        let (feed, slot) = (self.keyring.feed(), self.queries.get(query).expect("only live queries start"));
+        let last = || Timetable::new(feed, &slot.query).ok()?.last_by(present);
+        let series = Series::new(feed, &slot.query, slot.looks_back.then(last).flatten().unwrap_or(present));
         let first = self.start(query, series.expect("its timetable was made before"), now);
         self.queue.push(Event::Started { query, first });
     }

@@ -37,6 +37,8 @@ pub(super) struct Slot {
     /// `None` until signed time has shown where the present is.
     pub series: Option<Series>,
     pub step: u64,
+    /// Whether it starts at [`Start::Newest`](super::Start::Newest).
+    pub looks_back: bool,
     /// The bytes of its updates since its last result.
     pub bytes: u32,
     added_at: Nanos,
@@ -69,11 +71,13 @@ pub(super) struct Queries {
 }
 
 impl Queries {
-    pub fn add(&mut self, query: Arc<Query>, step: u64, now: Nanos) -> QueryId {
+    pub fn add(&mut self, query: Arc<Query>, step: u64, looks_back: bool, now: Nanos) -> QueryId {
         let (id, stale_at) = (QueryId(self.added), now + FRESH_FOR);
         self.added = self.added.checked_add(1).expect("no subscriber adds four billion queries");
-        self.slots
-            .insert(id, Box::new(Slot { query, series: None, step, bytes: 0, added_at: now, stale_at }));
+        self.slots.insert(
+            id,
+            Box::new(Slot { query, series: None, step, looks_back, bytes: 0, added_at: now, stale_at }),
+        );
         self.timers.insert((stale_at, id));
         id
     }

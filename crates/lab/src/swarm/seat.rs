@@ -307,7 +307,7 @@ impl Guest {
                 self.visit.rejections += 1;
                 format!("rejected: {rejection}")
             }
-            Event::Started { .. } => return,
+            Event::Started { .. } | Event::CaughtUp { .. } => return,
             Event::Stale { .. } => "turned stale".into(),
             Event::Ended { reason, .. } => format!("ended: {reason}"),
             Event::Unreachable { reason, .. } => format!("unreachable: {reason}"),

@@ -4,27 +4,22 @@ mod bookmark;
 mod display;
 mod printed;
 
-use std::fs;
 use std::num::NonZeroU64;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tickproof_client::{
-    Client, Cursor, Epoch, Event, FeedFile, First, Options, RecordFile, RelaysError, check_relay,
-    choose_relays, first_epoch, load_feed,
-};
+use tickproof_client::{Client, Cursor, Epoch, Event, First, RecordFile, Start, start_of};
 use tokio::sync::oneshot;
 
 use self::bookmark::Bookmark;
 use self::display::Display;
+use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::signals;
 
 /// How long after a signal a write to a full pipe may still hold up the exit.
 const LAST_WRITE: Duration = Duration::from_secs(2);
-const UNRECORDED: &str = "cannot write the recording";
 
 /// Subscribe to queries and print their verified results
 #[derive(clap::Args)]
@@ -32,19 +27,12 @@ const UNRECORDED: &str = "cannot write the recording";
   tickproof watch --feed D/feed.toml \"SELECT * FROM trades WHERE symbol = 'COPPER' AND price > 9100 WINDOW 5m\"
   tickproof watch --feed D/feed.toml --json \"SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s EVERY 1s\"")]
 pub struct Args {
-    /// The feed's public file
-    #[arg(long, value_name = "FILE")]
-    feed: PathBuf,
-    /// A relay to use in place of the feed's, as HOST:PORT or tls://HOST:PORT. Several are tried in order
-    #[arg(long = "relay", value_name = "ADDR")]
-    relays: Vec<String>,
-    /// A relay, listed or not, to use whenever it serves on time
-    #[arg(long, value_name = "ADDR", value_parser = check_relay)]
-    prefer: Option<Arc<str>>,
+    #[command(flatten)]
+    connect: connect::Args,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
-    /// The first result: an epoch, or when its window ends, as 2027-01-05T13:00:00Z or in Unix nanoseconds
+    /// The first result: an epoch, `newest`, or when its window ends, as 2027-01-05T13:00:00Z or in Unix nanoseconds
     #[arg(long, value_name = "EPOCH|TIME")]
     from: Option<First>,
     /// Save the place in this file, and resume from it if it exists
@@ -59,12 +47,6 @@ pub struct Args {
     /// Write the proofs to this file, for `tickproof verify`
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
-    /// Trust these PEM certificates for tls:// relays, in place of the system's
-    #[arg(long, value_name = "FILE")]
-    tls_ca: Option<PathBuf>,
-    /// Take every update over TCP
-    #[arg(long)]
-    no_datagrams: bool,
     /// The queries, each in quotes
     #[arg(required = true, value_name = "QUERY")]
     queries: Vec<String>,
@@ -81,8 +63,8 @@ fn kept_result(text: &str) -> Result<(usize, Epoch), &'static str> {
 struct Watch {
     client: Client,
     display: Display,
-    /// Where the run began, which tells what its first results repeat.
-    start: Cursor,
+    /// The place after the last result, with or without a file for it.
+    cursor: Cursor,
     bookmark: Option<Bookmark>,
     record: Option<RecordFile>,
     /// How many results each query still owes.
@@ -124,29 +106,21 @@ pub async fn run(args: Args) -> Result<()> {
 impl Watch {
     /// Checks all input before it touches a file.
     fn new(args: &Args) -> Result<Self> {
-        let mut file = load_feed(&args.feed).map_err(bad_input)?;
-        let mut start = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
+        let mut file = args.connect.feed_file()?;
+        let mut cursor = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
         if let Some((query, _)) = args.after.iter().find(|(query, _)| *query >= args.queries.len()) {
             bail!(BadInput(format!("--after: there is no query {query}; queries count from 0")));
         }
-        let from = args.from.map(|from| first_epoch(from, &file.feed)).transpose();
+        let from = args.from.map_or(Ok(Start::Now), |from| start_of(from, &file.feed));
         let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
         let open = |path| Bookmark::open(path, &file.feed, &args.queries);
         let mut bookmark = args.cursor.as_deref().map(open).transpose()?;
         file.lowest_serial =
             file.lowest_serial.max(bookmark.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
-        let mut client = client(args, &file)?;
+        let mut client = args.connect.client(&file, args.record.is_some())?;
         let resumes = bookmark.as_ref().is_some_and(Bookmark::resumes) || !args.after.is_empty();
-        let open = |path: &Path| {
-            RecordFile::open(path, &file.feed, resumes)
-                .map_err(|error| BadInput(format!("--record {}: {error}", path.display())))
-        };
-        let mut record = args.record.as_deref().map(open).transpose()?;
-        // The header, so that the file is a recording however early the watch ends.
-        record
-            .iter_mut()
-            .try_for_each(|record| record.append(&client.take_recording()))
-            .context(UNRECORDED)?;
+        let open = |path| start_recording(path, &file.feed, resumes, &mut client);
+        let record = args.record.as_deref().map(open).transpose()?;
 
         let overrule = |cursor: &mut Cursor| {
             args.after.iter().for_each(|(query, epoch)| cursor.advance(*query, *epoch));
@@ -155,16 +129,16 @@ impl Watch {
         match &mut bookmark {
             Some(bookmark) => {
                 bookmark.recover(&args.queries, overrule)?;
-                start = bookmark.cursor().clone();
+                cursor = bookmark.cursor().clone();
             }
-            None => overrule(&mut start),
+            None => overrule(&mut cursor),
         }
         for (number, query) in args.queries.iter().enumerate() {
-            client.subscribe_from(query, start.start(number, None))?;
+            client.subscribe_from(query, cursor.start(number, from)).map_err(bad_input)?;
         }
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
         let display = Display::new(args.json, &args.queries);
-        Ok(Self { client, display, start, bookmark, record, owed, ended: 0 })
+        Ok(Self { client, display, cursor, bookmark, record, owed, ended: 0 })
     }
 
     /// A result's proof is written before it, and the cursor moves after it. So a kill at any line skips nothing.
@@ -180,7 +154,8 @@ impl Watch {
             Event::Result { query, answer, .. } => {
                 let (query, lowest_serial) = (query.0 as usize, self.client.lowest_serial());
                 let (overlap, after) =
-                    (self.start.overlap(query, answer), self.start.place_after(query, answer));
+                    (self.cursor.overlap(query, answer), self.cursor.place_after(query, answer));
+                self.cursor.seek(query, after);
                 self.bookmark.iter_mut().try_for_each(Bookmark::prepare)?;
                 self.display.show(event, overlap, &self.client)?;
                 self.bookmark
@@ -204,25 +179,4 @@ impl Watch {
             _ => {}
         }
     }
-}
-
-fn client(args: &Args, file: &FeedFile) -> Result<Client> {
-    let named = Some(&args.relays[..]).filter(|named| !named.is_empty());
-    let options = choose_relays(file, named).map_err(|error| match error {
-        RelaysError::None => {
-            BadInput(format!("{} lists no relay; name one with --relay HOST:PORT", args.feed.display()))
-        }
-        RelaysError::Malformed(_) => BadInput(format!("--relay: {error}")),
-    })?;
-    let mut client = Client::with(Options {
-        datagrams: !args.no_datagrams,
-        record: args.record.is_some(),
-        prefer: args.prefer.clone(),
-        ..options
-    });
-    if let Some(path) = &args.tls_ca {
-        let trusted = fs::read(path).map_err(bad_input).and_then(|pem| client.trust(&pem).map_err(bad_input));
-        trusted.with_context(|| format!("--tls-ca {}", path.display()))?;
-    }
-    Ok(client)
 }

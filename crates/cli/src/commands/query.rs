@@ -1,0 +1,68 @@
+//! `tickproof query`: one verified result.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tickproof_client::{Cursor, Reply, query_over};
+
+use crate::connect::{self, UNRECORDED, start_recording};
+use crate::exit::bad_input;
+use crate::once::{tell, wait};
+use crate::output::Stdout;
+use crate::show::lines;
+
+/// Print one verified result: over a fixed interval, or the newest
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tickproof query --feed D/feed.toml --start 2027-01-05T16:25:00Z --end 2027-01-05T16:30:00Z --record receipt \\
+    \"SELECT vwap FROM trades WHERE symbol = 'COPPER'\"
+  tickproof query --feed D/feed.toml \"SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 60s\"")]
+pub struct Args {
+    #[command(flatten)]
+    connect: connect::Args,
+    /// The interval's first instant, as 2027-01-05T16:25:00Z or in Unix nanoseconds. The query then has no WINDOW
+    #[arg(long, value_name = "TIME", requires = "end")]
+    start: Option<String>,
+    /// The first instant after the interval
+    #[arg(long, value_name = "TIME", requires = "start")]
+    end: Option<String>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Write a receipt to this file, for `tickproof verify`
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+    /// Give up after this many seconds [default: keep trying]
+    #[arg(long, value_name = "N", value_parser = crate::seconds::parse)]
+    timeout: Option<Duration>,
+    /// The query, in quotes
+    #[arg(value_name = "QUERY")]
+    query: String,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let file = args.connect.feed_file()?;
+    let query = query_over(&args.query, args.start.as_deref(), args.end.as_deref()).map_err(bad_input)?;
+    // Checks it against the feed's epochs before a file is touched.
+    Cursor::new(&file.feed, &[&query.text]).map_err(bad_input)?;
+    let mut client = args.connect.client(&file, args.record.is_some())?;
+    let open = |path| start_recording(path, &file.feed, false, &mut client);
+    let record = args.record.as_deref().map(open).transpose()?;
+
+    let Reply { answer, relay, .. } = wait(client.query(&query.text, tell), args.timeout).await?;
+    if let Some(mut record) = record {
+        record.append(&client.take_recording()).and_then(|()| record.sync()).context(UNRECORDED)?;
+    }
+    let (mut out, fresh) = (Vec::new(), client.is_fresh(answer.epoch()));
+    if args.json {
+        tickproof_json::write_result(&mut out, 0, &answer, fresh, Some(&relay));
+        tickproof_json::add_query(&mut out, &query, &answer);
+        out.push(b'\n');
+    } else {
+        lines::write_result(&mut out, 0, &answer, if fresh { "fresh" } else { "past" });
+    }
+    Ok(Stdout.write_all(&out)?)
+}

@@ -1,0 +1,67 @@
+//! The flags of every command that subscribes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tickproof_client::{
+    Client, Feed, FeedFile, Options, RecordFile, RelaysError, check_relay, choose_relays, load_feed,
+};
+
+use crate::exit::{BadInput, bad_input};
+
+pub const UNRECORDED: &str = "cannot write the recording";
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The feed's public file
+    #[arg(long, value_name = "FILE")]
+    feed: PathBuf,
+    /// A relay to use in place of the feed's: HOST:PORT, tls://HOST:PORT or a WebSocket's URL. Several are tried in
+    /// order
+    #[arg(long = "relay", value_name = "ADDR")]
+    relays: Vec<String>,
+    /// A relay, listed or not, to use whenever it serves on time
+    #[arg(long, value_name = "ADDR", value_parser = check_relay)]
+    prefer: Option<Arc<str>>,
+    /// Trust these PEM certificates for TLS, in place of the system's
+    #[arg(long, value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
+    /// Take every update over TCP
+    #[arg(long)]
+    no_datagrams: bool,
+}
+
+impl Args {
+    pub fn feed_file(&self) -> Result<FeedFile> {
+        load_feed(&self.feed).map_err(bad_input)
+    }
+
+    pub fn client(&self, file: &FeedFile, record: bool) -> Result<Client> {
+        let named = Some(&self.relays[..]).filter(|named| !named.is_empty());
+        let options = choose_relays(file, named).map_err(|error| match error {
+            RelaysError::None => {
+                BadInput(format!("{} lists no relay; name one with --relay HOST:PORT", self.feed.display()))
+            }
+            RelaysError::Malformed(_) => BadInput(format!("--relay: {error}")),
+        })?;
+        let (datagrams, prefer) = (!self.no_datagrams, self.prefer.clone());
+        let mut client = Client::with(Options { datagrams, record, prefer, ..options });
+        if let Some(path) = &self.tls_ca {
+            let trusted =
+                fs::read(path).map_err(bad_input).and_then(|pem| client.trust(&pem).map_err(bad_input));
+            trusted.with_context(|| format!("--tls-ca {}", path.display()))?;
+        }
+        Ok(client)
+    }
+}
+
+/// Opens the file of `--record` and writes its header, so that it is a recording however early the command ends.
+pub fn start_recording(path: &Path, feed: &Feed, resumes: bool, client: &mut Client) -> Result<RecordFile> {
+    let mut record = RecordFile::open(path, feed, resumes)
+        .map_err(|error| BadInput(format!("--record {}: {error}", path.display())))?;
+    record.append(&client.take_recording()).context(UNRECORDED)?;
+    Ok(record)
+}

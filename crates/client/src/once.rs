@@ -1,0 +1,67 @@
+//! One result, for a settlement price or a look at the market.
+
+use std::sync::Arc;
+
+use tickproof_core::query::SYMBOLS;
+
+use crate::{Answer, Client, Column, Content, Event, QueryError, Start, Value};
+
+/// What [`Client::query`] gives.
+#[derive(Clone, Debug)]
+pub struct Reply {
+    /// The verified result.
+    pub answer: Answer,
+    /// Whether its window provably ended at most 2 s ago.
+    pub fresh: bool,
+    /// Who delivered it.
+    pub relay: Arc<str>,
+}
+
+/// Why a query has no result.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NoReply {
+    /// It is not valid.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    /// No relay will serve it. The reason is partly in a relay's untrusted words.
+    #[error("{0}")]
+    Ended(String),
+}
+
+impl Client {
+    /// The one result of a query with `DURING`, or the newest of any other. It waits for as long as that takes, and
+    /// passes every other event to `other`.
+    pub async fn query(&mut self, text: &str, mut other: impl FnMut(Event)) -> Result<Reply, NoReply> {
+        let asked = Asked { query: self.subscribe_from(text, Start::Newest)?, client: self };
+        loop {
+            match asked.client.next().await.expect("a query ends with a result or a reason") {
+                Event::Result { query, answer, fresh, relay, .. } if query == asked.query => {
+                    return Ok(Reply { answer, fresh, relay });
+                }
+                Event::Ended { query, reason } if query == asked.query => return Err(NoReply::Ended(reason)),
+                event => other(event),
+            }
+        }
+    }
+
+    /// The symbols that have traded in the last 24 hours, sorted. See [`Self::query`].
+    pub async fn symbols(&mut self, other: impl FnMut(Event)) -> Result<Vec<String>, NoReply> {
+        let Content::Rows(rows) = self.query(SYMBOLS, other).await?.answer.into_content() else {
+            unreachable!("it selects columns")
+        };
+        let name = |value| if let Value::Symbol(name) = value { Some(String::from(name)) } else { None };
+        Ok(rows.iter().filter_map(|row| row.get(Column::Symbol).and_then(name)).collect())
+    }
+}
+
+/// Ends the query when its wait does, also by being cancelled.
+struct Asked<'a> {
+    client: &'a mut Client,
+    query: crate::QueryId,
+}
+
+impl Drop for Asked<'_> {
+    fn drop(&mut self) {
+        self.client.unsubscribe(self.query);
+    }
+}

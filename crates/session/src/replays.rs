@@ -1,0 +1,66 @@
+//! Tells when a query that started in the past has reached the present.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tickproof_core::query::Timetable;
+use tickproof_core::{Epoch, Event, Feed, Query, QueryId, Start};
+use tickproof_delivery::Subscriber;
+
+/// The queries that have yet to have their [`Event::CaughtUp`].
+#[derive(Debug, Default)]
+pub struct Replays {
+    /// Each with the epoch of the next result that the application will take.
+    behind: BTreeMap<QueryId, (Timetable, Epoch)>,
+    /// The query of the last event, if that was one of their results.
+    moved: Option<QueryId>,
+}
+
+impl Replays {
+    /// Call with each query that a subscriber has taken on.
+    pub fn add(&mut self, id: QueryId, query: &Query, start: Start, feed: &Feed) {
+        if let (Start::At(first), None, Ok(timetable)) = (start, &query.interval, Timetable::new(feed, query))
+            && let Some(first) = timetable.first_from(first)
+        {
+            self.behind.insert(id, (timetable, first));
+        }
+    }
+
+    /// Call when a query is unsubscribed.
+    pub fn remove(&mut self, id: QueryId) {
+        self.behind.remove(&id);
+    }
+
+    /// The subscriber's next event, or news that a query has caught up.
+    ///
+    /// That is judged by the result to come, and not by the last: the last of a day's hourly bars may be 59 minutes
+    /// old with none missing.
+    pub fn poll_event(&mut self, subscriber: &mut Subscriber, now: Duration) -> Option<Event> {
+        if let Some(query) = self.moved.take()
+            && self.behind.get(&query).is_some_and(|(_, next)| subscriber.is_fresh(*next, now))
+        {
+            return self.finish(query);
+        }
+        let event = subscriber.poll_event(now);
+        match &event {
+            Some(Event::Result { query, answer, .. }) => {
+                if let Some((timetable, next)) = self.behind.get_mut(query) {
+                    (*next, self.moved) = (timetable.after(answer.epoch()).unwrap_or(*next), Some(*query));
+                }
+            }
+            Some(Event::Ended { query, .. }) => self.remove(*query),
+            Some(_) => {}
+            // A bound may have come since its last result, or it may have had nothing to replay.
+            None => {
+                let is_ahead = |next| subscriber.age(next, now) == Some(Duration::ZERO);
+                let (&query, _) = self.behind.iter().find(|(_, (_, next))| is_ahead(*next))?;
+                return self.finish(query);
+            }
+        }
+        event
+    }
+
+    fn finish(&mut self, query: QueryId) -> Option<Event> {
+        self.behind.remove(&query).map(|_| Event::CaughtUp { query })
+    }
+}

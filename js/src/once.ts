@@ -1,0 +1,84 @@
+/** One result, for a settlement price or a look at the market, and the check of its receipt. */
+
+import { Client } from "./client.js";
+import { EndedError } from "./errors.js";
+import type { Nanoseconds, Notice, Result, RowsResult } from "./events.js";
+import { Module, type Wasm } from "./module.js";
+import { checkOptions, fromText, type Options } from "./options.js";
+
+/** Small, since a few bytes of proof can yield many results, and those of one piece wait in the module. */
+const PIECE_BYTES = 16 << 10;
+
+/** A `Date`, RFC 3339 text, or nanoseconds as a `bigint` or as text. */
+export type Time = Date | string | bigint;
+
+export interface QueryOptions extends Pick<Options, "relays" | "prefer" | "signal" | "wasm"> {
+  /** The interval's first instant. The query then has no `WINDOW`. */
+  start?: Time;
+  /** The first instant after the interval. */
+  end?: Time;
+  /** Asks for a `receipt`. */
+  record?: boolean;
+  /** Hears what holds the result up, and of symbols that have never traded. */
+  onNotice?: (notice: Notice) => void;
+}
+
+/** A result with the text of its query and, if it was asked for, a receipt that `verify` checks. */
+export type Reply = Result & { text: string; receipt?: Uint8Array<ArrayBuffer> };
+
+type Proven<R> = R extends Result ? Omit<R, "relay" | "bytes"> : never;
+
+/** A result that a recording proves. Check that its `text` and times are those that you mean. */
+export type Recorded = Proven<Result> & { text: string; start_ns: Nanoseconds };
+
+/**
+ * One verified result: over the trades from `start` until `end`, or else the newest. It waits until `signal` aborts,
+ * and throws an `EndedError` if no relay will serve the query.
+ */
+export async function query(feed: string, query: string, options: QueryOptions = {}): Promise<Reply> {
+  checkOptions(options, ["start", "end", "record", "onNotice", "relays", "prefer", "signal", "wasm"]);
+  const { start, end, onNotice, ...rest } = options;
+  const module = await Module.load(options.wasm);
+  module.write(JSON.stringify([query, fromText(start), fromText(end)]));
+  const text = module.text(module.calls.over());
+  const client = await Client.open(feed, [text], { ...rest, from: "newest" });
+  for await (const event of client) {
+    if (event.event === "ended") throw new EndedError(event.reason);
+    if (event.event !== "result") onNotice?.(event);
+    else return options.record ? { ...event, text, receipt: client.takeRecording() } : { ...event, text };
+  }
+  throw options.signal?.reason;
+}
+
+/** The symbols that have traded in the last 24 hours, sorted. */
+export async function symbols(
+  feed: string,
+  options: Omit<QueryOptions, "start" | "end" | "record"> = {},
+): Promise<string[]> {
+  const module = await Module.load(options.wasm);
+  const { rows } = (await query(feed, module.text(module.calls.symbols()), options)) as RowsResult;
+  return rows.map((row) => row.symbol!);
+}
+
+/**
+ * Checks a recording or a receipt with no network, and gives its results. Throws a `RecordingError` if it is
+ * damaged, forged or cut short, or has a gap. `lowestSerial` accepts signing keys that the feed's file has retired.
+ */
+export async function verify(
+  feed: string,
+  recording: Uint8Array,
+  options: { lowestSerial?: number; wasm?: Wasm } = {},
+): Promise<Recorded[]> {
+  checkOptions(options, ["lowestSerial", "wasm"]);
+  if (!(recording instanceof Uint8Array)) throw new TypeError("give the recording as a Uint8Array");
+  const [module, results] = [await Module.load(options.wasm), [] as Recorded[]];
+  module.write(JSON.stringify([feed, options.lowestSerial]));
+  module.text(module.calls.start_check());
+  for (let at = 0; at < recording.length; at += PIECE_BYTES) {
+    module.write(recording.subarray(at, at + PIECE_BYTES));
+    module.text(module.calls.check());
+    while (module.calls.poll_checked()) results.push(module.event() as Recorded);
+  }
+  module.text(module.calls.finish_check());
+  return results;
+}

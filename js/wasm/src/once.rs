@@ -1,0 +1,102 @@
+//! The calls that need no client: building a query over an interval, and checking a recording.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::io::Write;
+
+use tickproof_core::Query;
+use tickproof_core::query::SYMBOLS;
+use tickproof_core::recording::{Entry, Replay};
+use tickproof_session::{IntervalError, query_over};
+
+use crate::memory::{attempt, throw};
+use crate::{read_feed, trades};
+
+thread_local! {
+    /// The caller checks one recording at a time, from start to end.
+    static CHECK: RefCell<Option<Check>> = RefCell::default();
+}
+
+struct Check {
+    replay: Replay,
+    queries: BTreeMap<u32, Query>,
+    entries: VecDeque<Entry>,
+}
+
+/// The input is a JSON list of a query, a start and an end. The output is the text to subscribe to.
+#[unsafe(no_mangle)]
+pub extern "C" fn over() -> bool {
+    attempt(|input, output| {
+        let (text, start, end): (String, Option<String>, Option<String>) =
+            serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
+        let query = query_over(&text, start.as_deref(), end.as_deref()).map_err(|error| match error {
+            IntervalError::Query(_) => throw("QueryError", error),
+            IntervalError::Time(..) => throw("RangeError", error),
+            IntervalError::OneEnd => throw("TypeError", error),
+        })?;
+        Ok(output.write_all(query.text.as_bytes())?)
+    })
+}
+
+/// The output is [`SYMBOLS`].
+#[unsafe(no_mangle)]
+pub extern "C" fn symbols() -> bool {
+    attempt(|_, output| Ok(output.write_all(SYMBOLS.as_bytes())?))
+}
+
+/// Starts on a recording. The input is a JSON pair of the feed file and a lowest serial in place of its own.
+#[unsafe(no_mangle)]
+pub extern "C" fn start_check() -> bool {
+    attempt(|input, _| {
+        let (feed, lowest_serial): (String, Option<u32>) =
+            serde_json::from_slice(input).map_err(|error| throw("TypeError", error))?;
+        let file = read_feed(&feed)?;
+        let replay = Replay::new(file.feed, lowest_serial.unwrap_or(file.lowest_serial));
+        CHECK.set(Some(Check { replay, queries: BTreeMap::new(), entries: VecDeque::new() }));
+        Ok(())
+    })
+}
+
+/// The input is the recording's next bytes.
+#[unsafe(no_mangle)]
+pub extern "C" fn check() -> bool {
+    attempt(|input, _| {
+        with(|check| {
+            let mut entries = Vec::new();
+            check.replay.read(input, &mut entries).map_err(|error| throw("RecordingError", error))?;
+            check.entries.extend(entries);
+            Ok(())
+        })
+    })
+}
+
+/// Whether those bytes proved another result. The output is its JSON form, with its query.
+#[unsafe(no_mangle)]
+pub extern "C" fn poll_checked() -> bool {
+    with(|Check { queries, entries, .. }| {
+        while let Some(entry) = entries.pop_front() {
+            match entry {
+                Entry::Query(number, query) => _ = queries.insert(number, query),
+                Entry::Result(number, answer) => {
+                    return attempt(|_, output| {
+                        trades::write_result(output, number, &answer, false, None);
+                        tickproof_json::add_query(output, &queries[&number], &answer);
+                        Ok(())
+                    });
+                }
+            }
+        }
+        false
+    })
+}
+
+/// Fails unless the recording is whole and has no gap.
+#[unsafe(no_mangle)]
+pub extern "C" fn finish_check() -> bool {
+    let replay = CHECK.take().expect("`start_check` comes first").replay;
+    attempt(|_, _| replay.finish().map(drop).map_err(|error| throw("RecordingError", error)))
+}
+
+fn with<T>(act: impl FnOnce(&mut Check) -> T) -> T {
+    CHECK.with_borrow_mut(|check| act(check.as_mut().expect("`start_check` comes first")))
+}

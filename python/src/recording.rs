@@ -1,0 +1,53 @@
+//! Checks a recording offline.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+use std::path::PathBuf;
+
+use pyo3::create_exception;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use tickproof_client::load_feed;
+use tickproof_core::recording::{self, Entry, Replay};
+
+use crate::errors::{file_error, load_error};
+use crate::offer::{Fields, Windows};
+
+const PIECE_BYTES: usize = 1 << 16;
+
+create_exception!(tickproof, RecordingError, PyValueError, "A recording does not prove its results.");
+
+/// Each result, after its query's text and where its window starts. It gives none unless all hold.
+#[pyfunction]
+#[pyo3(signature = (feed, path, lowest_serial))]
+pub fn verify(
+    py: Python<'_>,
+    feed: PathBuf,
+    path: PathBuf,
+    lowest_serial: Option<u32>,
+) -> PyResult<Vec<(String, u64, Fields)>> {
+    let feed = load_feed(feed).map_err(load_error)?;
+    let unreadable = |error| file_error(path.display(), error);
+    let unproven =
+        |error: recording::RecordingError| RecordingError::new_err(format!("{}: {error}", path.display()));
+    let mut file = File::open(&path).map_err(unreadable)?;
+    let mut replay = Replay::new(feed.feed, lowest_serial.unwrap_or(feed.lowest_serial));
+    let (mut piece, mut entries, mut results) = (vec![0; PIECE_BYTES], Vec::new(), Vec::new());
+    let (mut queries, mut windows) = (BTreeMap::new(), Windows::default());
+    while let length @ 1.. = file.read(&mut piece).map_err(unreadable)? {
+        py.detach(|| replay.read(&piece[..length], &mut entries)).map_err(unproven)?;
+        for entry in entries.drain(..) {
+            match entry {
+                Entry::Query(number, query) => _ = queries.insert(number, query),
+                Entry::Result(number, answer) => {
+                    let (text, start_ns) =
+                        (queries[&number].text.clone(), queries[&number].start_ns(answer.end_ns()));
+                    results.push((text, start_ns, windows.result(py, (number, false, None), answer, None)?));
+                }
+            }
+        }
+        py.check_signals()?;
+    }
+    replay.finish().map(|_| results).map_err(unproven)
+}

@@ -1,0 +1,87 @@
+"""One result, for a settlement price or a look at the market, and the check of its receipt."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from datetime import datetime
+from typing import NamedTuple
+
+from . import _native
+from ._client import Start, StrPath, Subscription, time_text
+from ._results import RESULTS, Aggregate, Result, utc_time
+
+
+class Recorded(NamedTuple):
+    """A result that a recording proves. Check that its query and times are those that you mean."""
+
+    query: str
+    start: datetime
+    """The first instant of its window."""
+    end: datetime
+    """The first instant after its window."""
+    result: Result
+
+
+def query(
+    feed: StrPath,
+    query: str,
+    *,
+    start: Start = None,
+    end: Start = None,
+    record: StrPath | None = None,
+    timeout: float | None = None,
+    relays: Sequence[str] | None = None,
+    prefer: str | None = None,
+    tls_ca: StrPath | None = None,
+    datagrams: bool = True,
+) -> Result:
+    """One verified result: over the trades from `start` until `end`, or else the newest.
+
+    With an interval the query has no `WINDOW`. `record` names a file for a receipt, which `verify` checks.
+    The other arguments are `Client`'s.
+
+    Raises:
+        SubscriptionEnded: No relay will serve it. The message says why.
+        TimeoutError: It did not come within `timeout` seconds.
+    """
+    text = _native.query_over(query, time_text(start), time_text(end))
+    with Subscription(
+        feed,
+        text,
+        start="newest",
+        record=record,
+        relays=relays,
+        prefer=prefer,
+        tls_ca=tls_ca,
+        datagrams=datagrams,
+    ) as results:
+        return results.get(timeout)
+
+
+def symbols(
+    feed: StrPath,
+    *,
+    timeout: float | None = None,
+    relays: Sequence[str] | None = None,
+    tls_ca: StrPath | None = None,
+) -> list[str]:
+    """The symbols that have traded in the last 24 hours, sorted. The arguments are `query`'s."""
+    result = query(feed, _native.SYMBOLS, timeout=timeout, relays=relays, tls_ca=tls_ca)
+    assert isinstance(result, Aggregate)
+    return [row["symbol"] for row in result.rows]
+
+
+def verify(feed: StrPath, recording: StrPath, *, lowest_serial: int | None = None) -> list[Recorded]:
+    """Checks a recording or a receipt with no network, and gives its results. None of them is fresh.
+
+    Args:
+        lowest_serial: Accepts signing keys from this one on, whatever the feed's file has retired.
+
+    Raises:
+        RecordingError: It is damaged, forged or cut short, or has a gap.
+    """
+    proven = _native.verify(feed, recording, lowest_serial)
+    results = [
+        (text, utc_time(start_ns), RESULTS[name](*fields)) for text, start_ns, (name, fields) in proven
+    ]
+    return [Recorded(text, start, result.end, result) for text, start, result in results]
