@@ -22,3 +22,5 @@ keys and nonces of small and mixed order, and try every flipped bit and an unred
 
 Taking turns inside the `proofs` example, the old check had a median of 50 to 54 µs and the new one 36 to 40. The gain shrinks when other work has emptied every
 cache or shares the core: that example has also shown medians of 55 to 69 µs for the table (77 under a profiler), against means of 56 to 73 for the old check in the runs beside them.
+
+**Reversed.** The table was removed when [the trusted code](trusted-crate.md) became a crate of its own: the gain was not worth a second statement of a signature's conditions. Its last commit is a221f76.

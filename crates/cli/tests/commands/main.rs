@@ -16,4 +16,5 @@ mod resume;
 mod status;
 mod up;
 mod usage;
+mod verify;
 mod watch;

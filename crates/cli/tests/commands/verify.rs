@@ -1,0 +1,49 @@
+//! `verify`, on recordings that a real `watch` made.
+
+use std::fs;
+
+use crate::support::{Network, Run};
+
+const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
+
+fn record(network: &Network, args: &[&str]) -> Vec<u8> {
+    network.run(&[&["watch", "--feed", "feed.toml", "--record", "part"], args].concat()).succeeds();
+    let path = network.dir().join("part");
+    let bytes = fs::read(&path).unwrap();
+    fs::remove_file(path).unwrap();
+    bytes
+}
+
+fn verify(network: &Network, parts: &[&[u8]], flags: &[&str]) -> Run {
+    fs::write(network.dir().join("joined"), parts.concat()).unwrap();
+    network.run(&[&["verify", "--feed", "feed.toml", "--json", "joined"], flags].concat())
+}
+
+#[test]
+fn it_states_each_range_and_fails_on_a_gap_or_a_retired_key() {
+    let network = Network::start(1);
+    let [early, middle, late] =
+        ["2", "5", "8"].map(|from| record(&network, &["--from", from, "--count", "3", COUNT]));
+    let whole = verify(&network, &[&late, &early, &middle], &[]).succeeds();
+    assert!(whole.stderr().contains("epochs 2 to 10, 9 in all"));
+    let cut = verify(&network, &[&early, &late], &[]).ends_with(1);
+    assert!(cut.stderr().contains("missing between epochs 4 and 8"));
+
+    let retired = tickproof_core::FeedFile { lowest_serial: 2, ..network.feed_file() };
+    fs::write(network.dir().join("feed.toml"), retired.to_string()).unwrap();
+    let refused = verify(&network, &[&early], &[]).ends_with(1);
+    assert!(refused.events().is_empty() && refused.stderr().contains("pass --lowest-serial 1"));
+    assert_eq!(verify(&network, &[&early], &["--lowest-serial", "1"]).succeeds().events().len(), 3);
+}
+
+#[test]
+fn the_receipt_of_a_fixed_interval_shows_its_query_and_its_ends() {
+    let network = Network::start(1);
+    let [start_ns, end_ns] =
+        [2, 7].map(|epoch| network.feed_file().feed.start_ns(tickproof_core::Epoch(epoch)));
+    let text = tickproof_core::Query::over("SELECT vwap FROM trades", start_ns, end_ns).unwrap().text;
+    let events = verify(&network, &[&record(&network, &[&text])], &[]).succeeds().events();
+    assert_eq!(events.len(), 1);
+    let fields = ["text", "start_ns", "end_ns"].map(|name| events[0][name].as_str().unwrap().to_owned());
+    assert_eq!(fields, [text, start_ns.to_string(), end_ns.to_string()]);
+}
