@@ -22,6 +22,11 @@ pub trait Host: Disk {
         Box::pin(connect_tcp(address))
     }
 
+    /// Is waited for before a connection to a member is first used. A campaign cannot do without new ones.
+    fn before_calling(&self) -> BoxFuture<'_, ()> {
+        Box::pin(std::future::ready(()))
+    }
+
     /// Sees an epoch's trades on the signing thread, where a faulty build or memory could change them.
     fn before_building(&self, _epoch: Epoch, _trades: &mut Batch) {}
 }

@@ -67,8 +67,7 @@ impl Node {
         let data_lock = fs::create_dir_all(data_dir).and_then(|()| Lock::folder(data_dir));
         let data_lock = data_lock.with_context(|| format!("cannot use {}", data_dir.display()))?;
         let answerer = Answerer::new(&file.tls)?;
-        let dialer =
-            Dialer { id, host: options.host.clone(), caller: Caller::new(&file.tls, Identity::Node(id))? };
+        let dialer = Dialer::new(id, options.host.clone(), Caller::new(&file.tls, Identity::Node(id))?);
         let listen = addresses.listen.as_ref().unwrap_or(&addresses.address);
         let listener =
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
@@ -111,7 +110,8 @@ impl Node {
         membership.spawn(server::listen(shared.clone(), listener, answerer));
         let node = shared.clone();
         membership.spawn(async move {
-            tokio::join!(node.clock.keep_reading(), node.agreement.listen(&node.dialer));
+            let spares = node.dialer.keep_spares(node.consensus.members());
+            tokio::join!(spares, node.clock.keep_reading(), node.agreement.listen(&node.dialer));
         });
         let (node, seeds) = (shared.clone(), file.members.clone());
         membership.spawn(
@@ -155,10 +155,13 @@ impl Node {
         self.halt.cause().await
     }
 
-    /// Hands over the lead, if the node has it, and stops.
+    /// Hands over the lead, if the node has it, stops, and leaves its position with other members.
     pub async fn stop(mut self) {
         self.work.shutdown().await;
         self.shared.consensus.hand_over().await;
+        self.membership.shutdown().await;
+        self.shared.consensus.close().await;
+        self.shared.consensus.leave_position().await;
         self.abort().await;
     }
 

@@ -11,7 +11,7 @@ use crate::peer::{Peer, Service};
 use crate::shared::Shared;
 
 /// How long the leader has to take roots.
-const FORWARD_TIME: Duration = Duration::from_millis(200);
+const FORWARD_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) async fn forward(shared: &Shared, mut roots_in: mpsc::Receiver<Nonce>) {
     let (mut roots, mut to_leader) = (Vec::new(), None::<Peer>);
@@ -27,7 +27,11 @@ pub(crate) async fn forward(shared: &Shared, mut roots_in: mpsc::Receiver<Nonce>
         };
         to_leader = to_leader.filter(|peer| Some(peer.id) == leader).or_else(dial);
         if let Some(peer) = &mut to_leader {
-            peer.call::<()>(&roots, FORWARD_TIME).await.ok();
+            let mut leaders = shared.consensus.leader();
+            tokio::select! {
+                _ = peer.call::<()>(&roots, FORWARD_TIME) => {}
+                _ = leaders.wait_for(|now| *now != leader) => {}
+            }
         }
     }
 }

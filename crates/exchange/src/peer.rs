@@ -2,15 +2,18 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use futures_util::FutureExt;
 use futures_util::future::join_all;
+use parking_lot::{Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::link::Link;
 use tickproof_publisher::tls::Caller;
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use crate::host::Host;
 use crate::member::{Member, Members, NodeId};
@@ -26,6 +29,8 @@ pub(crate) const GREETING_TIME: Duration = Duration::from_secs(5);
 pub(crate) enum Service {
     /// Raft's requests, and those of recovery.
     Consensus,
+    /// A leader's entries and heartbeats, many requests at a time.
+    Entries,
     /// `()` is answered by the member's wall clock.
     Clock,
     /// Lists of roots for the leader to commit, each answered by `()`.
@@ -34,15 +39,55 @@ pub(crate) enum Service {
     Heads,
 }
 
+/// Connections to each member that are kept ready: for a pre-vote, a vote, heartbeats and entries. A handshake takes two
+/// round trips, which an election would otherwise pay three times over.
+const SPARE_LINKS: usize = 4;
+
+/// How often they are topped up.
+const SPARE_EVERY: Duration = Duration::from_millis(100);
+
+/// One is replaced at this age, since a firewall may forget an idle connection without a word.
+pub(crate) const SPARE_LIFE: Duration = Duration::from_secs(30);
+
 /// Makes [`Peer`]s.
 #[derive(Clone)]
 pub(crate) struct Dialer {
     pub(crate) id: NodeId,
     pub(crate) host: Arc<dyn Host>,
-    pub(crate) caller: Caller,
+    caller: Caller,
+    spares: Arc<Mutex<Vec<(NodeId, Instant, Link)>>>,
 }
 
 impl Dialer {
+    pub(crate) fn new(id: NodeId, host: Arc<dyn Host>, caller: Caller) -> Self {
+        Self { id, host, caller, spares: Arc::default() }
+    }
+
+    /// Keeps connections to the other members ready, for ever.
+    pub(crate) async fn keep_spares(&self, members: watch::Receiver<Members>) {
+        let top_up = |peer: Peer| async move {
+            loop {
+                let ready = self.live_spares().iter().filter(|(id, ..)| *id == peer.id).count();
+                if ready < SPARE_LINKS
+                    && let Ok(Ok(link)) = timeout(GREETING_TIME, peer.dial()).await
+                {
+                    self.spares.lock().push((peer.id, Instant::now(), link));
+                } else {
+                    sleep(SPARE_EVERY).await;
+                }
+            }
+        };
+        self.with_each(members, Service::Consensus, top_up).await;
+    }
+
+    fn live_spares(&self) -> MutexGuard<'_, Vec<(NodeId, Instant, Link)>> {
+        let mut spares = self.spares.lock();
+        // Nothing arrives on a spare but its end.
+        let is_open = |link: &mut Link| link.incoming.receive::<()>().now_or_never().is_none();
+        spares.retain_mut(|(_, made, link)| made.elapsed() < SPARE_LIFE && is_open(link));
+        spares
+    }
+
     pub(crate) fn peer(&self, id: NodeId, member: &Member, service: Service) -> Peer {
         Peer { dialer: self.clone(), id, address: member.address.clone(), service, link: None }
     }
@@ -81,10 +126,23 @@ impl Peer {
         if let Some(link) = self.link.take() {
             return Ok(link);
         }
-        let socket = self.dialer.host.connect(&self.address).await?;
-        let mut link = self.dialer.caller.call(socket, Some(self.id)).await?;
+        self.dialer.host.before_calling().await;
+        let spare = self.dialer.live_spares().extract_if(.., |(id, ..)| *id == self.id).next();
+        let mut link = match spare {
+            Some((_, _, link)) => link,
+            None => self.dial().await?,
+        };
         link.outgoing.send(&self.service).await?;
         Ok(link)
+    }
+
+    /// Takes back a connection on which every request has been answered.
+    pub(crate) fn keep_link(&mut self, link: Link) {
+        self.link = Some(link);
+    }
+
+    async fn dial(&self) -> io::Result<Link> {
+        self.dialer.caller.call(self.dialer.host.connect(&self.address).await?, Some(self.id)).await
     }
 
     /// A call that fails or is cancelled drops the connection, so no answer meets the wrong request.
@@ -100,6 +158,6 @@ impl Peer {
             self.link = Some(link);
             answer.map_err(|refusal| anyhow!(refusal))
         };
-        tokio::time::timeout(limit, exchange).await.context("no answer in time")?
+        timeout(limit, exchange).await.context("no answer in time")?
     }
 }

@@ -32,7 +32,7 @@ const ENTRY_BYTES: usize = 256 << 10;
 
 /// Bytes and entries proposed and not yet applied. Beyond either, publishers wait.
 const IN_FLIGHT_BYTES: usize = 16 << 20;
-const IN_FLIGHT_ENTRIES: usize = 64;
+const IN_FLIGHT_ENTRIES: usize = 256;
 
 /// Batches, and lists of nonce roots, that may wait for the sequencer.
 const QUEUE: usize = 64;
@@ -43,13 +43,11 @@ const WAITING_ROOTS: usize = 1024;
 /// The feed may be this far ahead of a new leader's idea of the time before it says that something is wrong.
 const AHEAD_NS: u64 = 1_000_000_000;
 
-/// A leader that applies nothing for this long while a majority still follows it, as when its disk
-/// hangs, hands over. Raft alone would keep it for as long as it sends heartbeats.
+/// A leader that applies nothing for this long takes no more trades, and says so.
 const STUCK_TIME: Duration = Duration::from_secs(1);
 
-/// How long it first watches whether the delay is its own. When every disk pauses, they stop and resume at slightly
-/// different moments.
-const BACKLOG_TIME: Duration = Duration::from_millis(250);
+/// Trades wait while signing trails by this much, which bounds what the members hold unsigned.
+const UNSIGNED_NS: u64 = 2_000_000_000;
 
 /// The pause before a leader that could not sequence tries again.
 const RETRY: Duration = Duration::from_millis(5);
@@ -111,10 +109,10 @@ impl Tenure<'_> {
     async fn run(shared: &Shared) -> Result<Infallible, String> {
         let open = || shared.ledger.lock().open;
         exchange_time(shared, open().epoch)?;
-        let Ok(term) = timeout(STUCK_TIME, shared.consensus.lead()).await else {
-            return give_way(shared).await;
-        };
-        let term = term.map_err(|_| OUT_OF_TOUCH)?;
+        let term = timeout(STUCK_TIME, shared.consensus.lead())
+            .await
+            .map_err(|_| STUCK)?
+            .map_err(|_| OUT_OF_TOUCH)?;
         let (draft, in_flight) = Default::default();
         let mut tenure = Tenure { shared, term, open: open(), draft, in_flight, in_flight_bytes: 0 };
 
@@ -150,7 +148,7 @@ impl Tenure<'_> {
                 Some(rows) = rows_in.recv(), if waiting_rows.is_none() => waiting_rows = Some(rows),
                 () = sleep(Duration::from_nanos(wake_ns.saturating_sub(now_ns).max(1))) => {
                     if !tenure.in_flight.is_empty() && moved.elapsed() > STUCK_TIME {
-                        return give_way(shared).await;
+                        return Err(STUCK.into());
                     }
                 }
             }
@@ -163,7 +161,10 @@ impl Tenure<'_> {
     }
 
     fn has_room(&self) -> bool {
-        self.in_flight_bytes < IN_FLIGHT_BYTES && self.in_flight.len() < IN_FLIGHT_ENTRIES
+        let signed_ns = self.shared.feed.start_ns(*self.shared.outlet.signed().borrow());
+        self.shared.feed.start_ns(self.open.epoch) < signed_ns + UNSIGNED_NS
+            && self.in_flight_bytes < IN_FLIGHT_BYTES
+            && self.in_flight.len() < IN_FLIGHT_ENTRIES
     }
 
     /// Closes every epoch that ended by `now_ns`, as far as the key and the limits allow.
@@ -174,7 +175,7 @@ impl Tenure<'_> {
             ledger.signable().min(Epoch(ledger.recorded.0 + MAX_UNAGREED_EPOCHS))
         };
         let target = self.shared.feed.epoch_at(now_ns).unwrap_or_default().min(signable);
-        while self.open.epoch < target && self.in_flight.len() <= IN_FLIGHT_ENTRIES {
+        while self.open.epoch < target {
             self.propose_draft().await;
             let until = target.min(page_end(self.open.epoch));
             self.propose(Command::Seal { until }).await;
@@ -221,15 +222,7 @@ impl Tenure<'_> {
 }
 
 const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a majority";
-
-async fn give_way(shared: &Shared) -> Result<Infallible, String> {
-    // If it is the commits that are slow, the next leader would wait for the same disks.
-    if shared.consensus.is_stuck_alone(BACKLOG_TIME).await {
-        tracing::warn!("handing over the lead, since signing is stuck here");
-        shared.consensus.hand_over().await;
-    }
-    Err("this node was elected, but what it proposes is not committed and signed in time".into())
-}
+const STUCK: &str = "this node was elected, but what it proposes is not committed and signed in time";
 
 /// The time, or why `open` cannot be worked on.
 fn exchange_time(shared: &Shared, open: Epoch) -> Result<Time, String> {

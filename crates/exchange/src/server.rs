@@ -8,14 +8,14 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tickproof_publisher::link::{Link, Outgoing};
+use tickproof_publisher::link::{Link, Outgoing, tune};
 use tickproof_publisher::tls::{Answerer, Identity};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::member::NodeId;
-use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, Service};
+use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, SPARE_LIFE, Service};
 use crate::shared::Shared;
 use crate::{admin, ingest, nonce_roots};
 
@@ -26,7 +26,7 @@ const MAX_HANDSHAKES: usize = 512;
 /// Authenticated connections, well within a process's open files.
 const MAX_CONNECTIONS: usize = 4096;
 
-/// A member's connection that is idle for this long is closed. Those in use carry heartbeats.
+/// A member's connection that is idle for this long is closed.
 const IDLE_TIME: Duration = Duration::from_secs(3600);
 
 pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer: Answerer) {
@@ -36,7 +36,7 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
         tokio::select! {
             accepted = listener.accept() => match accepted {
                 Ok((socket, from)) => {
-                    socket.set_nodelay(true).ok();
+                    tune(&socket).ok();
                     let answerer = answerer.clone();
                     let handshake = async move { (from, answerer.answer(Box::new(socket)).await) };
                     recent.push_back(handshakes.spawn(timeout(GREETING_TIME, handshake)));
@@ -70,11 +70,15 @@ async fn serve(shared: Arc<Shared>, identity: Identity, link: Link) {
 }
 
 async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Result<()> {
-    let service = timeout(GREETING_TIME, link.incoming.receive()).await??;
+    let service = timeout(2 * SPARE_LIFE, link.incoming.receive()).await??;
     link.incoming.allow(MAX_MESSAGE_BYTES);
     match service {
         Service::Consensus => {
             answer_each(shared, from, link, |message| shared.consensus.answer(from, message)).await
+        }
+        Service::Entries => {
+            let ledger = shared.ledger.clone();
+            shared.consensus.follow(link, move || !ledger.lock().is_retired(from)).await
         }
         Service::Clock => answer_each(shared, from, link, |()| ready(Ok(shared.dialer.host.wall_ns()))).await,
         Service::NonceRoots => {

@@ -17,7 +17,8 @@ use crate::tls::{Caller, Identity};
 use crate::{PublishError, Published, PublisherFile};
 
 /// A leader that is silent this long is left. It is about what the others need to replace it, and
-/// leaving a live one costs only a handshake.
+/// leaving a live one costs only a handshake. The handshake's own time is added, up to as much again: a far leader's
+/// lost packets take longer to repair.
 const LEADER_SILENCE: Duration = Duration::from_millis(300);
 
 /// How long a handshake, or a waiting node's silence, may last. Other nodes are tried meanwhile.
@@ -29,6 +30,8 @@ const REDIAL: Duration = Duration::from_millis(50);
 pub(crate) struct Driver {
     caller: Caller,
     patience: Duration,
+    /// How long the present leader may be silent.
+    silence: Duration,
     /// Each known node, with the reason that it last gave or was for not taking trades.
     nodes: BTreeMap<String, String>,
     open: Open,
@@ -41,8 +44,13 @@ pub(crate) struct Driver {
 
 /// How a call to one node is going.
 enum Progress {
-    Waiting { address: String, reason: String, members: Vec<String> },
-    Opened(Box<Link>, Published),
+    Waiting {
+        address: String,
+        reason: String,
+        members: Vec<String>,
+    },
+    /// With the time that the handshake took.
+    Opened(Box<Link>, Published, Duration),
     Refused(String),
 }
 
@@ -61,6 +69,7 @@ impl Driver {
         Ok(Self {
             caller,
             patience: Duration::from_secs(file.patience_s.min(u32::MAX.into())),
+            silence: LEADER_SILENCE,
             nodes: file.nodes.iter().map(|address| (address.clone(), "no answer".into())).collect(),
             open,
             end_row: 1,
@@ -86,7 +95,10 @@ impl Driver {
                 () = sleep_until(deadline) => break,
             };
             match progress {
-                Progress::Opened(link, published) => return Ok((*link, published)),
+                Progress::Opened(link, published, handshake) => {
+                    self.silence = LEADER_SILENCE + handshake.min(LEADER_SILENCE);
+                    return Ok((*link, published));
+                }
                 Progress::Refused(reason) => return Err(PublishError::Refused(reason)),
                 Progress::Waiting { address, reason, members } => {
                     self.nodes.insert(address, reason);
@@ -152,7 +164,7 @@ impl Driver {
                     }
                     None => more = false,
                 },
-                () = sleep_until(heard + LEADER_SILENCE) => return Ok(Some(io::ErrorKind::TimedOut.into())),
+                () = sleep_until(heard + self.silence) => return Ok(Some(io::ErrorKind::TimedOut.into())),
             }
         }
         Ok(None)
@@ -193,13 +205,19 @@ async fn call(
     open: &Open,
     report: &mpsc::Sender<Progress>,
 ) -> io::Result<Progress> {
+    let began = Instant::now();
     let mut link =
         timeout(CALL_TIMEOUT, async { caller.call(connect_tcp(address).await?, None).await }).await??;
+    let handshake = began.elapsed();
     link.outgoing.send(open).await?;
     loop {
         match timeout(CALL_TIMEOUT, link.incoming.receive()).await?? {
             Reply::Opened { next_row, fingerprint } => {
-                return Ok(Progress::Opened(Box::new(link), Published::new(next_row - 1, fingerprint)));
+                return Ok(Progress::Opened(
+                    Box::new(link),
+                    Published::new(next_row - 1, fingerprint),
+                    handshake,
+                ));
             }
             Reply::Refused(reason) => return Ok(Progress::Refused(reason)),
             Reply::Waiting { reason, members } => {

@@ -1,11 +1,14 @@
 //! Length-prefixed messages over an authenticated socket.
 
 use std::io;
+use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 /// The largest message that a link takes until [`Incoming::allow`] says otherwise: a full batch, with room.
@@ -18,7 +21,24 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
 
 /// Opens a TCP connection to `host:port` that sends small messages at once.
 pub async fn connect_tcp(address: &str) -> io::Result<Box<dyn Socket>> {
-    Ok(Box::new(tickproof_dial::connect(address).await?))
+    let socket = tickproof_dial::connect(address).await?;
+    tune(&socket)?;
+    // Whoever hangs up has given up on what is unsent, which would only hold up its next connection.
+    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+    Ok(Box::new(socket))
+}
+
+/// Makes a connection send small messages at once, and keep its speed on a long line that loses packets.
+pub fn tune(socket: &TcpStream) -> io::Result<()> {
+    // Linux's usual CUBIC carries a twentieth of a busy feed at 40 ms and 0.5% loss.
+    #[cfg(target_os = "linux")]
+    if SockRef::from(socket).set_tcp_congestion(b"bbr").is_err() {
+        static SAID: std::sync::Once = std::sync::Once::new();
+        SAID.call_once(|| {
+            tracing::info!("TCP may not use BBR, which a far link needs: run `modprobe tcp_bbr`")
+        });
+    }
+    socket.set_nodelay(true)
 }
 
 /// Both directions of a connection, which can be driven separately.

@@ -10,14 +10,17 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use tokio::sync::watch;
 
 use super::log::Log;
+use super::replication::Brakes;
 use super::snapshots::Snapshots;
-use super::types::{LogId, Raft, Snapshot, SnapshotMeta, StoredMembership, Types};
+use super::types::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::command::Outcome;
 use crate::replica::{PendingImage, Replica};
 
 /// While the log is smaller than this, the page before the snapshot stays in it, so that a follower
 /// that is a moment behind is not sent a snapshot.
 const ROOMY_LOG_BYTES: usize = 768 << 20;
+
+pub(super) type Raft = openraft::Raft<Types, Machine>;
 
 /// The latest page end. If the disk is slower than the feed, some are passed over.
 pub(super) type PageEnd = Option<(SnapshotMeta, PendingImage)>;
@@ -95,6 +98,7 @@ pub(super) async fn compact(
     raft: &Raft,
     log: &Log,
     snapshots: &Snapshots,
+    brakes: &Brakes,
     mut page_ends: watch::Receiver<PageEnd>,
 ) -> Result<()> {
     while page_ends.changed().await.is_ok() {
@@ -106,6 +110,7 @@ pub(super) async fn compact(
         raft.wait(None).metrics(|metrics| metrics.snapshot >= latest, "the snapshot is known").await?;
         if let Some(through) = if log.bytes() < ROOMY_LOG_BYTES { previous } else { latest } {
             raft.trigger().purge_log(through.index).await?;
+            brakes.dropped_before.send_replace(through.index + 1);
         }
     }
     Ok(())

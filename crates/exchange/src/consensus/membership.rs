@@ -7,12 +7,10 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use openraft::ChangeMembers;
 
-use super::Consensus;
-use super::network::{Message, ask};
-use super::recovery::{ANSWER_TIME, Standing};
-use super::types::Raft;
+use super::local::Consensus;
+use super::machine::Raft;
+use super::messages::{ANSWER_TIME, Message, Standing, ask};
 use crate::member::{Member, Members, NodeId};
-use crate::peer::{Peer, Service};
 
 /// How often a leader tells the members of each other.
 const INTRODUCE_EVERY: Duration = Duration::from_secs(1);
@@ -70,13 +68,6 @@ impl Consensus {
                 let introduce = |peer| ask::<()>(peer, Message::Introduce(members.clone()), ANSWER_TIME);
                 join_all(peers.values_mut().map(introduce)).await;
             }
-        }
-    }
-
-    /// Adds to `peers` the other members in `addresses` that it lacks.
-    pub(super) fn meet(&self, peers: &mut BTreeMap<NodeId, Peer>, addresses: &BTreeMap<NodeId, Member>) {
-        for (&id, address) in addresses.iter().filter(|(id, _)| **id != self.id) {
-            peers.entry(id).or_insert_with(|| self.dialer.peer(id, address, Service::Consensus));
         }
     }
 }

@@ -1,116 +1,50 @@
-//! Consensus messages between members: the sending side, and the answering side.
+//! openraft's way to the other members.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures_util::future::{self, BoxFuture};
+use futures_util::stream::{self, BoxStream};
+use futures_util::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
-use super::types::{LogId, Snapshot, SnapshotMeta, Types, Vote, entry_bytes};
-use super::{Consensus, MAX_LOG_BYTES};
-use crate::command::Command;
+use super::messages::{Message, ask};
+use super::replication::{self, Append, Brakes, time_for};
+use super::types::{Snapshot, Types, Vote};
 use crate::member::{Member, NodeId};
 use crate::peer::{Dialer, Peer, Service};
 
-/// How long a small request may take. openraft suggests the heartbeat interval, in which a follower
-/// with a backlog or a slow fsync would never finish one.
-const PATIENCE: Duration = Duration::from_secs(1);
-
-/// The slowest link that replication waits for, on top of [`PATIENCE`].
-const SLOWEST_BYTES_PER_MS: usize = 1000;
-
-/// A consensus request. Its answer is the type named here, in postcard.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Message {
-    /// [`Appended`].
-    Append(AppendEntriesRequest<Types>),
-    /// [`VoteResponse`].
-    Vote(VoteRequest<Types>),
-    /// [`VoteResponse`].
-    PreVote(VoteRequest<Types>),
-    /// [`SnapshotResponse`].
-    Snapshot(Vote, SnapshotMeta, Bytes),
-    /// [`TransferLeaderResponse`].
-    TakeOver(TransferLeaderRequest<Types>),
-    /// [`Standing`](super::recovery::Standing). A recovering node answers only this and `Introduce`.
-    Standing,
-    /// [`LogId`]: where the leader committed this boot id.
-    Boot(u64),
-    /// Nothing. Tells a recovering node where the members are.
-    Introduce(BTreeMap<NodeId, Member>),
+pub(super) struct Network {
+    pub(super) dialer: Dialer,
+    pub(super) brakes: Arc<Brakes>,
 }
 
-#[derive(Serialize, Deserialize)]
-enum Appended {
-    Matched(Option<LogId>),
-    Conflict(LogId),
-    HigherVote(Vote),
+/// Entries, heartbeats, snapshots and each vote get a client, and so a connection, of their own.
+pub(super) struct Client {
+    calls: Peer,
+    entries: Peer,
+    brakes: Arc<Brakes>,
 }
 
-pub(super) async fn ask<T: DeserializeOwned>(
-    peer: &mut Peer,
-    message: Message,
-    limit: Duration,
-) -> Result<T> {
-    let answer: Bytes = peer.call(&message, limit).await?;
-    Ok(postcard::from_bytes(&answer)?)
-}
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
 
-impl Consensus {
-    /// Answers member `from`.
-    pub(crate) async fn answer(&self, from: NodeId, message: Message) -> Result<Bytes> {
-        fn encoded(answer: impl Serialize) -> Result<Bytes> {
-            Ok(postcard::to_stdvec(&answer)?.into())
-        }
-        match message {
-            Message::Standing => encoded(self.standing()),
-            Message::Introduce(members) => {
-                *self.introduced.lock() = members;
-                encoded(())
-            }
-            Message::Append(request) => {
-                let has_room = request.entries.is_empty() || self.log.bytes() < 2 * MAX_LOG_BYTES;
-                ensure!(has_room, "this node's log is full until it has applied more of it");
-                encoded(match self.raft()?.append_entries(request).await? {
-                    Ok(last) => Appended::Matched(last),
-                    Err(AppendError::Conflict { log_id, .. }) => Appended::Conflict(log_id),
-                    Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
-                })
-            }
-            Message::Vote(request) => encoded(self.raft_above(request.last_log_id)?.vote(request).await?),
-            Message::PreVote(request) => {
-                encoded(self.raft_above(request.last_log_id)?.pre_vote(request).await?)
-            }
-            Message::TakeOver(request) => {
-                encoded(self.raft_above(self.log.last())?.handle_transfer_leader(request).await?)
-            }
-            Message::Snapshot(vote, meta, snapshot) => {
-                encoded(self.raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?)
-            }
-            Message::Boot(boot) => {
-                let written = self.raft()?.client_write(Command::Boot { node: from, boot }).await;
-                encoded(written.context("the boot id was not committed")?.log_id)
-            }
-        }
+    async fn new_client(&mut self, target: NodeId, member: &Member) -> Client {
+        let [calls, entries] =
+            [Service::Consensus, Service::Entries].map(|it| self.dialer.peer(target, member, it));
+        Client { calls, entries, brakes: self.brakes.clone() }
     }
 }
 
-impl RaftNetworkFactory<Types> for Dialer {
-    type Network = Peer;
-
-    // Heartbeats and snapshots each get a client, and so a connection, of their own.
-    async fn new_client(&mut self, target: NodeId, member: &Member) -> Peer {
-        self.peer(target, member, Service::Consensus)
-    }
+fn unreachable(error: impl std::fmt::Display) -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error(format!("{error:#}")))
 }
 
 async fn rpc<T: DeserializeOwned>(
@@ -118,34 +52,47 @@ async fn rpc<T: DeserializeOwned>(
     message: Message,
     bytes: usize,
 ) -> Result<T, Unreachable<Types>> {
-    let limit = PATIENCE + Duration::from_millis((bytes / SLOWEST_BYTES_PER_MS) as u64);
-    ask(peer, message, limit).await.map_err(|error| Unreachable::new(&AnyError::error(format!("{error:#}"))))
+    ask(peer, message, time_for(bytes)).await.map_err(unreachable)
 }
 
 type Rpc<T> = Result<T, RPCError<Types>>;
 
-impl RaftNetworkV2<Types> for Peer {
+impl RaftNetworkV2<Types> for Client {
     type SnapshotData = Bytes;
 
-    async fn append_entries(
-        &mut self,
-        request: AppendEntriesRequest<Types>,
+    async fn append_entries(&mut self, request: Append, option: RPCOption) -> Rpc<AppendResult<Types>> {
+        let mut answers = self.stream_append(stream::iter([request]), option).await?;
+        answers.next().await.ok_or_else(|| unreachable("no answer"))?
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
         _: RPCOption,
-    ) -> Rpc<AppendResult<Types>> {
-        let bytes = request.entries.iter().map(entry_bytes).sum();
-        Ok(match rpc(self, Message::Append(request), bytes).await? {
-            Appended::Matched(last) => Ok(last),
-            Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
-            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        })
+    ) -> BoxFuture<'s, Rpc<BoxStream<'s, Rpc<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = Append> + Send + Unpin + 'static,
+    {
+        let (answer, mut answers) = mpsc::unbounded_channel();
+        let session = async move {
+            let pass_on = |result| _ = answer.send(Ok(result));
+            if let Err(error) = replication::stream(&mut self.entries, &self.brakes, requests, pass_on).await
+            {
+                answer.send(Err(unreachable(error).into())).ok();
+            }
+        };
+        // The session runs for as long as its answers are wanted.
+        let running = session.into_stream().filter_map(|()| future::ready(None));
+        let answers = stream::select(stream::poll_fn(move |context| answers.poll_recv(context)), running);
+        future::ok(answers.boxed()).boxed()
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
-        Ok(rpc(self, Message::Vote(request), 0).await?)
+        Ok(rpc(&mut self.calls, Message::Vote(request), 0).await?)
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
-        Ok(rpc(self, Message::PreVote(request), 0).await?)
+        Ok(rpc(&mut self.calls, Message::PreVote(request), 0).await?)
     }
 
     async fn transfer_leader(
@@ -153,7 +100,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Rpc<TransferLeaderResponse<Types>> {
-        Ok(rpc(self, Message::TakeOver(request), 0).await?)
+        Ok(rpc(&mut self.calls, Message::TakeOver(request), 0).await?)
     }
 
     async fn full_snapshot(
@@ -165,7 +112,7 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let bytes = snapshot.len();
         tokio::select! {
-            answer = rpc(self, Message::Snapshot(vote, meta, snapshot), bytes) => Ok(answer?),
+            answer = rpc(&mut self.calls, Message::Snapshot(vote, meta, snapshot), bytes) => Ok(answer?),
             closed = cancel => Err(closed.into()),
         }
     }

@@ -8,44 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
 
-use super::Consensus;
-use super::network::{Message, ask};
-use super::types::{Ballot, LogId};
+use super::local::Consensus;
+use super::messages::{ANSWER_TIME, Floor, Message, Position, Standing, Ticket, ask};
+use super::types::LogId;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Peer;
-
-/// How long a member has to answer in one round.
-pub(super) const ANSWER_TIME: Duration = Duration::from_millis(500);
 
 /// The pause after a round that settled nothing.
 const RETRY: Duration = Duration::from_millis(50);
 
 /// A node that was vouched for still gives the others this long to answer.
 const VOUCH_GRACE: Duration = Duration::from_secs(3);
-
-/// What a member says about itself, even while it recovers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Standing {
-    /// Random, and new at every start.
-    pub(super) boot: u64,
-    pub(super) ballot: Option<Ballot>,
-    pub(super) last: Option<LogId>,
-    /// False while it knows that its disk lost something.
-    pub(super) whole: bool,
-    pub(super) leading: bool,
-    pub(super) members: Members,
-    /// Where its snapshot ends, and the members there, who are known to be committed.
-    pub(super) snapshot: (Option<LogId>, Members),
-}
-
-/// The node supports no lower ballot, and votes for no candidate, itself included, whose log ends lower.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Floor {
-    pub(super) ballot: Option<Ballot>,
-    pub(super) last: Option<LogId>,
-}
 
 /// The standings heard in one round, this node's among them.
 type Round = BTreeMap<NodeId, Standing>;
@@ -115,6 +89,8 @@ pub(super) struct Survey<'a> {
     consensus: &'a Consensus,
     peers: BTreeMap<NodeId, Peer>,
     round: Round,
+    /// What the members have handed back of this node's last stop.
+    positions: BTreeMap<NodeId, Position>,
 }
 
 impl<'a> Survey<'a> {
@@ -122,16 +98,20 @@ impl<'a> Survey<'a> {
     pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>) -> Self {
         let mut peers = BTreeMap::new();
         consensus.meet(&mut peers, seeds);
-        Self { consensus, peers, round: Round::new() }
+        Self { consensus, peers, round: Round::new(), positions: BTreeMap::new() }
     }
 
     /// Runs one more round.
     pub(super) async fn next_round(&mut self) -> Result<Floor, String> {
         self.consensus.meet(&mut self.peers, &self.consensus.introduced.lock());
         let answers = join_all(self.peers.iter_mut().map(|(&id, peer)| async move {
-            ask(peer, Message::Standing, ANSWER_TIME).await.ok().map(|standing| (id, standing))
+            ask(peer, Message::Standing, ANSWER_TIME).await.ok().map(|answer| (id, answer))
         }));
-        let mut round: Round = answers.await.into_iter().flatten().collect();
+        let mut round = Round::new();
+        for (id, (standing, position)) in answers.await.into_iter().flatten() {
+            round.insert(id, standing);
+            self.positions.extend(Option::map(position, |position| (id, position)));
+        }
         round.insert(self.consensus.id, self.consensus.standing());
         let snapshots = round.values().map(|standing| &standing.snapshot.1);
         for members in members(&round).into_iter().chain(snapshots) {
@@ -150,6 +130,9 @@ impl<'a> Survey<'a> {
                 Ok(floor) => return floor,
                 Err(reason) => reason,
             };
+            if let Some(floor) = self.left_position() {
+                return floor;
+            }
             if let Some(floor) = self.commit_boot().await {
                 return floor;
             }
@@ -160,6 +143,28 @@ impl<'a> Survey<'a> {
             self.consensus.wait_because(Some(reason));
             tokio::time::sleep(RETRY).await;
         }
+    }
+
+    /// The round trip to the farthest member that answers: the least of a few, since queues pass.
+    pub(super) async fn round_trip(&mut self) -> Duration {
+        let answering = self.peers.values_mut().filter(|peer| self.round.contains_key(&peer.id));
+        let trips = join_all(answering.map(|peer| async {
+            let mut least = None::<Duration>;
+            for _ in 0..3 {
+                let asked = Instant::now();
+                ask::<bool>(peer, Message::KeepsUp, ANSWER_TIME).await.ok()?;
+                least = Some(least.unwrap_or(Duration::MAX).min(asked.elapsed()));
+            }
+            least
+        }));
+        trips.await.into_iter().flatten().max().unwrap_or_default()
+    }
+
+    /// Where this node stood when it last stopped, once all who kept that have handed it back.
+    fn left_position(&self) -> Option<Floor> {
+        let is_whole =
+            |it: &&Position| it.keepers.iter().all(|keeper| self.positions.get(keeper) == Some(it));
+        self.positions.values().find(is_whole).map(|position| position.floor)
     }
 
     /// Has a leader commit this run's boot id. This node takes no entries yet, so a majority without it
@@ -173,9 +178,44 @@ impl<'a> Survey<'a> {
     }
 }
 
+impl Consensus {
+    /// Leaves this node's position with other members, so that its next run needs only those. Raft must be closed.
+    ///
+    /// They are one fewer than a majority, so each majority without this node has one of them in it. That one voids
+    /// the position if a later run is let in by a boot id, or if the members change.
+    pub(crate) async fn leave_position(&self) {
+        let Standing { boot, ballot, last, members, .. } = self.standing();
+        // A node that has not caught up does not know all that it once promised.
+        let is_logged = self.log.membership().is_none_or(|logged| Members::from(&logged) == members);
+        if !*self.caught_up.borrow()
+            || !is_logged
+            || !self.is_settled()
+            || members.voters.len().is_multiple_of(2)
+        {
+            return;
+        }
+        let (mut peers, needed) = (BTreeMap::new(), members.majority - 1);
+        self.meet(&mut peers, &members.addresses);
+        let tickets = join_all(peers.into_values().map(|mut peer| async {
+            let ticket = ask::<Ticket>(&mut peer, Message::Ticket(members.clone()), ANSWER_TIME).await;
+            Some((peer, ticket.ok()?))
+        }));
+        let mut keepers: Vec<_> = tickets.await.into_iter().flatten().take(needed).collect();
+        if keepers.len() == needed {
+            let (floor, ids) = (Floor { ballot, last }, keepers.iter().map(|(peer, _)| peer.id).collect());
+            let position = Position { boot, floor, keepers: ids };
+            let keep = keepers
+                .iter_mut()
+                .map(|(peer, ticket)| ask::<()>(peer, Message::Keep(*ticket, position.clone()), ANSWER_TIME));
+            join_all(keep).await;
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::consensus::types::Ballot;
 
     fn members_of(ids: impl IntoIterator<Item = NodeId>) -> Members {
         let member = Member { address: String::new(), feed: String::new() };

@@ -8,7 +8,6 @@ use crate::member::{Member, Members};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Command, R = Outcome, Node = Member);
 
-pub(super) type Raft = openraft::Raft<Types, super::machine::Machine>;
 pub(super) type Entry = alias::EntryOf<Types>;
 pub(super) type LogId = alias::LogIdOf<Types>;
 pub(super) type Vote = alias::VoteOf<Types>;

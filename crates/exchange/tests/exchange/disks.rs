@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use tickproof_exchange::{Node, NodeId, Options};
+use tickproof_exchange::{Node, NodeId, NodeStatus, Options};
 
-use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
+use crate::cluster::{Cluster, QUIET, copy_folder, eventually, fresh_addresses};
 use crate::machine::Disk;
 
 /// Keeps a copy of a node's disk, and returns what puts it back.
@@ -200,6 +200,57 @@ fn an_operator_vouches_for_a_disk() {
     cluster.kill(&[1]);
     cluster.launch(1, true);
     stream.publish(5);
+    cluster.finish(10);
+}
+
+#[test]
+fn a_node_that_stopped_cleanly_returns_although_a_minority_is_dead() {
+    fn run<const N: usize>() {
+        let mut cluster = Cluster::start(N as u64);
+        let mut stream = cluster.stream("a");
+        let dead = Vec::from_iter(N as u64 / 2 + 1..N as u64);
+        cluster.kill(&dead);
+        for id in [0, 1, 0] {
+            stream.publish(5);
+            cluster.wait_until_all_serve();
+            cluster.stop(id);
+            cluster.restart(id);
+        }
+        stream.publish(5);
+        cluster.finish(20);
+    }
+    run::<3>();
+    run::<5>();
+}
+
+#[test]
+fn the_position_of_a_clean_stop_serves_one_start_and_covers_an_older_disk() {
+    let mut cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    let restore = back_up(&mut cluster, 1);
+    // The trades are on 0 and 1 alone. 1 stops cleanly with 2 as its only witness, and returns without them.
+    cluster.isolate(&[2]);
+    stream.publish(5);
+    cluster.kill(&[0]);
+    // 2 can answer, but can save neither a vote nor an entry.
+    *cluster.machines[&2].disk.lock() = Disk::Hangs;
+    cluster.heal();
+    cluster.stop(1);
+    restore(&cluster);
+    *cluster.machines[&2].disk.lock() = Disk::Working;
+    cluster.restart(1);
+    // It either waits for the trades, or has them from 2, to which it was still sending. The witness judges which.
+    let has_floor = |status: NodeStatus| status.waiting.is_none_or(|why| why.starts_with("catching up"));
+    eventually("it has a floor", || has_floor(cluster.status(1)).then_some(()));
+    std::thread::sleep(QUIET);
+    cluster.witness.lock().check();
+
+    // The position has been used, so after a crash it waits as ever.
+    cluster.kill(&[1]);
+    cluster.restart(1);
+    cluster.wait_for_reason(1, "no answer from exchange-0,");
+    cluster.restart(0);
+    assert_eq!(stream.publish(5).first_seq, 6);
     cluster.finish(10);
 }
 

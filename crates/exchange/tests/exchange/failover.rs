@@ -126,6 +126,32 @@ fn a_minority_is_cut_off_one_way_or_both() {
 }
 
 #[test]
+fn a_connected_majority_elects_a_leader_although_one_of_it_still_hears_the_old() {
+    let mut cluster = Cluster::start(5);
+    let mut stream = cluster.stream("a");
+    let [leader, dead, between, d, e] = cluster.roles();
+    cluster.kill(&[dead]);
+    cluster.join_only(&[[leader, between], [between, d], [between, e], [d, e]]);
+    stream.publish(5);
+    stream.publish(5);
+    cluster.heal();
+    cluster.finish(10);
+}
+
+#[test]
+fn members_that_are_far_apart_keep_their_publishers_and_fail_over() {
+    let mut cluster = Cluster::far_apart(Duration::from_millis(180));
+    let rows = cluster.stream("a").during(|| {
+        cluster.wait_for_compaction();
+        let [leader, b, _] = cluster.roles();
+        cluster.kill(&[leader]);
+        let trades = cluster.status(b).trades;
+        eventually("trades are taken again", || (cluster.status(b).trades > trades + 5000).then_some(()));
+    });
+    cluster.finish(rows);
+}
+
+#[test]
 fn all_nodes_lose_power() {
     for nodes in [&[0][..], &[0, 1, 2], &[0, 1, 2, 3, 4]] {
         let mut cluster = Cluster::start(nodes.len() as u64);

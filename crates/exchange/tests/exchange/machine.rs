@@ -19,7 +19,7 @@ use tickproof_exchange::{Host, RealHost};
 use tickproof_forest::Batch;
 use tickproof_publisher::link::{Socket, connect_tcp};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, split};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::platter::{Names, Platter};
 
@@ -31,6 +31,8 @@ const SYNC_TIME: Duration = Duration::from_millis(1);
 pub struct Network {
     cuts: BTreeSet<(String, String)>,
     blocked: Vec<Waker>,
+    /// The bytes a second that a member's link carries of what is sent to it, or by it, and when it is next free.
+    narrow: BTreeMap<String, (u32, Instant)>,
 }
 
 impl Network {
@@ -39,7 +41,22 @@ impl Network {
         self.cuts.insert((from.into(), to.into()));
     }
 
+    pub fn narrow(&mut self, address: &str, bytes_per_s: u32) {
+        self.narrow.insert(address.into(), (bytes_per_s, Instant::now()));
+    }
+
+    /// When bytes that are sent now will have passed the narrow links at either end.
+    fn passage(&mut self, ends: [&str; 2], bytes: usize) -> Option<Instant> {
+        let pass = |end: &str| {
+            let (rate, free) = self.narrow.get_mut(end)?;
+            *free = Instant::now().max(*free) + Duration::from_secs(bytes as u64) / *rate;
+            Some(*free)
+        };
+        ends.into_iter().filter_map(pass).max()
+    }
+
     pub fn heal(&mut self) {
+        self.narrow.clear();
         self.cut_only(BTreeSet::new());
     }
 
@@ -74,7 +91,7 @@ pub enum Disk {
 /// Sees bytes before they are written to the log or the files beside it, and so before they are confirmed.
 pub type OnWrite = Box<dyn FnMut(&[u8]) + Send>;
 
-/// While this is true, the machine opens no connection. Each campaign needs new ones, and following needs none.
+/// While this is true, the machine puts no new connection to use. Each campaign needs new ones, and following needs none.
 pub type Muzzle = Box<dyn Fn() -> bool + Send>;
 
 pub struct Machine {
@@ -96,6 +113,9 @@ pub struct Machine {
     cached_only: Mutex<Vec<(File, Range<u64>)>>,
     /// From this epoch on, it builds other heads than a sound machine does.
     pub miscomputes_from: Mutex<Option<Epoch>>,
+    /// What each sync takes, and the building of each epoch, beyond the usual.
+    pub sync_delay: Mutex<Duration>,
+    pub build_delay: Mutex<Duration>,
     pub on_write: Mutex<Option<OnWrite>>,
     pub muzzle: Mutex<Option<Muzzle>>,
     platter: Mutex<Platter>,
@@ -118,6 +138,8 @@ impl Machine {
             bad_sector: Mutex::default(),
             cached_only: Mutex::default(),
             miscomputes_from: Mutex::default(),
+            sync_delay: Mutex::default(),
+            build_delay: Mutex::default(),
             on_write,
             muzzle: Mutex::default(),
             platter,
@@ -182,6 +204,8 @@ impl Machine {
 
 impl Host for Machine {
     fn before_building(&self, epoch: Epoch, trades: &mut Batch) {
+        let delay = *self.build_delay.lock();
+        std::thread::sleep(delay);
         if self.miscomputes_from.lock().is_some_and(|from| from <= epoch) {
             *trades = Batch::new(Seq(1));
         }
@@ -191,14 +215,19 @@ impl Host for Machine {
         RealHost.wall_ns().strict_add_signed(self.clock_offset_ns.load(Ordering::Relaxed))
     }
 
-    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
+    fn before_calling(&self) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             while self.muzzle.lock().as_ref().is_some_and(|holds| holds()) {
                 sleep(Duration::from_millis(1)).await;
             }
+        })
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
+        Box::pin(async move {
             let (near, far, network) = (self.address.clone(), address.into(), self.network.clone());
             let socket = delay_answers(connect_tcp(address).await?, *self.answer_delay.lock());
-            Ok(Box::new(Cable { socket, near, far, network }) as Box<dyn Socket>)
+            Ok(Box::new(Cable { socket, near, far, network, sending: None }) as Box<dyn Socket>)
         })
     }
 }
@@ -231,7 +260,8 @@ impl tickproof_disk::Disk for Machine {
         }
         self.attempt(path, |platter| platter.synced(file))?;
         self.synced.lock().insert(path.into(), file.metadata()?.len());
-        std::thread::sleep(SYNC_TIME);
+        let delay = *self.sync_delay.lock();
+        std::thread::sleep(SYNC_TIME + delay);
         Ok(())
     }
 
@@ -275,6 +305,8 @@ struct Cable {
     near: String,
     far: String,
     network: Arc<Mutex<Network>>,
+    /// Until the last write has passed a narrow link.
+    sending: Option<Pin<Box<Sleep>>>,
 }
 
 impl AsyncRead for Cable {
@@ -291,7 +323,14 @@ impl AsyncRead for Cable {
 impl AsyncWrite for Cable {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         ready!(self.network.lock().poll_open(&self.near, &self.far, cx));
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+        ready!(self.sending.as_mut().map_or(Poll::Ready(()), |sending| sending.as_mut().poll(cx)));
+        // In packets, so that connections share a narrow link as TCP's do.
+        let is_narrow = !self.network.lock().narrow.is_empty();
+        let bytes = if is_narrow { &bytes[..bytes.len().min(500)] } else { bytes };
+        let written = ready!(Pin::new(&mut self.socket).poll_write(cx, bytes))?;
+        let passed = self.network.lock().passage([&self.near, &self.far], written);
+        self.sending = passed.map(|at| Box::pin(sleep_until(at)));
+        Poll::Ready(Ok(written))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -17,4 +17,5 @@ mod relay;
 mod replacement;
 mod restores;
 mod slow_disks;
+mod slow_nodes;
 mod witness;

@@ -178,7 +178,7 @@ fn a_publisher_of_another_exchange_gets_nowhere() {
 fn a_publishers_certificate_neither_replicates_nor_operates() {
     let cluster = Cluster::start(1);
     let file = cluster.publisher_file();
-    // In postcard, 3 is a member's request for heads, and 0 the operator's for the status.
+    // In postcard, 4 is a member's request for heads, and 0 the operator's for the status.
     let answers = |credentials, identity, request: u8| {
         cluster.runtime.block_on(async {
             let socket = connect_tcp(&file.nodes[0]).await.unwrap();
@@ -190,8 +190,8 @@ fn a_publishers_certificate_neither_replicates_nor_operates() {
     let node: toml::Table =
         std::fs::read_to_string(cluster.dir.path().join("exchange-0/node.toml")).unwrap().parse().unwrap();
     let member = node["tls"].clone().try_into().unwrap();
-    assert!(answers(&member, Identity::Node(0), 3));
-    assert!(!answers(&file.tls, Identity::Node(0), 3));
+    assert!(answers(&member, Identity::Node(0), 4));
+    assert!(!answers(&file.tls, Identity::Node(0), 4));
     assert!(!answers(&file.tls, Identity::Operator, 0));
     assert!(!answers(&member, Identity::Operator, 0));
 }

@@ -1,5 +1,7 @@
 //! The replicated log and the vote: held in memory, and written behind by one thread in order.
 
+#[cfg(test)]
+mod conformance;
 mod segments;
 mod stopwatch;
 #[cfg(test)]
@@ -23,6 +25,7 @@ use self::segments::{Record, Scan, Segments};
 use self::stopwatch::Stopwatch;
 use super::folder::Folder;
 use super::types::{Entry, LogId, Membership, Types, Vote, entry_bytes};
+use crate::command::Command;
 use crate::halt::Halt;
 
 const VOTE_FILE: &str = "vote";
@@ -51,6 +54,7 @@ struct Memory {
     /// Consecutive entries.
     entries: VecDeque<Entry>,
     bytes: usize,
+    admissions: u64,
 }
 
 impl Memory {
@@ -60,6 +64,9 @@ impl Memory {
 
     fn push(&mut self, entry: Entry) {
         self.bytes += entry_bytes(&entry);
+        let admits =
+            matches!(entry.payload, EntryPayload::Membership(_) | EntryPayload::Normal(Command::Boot { .. }));
+        self.admissions += u64::from(admits);
         self.entries.push_back(entry);
     }
 
@@ -70,6 +77,8 @@ impl Memory {
     }
 
     fn purge(&mut self, through: LogId) {
+        // A leader's snapshot may stand for any entries.
+        self.admissions += u64::from(Some(through) > self.last());
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.log_id.index <= through.index) {
             self.bytes -= entry_bytes(&entry);
         }
@@ -100,7 +109,8 @@ impl Memory {
             Bound::Excluded(index) => index + 1,
             Bound::Unbounded => 0,
         };
-        let skipped = start.saturating_sub(self.purged.next_index()).min(self.entries.len() as u64);
+        let first = self.entries.front().map_or(0, |entry| entry.log_id.index);
+        let skipped = start.saturating_sub(first).min(self.entries.len() as u64);
         self.entries.range(skipped as usize..).take_while(move |entry| range.contains(&entry.log_id.index))
     }
 }
@@ -178,6 +188,11 @@ impl Log {
     /// The memory that the entries take.
     pub(super) fn bytes(&self) -> usize {
         self.memory.lock().bytes
+    }
+
+    /// Rises with every entry that can let a node in without a survey: a boot id, or a change of members.
+    pub(super) fn admissions(&self) -> u64 {
+        self.memory.lock().admissions
     }
 
     /// The last membership among the entries.

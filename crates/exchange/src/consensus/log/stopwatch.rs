@@ -21,6 +21,8 @@ pub(crate) struct Stopwatch {
 struct State {
     /// When the write under way began.
     began: Option<Instant>,
+    /// How long the one before took.
+    took: Duration,
     slow_writes: u64,
     /// When the last warning was, and of how long a write.
     warned: Option<(Instant, Duration)>,
@@ -36,7 +38,7 @@ impl Stopwatch {
         self.state.lock().began = Some(began);
         let (outcome, took) = (write(), began.elapsed());
         let mut state = self.state.lock();
-        state.began = None;
+        (state.began, state.took) = (None, took);
         if took >= SLOW {
             state.slow_writes += 1;
             if state.warned.is_none_or(|(at, before)| at.elapsed() >= WARN_EVERY || took >= 2 * before) {
@@ -47,6 +49,12 @@ impl Stopwatch {
             }
         }
         outcome
+    }
+
+    /// How long a write takes at present.
+    pub(crate) fn delay(&self) -> Duration {
+        let state = self.state.lock();
+        state.began.map_or(state.took, |began| began.elapsed().max(state.took))
     }
 
     /// Writes that took [`SLOW`] or longer.

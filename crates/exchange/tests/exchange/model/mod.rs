@@ -5,6 +5,9 @@
 //! and vote, as long as only a minority has not caught up from such a loss. One member may be
 //! replaced through a joint membership, by a node that is already known to all as a learner.
 //!
+//! A node that stops cleanly may leave its position with any keepers, if no other is kept. It is then handed back
+//! by all of them at one instant, since none hands it out twice.
+//!
 //! In a survey all but one answer at the same instant, and the last at any later one. Spreading the
 //! others out would only raise the floor or, with a restart, void the survey.
 
@@ -26,6 +29,10 @@ enum Rule {
     AskVoters,
     /// Leaves out a replaced member even if it wrote the newest entry.
     SkipTheOldLeader,
+    /// A position that was handed back is kept as well.
+    ReusePosition,
+    /// A keeper does not void a position when it logs a boot id or a membership.
+    IgnoreAdmissions,
 }
 
 struct Model<const N: usize> {
@@ -40,7 +47,14 @@ impl<const N: usize> Model<N> {
     /// The number of states, or the broken promise.
     fn check(&self) -> Result<usize, &'static str> {
         let (ballots, surveys, committed) = Default::default();
-        let first = State { nodes: [Node::default(); N], ballots, surveys, surveys_used: 0, committed };
+        let first = State {
+            nodes: [Node::default(); N],
+            ballots,
+            surveys,
+            surveys_used: 0,
+            committed,
+            position: None,
+        };
         let mut unexplored = match self.replaces {
             true => vec![first.before_a_replacement(0), first.before_a_replacement(N - 2)],
             false => vec![first],
@@ -113,11 +127,20 @@ impl<const N: usize> Model<N> {
         let Some(log) = log else { return Ok(()) };
         let is_settled = log.holds(state.committed) && log.members() == state.committed.members();
         if self.replaces && node.running == ballot && is_settled && log.members() < AFTER {
-            step(&|next| next.ballots[b].log = Some(log.with_next_members(ballot)));
+            step(&|next| {
+                next.ballots[b].log = Some(log.with_next_members(ballot));
+                self.admit(next, i);
+            });
         }
         for entries in (proposed.len() + 1..=log.len()).map(|length| log.prefix(length)) {
             step(&|next| {
                 next.adopt(i, ballot);
+                let mut boots = state.surveys.iter().filter_map(|survey| survey.boot);
+                let has_boot = boots
+                    .any(|(by, length)| by == ballot && (own.len() + 1..=entries.len()).contains(&length));
+                if has_boot || !own.holds(entries) && entries.members() != own.members() {
+                    self.admit(next, i);
+                }
                 let follower = &mut next.nodes[i];
                 follower.disk = if follower.disk.holds(entries) { follower.disk } else { entries };
                 follower.acknowledged[b] = follower.acknowledged[b].max(entries.len());
@@ -135,6 +158,27 @@ impl<const N: usize> Model<N> {
         Ok(())
     }
 
+    /// Node `i` logs a boot id or a membership.
+    fn admit(&self, state: &mut State<N>, i: usize) {
+        if state.nodes[i].keeps && self.rule != Rule::IgnoreAdmissions {
+            state.void_position();
+        }
+    }
+
+    /// The sets of keepers, as bit masks, with which node `i` could leave its position.
+    fn keepers(&self, state: &State<N>, i: usize) -> impl Iterator<Item = u32> {
+        let members = |node: &Node| state.log_of(node).members();
+        let (node, own) = (state.nodes[i], members(&state.nodes[i]));
+        // The model starts with the learner known to all, which in the code is already no settled membership.
+        let is_settled = !self.replaces || own == AFTER && state.committed.members() == AFTER;
+        let is_able = |node: &Node| !node.recovering && node.floor == (0, 0) && node.role.votes_in(own);
+        let able = (0..N).filter(|&k| k != i && is_able(&state.nodes[k]) && members(&state.nodes[k]) == own);
+        let able = able.fold(0, |mask, k| mask | 1 << k);
+        let needed = (N as u32 - 1) / 2;
+        let may_leave = state.position.is_none() && is_settled && is_able(&node);
+        (1..1u32 << N).filter(move |set| may_leave && set & !able == 0 && set.count_ones() == needed)
+    }
+
     fn restart(&self, state: &State<N>, i: usize, step: &mut impl Step<N>) {
         let node = state.nodes[i];
         if state.surveys_used == self.restarts {
@@ -149,7 +193,10 @@ impl<const N: usize> Model<N> {
         let old = (0..=node.disk.len()).filter(|_| may_lose).map(|length| node.disk.prefix(length));
         for (ballot, disk) in old.map(|disk| (disk.position().0, disk)).chain([(node.ballot, node.disk)]) {
             let loses = (ballot, disk) != (node.ballot, node.disk);
-            step(&|next| {
+            let restart = |next: &mut State<N>| {
+                if node.keeps {
+                    next.void_position();
+                }
                 // The first round only notes boot ids, so a restart before the second answer voids the survey.
                 for survey in (0..state.surveys_used).filter(|survey| node.answered & (1 << survey) == 0) {
                     if self.rule != Rule::OneRound {
@@ -160,7 +207,18 @@ impl<const N: usize> Model<N> {
                 let (recovering, lossy) = (self.rule != Rule::TrustTheDisk, node.lossy || loses);
                 next.nodes[i] =
                     Node { ballot, disk, floor: (0, 0), running: 0, recovering, lossy, ..next.nodes[i] };
-            });
+            };
+            step(&restart);
+            // A clean stop has synced the leader's own log, so a disk that lags that has lost something.
+            let own = state.log_of(&node);
+            for keepers in self.keepers(state, i).filter(|_| may_lose || disk == own) {
+                step(&|next| {
+                    restart(next);
+                    next.position = Some((node.ballot, own.position()));
+                    (next.nodes[i].left, next.nodes[i].lossy) = (true, next.nodes[i].lossy || disk != own);
+                    (0..N).for_each(|k| next.nodes[k].keeps = keepers & 1 << k != 0);
+                });
+            }
         }
     }
 
@@ -183,7 +241,18 @@ impl<const N: usize> Model<N> {
                 (found.last, found.members) = (log.position(), log.members());
             }
             next.nodes[other].answered |= bit;
+            if node.left && state.nodes[other].keeps && self.rule != Rule::ReusePosition {
+                next.void_position();
+            }
         };
+        if let Some((ballot, last)) = state.position.filter(|_| node.left && node.recovering) {
+            step(&|next| {
+                take_floor(next, ballot, last);
+                if self.rule != Rule::ReusePosition {
+                    next.void_position();
+                }
+            });
+        }
         let is_enough = |found: Survey| {
             let own = state.log_of(&node);
             let (last, members) = (own.position(), own.members()).max((found.last, found.members));
@@ -220,11 +289,13 @@ impl<const N: usize> Model<N> {
                 });
             }
         }
-        for leader in state.nodes.iter().filter(|_| node.recovering && found.boot.is_none()) {
+        for (l, leader) in state.nodes.iter().enumerate().filter(|_| node.recovering && found.boot.is_none())
+        {
             let Some(log) = state.ballots[leader.running as usize].log else { continue };
             step(&|next| {
                 next.ballots[leader.running as usize].log = Some(log.with(leader.running));
                 next.surveys[s].boot = Some(log.with(leader.running).position());
+                self.admit(next, l);
             });
         }
         if let Some(boot) = found.boot.filter(|boot| state.can_commit(*boot)) {
@@ -270,13 +341,20 @@ fn every_simpler_rule_breaks_a_promise() {
     explore::<3>(Rule::NoBallotInTheFloor, 1, 1).unwrap_err();
     explore::<5>(Rule::AskAllButOne, 1, 1).unwrap_err();
     explore::<5>(Rule::OneRound, 1, 2).unwrap_err();
+    explore::<3>(Rule::ReusePosition, 1, 2).unwrap_err();
+    explore::<3>(Rule::IgnoreAdmissions, 2, 2).unwrap_err();
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes"]
+#[ignore = "takes a minute"]
 fn recovery_keeps_one_history_with_more_faults() {
     explore::<3>(Rule::AsBuilt, 2, 2).unwrap();
     explore::<3>(Rule::AsBuilt, 3, 1).unwrap();
+}
+
+#[test]
+#[ignore = "takes many minutes and 18 GB"]
+fn recovery_keeps_one_history_with_more_faults_while_a_member_is_replaced() {
     explore::<4>(Rule::AsBuilt, 2, 1).unwrap();
     explore::<4>(Rule::AsBuilt, 1, 2).unwrap();
 }

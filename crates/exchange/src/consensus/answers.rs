@@ -1,0 +1,89 @@
+//! Answers the other members' requests about the log.
+
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use std::sync::atomic::Ordering;
+use tickproof_publisher::link::{Incoming, Link};
+
+use super::local::{Consensus, MAX_LOG_BYTES};
+use super::messages::Message;
+use super::replication::{Append, Appended};
+use super::types::Snapshot;
+use crate::command::Command;
+use crate::member::{Members, NodeId};
+
+impl Consensus {
+    /// Answers member `from`.
+    pub(crate) async fn answer(&self, from: NodeId, message: Message) -> Result<Bytes> {
+        fn encoded(answer: impl Serialize) -> Result<Bytes> {
+            Ok(postcard::to_stdvec(&answer)?.into())
+        }
+        match message {
+            Message::Standing => {
+                let position = self.keeper.lock().hand_back(from, self.log.admissions());
+                encoded((self.standing(), position))
+            }
+            Message::Introduce(members) => {
+                *self.introduced.lock() = members;
+                encoded(())
+            }
+            Message::Ticket(members) => {
+                // Counted first, so that a membership that comes meanwhile voids the ticket.
+                let ticket = self.keeper.lock().ticket(from, self.log.admissions());
+                let logged = self.log.membership().as_ref().map(Members::from);
+                let own = logged.unwrap_or_else(|| self.snapshots.meta().last_membership.membership().into());
+                ensure!(
+                    *self.caught_up.borrow() && own == members,
+                    "this node's members may not be the same"
+                );
+                encoded(ticket)
+            }
+            Message::Keep(ticket, position) => {
+                self.keeper.lock().keep(from, ticket, position);
+                encoded(())
+            }
+            Message::KeepsUp => encoded(self.keeps_up.load(Ordering::Relaxed)),
+            Message::Vote(request) => encoded(self.raft_above(request.last_log_id)?.vote(request).await?),
+            Message::PreVote(request) => {
+                encoded(self.raft_above(request.last_log_id)?.pre_vote(request).await?)
+            }
+            Message::TakeOver(request) => {
+                encoded(self.raft_above(self.log.last())?.handle_transfer_leader(request).await?)
+            }
+            Message::Snapshot(vote, meta, snapshot) => {
+                encoded(self.raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?)
+            }
+            Message::Boot(boot) => {
+                let written = self.raft()?.client_write(Command::Boot { node: from, boot }).await;
+                encoded(written.context("the boot id was not committed")?.log_id)
+            }
+        }
+    }
+
+    /// Takes a leader's entries without waiting for the fsync of those before, and answers in order. It ends the
+    /// connection after a refusal, or once `is_welcome` is false.
+    pub(crate) async fn follow(
+        &self,
+        Link { incoming, mut outgoing }: Link,
+        is_welcome: impl Fn() -> bool + Clone + Send + 'static,
+    ) -> io::Result<()> {
+        let (raft, log) = (self.raft().map_err(io::Error::other)?, self.log.clone());
+        let requests = stream::unfold(incoming, move |mut incoming: Incoming| {
+            let (log, is_welcome) = (log.clone(), is_welcome.clone());
+            async move {
+                let request: Append = incoming.receive().await.ok()?;
+                let has_room = request.entries.is_empty() || log.bytes() < 2 * MAX_LOG_BYTES;
+                (has_room && is_welcome()).then_some((request, incoming))
+            }
+        });
+        let mut answers = std::pin::pin!(raft.stream_append(requests));
+        while let Some(Ok(answer)) = answers.next().await {
+            outgoing.send(&Appended::from(answer)).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! A leader gives way when it stops, when it alone is slow, or when it has lost its majority. Raft would keep it
+//! for as long as its heartbeats flow.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{sleep, timeout};
+
+use super::local::{Consensus, MAX_LOG_BYTES};
+use super::machine::Raft;
+use super::messages::{ANSWER_TIME, Message, ask};
+use super::types::LogId;
+use crate::member::NodeId;
+use crate::peer::Peer;
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// A stage that is this late makes results late.
+const SLOW_MS: u64 = 250;
+
+/// How long a leader must be slow, with the others keeping up, before it gives way. When every disk pauses, they stop
+/// and resume at slightly different moments.
+const SLOW_FOR: Duration = Duration::from_millis(500);
+
+/// Late commits may as well come of a load that no member could carry, so a node gives way for them only this often.
+const BLAME_LINK_EVERY: Duration = Duration::from_secs(60);
+
+/// How long one position in the log has trailed another.
+#[derive(Default)]
+struct Lag(VecDeque<(Option<LogId>, Instant)>);
+
+impl Lag {
+    /// Enough samples to show any lag that matters.
+    const SAMPLES: usize = 64;
+
+    fn observe(&mut self, ahead: Option<LogId>, behind: Option<LogId>) -> Duration {
+        if self.0.len() == Self::SAMPLES {
+            self.0.pop_front();
+        }
+        self.0.push_back((ahead, Instant::now()));
+        while self.0.pop_front_if(|(position, _)| *position <= behind).is_some() {}
+        self.0.front().map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
+}
+
+impl Consensus {
+    /// Watches how this node keeps up, and as leader acts on it. Never returns.
+    pub(super) async fn give_way_when_slow(&self, raft: &Raft) -> Result<()> {
+        let (mut applying, mut committing, mut peers) = (Lag::default(), Lag::default(), BTreeMap::new());
+        let (mut alone_since, mut blamed_link) = (None, None::<Instant>);
+        let slow = Duration::from_millis(SLOW_MS);
+        loop {
+            sleep(LOOK_EVERY).await;
+            let (committed, applied) = {
+                let metrics = raft.metrics();
+                let now = metrics.borrow_watched();
+                (now.cluster_committed.min(self.last()), now.last_applied)
+            };
+            let signing = (applying.observe(committed, applied) >= slow).then_some("signing");
+            // A log that is nearly full has been waiting for history to be stored.
+            let disk = self.log.stopwatch.delay() >= slow || self.log.bytes() >= MAX_LOG_BYTES / 8 * 7;
+            let own = disk.then_some("disk").or(signing);
+            self.keeps_up.store(own.is_none() && *self.caught_up.borrow(), Ordering::Relaxed);
+            let link = committing.observe(self.last(), committed) >= self.timing().allow(SLOW_MS, 3.0)
+                && blamed_link.is_none_or(|at| at.elapsed() >= BLAME_LINK_EVERY);
+
+            let cause = own.or(link.then_some("link")).filter(|_| raft.is_leader());
+            if cause.is_none() || !self.others_keep_up(&mut peers).await {
+                alone_since = None;
+            } else if alone_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_FOR {
+                tracing::warn!(cause, "handing over the lead, since this node alone is slow");
+                // A successor must first have the whole log, and over a slow link that takes too long.
+                if own.is_none() || !self.hand_over().await {
+                    blamed_link = own.map_or(Some(Instant::now()), |_| blamed_link);
+                    self.fall_silent().await;
+                }
+                alone_since = None;
+            }
+        }
+    }
+
+    /// A leader that has lost its majority falls silent now and then, or those who still hear it would vote for no
+    /// other. openraft can do so too, but from the moment that the lease ends, which turns every stall into an election.
+    /// Never returns.
+    pub(super) async fn give_way_without_a_majority(&self, raft: &Raft) -> Result<()> {
+        // Counted in looks, since a pause of this node says nothing of the others.
+        let (lease, mut looks) = (self.timing().lease(), 0);
+        loop {
+            sleep(LOOK_EVERY).await;
+            let answered = raft.metrics().borrow_watched().last_quorum_acked;
+            let is_followed = answered.is_some_and(|at| openraft::Instant::elapsed(&*at) < lease);
+            looks = if raft.is_leader() && !is_followed { looks + 1 } else { 0 };
+            if looks * LOOK_EVERY >= 4 * lease {
+                self.fall_silent().await;
+                looks = 0;
+            }
+        }
+    }
+
+    /// Whether there is a majority without this node, in which nobody is slow.
+    async fn others_keep_up(&self, peers: &mut BTreeMap<NodeId, Peer>) -> bool {
+        let members = self.members.borrow().clone();
+        self.meet(peers, &members.addresses);
+        peers.retain(|id, _| members.voters.contains(id));
+        let answers = peers.values_mut().map(|peer| ask::<bool>(peer, Message::KeepsUp, 2 * ANSWER_TIME));
+        join_all(answers).await.into_iter().flatten().filter(|keeps_up| *keeps_up).count() >= members.majority
+    }
+
+    /// If this node leads, makes the most advanced follower lead, which spares the feed an election timeout. False if
+    /// that has not worked.
+    pub(crate) async fn hand_over(&self) -> bool {
+        let Ok(raft) = self.raft() else { return true };
+        let voters = self.members.borrow().voters.clone();
+        let progress = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let followers = progress.into_iter().filter(|(id, _)| *id != self.id && voters.contains(id));
+        let Some((successor, _)) = followers.max_by_key(|(_, matched)| *matched) else { return true };
+        raft.trigger().transfer_leader(successor).await.ok();
+        self.successor_within(self.timing().allow(500, 3.0)).await
+    }
+
+    /// Acts dead for as long as an election takes.
+    async fn fall_silent(&self) {
+        self.brakes.silent.send_replace(true);
+        self.successor_within(4 * self.timing().lease()).await;
+        self.brakes.silent.send_replace(false);
+    }
+
+    async fn successor_within(&self, limit: Duration) -> bool {
+        let mut leader = self.leader();
+        timeout(limit, leader.wait_for(|leader| leader.is_some_and(|id| id != self.id))).await.is_ok()
+    }
+}

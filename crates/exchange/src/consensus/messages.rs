@@ -1,0 +1,94 @@
+//! What members ask each other about the log, apart from its entries.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use openraft::raft::{TransferLeaderRequest, VoteRequest};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::types::{Ballot, LogId, SnapshotMeta, Types, Vote};
+use crate::member::{Member, Members, NodeId};
+use crate::peer::Peer;
+
+/// How long a member has to answer a question that needs no disk.
+pub(super) const ANSWER_TIME: Duration = Duration::from_millis(500);
+
+/// A request. Its answer is the type named here, in postcard.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// `VoteResponse`.
+    Vote(VoteRequest<Types>),
+    /// `VoteResponse`.
+    PreVote(VoteRequest<Types>),
+    /// `SnapshotResponse`.
+    Snapshot(Vote, SnapshotMeta, Bytes),
+    /// `TransferLeaderResponse`.
+    TakeOver(TransferLeaderRequest<Types>),
+    /// [`Standing`], and any [`Position`] that the asker has left here, which is then forgotten.
+    Standing,
+    /// [`LogId`]: where the leader committed this boot id.
+    Boot(u64),
+    /// Nothing. Tells a recovering node where the members are.
+    Introduce(BTreeMap<NodeId, Member>),
+    /// A [`Ticket`] for a stopping node, if these are the members here too.
+    Ticket(Members),
+    /// Nothing. Leaves a stopping node's position.
+    Keep(Ticket, Position),
+    /// `bool`: whether the member's disk and signing keep up.
+    KeepsUp,
+}
+
+pub(super) async fn ask<T: DeserializeOwned>(
+    peer: &mut Peer,
+    message: Message,
+    limit: Duration,
+) -> Result<T> {
+    let answer: Bytes = peer.call(&message, limit).await?;
+    Ok(postcard::from_bytes(&answer)?)
+}
+
+/// What a member says about itself, even while it recovers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Standing {
+    /// Random, and new at every start.
+    pub(super) boot: u64,
+    pub(super) ballot: Option<Ballot>,
+    pub(super) last: Option<LogId>,
+    /// False while it knows that its disk lost something.
+    pub(super) whole: bool,
+    pub(super) leading: bool,
+    pub(super) members: Members,
+    /// Where its snapshot ends, and the members there, who are known to be committed.
+    pub(super) snapshot: (Option<LogId>, Members),
+}
+
+/// The node supports no lower ballot, and votes for no candidate, itself included, whose log ends lower.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Floor {
+    pub(super) ballot: Option<Ballot>,
+    pub(super) last: Option<LogId>,
+}
+
+/// Where a node stood when it stopped cleanly.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    /// The run that left it.
+    pub(super) boot: u64,
+    pub(super) floor: Floor,
+    /// The members that keep it. It counts only if all of them hand it back.
+    pub(super) keepers: Vec<NodeId>,
+}
+
+/// All that a keeper knows of a member's later runs. A position is good only while this stays as it was.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    /// The keeper's own run.
+    pub(super) boot: u64,
+    /// How often the member has asked for its standing.
+    pub(super) surveys: u64,
+    /// How many boot ids, memberships and snapshots its log has taken.
+    pub(super) admissions: u64,
+}

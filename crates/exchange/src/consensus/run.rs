@@ -1,0 +1,105 @@
+//! Starts Raft once the node has a floor, and runs what goes on beside it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use openraft::async_runtime::WatchReceiver;
+use openraft::storage::RaftLogStorage;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::local::Consensus;
+use super::machine::{self, Machine, Raft};
+use super::network::Network;
+use super::recovery::Survey;
+use super::timing::Timing;
+use super::types::Vote;
+use crate::member::{Member, Members, NodeId};
+use crate::replica::Replica;
+
+/// How often a node that has not caught up looks at its progress.
+const CATCH_UP_POLL: Duration = Duration::from_millis(10);
+
+impl Consensus {
+    /// Recovers, then replicates into `replica`. Returns only with an error.
+    pub(crate) async fn run(
+        &self,
+        replica: Replica,
+        seeds: &BTreeMap<NodeId, Member>,
+        vouched: bool,
+    ) -> Result<()> {
+        let mut survey = Survey::new(self, seeds);
+        let floor = survey.first_floor(vouched).await;
+        if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
+            self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
+        }
+        *self.floor.lock() = floor.last;
+
+        let (page_end, page_ends) = watch::channel(None);
+        let machine = Machine::new(replica, self.snapshots.clone(), page_end);
+        let timing = Timing::new(survey.round_trip().await);
+        let config = Arc::new(self.timing.get_or_init(|| timing).raft_config()?);
+        let network = Network { dialer: self.dialer.clone(), brakes: self.brakes.clone() };
+        let raft = Raft::new(self.id, config, network, self.log.clone(), machine).await?;
+        let raft = self.raft.get_or_init(|| raft);
+        tokio::try_join!(
+            self.catch_up(raft, survey),
+            self.follow_roles(raft),
+            self.introduce_members(raft),
+            self.give_way_when_slow(raft),
+            self.give_way_without_a_majority(raft),
+            machine::compact(raft, &self.log, &self.snapshots, &self.brakes, page_ends),
+        )?;
+        Ok(())
+    }
+
+    /// Lets the node campaign once its log has reached the floor, and serve once it has applied that much.
+    async fn catch_up(&self, raft: &Raft, mut survey: Survey<'_>) -> Result<()> {
+        self.wait_because(Some("catching up with the other members".into()));
+        while self.last() < *self.floor.lock() {
+            sleep(CATCH_UP_POLL).await;
+            // The floor may be an uncommitted entry that its only holder has lost since. Any later
+            // survey is as good as the first.
+            if !self.hears_leader(raft)
+                && let Ok(floor) = survey.next_round().await
+            {
+                *self.floor.lock() = floor.last;
+            }
+        }
+        if !self.log.is_whole() {
+            self.log.declare_whole().await?;
+        }
+        let reached = self.floor.lock().take();
+        raft.runtime_config().elect(true);
+        self.wait_because(Some("waiting for a leader to say what is committed".into()));
+        raft.wait(None).metrics(|metrics| metrics.last_applied >= reached, "the floor is applied").await?;
+        self.wait_because(None);
+        self.caught_up.send_replace(true);
+        Ok(())
+    }
+
+    async fn follow_roles(&self, raft: &Raft) -> Result<()> {
+        let mut roles = raft.server_metrics();
+        loop {
+            let now = roles.borrow_watched().clone();
+            let members = Members::from(now.membership_config.membership());
+            // Raft's first report is blank, even if the disk names members.
+            if !members.voters.is_empty() {
+                self.members.send_if_modified(|known| std::mem::replace(known, members) != *known);
+            }
+            if self.leader.send_if_modified(|known| std::mem::replace(known, now.current_leader) != *known) {
+                tracing::info!(
+                    leader = now.current_leader,
+                    term = now.vote.leader_id().term,
+                    "the leader changed"
+                );
+            }
+            if roles.changed().await.is_err() {
+                raft.metrics().borrow_watched().running_state.clone()?;
+                bail!("replication has stopped");
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! A node that is slow, and not dead, costs no more than a dead one.
+
+use std::time::Duration;
+
+use tickproof_exchange::NodeId;
+
+use crate::cluster::{Cluster, EPOCH_MS, eventually};
+
+/// Fewer than a row of [`crate::witness::batch`] takes in the log.
+const ROW_BYTES: u64 = 24;
+
+#[derive(Clone, Copy)]
+enum Part {
+    Link,
+    Disk,
+    Processor,
+}
+
+fn slow_down(cluster: &Cluster, id: NodeId, part: Part) {
+    let machine = &cluster.machines[&id];
+    match part {
+        Part::Link => cluster.network.lock().narrow(&machine.address, 20_000),
+        Part::Disk => *machine.sync_delay.lock() = Duration::from_millis(700),
+        Part::Processor => *machine.build_delay.lock() = Duration::from_millis(3 * EPOCH_MS),
+    }
+}
+
+fn mend(cluster: &Cluster, id: NodeId) {
+    let machine = &cluster.machines[&id];
+    (*machine.sync_delay.lock(), *machine.build_delay.lock()) = Default::default();
+    cluster.heal();
+}
+
+fn a_slow_follower_does_not_fill_the_log(part: Part) {
+    let cluster = Cluster::start(3);
+    let [a, b, slow] = cluster.roles();
+    slow_down(&cluster, slow, part);
+    let rows = cluster.stream("a").during(|| {
+        // Two or three pages stay. A log that waited for the slow node would keep most of all that was published.
+        eventually("the log is a fraction of the feed", || {
+            let is_short =
+                |id| Some(cluster.status(id)).is_some_and(|it| 2 * it.log_bytes < it.trades * ROW_BYTES);
+            (is_short(a) && is_short(b)).then_some(())
+        });
+    });
+    mend(&cluster, slow);
+    cluster.finish(rows);
+}
+
+fn a_leader_that_alone_is_slow_gives_way(part: Part) {
+    let cluster = Cluster::start(3);
+    let [slow, b, c] = cluster.roles();
+    let rows = cluster.stream("a").during(|| {
+        slow_down(&cluster, slow, part);
+        eventually("another node leads", || [b, c].into_iter().find(|id| cluster.status(*id).leading));
+        cluster.wait_for_compaction();
+    });
+    mend(&cluster, slow);
+    cluster.finish(rows);
+}
+
+#[test]
+fn a_slow_link() {
+    a_slow_follower_does_not_fill_the_log(Part::Link);
+    a_leader_that_alone_is_slow_gives_way(Part::Link);
+}
+
+#[test]
+fn a_slow_disk() {
+    a_slow_follower_does_not_fill_the_log(Part::Disk);
+    a_leader_that_alone_is_slow_gives_way(Part::Disk);
+}
+
+#[test]
+fn a_slow_processor() {
+    a_slow_follower_does_not_fill_the_log(Part::Processor);
+    a_leader_that_alone_is_slow_gives_way(Part::Processor);
+}
