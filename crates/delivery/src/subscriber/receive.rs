@@ -284,7 +284,7 @@ impl Subscriber {
         let contact = &self.contacts[origin.contact];
         let (relay, role) = (contact.relay.clone(), contact.role);
         if query.is_none() && refusal == Refusal::Draining && role == Role::Home {
-            self.plan_to_leave("it is about to stop", now);
+            self.plan_to_leave("it is leaving the network", now);
             return Effect::Useless;
         }
         let was_asked = |index: &usize| match role {
