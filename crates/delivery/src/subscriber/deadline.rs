@@ -12,6 +12,8 @@ pub(super) struct Deadline {
     peak: Option<(Nanos, Nanos)>,
     /// Whether home says that it is full, and so is late without having lost anything.
     pub is_full: bool,
+    /// Whether its last result came after the cap.
+    pub was_past_cap: bool,
 }
 
 /// The local times at which epoch 0's result would have been overdue.

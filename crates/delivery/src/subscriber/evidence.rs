@@ -143,6 +143,8 @@ impl Subscriber {
         }
 
         let (limits, query) = (self.limits(now), &mut self.queries[index]);
+        self.home.deadline.was_past_cap =
+            !was_joining && limits.zip(due).is_some_and(|(limits, due)| limits.cap(due) < now);
         let is_small =
             query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
         if is_small && now < query.late_at(limits) {

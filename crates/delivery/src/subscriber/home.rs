@@ -22,6 +22,8 @@ pub(super) struct Home {
     dropped: Vec<QueryId>,
     has_dropped_datagrams: bool,
     pub renew_at: Nanos,
+    /// When it was last sent a Want by datagram.
+    pub asked_at: Nanos,
     /// Repairs since it was last on time, and when the next may go: after a gap, and otherwise.
     pub repairs: u32,
     next_repair: [Nanos; 2],
@@ -134,7 +136,10 @@ impl Subscriber {
     pub(super) fn pull(&mut self, home: usize, now: Nanos) {
         self.home.pulls = self.home.pulls.saturating_add(1);
         self.home.repairs = 0;
-        if self.home.pulls > MAX_PULLS {
+        // On a slow link a first window needs a stream's congestion control.
+        let is_slow =
+            now - self.home.asked_at > PIECE_TIME && self.queries.iter().all(|query| query.is_joining);
+        if self.home.pulls > MAX_PULLS || is_slow {
             for query in self.queries.iter_mut().filter(|query| query.has_gap) {
                 query.streamed_until.get_or_insert(now);
             }

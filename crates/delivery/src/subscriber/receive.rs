@@ -46,7 +46,6 @@ impl Subscriber {
         self.counts.bytes += bytes.len() as u64;
         match datagram {
             Datagram::Cookie { counter, cookie } => self.read_cookie(contact, counter, cookie, now),
-            // The rest of a train changes no timer but its own, which only moves later.
             Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => {
                 return Some(relay);
             }
@@ -145,7 +144,7 @@ impl Subscriber {
             }
             return false;
         }
-        let had_timer = contact.partial.as_ref().is_some_and(|partial| !partial.is_due(now));
+
         if fragment.marked {
             self.tell(index, Transport::Datagrams, &Request::Echo(fragment.train));
         }
@@ -157,7 +156,10 @@ impl Subscriber {
         {
             self.read_train(Origin { was_repaired, ..origin }, &bytes, now);
         } else {
-            return !had_timer;
+            return self.contacts[index]
+                .partial
+                .as_ref()
+                .is_some_and(|partial| partial.ask_at < self.wake_at);
         }
         true
     }

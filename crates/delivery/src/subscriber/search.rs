@@ -7,6 +7,7 @@ use tickproof_core::{NEVER, Nanos, QueryId, SECOND};
 use tickproof_protocol::{Allowance, Backoff, Tag, TokenBucket};
 
 use super::contact::{Contact, Role, Transport};
+use super::query::AtHome;
 use super::send::Room;
 use super::timers::Survey;
 use super::{Choice, Subscriber};
@@ -100,7 +101,7 @@ impl Subscriber {
             }
             () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
         };
-        let packets = self.step_cost(self.next_transport(now));
+        let packets = self.step_cost(self.next_transport(now), now);
         // A contact that makes room may need a Bye.
         let byes = f64::from(u8::from(
             self.least_promising(now).is_some_and(|worst| self.contacts[worst].has_lease),
@@ -120,15 +121,16 @@ impl Subscriber {
             None if is_first && self.relays.prefer.is_some() => self.relays.prefer.clone(),
             // It may be only the datagrams that fail.
             Some(home)
-                if (home.transport, transport, self.search.stream_steps)
-                    == (Transport::Datagrams, Transport::Stream, 0) =>
+                if home.link.is_none() && (transport, self.search.stream_steps) == (Transport::Stream, 0) =>
             {
                 Some(home.relay.clone())
             }
             // Home's turn, with a new lease, comes after every other's.
             _ => {
+                let steps =
+                    if transport == Transport::Stream { self.search.stream_steps } else { self.search.steps };
                 let avoid = home.map(|home| &home.relay).or(self.announced.as_ref());
-                let avoid = avoid.filter(|_| (self.search.steps as usize) < self.relays.count()).cloned();
+                let avoid = avoid.filter(|_| (steps as usize) < self.relays.count()).cloned();
                 self.relays.next(transport, avoid.as_ref(), now)
             }
         };
@@ -141,7 +143,7 @@ impl Subscriber {
             (search.stream_steps, search.streamed_at) = (search.stream_steps.saturating_add(1), Some(now));
         }
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
-        self.spend(self.step_cost(transport), now);
+        self.spend(self.step_cost(transport, now), now);
 
         let Some(relay) = relay else { return };
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
@@ -167,19 +169,21 @@ impl Subscriber {
         }
     }
 
-    /// Counts packets that nothing prompted. During a search all of them are taken from its purse too.
+    /// Counts packets that nothing prompted. In trouble, all of them are taken from its purse too.
     pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
         self.budget.spend(UNPROMPTED, packets, now);
-        if self.search.is_noticed() {
+        if self.is_in_trouble() {
             let purse = self.purse(now);
             self.search.purse.spend(purse, packets, now);
         }
         self.counts.unprompted = self.counts.unprompted.saturating_add_signed(packets as i64);
     }
 
-    /// From when a repair is paid for.
-    pub(super) fn repair_paid_at(&self) -> Nanos {
-        self.budget.ready_at(UNPROMPTED, 1.0).max(self.search.repairs.ready_at(REPAIRS, 1.0))
+    /// From when a repair is paid for. The last of the purse is for steps.
+    pub(super) fn repair_paid_at(&self, now: Nanos) -> Nanos {
+        let by_purse =
+            if self.is_in_trouble() { self.search.purse.ready_at(self.purse(now), 2.0) } else { now };
+        self.budget.ready_at(UNPROMPTED, 1.0).max(self.search.repairs.ready_at(REPAIRS, 1.0)).max(by_purse)
     }
 
     pub(super) fn spend_on_repair(&mut self, now: Nanos) {
@@ -193,7 +197,7 @@ impl Subscriber {
     /// Call when a connection has failed before it brought anything, and so has cost one packet.
     pub(super) fn refund_connection(&mut self, now: Nanos) {
         if self.search.stream_steps > 0 {
-            self.spend(1.0 - self.step_cost(Transport::Stream), now);
+            self.spend(1.0 - self.step_cost(Transport::Stream, now), now);
         }
     }
 
@@ -357,13 +361,18 @@ impl Subscriber {
         let first_steps =
             if self.datagrams && !self.datagrams_work(now) { 2 * FIRST_STEPS } else { FIRST_STEPS };
         let quick_steps = first_steps + if survey.is_refused { self.relays.count() as u32 } else { 0 };
-        let is_receiving = self
-            .contacts
-            .iter()
-            .any(|contact| contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME);
+        let is_receiving = self.contacts.iter().any(|contact| {
+            (contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME)
+                || contact.partial.as_ref().is_some_and(|partial| !partial.is_due(now))
+        });
         let was_served = (self.home().is_none() || self.nonces.overdue_at() <= now)
             && self.queries.iter().any(|query| !query.is_joining && query.refused_by.is_empty());
         !survey.is_urgent && !was_served && (self.search.steps >= quick_steps || is_receiving)
+    }
+
+    /// Whether there is more to it than a loss that a repair mends.
+    fn is_in_trouble(&self) -> bool {
+        self.search.steps > 0 || self.home.deadline.was_past_cap
     }
 
     fn datagrams_work(&self, now: Nanos) -> bool {
@@ -373,13 +382,25 @@ impl Subscriber {
     /// Where datagrams work, a stream is tried only now and then. Until that is known they take turns.
     fn next_transport(&self, now: Nanos) -> Transport {
         let search = &self.search;
-        let by_stream = if !self.datagrams {
+        // A train from another relay would move the cursor from under a first window's large piece, however slow it is.
+        let is_streaming = self.home().is_some_and(|home| self.contacts[home].link.is_some())
+            && self
+                .queries
+                .iter()
+                .all(|query| query.is_joining && query.at_home == AtHome::Asked(Transport::Stream));
+        let by_stream = if !self.datagrams || (is_streaming && self.datagrams_work(now)) {
             true
         } else if self.datagrams_work(now) {
             let since = search.streamed_at.or(search.noticed_at).unwrap_or(now);
             let is_silent = now - self.heard_at > PATIENT.first;
             let pause = PATIENT.pause(if is_silent { search.stream_steps + 1 } else { u32::MAX }, 0);
-            search.stepped_at.is_some_and(|stepped_at| stepped_at - since >= pause)
+            let is_time = search.stepped_at.is_some_and(|stepped_at| stepped_at - since >= pause);
+            // Relays that a user has named may stand behind proxies, so their second round is by stream.
+            let count = self.relays.count() as u32;
+            (is_time && search.steps >= CONNECTION_PACKETS as u32 * search.stream_steps)
+                || (self.relays.choice == Choice::InOrder
+                    && search.steps >= count
+                    && search.stream_steps < count)
         } else {
             // One that has been served without datagrams starts with a stream.
             search.steps.is_multiple_of(2) == self.announced.is_some()
@@ -387,10 +408,12 @@ impl Subscriber {
         if by_stream { Transport::Stream } else { Transport::Datagrams }
     }
 
-    /// The first connections of a search pay only for opening and closing, since the relay prompts the rest. Most
-    /// searches end within them.
-    fn step_cost(&self, transport: Transport) -> f64 {
-        if self.search.stream_steps < FIRST_STEPS { cost(transport).min(2.0) } else { cost(transport) }
+    /// While the purse is nearly full, connections pay only for opening and closing, since the relay prompts the rest.
+    /// Most searches end within those.
+    fn step_cost(&self, transport: Transport, now: Nanos) -> f64 {
+        let (purse, least) = (self.purse(now), CONNECTION_PACKETS / 2.0);
+        let is_early = self.search.purse.ready_at(purse, purse.burst - least * f64::from(FIRST_STEPS)) <= now;
+        if is_early { cost(transport).min(least) } else { cost(transport) }
     }
 
     /// Two rounds of the list.

@@ -74,7 +74,7 @@ impl Subscriber {
         let bytes = Request::Want(Want { entries, ..header }).to_datagram(self.contacts[index].tag);
         self.actions.push_back(Action::Datagram { relay: self.contacts[index].relay.clone(), bytes });
         if is_home {
-            self.home.is_confused = false;
+            (self.home.is_confused, self.home.asked_at) = (false, now);
             if is_lacking {
                 let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
                 self.home.note_asked(timeout, pause.max(timeout), now);

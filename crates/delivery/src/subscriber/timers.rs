@@ -108,7 +108,11 @@ impl Subscriber {
         }
         // While nothing is read, silence says nothing about a relay.
         if self.wants_bytes() {
-            if home.is_some() {
+            if let Some(home) = home {
+                // A train that is still coming may hold what is overdue.
+                let partial = self.contacts[home].partial.as_ref().filter(|partial| !partial.is_due(now));
+                let repair_at =
+                    self.home.repair_at(&survey).max(partial.map_or(now, |partial| partial.ask_at));
                 let is_free = self.edit_is_free();
                 set(
                     Timer::Edit,
@@ -120,7 +124,7 @@ impl Subscriber {
                         paid_at
                     },
                 );
-                set(Timer::Repair, self.home.repair_at(&survey).max(self.repair_paid_at()));
+                set(Timer::Repair, repair_at.max(self.repair_paid_at(now)));
                 set(Timer::Renew, self.nonces.ask_at().max(paid_at));
                 set(Timer::Race, if is_calm { self.race_at(now) } else { NEVER });
             }
@@ -129,10 +133,9 @@ impl Subscriber {
                 false => set(Timer::Notice, survey.overdue_at),
             }
             for (index, contact) in self.contacts.iter().enumerate() {
-                contact
-                    .partial
-                    .as_ref()
-                    .inspect(|partial| set(Timer::Holes(index), partial.ask_at.max(self.repair_paid_at())));
+                contact.partial.as_ref().inspect(|partial| {
+                    set(Timer::Holes(index), partial.ask_at.max(self.repair_paid_at(now)))
+                });
                 if contact.role != Role::Home {
                     set(
                         Timer::Forget(index),

@@ -3,7 +3,7 @@
 use tickproof_core::{NEVER, Nanos};
 use tickproof_protocol::{Fragment, Holes, MAX_DATAGRAM_BYTES};
 
-use crate::tuning::MARGIN;
+use crate::tuning::{ANSWER_TIME, MARGIN};
 
 /// A train of which some fragments have come.
 #[derive(Debug)]
@@ -49,7 +49,10 @@ impl Partial {
         if held.missing >> index & 1 == 1 {
             held.bytes[index * MAX_DATAGRAM_BYTES..][..fragment.bytes.len()].copy_from_slice(fragment.bytes);
             held.lengths[index] = fragment.bytes.len() as u16;
-            (held.missing, held.ask_at) = (held.missing & !(1 << index), now + MARGIN);
+            held.missing &= !(1 << index);
+            // Unless a later fragment has come, a slow link looks just like a loss.
+            let has_hole = held.missing.trailing_zeros() < index as u32;
+            held.ask_at = now + if has_hole { MARGIN } else { MARGIN + ANSWER_TIME };
         }
         let Self { mut bytes, lengths, was_asked_for, .. } = *partial.take_if(|held| held.missing == 0)?;
         let mut end = 0;
