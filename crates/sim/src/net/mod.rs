@@ -204,12 +204,13 @@ impl Net {
             return;
         };
         let Impairment { loss, request_loss, repeats, damage, .. } = self.lines[relay].impairment;
+        let is_repeated = self.happens(repeats);
         if to == End::User && self.happens(damage) && !bytes.is_empty() {
             let place = self.random.below(bytes.len() as u64) as usize;
-            self.lines[relay].damaged += 1;
+            self.lines[relay].damaged += 1 + u64::from(is_repeated);
             bytes[place] ^= self.random.between(1, 255) as u8;
         }
-        if self.happens(repeats) {
+        if is_repeated {
             self.launch(user, relay, to, Payload::Datagram(address, bytes.clone()));
         }
         if !self.happens(if to == End::User { loss } else { request_loss }) {
