@@ -1,6 +1,6 @@
 //! Takes a network interface's transmit queues.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use super::xdp::Ring;
 
 /// The kernel frees the queues of a process some time after it has ended, and its successor may start sooner.
 const RELEASE_TIME: Duration = Duration::from_secs(2);
-const RETRY_EVERY: Duration = Duration::from_millis(50);
+const RETRY_EVERY: Duration = Duration::from_millis(200);
 
 /// A network interface that a process may write frames to. Only opening it takes a capability.
 pub struct Interface {
@@ -27,15 +27,15 @@ impl Interface {
     /// Takes a queue for each of so many `threads`. If too few are free, threads share them.
     pub fn open(name: &str, threads: usize) -> io::Result<Self> {
         let (index, deadline) = (Netlink::open()?.card(name)?.index, Instant::now() + RELEASE_TIME);
+        let mut cause = None;
         loop {
-            let rings = open_rings(index, threads).map_err(explain)?;
-            if !rings.is_empty() {
-                return Ok(Self { name: name.into(), index, rings, users: 0.into() });
-            } else if Instant::now() > deadline {
-                return Err(io::Error::new(
-                    ErrorKind::ResourceBusy,
-                    "other AF_XDP sockets hold all of its queues",
-                ));
+            match open_rings(index, threads) {
+                Ok(rings) => return Ok(Self { name: name.into(), index, rings, users: 0.into() }),
+                // Each try holds locked memory for a while, so only the first shows the cause.
+                Err(error @ (Errno::BUSY | Errno::NOBUFS)) if Instant::now() < deadline => {
+                    _ = cause.get_or_insert(error)
+                }
+                Err(error) => return Err(explain(cause.unwrap_or(error))),
             }
             std::thread::sleep(RETRY_EVERY);
         }
@@ -53,9 +53,9 @@ fn open_rings(interface: u32, wanted: usize) -> Result<Vec<Arc<Mutex<Ring>>>, Er
         match Ring::open(interface, queue) {
             Ok(ring) => rings.push(Arc::new(ring.into())),
             Err(Errno::BUSY) => {}
-            // It has no more queues.
-            Err(Errno::INVAL) if queue > 0 => break,
-            Err(Errno::NOBUFS) if !rings.is_empty() => break,
+            // It has no more queues, or the process no more locked memory.
+            Err(Errno::INVAL | Errno::NOBUFS) if !rings.is_empty() => break,
+            Err(Errno::INVAL) if queue > 0 => return Err(Errno::BUSY),
             Err(error) => return Err(error),
         }
         if rings.len() == wanted {
@@ -68,8 +68,9 @@ fn open_rings(interface: u32, wanted: usize) -> Result<Vec<Arc<Mutex<Ring>>>, Er
 fn explain(error: Errno) -> io::Error {
     let cause = match error {
         Errno::PERM | Errno::ACCESS => "that takes the capability CAP_NET_RAW",
+        Errno::BUSY => "other AF_XDP sockets hold all of its queues",
         Errno::AFNOSUPPORT => "AF_XDP is not built into this kernel, or is not allowed here",
-        Errno::NOBUFS => "that takes 2 MiB of locked memory for each thread: raise `ulimit -l`",
+        Errno::NOBUFS => "that takes 1 MiB of locked memory for each thread: raise `ulimit -l`",
         _ => return error.into(),
     };
     io::Error::new(error.kind(), cause)

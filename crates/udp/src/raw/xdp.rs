@@ -13,8 +13,8 @@ use rustix::net::xdp::{
 };
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType, sockopt};
 
-/// Frames that the card may have in hand, which is the length of a usual transmit queue.
-const FRAMES: u32 = 1024;
+/// Frames that the card may have in hand: about a millisecond of what a thread can send.
+const FRAMES: u32 = 512;
 /// The room for each. The kernel allows no less.
 const FRAME_BYTES: usize = 2048;
 /// What that leaves after the Ethernet header.
