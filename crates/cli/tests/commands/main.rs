@@ -17,4 +17,5 @@ mod routes;
 mod status;
 mod up;
 mod usage;
+mod verify;
 mod watch;
