@@ -4,7 +4,17 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, CursorError, FeedError, QueryError, TradeWindow } from "../dist/index.js";
+import {
+  Client,
+  CursorError,
+  FeedError,
+  query,
+  QueryError,
+  RecordingError,
+  symbols,
+  TradeWindow,
+  verify,
+} from "../dist/index.js";
 import { parse, PROGRAM, resultsOf, run, startCluster } from "./support/cluster.js";
 import { assertExact, content, takeResults, takeUntil } from "./support/events.js";
 
@@ -275,4 +285,35 @@ test("bad input is refused with its cause", async () => {
 test("the verifier can reach nothing outside itself", () => {
   const module = new WebAssembly.Module(readFileSync(new URL("../dist/tickproof.wasm", import.meta.url)));
   assert.deepEqual(WebAssembly.Module.imports(module), []);
+});
+
+test("a receipt proves one result over a fixed interval, here and to the command", async () => {
+  const text = "SELECT count, vwap FROM trades WHERE symbol = 'COPPER'";
+  const newest = await query(feed, `${text} WINDOW 2s EVERY 1s ALIGNED`);
+  const [start, end] = [BigInt(newest.end_ns) - 2_000_000_000n, new Date(Number(newest.end_ns.slice(0, -6)))];
+  const { receipt, ...reply } = await query(feed, text, { start, end, record: true });
+  assert.ok(receipt && "rows" in reply && "rows" in newest);
+  assert.deepEqual([reply.epoch, reply.rows], [newest.epoch, newest.rows]);
+
+  const path = join(cluster.dir, "receipt");
+  writeFileSync(path, receipt);
+  const [proven] = await verify(feed, receipt);
+  assert.deepEqual(proven, parse(await run(PROGRAM, ["verify", "--feed", cluster.feedPath, "--json", path])));
+  assert.deepEqual([proven?.text, proven?.start_ns], [reply.text, String(start)]);
+  await assert.rejects(verify(feed, receipt.subarray(0, -1)), RecordingError);
+  await assert.rejects(query(feed, text, { start }), TypeError);
+  await assert.rejects(query(feed, `${text} WINDOW 1s`, { signal: AbortSignal.abort() }), {
+    name: "AbortError",
+  });
+  assert.ok((await symbols(feed)).includes("COPPER"));
+});
+
+test("a replay says when it has caught up, and its recording proves it", async () => {
+  const client = await Client.open(feed, [TRADES], { from: 0, record: true });
+  const results = resultsOf(await takeUntil(client, (event) => event.event === "caught_up"));
+  client.close();
+  assert.ok(results.length > 20 && !results[0]?.fresh);
+  const proven = await verify(feed, client.takeRecording());
+  const trades = (/** @type {object} */ result) => "added" in result && result.added;
+  assert.deepEqual(proven.map(trades), results.map(trades));
 });

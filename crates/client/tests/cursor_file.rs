@@ -83,7 +83,8 @@ fn unix_times_in_other_units_are_refused_by_name() {
         );
     }
     assert_eq!(first(&format!("{seconds}.5"), now_ns), Err(FirstError::Unreadable));
-    assert!(matches!(first("1970-01-21T19:45:50Z", now_ns), Err(FirstError::Misread(_))));
+    assert!(matches!(first("1970-01-21T19:45:50Z", now_ns), Err(FirstError::Unit(..))));
+    assert!(matches!(first("1970-06-01T00:00:00Z", now_ns), Err(FirstError::Misread(_))));
     assert_eq!(first(&now_ns.to_string(), now_ns), Ok(Start::At(Epoch(99))));
     assert_eq!(first("1000000", now_ns), Ok(Start::At(Epoch(1_000_000))));
     // Years on, the feed has that epoch.

@@ -11,6 +11,7 @@ mod generate;
 mod lies;
 mod operator;
 mod publish;
+mod query;
 mod relay;
 mod resume;
 mod routes;

@@ -1,0 +1,97 @@
+"""Runs the examples of the manual's guides, as they are written, beside a live market."""
+
+import json
+import os
+import random
+import re
+import sqlite3
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import closing
+from datetime import datetime
+from itertools import pairwise, takewhile
+from pathlib import Path
+
+import pytest
+from network import PROGRAM, Network
+
+import tickproof
+
+GUIDES = next(path for folder in Path(__file__).parents if (path := folder / "docs/guides.md").exists())
+
+
+def examples(title: str, language: str) -> list[str]:
+    section = GUIDES.read_text().split(f"## {title}\n")[1].split("\n## ")[0]
+    return re.findall(rf"```{language}\n(.*?)```", section, re.DOTALL)
+
+
+@pytest.fixture(scope="module")
+def market(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    with Network.up(tmp_path_factory.mktemp("market"), "--relays", "1") as network:
+        generate = [PROGRAM, "generate", "--to", "publisher.toml", "--symbols", "20"]
+        with subprocess.Popen(generate, cwd=network.folder) as generator:
+            try:
+                with tickproof.subscribe(network.feed, "SELECT count FROM trades WINDOW 1h") as counts:
+                    next(result for result in counts if result.to_pandas()["count"][0] > 40_000)
+                yield network
+            finally:
+                generator.terminate()
+
+
+def test_a_settlement_receipt(market: Network) -> None:
+    title, path = "A settlement price with a receipt", f"{Path(PROGRAM).parent}:{os.environ['PATH']}"
+    asked, checked = (
+        subprocess.check_output(
+            ["bash", "-ec", script], cwd=market.folder, env=os.environ | {"PATH": path}, text=True
+        )
+        for script in examples(title, "sh")
+    )
+    proven = json.loads(checked)
+    assert f"vwap={proven['rows'][0]['vwap']} " in asked
+    assert int(proven["end_ns"]) - int(proven["start_ns"]) == 300 * 10**9
+    assert "symbol = 'COPPER' DURING" in proven["text"]
+    settled = subprocess.check_output([sys.executable, "-c", *examples(title, "python")], cwd=market.folder)
+    assert re.fullmatch(rb"settled at \d+\.?\d*\n", settled)
+
+
+def test_the_days_bars_and_then_live(market: Network) -> None:
+    (program,) = examples("The day's bars, and then live", "python")
+    command = [sys.executable, "-c", program.replace("1m", "1s")]
+    with subprocess.Popen(command, cwd=market.folder, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None
+        lines = (line for line in process.stdout if "late" not in line)
+        past = list(takewhile(lambda line: line != "live from here\n", lines))
+        bars = [*past, next(lines), next(lines)]
+        process.kill()
+    ends = [datetime.fromisoformat(bar.split(" {")[0]).timestamp() for bar in bars]
+    assert past
+    assert {later - earlier for earlier, later in pairwise(ends)} == {1}
+
+
+def test_exactly_once_into_a_database(market: Network) -> None:
+    (program,) = examples("Exactly once into a database", "python")
+    delays = random.Random(1)
+    with closing(sqlite3.connect(market.folder / "desk.db")) as db:
+
+        def stored() -> list[tuple[int, int]]:
+            has_table = db.execute("SELECT 1 FROM sqlite_master WHERE name = 'trades'").fetchall()
+            return (
+                db.execute("SELECT seq, time_ns FROM trades ORDER BY rowid").fetchall() if has_table else []
+            )
+
+        for _ in range(8):
+            before = len(stored())
+            with subprocess.Popen([sys.executable, "-c", program], cwd=market.folder) as process:
+                while len(stored()) == before:
+                    assert process.poll() is None
+                    time.sleep(0.01)
+                time.sleep(delays.uniform(0, 0.2))
+                process.kill()
+        trades = stored()
+
+    start, end = trades[0][1] // 10**8 * 10**8, (trades[-1][1] // 10**8 + 1) * 10**8
+    truth = tickproof.query(market.feed, "SELECT * FROM trades WHERE symbol = 'COPPER'", start=start, end=end)
+    assert isinstance(truth, tickproof.Trades)
+    assert trades == [(trade.seq, trade.time_ns) for trade in truth.window]
