@@ -1,5 +1,5 @@
 import { timeOfDay } from "./dom.js";
-import { HISTORY_MS, type Point } from "./results.js";
+import type { Point } from "./results.js";
 
 /** A moment to draw a line at, in one of the style sheet's colours. */
 export interface Mark {
@@ -28,13 +28,12 @@ export function drawChart(canvas: HTMLCanvasElement, { points, dots, marks, endM
   const style = getComputedStyle(canvas);
   const use = (tone: string) => (pen.strokeStyle = pen.fillStyle = style.getPropertyValue(`--${tone}`));
 
-  const spanMs = Math.min(Math.max(endMs - (points[0]?.ms ?? endMs), SHORTEST_SPAN_MS), HISTORY_MS);
-  const shown = points.filter((point) => point.ms >= endMs - spanMs);
-  const values = shown.flatMap((point) => point.value ?? []);
+  const spanMs = Math.max(endMs - (points[0]?.ms ?? endMs), SHORTEST_SPAN_MS);
+  const values = points.flatMap((point) => point.value ?? []);
   if (values.length === 0) {
     use("quiet");
     pen.textAlign = "center";
-    return pen.fillText("Nothing to chart in the last minute", width / 2, height / 2);
+    return pen.fillText("Nothing to chart", width / 2, height / 2);
   }
   const { ticks, decimals } = axis(Math.min(...values), Math.max(...values));
   const [low, high, right, bottom] = [ticks[0]!, ticks.at(-1)!, width - MARGIN.right, height - MARGIN.bottom];
@@ -62,7 +61,7 @@ export function drawChart(canvas: HTMLCanvasElement, { points, dots, marks, endM
   use("accent");
   [pen.lineWidth, pen.lineJoin] = [2, "round"];
   let joined = false;
-  for (const { ms, value } of shown) {
+  for (const { ms, value } of points) {
     if (value !== undefined) {
       if (dots || !joined) pen.fillRect(x(ms) - 1.5, y(value) - 1.5, 3, 3);
       if (!dots) pen[joined ? "lineTo" : "moveTo"](x(ms), y(value));

@@ -1,6 +1,7 @@
 /** The panel that shows and changes how the demo's relays behave. The verifier hears nothing from it. */
 
-import { alertWith, byId, fill, make } from "./dom.js";
+import type { Stats } from "../dist/index.js";
+import { alertWith, byId, count, fill, make } from "./dom.js";
 
 interface Relay {
   name: string;
@@ -10,10 +11,16 @@ interface Relay {
 }
 
 const POLL_MS = 500;
+/** Polls in a row that must fail before the demo counts as ended. */
+const PATIENCE = 6;
+const ENDED =
+  "The demo has ended, or cannot be reached. Start it again, and open the address that it prints.";
+
+type Draw = (used: string | undefined, shunned: Stats["shunned"]) => void;
 
 export class RelayPanel {
   #relays: Relay[] = [];
-  #draws: ((used: string | undefined) => void)[] = [];
+  #draws: Draw[] = [];
 
   get addresses(): string[] {
     return this.#relays.map((relay) => relay.address);
@@ -23,20 +30,26 @@ export class RelayPanel {
     return this.#relays.find((relay) => relay.address === address)?.name ?? address;
   }
 
+  isDead(address: string): boolean {
+    return this.#relays.some((relay) => relay.address === address && relay.conduct === "dead");
+  }
+
   async start(): Promise<void> {
     await this.#refresh();
     this.#draws = this.#relays.map((relay, number) => this.#addLine(relay, number));
-    const poll = () =>
-      this.#refresh().then(
-        () => setTimeout(() => void poll(), POLL_MS),
-        () =>
-          alertWith("problem", "The demo has ended. Start it again, and open the address that it prints."),
+    const poll = async (failures: number) => {
+      const next = await this.#refresh().then(
+        () => 0,
+        () => failures + 1,
       );
-    void poll();
+      if (Math.max(failures, next) >= PATIENCE) alertWith("problem", next ? ENDED : "");
+      setTimeout(() => void poll(next), POLL_MS);
+    };
+    void poll(0);
   }
 
-  draw(used: string | undefined): void {
-    this.#draws.forEach((draw) => draw(used));
+  draw(used: string | undefined, shunned: Stats["shunned"]): void {
+    this.#draws.forEach((draw) => draw(used, shunned));
   }
 
   async #refresh(): Promise<void> {
@@ -49,7 +62,7 @@ export class RelayPanel {
     await this.#refresh();
   }
 
-  #addLine({ name, address }: Relay, number: number): (used: string | undefined) => void {
+  #addLine({ name, address }: Relay, number: number): Draw {
     const button = (label: string, order: () => string) => {
       const element = make("button", "", label);
       element.ariaLabel = `${label}: ${name}`;
@@ -61,12 +74,18 @@ export class RelayPanel {
     const state = make("span", "");
     const line = make("li", "line", make("div", "", make("b", "", name), state), lie, kill, restore);
     byId("relays").append(line);
-    return (used) => {
+    return (used, shunned) => {
       const { conduct } = this.#relays[number]!;
       const [honest, dead] = [conduct === "honest", conduct === "dead"];
       const text = honest || dead ? conduct : `lying (${conduct})`;
-      fill(state, used === address ? `${text}, in use` : text, honest ? "good" : dead ? "quiet" : "bad");
-      line.classList.toggle("used", used === address);
+      const [inUse, shun] = [used === address && !dead, shunned.find(({ relay }) => relay === address)];
+      const standing = inUse
+        ? ", in use"
+        : shun
+          ? `, shunned for lying (${count(shun.remaining_s)} s more)`
+          : "";
+      fill(state, text + standing, dead ? "quiet" : !honest ? "bad" : shun ? "warn" : "good");
+      line.classList.toggle("used", inUse);
       [lie.disabled, kill.disabled, restore.disabled] = [dead, dead, honest];
     };
   }

@@ -1,10 +1,10 @@
-import { type Column, type Query, type Result, type Row, TradeWindow } from "../dist/index.js";
+import { type Column, type Query, type Result, type Row, type Trade, TradeWindow } from "../dist/index.js";
 import { toMs } from "./dom.js";
 
-/** How far back the chart goes. */
-export const HISTORY_MS = 60_000;
-/** The newest trades that the chart looks through, since a busy window holds millions. */
-const CHARTED_TRADES = 20_000;
+/** How far back the chart of an aggregate goes. */
+const HISTORY_MS = 60_000;
+/** Past this many trades, the chart has only the lowest and highest of each run of them. */
+const CHARTED_TRADES = 4000;
 /** The results that "bytes a result" is the mean of. */
 const MEAN_OF = 20;
 
@@ -60,15 +60,25 @@ export class Results {
     return (rows.find((row) => row.symbol === "COPPER") ?? rows[0])?.symbol;
   }
 
-  /** A symbol's trade prices, or one column of its rows. */
+  /** The prices of a symbol's trades over the whole window, or one column of its rows. */
   points(symbol: string | undefined, column: Column): Point[] {
     if (this.selectsTrades) {
-      const trades = this.trades.slice(-CHARTED_TRADES).filter((trade) => trade.symbol === symbol);
-      return trades.map((trade) => ({ ms: toMs(trade.time_ns), value: Number(trade.price) }));
+      const trades = this.trades.slice().filter((trade) => trade.symbol === symbol);
+      return outline(trades).map((trade) => ({ ms: toMs(trade.time_ns), value: Number(trade.price) }));
     }
     return this.#history.map(({ ms, rows }) => {
       const value = rows.find((row) => row.symbol === symbol)?.[column] ?? undefined;
       return { ms, value: value === undefined ? undefined : Number(value) };
     });
   }
+}
+
+function outline(trades: Trade[]): Trade[] {
+  if (trades.length <= CHARTED_TRADES) return trades;
+  const length = Math.ceil((2 * trades.length) / CHARTED_TRADES);
+  return Array.from({ length: Math.ceil(trades.length / length) }).flatMap((_, index) => {
+    const run = trades.slice(index * length, (index + 1) * length);
+    const prices = run.map((trade) => Number(trade.price));
+    return [Math.min(...prices), Math.max(...prices)].map((price) => run[prices.indexOf(price)]!);
+  });
 }

@@ -1,47 +1,108 @@
+import type { Row, Trade } from "../dist/index.js";
 import { byId, count, fill, make, timeOfDay, toMs } from "./dom.js";
+import { Paced } from "./paced.js";
 import type { Results } from "./results.js";
 
 /** More rows than this would make each redraw slow. */
-const MAX_ROWS = 100;
-const TRADE_COLUMNS = ["seq", "time", "symbol", "side", "qty", "price", "ref"];
+const PAGE_ROWS = 100;
+/** Prices come early, so that a narrow screen shows them. */
+const TRADE_COLUMNS = ["symbol", "price", "qty", "side", "time", "seq", "ref"];
 const TEXT_COLUMNS = new Set(["symbol", "side", "ref"]);
 
 type Cells = Partial<Record<string, string | number | null>>;
 
-/** Shows the result's exact values. Rows are reused, so that a click is not lost to a redraw. */
-export function drawTable(results: Results, chosen: string | undefined): void {
-  const { selectsTrades, trades, query } = results;
-  const columns: readonly string[] = selectsTrades ? TRADE_COLUMNS : query.columns;
-  const size = selectsTrades ? trades.size : results.rows.length;
-  const rows = selectsTrades
-    ? newestTrades(results)
-    : results.rows.slice(0, MAX_ROWS).map((row): Cells => ({ ...row }));
-  const part = size > rows.length ? `, the ${selectsTrades ? "newest" : "first"} ${MAX_ROWS} shown` : "";
-  const noun = (selectsTrades ? "trade" : "row") + (size === 1 ? "" : "s");
-  fill(byId("table-note"), results.last ? `${count(size)} ${noun}${part}` : "");
+/** Shows the result's exact values a page at a time. Rows are reused, so that a redraw loses no click or focus. */
+export class Table {
+  readonly #table = byId<HTMLTableElement>("table");
+  readonly #search = byId<HTMLInputElement>("search");
+  readonly #listed = new Paced<(Row | Trade)[]>();
+  #columns: readonly string[] = [];
+  #order: { column: string; sign: 1 | -1 } | undefined;
+  #page = 0;
 
-  const table = byId<HTMLTableElement>("table");
-  const [head, body] = [table.tHead!, table.tBodies[0]!];
-  const line = (tag: "th" | "td") =>
-    make("tr", "", ...columns.map((column) => make(tag, TEXT_COLUMNS.has(column) ? "text" : "", column)));
-  if (table.dataset.columns !== columns.join()) {
-    table.dataset.columns = columns.join();
-    head.replaceChildren(line("th"));
-    body.replaceChildren();
+  constructor(choose: (symbol: string) => void) {
+    this.#search.oninput = () => (this.#page = 0);
+    byId("previous").onclick = () => (this.#page = Math.max(this.#page - 1, 0));
+    byId("next").onclick = () => this.#page++;
+    this.#table.tBodies[0]!.onclick = ({ target }) => {
+      const symbol = (target as Element).closest("tr")?.dataset.symbol;
+      if (symbol) choose(symbol);
+    };
   }
-  while (body.rows.length > rows.length) body.deleteRow(-1);
-  rows.forEach((row, index) => {
-    const element = body.rows[index] ?? body.appendChild(line("td"));
-    columns.forEach((column, index) => fill(element.cells[index]!, String(row[column] ?? "")));
-    element.dataset.symbol = String(row.symbol ?? "");
-    element.classList.toggle("chosen", !selectsTrades && rows.length > 1 && row.symbol === chosen);
-  });
+
+  /** Starts afresh for a new query. */
+  reset({ selectsTrades, query }: Results): void {
+    this.#columns = selectsTrades ? TRADE_COLUMNS : query.columns;
+    [this.#order, this.#page, this.#search.value] = [undefined, 0, ""];
+    const heading = (column: string) => {
+      const onclick = () => this.#sortBy(column);
+      return make("th", alignment(column), Object.assign(make("button", "", column), { onclick }));
+    };
+    this.#table.tHead!.replaceChildren(make("tr", "", ...this.#columns.map(heading)));
+    this.#table.tBodies[0]!.replaceChildren();
+  }
+
+  draw(results: Results, chosen: string | undefined): void {
+    const choices = [results, this.#search.value, this.#order];
+    const listed = this.#listed.get(choices, results.count, () => this.#list(results));
+    const lastPage = Math.max(Math.ceil(listed.length / PAGE_ROWS) - 1, 0);
+    this.#page = Math.min(this.#page, lastPage);
+    const first = this.#page * PAGE_ROWS;
+    const rows = listed.slice(first, first + PAGE_ROWS).map(cells);
+
+    const noun = (results.selectsTrades ? "trade" : "row") + (listed.length === 1 ? "" : "s");
+    const part = lastPage ? `${count(first + 1)}–${count(first + rows.length)} of ` : "";
+    const found = this.#search.value ? " found" : "";
+    fill(byId("table-note"), results.last ? `${part}${count(listed.length)} ${noun}${found}` : "");
+    // Disabling a button would take the keyboard's focus from it.
+    byId("previous").ariaDisabled = String(this.#page === 0);
+    byId("next").ariaDisabled = String(this.#page === lastPage);
+
+    const body = this.#table.tBodies[0]!;
+    const cell = (column: string) =>
+      make("td", alignment(column), make(column === "symbol" ? "button" : "span", ""));
+    while (body.rows.length > rows.length) body.deleteRow(-1);
+    rows.forEach((row, index) => {
+      const line = body.rows[index] ?? body.appendChild(make("tr", "", ...this.#columns.map(cell)));
+      this.#columns.forEach((column, at) =>
+        fill(line.cells[at]!.firstChild as HTMLElement, String(row[column] ?? "")),
+      );
+      line.dataset.symbol = String(row.symbol ?? "");
+      line.classList.toggle(
+        "chosen",
+        !results.selectsTrades && results.rows.length > 1 && row.symbol === chosen,
+      );
+    });
+  }
+
+  #sortBy(column: string): void {
+    const sign = this.#order?.column === column && this.#order.sign === 1 ? -1 : 1;
+    [this.#order, this.#page] = [{ column, sign }, 0];
+    for (const heading of this.#table.tHead!.rows[0]!.cells) {
+      heading.ariaSort = heading.textContent !== column ? null : sign === 1 ? "ascending" : "descending";
+    }
+  }
+
+  #list(results: Results): (Row | Trade)[] {
+    const all: (Row | Trade)[] = results.selectsTrades ? results.trades.slice().reverse() : results.rows;
+    const sought = this.#search.value.trim().toLowerCase();
+    const matches = (row: Row | Trade) =>
+      row.symbol?.toLowerCase().includes(sought) || ("ref" in row && row.ref?.toLowerCase().includes(sought));
+    const listed = sought ? all.filter(matches) : all;
+    if (!this.#order) return listed;
+    const { sign, column } = this.#order;
+    const key = (row: Row | Trade) => {
+      const value = (row as Cells)[column === "time" ? "seq" : column];
+      return TEXT_COLUMNS.has(column) ? String(value ?? "") : Number(value ?? -Infinity);
+    };
+    const keyed = listed.map((row) => ({ row, key: key(row) }));
+    return keyed.sort((a, b) => sign * (a.key < b.key ? -1 : Number(a.key > b.key))).map(({ row }) => row);
+  }
 }
 
-function newestTrades({ trades }: Results): Cells[] {
-  const time = (ns: string) => `${timeOfDay(toMs(ns))}.${ns.slice(-9, -3)}`;
-  return trades
-    .slice(-MAX_ROWS)
-    .reverse()
-    .map((trade) => ({ ...trade, time: time(trade.time_ns) }));
+const alignment = (column: string) => (TEXT_COLUMNS.has(column) ? "text" : "");
+
+function cells(row: Row | Trade): Cells {
+  if (!("time_ns" in row)) return { ...row };
+  return { ...row, time: `${timeOfDay(toMs(row.time_ns))}.${row.time_ns.slice(-9, -3)}` };
 }

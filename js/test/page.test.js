@@ -46,7 +46,8 @@ test("it catches the demo's liar, and shows a live chart and table", async () =>
   await shows("#log li", "Lie caught relay-0");
   await leaves("relay-0");
   await shows("#bytes", /\d/);
-  await page.locator("td", { hasText: "GOLD" }).click();
+  await page.fill("#search", "gold");
+  await page.getByRole("button", { name: "GOLD", exact: true }).click();
   await page.selectOption("#column", "volume");
   await shows("#chart-title", "GOLD volume");
   const picture = () => page.$eval("canvas", (canvas) => canvas.toDataURL());
@@ -59,6 +60,7 @@ test("its buttons make a relay lie, die and come back", async () => {
   await page.selectOption("#mode", "alter");
   await click(`Lie: ${liar}`);
   await shows("#log li", `Lie caught ${liar}`);
+  await shows("#relays li", new RegExp(`^${liar}.*shunned for lying`));
   await leaves(liar);
   const victim = await relayInUse();
   await click(`Kill: ${victim}`);
@@ -66,6 +68,8 @@ test("its buttons make a relay lie, die and come back", async () => {
 
   for (const relay of ["relay-0", liar, await relayInUse()]) await click(`Kill: ${relay}`);
   await shows("#freshness", "Stale");
+  for (const note of ["#chart-age", "#table-age"]) await shows(note, /^Stale: \d+ s old$/);
+  assert.deepEqual([await relayInUse(), await page.locator("#relays .used").count()], ["None", 0]);
   await click(`Restore: ${victim}`);
   await shows("#relay", victim);
   await shows("#freshness", "Fresh");
@@ -104,8 +108,62 @@ test("symbols and refs stay text, and values exact", async () => {
   await run(PROGRAM, ["publish", "--to", join(dir, "publisher.toml"), csv]);
   await ask(`SELECT * FROM trades WHERE symbol = '${symbol}' WINDOW 1m`);
   await shows("#chart-title", symbol);
-  assert.deepEqual((await page.locator("td").allTextContents()).slice(2), [symbol, "", "1", price, ref]);
+  const cells = await page.locator("td").allTextContents();
+  assert.deepEqual([...cells.slice(0, 4), ...cells.slice(6)], [symbol, price, "1", "", ref]);
   assert.equal(await page.locator("body img, body script").count(), 0);
+});
+
+test("the keyboard reaches every row, sorts and picks one, and groups have their symbols", async () => {
+  await ask("SELECT count FROM trades GROUP BY symbol WINDOW 10m EVERY 1h");
+  await shows("#table-note", /^1–100 of /);
+  const size = Number(/of ([\d,]+)/.exec(await page.innerText("#table-note"))?.[1]?.replace(",", ""));
+  const seen = new Set();
+  for (let first = 1; first <= size; first += 100) {
+    await shows("#table-note", new RegExp(`^${first.toLocaleString("en")}–`));
+    (await page.locator("td:first-child").allTextContents()).forEach((symbol) => seen.add(symbol));
+    await page.press("#next", "Enter");
+  }
+  assert.ok(size >= 1000 && seen.size === size, `${seen.size} of ${size}`);
+  for (let presses = 0; presses < 2; presses++)
+    await page.locator("th button", { hasText: "count" }).press("Enter");
+  await shows("tbody tr:first-child", /^CRUDE/);
+  await page.press("tbody tr:nth-child(2) button", "Enter");
+  await shows("#chart-title", "GOLD count");
+});
+
+test("the query lives in the address, through a reload and Back", async () => {
+  const [first, second] = ["high", "low"].map(
+    (column) => `SELECT ${column} FROM trades WHERE symbol = 'A&B #1' WINDOW 1s`,
+  );
+  for (const query of [first, second, "SELECT nothing"]) await ask(String(query));
+  await page.reload();
+  await shows("th", "low");
+  assert.equal(await page.inputValue("#query"), second);
+  await page.goBack();
+  await shows("th", "high");
+  assert.equal(await page.inputValue("#query"), first);
+});
+
+test("on a narrow screen errors wrap and prices are in view", async () => {
+  await page.setViewportSize({ width: 390, height: 800 });
+  await click("Copper above");
+  await shows("td", "COPPER");
+  const price = await page.locator("tbody td").nth(1).boundingBox();
+  assert.ok(
+    price && price.x + price.width <= 390 && Number(await page.locator("tbody td").nth(1).innerText()) > 9100,
+  );
+  await ask("SELECT vwap FROM trades WHERE symbol = 'COPPER' AND price > 9,100 AND qty > 5 WINDOW 60s");
+  await shows("#query-error mark", /^9,100$/);
+  for (const part of ["#query-error", "html"]) {
+    assert.ok(await page.$eval(part, (element) => element.scrollWidth <= element.clientWidth), part);
+  }
+});
+
+test("one failed poll does not end the demo", async () => {
+  await page.route("**/relays", (route) => route.abort(), { times: 1 });
+  await page.waitForEvent("requestfailed");
+  await page.waitForResponse("**/relays");
+  assert.equal(await page.isVisible("#problem"), false);
 });
 
 test("only the page's own origin can give orders", async () => {

@@ -26,8 +26,7 @@ use crate::{output, signals};
 
 /// Leaves most of two cores free, with seven nodes each handling every trade.
 const RATE: u64 = 20_000;
-/// Those that have real names.
-const SYMBOLS: u32 = 20;
+const SYMBOLS: u32 = 1000;
 /// A market in which COPPER trades on both sides of 9,100 from the start.
 const SEED: u64 = 2;
 /// Twice the longest window, so that a demo left running fills no disk.
