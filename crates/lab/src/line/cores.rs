@@ -29,8 +29,7 @@ impl Cores {
 
     /// The words that start a command on the servers' cores.
     pub fn launcher(&self) -> Vec<String> {
-        let list: Vec<_> = self.servers.iter().map(usize::to_string).collect();
-        vec!["taskset".into(), "--cpu-list".into(), list.join(",")]
+        vec!["taskset".into(), "--cpu-list".into(), list(&self.servers)]
     }
 
     /// Blocks through `span`, and returns how many of the servers' cores were busy on average.
@@ -64,12 +63,45 @@ pub(super) fn keep_to(cores: &[usize]) -> Result<()> {
     Ok(sched_setaffinity(None, &set)?)
 }
 
+/// Whether devices can be [polled](poll_on): that takes `ethtool`, and the machine's own root.
+pub(super) fn can_poll() -> bool {
+    let is_outermost = fs::read_to_string("/proc/self/uid_map").is_ok_and(|map| map.contains("4294967295"));
+    is_outermost && super::run(Command::new("ethtool").arg("--version")).is_ok()
+}
+
+/// Has threads on these cores poll a device of this thread's namespace, as a card's interrupts come in batches.
+///
+/// Otherwise its peer's sender interrupts another core for each packet, which in a virtual machine costs it more
+/// than the packet does. A veth is polled only if its peer does not offload TCP's segmentation, and holds its
+/// peer back only if that has a queue.
+pub(super) fn poll_on(device: &str, cores: &[usize]) -> Result<()> {
+    // The threads are named after the device, so it has a name of its own while they start.
+    let script = r#"
+        ip link set $0 name t$$
+        ethtool --features t$$ gro on tso off
+        cd /sys/class/net/t$$
+        echo 1 > threaded; echo 100000 > gro_flush_timeout; echo 2 > napi_defer_hard_irqs
+        for thread in $(pgrep "^napi/t$$-"); do taskset --pid --cpu-list $1 $thread; chrt --fifo --pid 1 $thread; done
+        ip link set t$$ name $0
+        tc qdisc replace dev $0 root mq"#;
+    with_sysfs(script, device, &list(cores))
+}
+
 /// Has these cores do the kernel's work on what a device of this thread's namespace receives.
 pub(super) fn receive_on(device: &str, cores: &[usize]) -> Result<()> {
     let mut words = vec![0u32; cores.iter().max().map_or(0, |last| last / 32) + 1];
     cores.iter().for_each(|core| words[core / 32] |= 1 << (core % 32));
     let mask: Vec<_> = words.iter().rev().map(|word| format!("{word:x}")).collect();
-    // A sysfs shows the devices of the namespace that it was mounted in.
-    let script = r#"mount -t sysfs sysfs /sys && for queue in /sys/class/net/$0/queues/rx-*; do echo $1 > $queue/rps_cpus || exit; done"#;
-    super::run(Command::new("unshare").args(["--mount", "sh", "-c", script, device, &mask.join(",")]))
+    let script = "for queue in /sys/class/net/$0/queues/rx-*; do echo $1 > $queue/rps_cpus; done";
+    with_sysfs(script, device, &mask.join(","))
+}
+
+/// A sysfs shows the devices of the namespace that it was mounted in.
+fn with_sysfs(script: &str, device: &str, cores: &str) -> Result<()> {
+    let script = format!("mount -t sysfs sysfs /sys; {script}");
+    super::run(Command::new("unshare").args(["--mount", "sh", "-ec", &script, device, cores]))
+}
+
+fn list(cores: &[usize]) -> String {
+    cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",")
 }

@@ -33,6 +33,8 @@ const FAR_DEVICE: &str = "far";
 const GATEWAY: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 2);
 const NEAR_MAC: &str = "02:00:00:00:00:01";
 const FAR_MAC: &str = "02:00:00:00:00:02";
+/// As a small card has.
+const QUEUES: &str = "numtxqueues 4 numrxqueues 4";
 /// A frame for this address is sent as usual, and its receiver ignores it.
 const NOBODY_S_MAC: &str = "02:00:00:00:00:ff";
 
@@ -90,7 +92,8 @@ impl Line {
             Kind::Wire(cores) => {
                 line.cores = cores;
                 ip(&format!(
-                    "link add {NEAR_DEVICE} address {NEAR_MAC} type veth peer name {FAR_DEVICE} address {FAR_MAC} netns {pid}"
+                    "link add {NEAR_DEVICE} address {NEAR_MAC} {QUEUES} type veth \
+                     peer name {FAR_DEVICE} address {FAR_MAC} {QUEUES} netns {pid}"
                 ))?;
             }
             Kind::Carried(conditions) => {
@@ -114,8 +117,9 @@ impl Line {
         line.on_far_side(|| join(FAR_DEVICE, GATEWAY, &far))?;
         line.set_cut(false)?;
         if let Some(cores) = &line.cores {
-            cores::receive_on(NEAR_DEVICE, &cores.servers)?;
-            line.on_far_side(|| cores::receive_on(FAR_DEVICE, &cores.others))?;
+            let receive_on = if cores::can_poll() { cores::poll_on } else { cores::receive_on };
+            receive_on(NEAR_DEVICE, &cores.servers)?;
+            line.on_far_side(|| receive_on(FAR_DEVICE, &cores.others))?;
             cores::keep_to(&cores.others)?;
         }
         Ok(line)

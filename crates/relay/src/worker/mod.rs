@@ -115,8 +115,8 @@ impl<'a> Worker<'a> {
             let has_more = self.take_turn(woke);
             let now = self.now();
             self.report(now - woke, now);
-            let for_own_sake = if self.is_flushed { self.second.0 + SECOND } else { now + MS };
-            let wake_at = self.machine.poll_timeout().unwrap_or(Nanos::MAX).min(for_own_sake);
+            let wake_at = self.machine.poll_timeout().unwrap_or(Nanos::MAX).min(self.second.0 + SECOND);
+            let wake_at = if self.is_flushed { wake_at } else { now + MS };
             pause = if has_more { 0 } else { (wake_at - now).max(0) };
         }
     }
@@ -162,7 +162,8 @@ impl<'a> Worker<'a> {
         }
         self.nonces.answer(machine, now);
 
-        let has_work = machine.work(now, &mut self.sockets, TURN_PACKETS);
+        // While the card is full, updates wait in the machine, which counts that against the link.
+        let has_work = self.is_flushed && machine.work(now, &mut self.sockets, TURN_PACKETS);
         self.is_flushed = self.sockets.port.as_mut().is_none_or(Port::flush);
         self.sockets.connections.close_failed(machine);
         while let Some(errand) = machine.source_mut().poll_errand() {
