@@ -32,6 +32,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = Datagram::decode(bytes);
     _ = feed::Request::decode(bytes).map(|request| request.frame());
     _ = feed::Reply::decode(&bytes::Bytes::copy_from_slice(bytes)).map(|reply| reply.frame());
+    if let Some(key) = feed::key_of(bytes)
+        && let Ok(Some(feed::Datagram::Piece(piece))) = feed::Channel::new(key).read_datagram(&bytes::Bytes::copy_from_slice(bytes))
+    {
+        _ = feed::Assembly::default().add(piece);
+    }
     _ = str::from_utf8(bytes).map(str::parse::<FeedFile>);
 
     let recording = [&recording::header(&random::feed()), bytes].concat();

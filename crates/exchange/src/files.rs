@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Feed, FeedFile};
+use tickproof_core::{Feed, FeedFile, RootKey};
 use tickproof_disk::{Readers, RealDisk};
+use tickproof_feed::Holder;
 use tickproof_forest::Retention;
 use tickproof_publisher::PublisherFile;
 use tickproof_publisher::tls::{Credentials, Identity};
@@ -33,8 +35,10 @@ pub struct NodeFile {
     pub data_dir: PathBuf,
     /// Seconds after which it deletes trades; by default it never does.
     pub retention_s: Option<u64>,
-    /// Relays that it pushes whole epochs to, if not the default number.
+    /// Relays without credentials that it sends live epochs to, if not the default number.
     pub feed_slots: Option<usize>,
+    /// The most that it sends to relays in all, if not the default. It should be no more than its line carries.
+    pub feed_bytes_per_s: Option<u64>,
     pub(crate) vault_key: Secret,
     /// What it binds, and where others reach it.
     pub addresses: NodeAddresses,
@@ -104,6 +108,7 @@ impl OperatorFile {
             data_dir: "data".into(),
             retention_s: self.retention_s,
             feed_slots: None,
+            feed_bytes_per_s: None,
             vault_key: self.vault_key.clone(),
             addresses: addresses.clone(),
             feed,
@@ -116,6 +121,21 @@ impl OperatorFile {
         create_secret(&config, &file)?;
         let (name, address) = (format!("exchange-{id}"), addresses.address.clone());
         Ok(NodeFiles { name, config, data_dir: dir.join(file.data_dir), address })
+    }
+
+    /// Writes new credentials for the relay at `address`.
+    pub(crate) fn write_relay(&self, address: &str, holder: Holder, path: &Path) -> Result<()> {
+        let (address, issued_ms) =
+            (tickproof_feed::wire::endpoint(address), SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
+        tickproof_feed::Credentials::issue(
+            &self.feed,
+            &RootKey::new(&self.root_key.0),
+            address,
+            holder,
+            issued_ms as u64,
+        )
+        .save(path)
+        .with_context(|| format!("cannot create {}", path.display()))
     }
 
     /// Writes a publisher's file, and returns the number that the exchange must be told.

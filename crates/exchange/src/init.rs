@@ -8,6 +8,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch, FORMAT_VERSION, Feed, FeedFile, PublicKey, RootKey, Signer};
+use tickproof_feed::Holder;
 use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
 
 use crate::authority::Authority;
@@ -25,7 +26,7 @@ pub const DEFAULT_KEY_LIFE: Duration = Duration::from_secs(400 * 24 * 3600);
 /// The name of the publisher that `publisher.toml` is for.
 const FIRST_PUBLISHER: &str = "first";
 
-/// Writes `feed.toml`, `publisher.toml`, `operator.toml` and a folder for each node into `dir`.
+/// Writes `feed.toml`, `publisher.toml`, `operator.toml`, a folder for each node and credentials for each relay into `dir`.
 /// Nothing else starts a history, and no existing file is overwritten.
 pub fn init(dir: &Path, topology: &Topology) -> Result<Vec<NodeFiles>> {
     init_with_history(dir, topology, |_, _, _| Ok(()))
@@ -41,9 +42,17 @@ pub fn init_with_history(
     topology.check()?;
     let [operator_path, publisher_path] = ["operator.toml", "publisher.toml"].map(|name| dir.join(name));
     let node_dirs = (0..topology.exchange.len() as u64).map(|id| files::node_dir(dir, id));
-    for path in
-        [dir.join(FEED_FILE), operator_path.clone(), publisher_path.clone()].into_iter().chain(node_dirs)
-    {
+    let relays =
+        [("relay", Holder::Company, &topology.relays), ("upstream", Holder::Operator, &topology.upstreams)];
+    let relays = Vec::from_iter(relays.into_iter().flat_map(|(stem, holder, addresses)| {
+        addresses
+            .iter()
+            .enumerate()
+            .map(move |(number, address)| (address, holder, dir.join(format!("{stem}-{number}.toml"))))
+    }));
+    let paths =
+        [dir.join(FEED_FILE), operator_path.clone(), publisher_path.clone()].into_iter().chain(node_dirs);
+    for path in paths.chain(relays.iter().map(|(_, _, path)| path.clone())) {
         ensure!(
             !path.exists(),
             "{} exists already, and a new feed needs a folder without one",
@@ -67,7 +76,8 @@ pub fn init_with_history(
         feed,
         members: (0..).zip(topology.exchange.iter().map(|node| node.member())).collect(),
     };
-    let upstreams = topology.exchange.iter().map(|node| node.feed.clone()).collect();
+    let members = topology.exchange.iter().map(|node| node.feed.clone()).collect();
+    let upstreams = if topology.upstreams.is_empty() { members } else { topology.upstreams.clone() };
     let feed_file = FeedFile {
         version: FORMAT_VERSION,
         list_serial: Some(0),
@@ -112,6 +122,7 @@ pub fn init_with_history(
         Consensus::create(folder, &operator.members, image.clone())?;
     }
 
+    relays.iter().try_for_each(|(address, holder, path)| operator.write_relay(address, *holder, path))?;
     files::create_secret(&operator_path, &operator)?;
     // Written last, so that its presence means that all the rest is there.
     files::FolderLock::take(dir)?.replace_feed_file(dir, &feed_file)?;

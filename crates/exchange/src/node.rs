@@ -75,7 +75,7 @@ impl Node {
 
         let halt = Halt::default();
         let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
-        let (outlet, roots) = Outlet::start(&file.feed, data_dir, file.feed_slots)?;
+        let (outlet, roots) = Outlet::start(&file)?;
         let shared = Arc::new(Shared {
             id,
             feed,
@@ -124,12 +124,12 @@ impl Node {
         work.spawn(halt.clone().on_error(async move {
             node.consensus.caught_up().await;
             node.agreement.declare_caught_up();
-            let port = node.outlet.listen(&feed_listen)?;
+            node.outlet.listen(&feed_listen)?;
             tokio::join!(
                 sequencer::run(&node),
                 history::guard(&node),
                 nonce_roots::forward(&node, roots),
-                node.outlet.fill_history(id, node.consensus.members(), port),
+                node.outlet.fill_history(id, node.consensus.members()),
             );
             Ok(())
         }));

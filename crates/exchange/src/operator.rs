@@ -86,6 +86,16 @@ impl Operator {
         self.tell_leader(&Order::AddPublisher { name: name.into(), id }).await.map(drop)
     }
 
+    /// Writes new credentials for the relay at `address` to `path`. They replace any that it had.
+    pub fn issue_credentials(
+        &self,
+        address: &str,
+        holder: tickproof_feed::Holder,
+        path: &Path,
+    ) -> Result<()> {
+        self.file.write_relay(address, holder, path)
+    }
+
     /// Ends a publisher's connections and refuses its certificate from now on.
     pub async fn revoke_publisher(&self, name: &str) -> Result<()> {
         self.tell_leader(&Order::RevokePublisher { name: name.into() }).await.map(drop)
@@ -127,10 +137,18 @@ impl Operator {
         self.wait_for_history(new).await?;
         self.tell_leader(&Order::ReplaceMember { old, new }).await?;
         self.wait_until_settled(old, &address).await?;
-        self.file.members.remove(&old);
+        let left = self.file.members.remove(&old);
         FolderLock::take(&self.dir())?.replace_secret(&self.path, &self.file)?;
         self.edit_feed_file(|feed| {
-            feed.upstreams = self.file.members.values().map(|member| member.feed.clone()).collect()
+            let members = Vec::from_iter(self.file.members.values().map(|member| member.feed.clone()));
+            // The operator's own relays may stand in for the members.
+            if members
+                .iter()
+                .chain(left.as_ref().map(|left| &left.feed))
+                .any(|it| feed.upstreams.contains(it))
+            {
+                feed.upstreams = members;
+            }
         })
     }
 

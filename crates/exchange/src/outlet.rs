@@ -1,17 +1,17 @@
 //! The node's feed server: offers signed epochs to relays, and fetches the history that the node lacks.
 
 use std::net::TcpListener;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, FeedFile, Nonce};
-use tickproof_feed::{Limits, Server};
+use tickproof_core::{Epoch, Nonce};
+use tickproof_feed::{Credentials, Limits, Server};
 use tickproof_forest::View;
 use tokio::sync::{mpsc, watch};
 
+use crate::files::NodeFile;
 use crate::member::{Members, NodeId};
 
 /// Nonce roots that may wait for the leader. The feed server offers a lost one again.
@@ -26,25 +26,24 @@ pub(crate) struct Outlet {
 
 impl Outlet {
     /// Also returns the nonce roots that relays send.
-    pub(crate) fn start(
-        feed: &FeedFile,
-        data_dir: &Path,
-        slots: Option<usize>,
-    ) -> Result<(Self, mpsc::Receiver<Nonce>)> {
-        let (roots, roots_in) = mpsc::channel(WAITING_ROOTS);
-        let limits = Limits { slots: slots.unwrap_or(Limits::EXCHANGE.slots), ..Limits::EXCHANGE };
-        let server = Server::start(feed, data_dir, limits, move |root| _ = roots.try_send(root))?;
+    pub(crate) fn start(file: &NodeFile) -> Result<(Self, mpsc::Receiver<Nonce>)> {
+        let ((roots, roots_in), usual) = (mpsc::channel(WAITING_ROOTS), Limits::EXCHANGE);
+        let (slots, bytes_per_s) =
+            (file.feed_slots.unwrap_or(usual.slots), file.feed_bytes_per_s.unwrap_or(usual.bytes_per_s));
+        let credentials = Credentials::of_member(&file.addresses.feed, &file.vault_key.0);
+        let (limits, on_root) =
+            (Limits { slots, bytes_per_s, ..usual }, move |root| _ = roots.try_send(root));
+        let server = Server::start(&file.feed, &file.data_dir, limits, credentials, on_root)?;
         let (serving, view, signed) = Default::default();
         Ok((Self { server, serving, view, signed }, roots_in))
     }
 
-    /// Starts to answer relays, and returns the port.
-    pub(crate) fn listen(&self, address: &str) -> Result<u16> {
+    /// Starts to answer relays.
+    pub(crate) fn listen(&self, address: &str) -> Result<()> {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        let port = listener.local_addr()?.port();
         self.server.listen(listener)?;
         self.serving.store(true, Ordering::Relaxed);
-        Ok(port)
+        Ok(())
     }
 
     pub(crate) fn offer(&self, view: Arc<View>) {
@@ -74,17 +73,11 @@ impl Outlet {
     }
 
     /// Keeps node `id`'s history complete, from whoever the other members are, and failing them from relays.
-    pub(crate) async fn fill_history(
-        &self,
-        id: NodeId,
-        mut members: watch::Receiver<Members>,
-        own_port: u16,
-    ) {
+    pub(crate) async fn fill_history(&self, id: NodeId, mut members: watch::Receiver<Members>) {
         loop {
             let mut others = members.borrow_and_update().addresses.clone();
             others.remove(&id);
-            let _filler =
-                self.server.fill(others.into_values().map(|member| member.feed).collect(), own_port);
+            let _filler = self.server.fill(others.into_values().map(|member| member.feed).collect());
             if members.changed().await.is_err() {
                 return;
             }

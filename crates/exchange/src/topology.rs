@@ -27,13 +27,22 @@ pub struct Topology {
     pub retention_s: Option<u64>,
     /// The relays that `feed.toml` lists, as `host:port`.
     pub relays: Vec<String>,
+    /// The operator's own relays, which feed the others in place of the exchange nodes; by default there are none.
+    pub upstreams: Vec<String>,
     /// The exchange nodes, which are numbered from 0.
     pub exchange: Vec<NodeAddresses>,
 }
 
 impl Default for Topology {
     fn default() -> Self {
-        Self { epoch_ms: 100, genesis_ns: None, retention_s: None, relays: Vec::new(), exchange: Vec::new() }
+        Self {
+            epoch_ms: 100,
+            genesis_ns: None,
+            retention_s: None,
+            relays: Vec::new(),
+            upstreams: Vec::new(),
+            exchange: Vec::new(),
+        }
     }
 }
 
@@ -92,8 +101,15 @@ impl Topology {
         );
         self.exchange.iter().try_for_each(NodeAddresses::check)?;
         self.relays.iter().try_for_each(|address| check_address(tickproof_feed::wire::endpoint(address)))?;
+        self.upstreams.iter().try_for_each(|address| check_address(address))?;
         let mut seen = BTreeSet::new();
-        for address in self.exchange.iter().flat_map(|node| [&node.address, &node.feed]).chain(&self.relays) {
+        for address in self
+            .exchange
+            .iter()
+            .flat_map(|node| [&node.address, &node.feed])
+            .chain(&self.relays)
+            .chain(&self.upstreams)
+        {
             ensure!(seen.insert(address), "{address} is listed twice");
         }
         Ok(())

@@ -1,126 +1,174 @@
-//! Connections for calls: one request, one reply.
+//! Calls to other nodes, and the choice of whom to call.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Feed, RelayList};
+use parking_lot::Mutex;
+use tickproof_core::codec::{Encoded, Malformed};
+use tickproof_core::{Epoch, Feed, MS, NEVER, Nanos, RelayList, SECOND};
 use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::Report;
-use crate::wire::{self, Hello, Refusal, Reply, Request, invalid};
+use crate::node::Node;
+use crate::pace::now;
+use crate::wire::{self, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
 
-/// The longest checkpoint or file taken from a relay: a page at 10 million trades a second.
-const MAX_PEER_BYTES: usize = 256 << 20;
-/// The longest taken from a configured upstream: a page of the longest epochs, with room for its framing.
-const MAX_ANCHOR_BYTES: usize = 33 * wire::MAX_LINK_BYTES;
+/// The longest checkpoint or file: a page of the longest epochs.
+pub(crate) const MAX_DATA_BYTES: usize = PAGE_EPOCHS as usize * MAX_EPOCH_BYTES;
+/// How long a call may take, so that a source that trickles holds up little. Its line may just be slow, so each
+/// call that runs out of time doubles that for the source, this many times at most.
+const CALL_TIME: (Duration, u32) = (Duration::from_secs(10), 5);
+/// How long a source that lied or did not answer is asked last.
+const SHUN: Nanos = 10 * SECOND;
+/// How long an idle connection is used again, which is well before the other end closes it.
+const IDLE: Nanos = 1500 * MS;
 
-/// How long a peer has for a whole call, so that one that trickles holds up little.
-const PEER_TIME: Duration = Duration::from_secs(2);
-/// The same for a configured upstream.
-const ANCHOR_TIME: Duration = Duration::from_secs(10);
-/// The same for one that has failed lately, when nobody else will do: its line may just be slow.
-const LAST_RESORT_TIME: Duration = Duration::from_secs(60);
-
-/// Why a call failed.
-#[derive(Debug, thiserror::Error)]
-pub enum CallError {
-    /// The node could not be reached, or broke the protocol.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    /// The node declined the connection.
-    #[error(transparent)]
-    Refused(#[from] Refusal),
+/// A node to call, and what is known of it.
+pub(crate) struct Source {
+    pub address: String,
+    /// Whether it is asked only after the others, and its word that history has expired does not count.
+    pub spare: bool,
+    state: Mutex<State>,
 }
 
-/// A node to call.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Callee {
-    pub address: Arc<str>,
-    /// Whether it is a configured upstream.
-    pub anchor: bool,
-    /// Whether it has failed lately, and is asked after all others.
-    pub last_resort: bool,
+struct State {
+    calls: usize,
+    failed_at: Nanos,
+    timeouts: u32,
+    idle: Vec<(Nanos, TcpStream)>,
 }
 
-/// Makes calls, and keeps its last connection for the next.
-pub(crate) struct Caller {
-    hello: Hello,
-    open: Option<(Arc<str>, TcpStream)>,
+/// Counts a call for as long as it lasts.
+struct Calling<'a>(&'a Source);
+
+impl Drop for Calling<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().calls -= 1;
+    }
 }
 
-impl Caller {
-    pub fn new(hello: Hello) -> Self {
-        Self { hello: Hello { link: false, ..hello }, open: None }
+impl Source {
+    pub fn new(address: String, spare: bool) -> Self {
+        Self {
+            address,
+            spare,
+            state: Mutex::new(State { calls: 0, failed_at: -NEVER, timeouts: 0, idle: Vec::new() }),
+        }
     }
 
-    /// One with no connection yet.
-    pub fn another(&self) -> Self {
-        Self::new(self.hello)
+    /// The numbers of `sources` in the order to ask them: sound before shunned, idle before busy, and else by chance.
+    pub fn order(sources: &[Self]) -> Vec<usize> {
+        let (mut order, now) = (Vec::from_iter(0..sources.len()), now());
+        order.sort_by_cached_key(|index| {
+            let (source, state) = (&sources[*index], sources[*index].state.lock());
+            (state.failed_at.max(now - SHUN), source.spare, state.calls, rand::random::<u32>())
+        });
+        order
     }
 
-    pub async fn call(&mut self, callee: &Callee, request: &Request) -> Result<Reply, CallError> {
-        let limit = if callee.anchor { MAX_ANCHOR_BYTES } else { MAX_PEER_BYTES };
-        let mut socket = match self.open.take() {
-            Some((address, socket)) if address == callee.address => socket,
-            _ => wire::connect(&callee.address, self.hello).await?,
+    pub fn shun(&self) {
+        self.state.lock().failed_at = now();
+    }
+
+    /// Makes a call that has one reply.
+    pub async fn call(&self, node: &Node, request: &Request) -> Result<Reply, CallError> {
+        self.talk(node, async |socket| ask(socket, request).await).await
+    }
+
+    /// Holds a conversation on a connection that is then kept for the next. One that fails shuns the source.
+    pub async fn talk<T>(
+        &self,
+        node: &Node,
+        talk: impl AsyncFnOnce(&mut TcpStream) -> Result<T, CallError>,
+    ) -> Result<T, CallError> {
+        let (idle, time, _calling) = {
+            let state = &mut *self.state.lock();
+            state.calls += 1;
+            state.idle.retain(|(since, _)| now() < since + IDLE);
+            (state.idle.pop(), CALL_TIME.0 * (1 << state.timeouts), Calling(self))
         };
-        let time = match callee {
-            Callee { last_resort: true, .. } => LAST_RESORT_TIME,
-            Callee { anchor: true, .. } => ANCHOR_TIME,
-            _ => PEER_TIME,
+        let talking = async {
+            let mut socket = if let Some((_, socket)) = idle {
+                socket
+            } else {
+                node.connect(&self.address, false).await?
+            };
+            let outcome = talk(&mut socket).await?;
+            self.state.lock().idle.push((now(), socket));
+            Ok(outcome)
         };
-        let reply =
-            timeout(time, round_trip(&mut socket, request, limit)).await.map_err(io::Error::from)??;
-        self.open = Some((callee.address.clone(), socket));
-        Ok(reply)
+        let outcome = timeout(time, talking).await.unwrap_or_else(|elapsed| {
+            let timeouts = &mut self.state.lock().timeouts;
+            *timeouts = (*timeouts + 1).min(CALL_TIME.1);
+            Err(io::Error::from(elapsed).into())
+        });
+        outcome.inspect_err(|_| self.shun())
     }
 }
 
-async fn round_trip(socket: &mut TcpStream, request: &Request, limit: usize) -> Result<Reply, CallError> {
+async fn ask(socket: &mut TcpStream, request: &Request) -> Result<Reply, CallError> {
+    let limit = match request {
+        Request::File(_) | Request::Checkpoint => MAX_DATA_BYTES,
+        Request::Epochs(_) => MAX_EPOCH_BYTES,
+        _ => 2 * wire::MAX_LIST_BYTES,
+    };
     wire::write_frame(socket, &request.frame()).await?;
-    match Reply::decode(&wire::read_frame(socket, limit).await?).map_err(invalid)? {
-        Reply::Refused(refusal) => Err(refusal.into()),
-        reply => Ok(reply),
+    wire::read_reply(socket, limit).await
+}
+
+/// Calls for the epochs of `range`, and hands each to `take` unchecked. Says whether the node had them all.
+pub async fn read_epochs(
+    socket: &mut TcpStream,
+    range: Range<Epoch>,
+    mut take: impl FnMut(Epoch, bytes::Bytes),
+) -> Result<bool, CallError> {
+    wire::write_frame(socket, &Request::Epochs(range.clone()).frame()).await?;
+    for due in (range.start.0..range.end.0).map(Epoch) {
+        match wire::read_reply(socket, MAX_EPOCH_BYTES).await? {
+            Reply::Epoch(epoch, packed) if epoch == due => take(epoch, packed),
+            Reply::Lacking(_) => return Ok(false),
+            _ => return Err(invalid("the answer is not the epoch that was called for").into()),
+        }
     }
+    Ok(true)
 }
 
 /// Asks the exchange node or relay at `address` about itself. Nothing in the answer is checked.
 pub async fn inspect(feed: &Feed, address: &str) -> Result<Report, CallError> {
-    report(feed, address, &Request::Report).await
-}
-
-/// The newest checkpoint of the node at `address`, and its epochs after that. Nothing in them is checked.
-pub async fn newest_page(
-    feed: &Feed,
-    address: &str,
-) -> Result<(Option<Checkpoint>, Vec<Arc<SignedEpoch>>), CallError> {
-    let mut socket = wire::connect(address, Hello { feed: feed.id, node: 0, port: 0, link: false }).await?;
-    let checkpoint = match round_trip(&mut socket, &Request::Checkpoint, MAX_PEER_BYTES).await? {
-        Reply::Data(bytes) => Some(Checkpoint::from_bytes(&bytes).map_err(invalid)?),
-        _ => None,
-    };
-    let (first, mut epochs) = (checkpoint.as_ref().map_or(0, |at| at.epoch().0 + 1), Vec::new());
-    for from in (first..first.saturating_add(PAGE_EPOCHS - 1)).map(Epoch) {
-        match round_trip(&mut socket, &Request::Want { from, to: from.next() }, wire::MAX_LINK_BYTES).await? {
-            Reply::Data(bytes) => epochs.push(SignedEpoch::from_bytes(&bytes).map_err(invalid)?.into()),
-            _ => break,
-        }
-    }
-    Ok((checkpoint, epochs))
+    report(&mut wire::connect(address, (feed.id, 0), false, None).await?, &Request::Report).await
 }
 
 /// Hands a signed list to the node at `address`, and returns its report from after that.
 pub async fn offer_relays(feed: &Feed, address: &str, list: &RelayList) -> Result<Report, CallError> {
-    report(feed, address, &Request::Relays(list.clone())).await
+    report(&mut wire::connect(address, (feed.id, 0), false, None).await?, &Request::Relays(list.clone()))
+        .await
 }
 
-async fn report(feed: &Feed, address: &str, request: &Request) -> Result<Report, CallError> {
-    let mut socket = wire::connect(address, Hello { feed: feed.id, node: 0, port: 0, link: false }).await?;
-    match round_trip(&mut socket, request, 2 * wire::MAX_REQUEST_BYTES).await? {
+/// The newest checkpoint of the node at `address`, and the epochs that it holds after that. Nothing is checked.
+pub async fn newest_page(
+    feed: &Feed,
+    address: &str,
+) -> Result<(Option<Checkpoint>, Vec<Arc<SignedEpoch>>), CallError> {
+    let socket = &mut wire::connect(address, (feed.id, 0), false, None).await?;
+    let checkpoint = match ask(socket, &Request::Checkpoint).await? {
+        Reply::Data(packed) => Some(decode::<Checkpoint>(&packed, MAX_DATA_BYTES).map_err(invalid)?),
+        _ => None,
+    };
+    let (first, mut epochs) = (checkpoint.as_ref().map_or(Epoch(0), |it| it.epoch().next()), Vec::new());
+    read_epochs(socket, first..Epoch(first.0 + PAGE_EPOCHS - 1), |_, packed| epochs.push(packed)).await?;
+    let epochs = epochs.iter().map(|packed| decode(packed, MAX_EPOCH_BYTES).map(Arc::new));
+    Ok((checkpoint, epochs.collect::<Result<_, _>>().map_err(invalid)?))
+}
+
+pub(crate) fn decode<T: Encoded>(packed: &[u8], limit: usize) -> Result<T, Malformed> {
+    T::from_bytes(&unpack(packed, limit)?)
+}
+
+pub(crate) async fn report(socket: &mut TcpStream, request: &Request) -> Result<Report, CallError> {
+    match ask(socket, request).await? {
         Reply::Report(report) => Ok(*report),
         _ => Err(invalid("the answer is no report").into()),
     }

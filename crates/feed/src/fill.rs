@@ -2,66 +2,55 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use parking_lot::Mutex;
+use tickproof_core::{MS, Nanos, SECOND};
 use tickproof_forest::{FileId, ForestError, Kind, View};
+use tickproof_protocol::Backoff;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep};
 
-use crate::caller::{Callee, Caller};
-use crate::search::Search;
-use crate::server::Shared;
-use crate::wire::{Hello, Lack, Reply, Request};
+use crate::caller::{MAX_DATA_BYTES, Source};
+use crate::node::Node;
+use crate::pace::{now, sleep_until};
+use crate::wire::{Lack, Reply, Request, unpack};
 
 /// Files fetched at once. Checking one takes a core, which subscribers need too.
 const MAX_FETCHES: usize = 3;
-/// How often the archive is asked what it lacks, which is also how soon damage is repaired unasked.
-const SCAN_EVERY: Duration = Duration::from_millis(500);
-/// The pause before a file that nobody gave is tried again. It doubles, unless a subscriber waits.
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(300);
-/// How long a relay that lied or did not answer is left out.
-const SHUN: Duration = Duration::from_secs(10);
-/// Files that may be wanted ahead of the rest.
+/// How often the archive is asked whether it has lost a file, and the longest pause while a subscriber waits.
+const LOOK_EVERY: Nanos = 250 * MS;
+/// The pause before a file that nobody gave is tried again, and the same once it has expired everywhere.
+const RETRY: [Backoff; 2] =
+    [Backoff { first: 100 * MS, longest: 2500 * MS }, Backoff { first: 100 * MS, longest: 300 * SECOND }];
+/// Files that may be wanted ahead of the rest, and that may wait for another try while older ones are tried.
 const MAX_WANTED: usize = 4096;
 
 /// Repairs and completes a node's archive until it is dropped: pages and trades, newest first.
 pub struct Filler {
-    pub(crate) work: Arc<Work>,
+    work: Arc<Work>,
     task: AbortHandle,
 }
 
-/// A file, ordered so that the newest is the greatest and a page comes before its trades.
-type Key = (u64, bool);
-
-fn key(id: FileId) -> Key {
-    (id.page, id.kind == Kind::Page)
-}
-
 #[derive(Default)]
-pub(crate) struct Work {
+struct Work {
     state: Mutex<State>,
     stirred: Notify,
 }
 
+/// [`FileId`]s sort pages before trades.
 #[derive(Default)]
 struct State {
-    /// Whom to ask, in order.
-    sources: Vec<Callee>,
-    shunned: HashMap<Arc<str>, Instant>,
-    missing: BTreeSet<Key>,
-    wanted: BTreeSet<Key>,
-    fetching: BTreeSet<Key>,
-    setbacks: HashMap<Key, Setback>,
-    scan_at: Option<Instant>,
+    missing: BTreeSet<FileId>,
+    wanted: BTreeSet<FileId>,
+    fetching: BTreeSet<FileId>,
+    setbacks: HashMap<FileId, Setback>,
+    /// The archive's count of losses when it was last scanned, which takes time in proportion to its age.
+    scanned: Option<u64>,
 }
 
 struct Setback {
-    at: Instant,
-    pause: Duration,
+    at: Nanos,
+    tries: u32,
     expired: bool,
 }
 
@@ -69,33 +58,29 @@ enum Outcome {
     Filled,
     /// Some source may have it soon.
     Later,
-    /// No source had it, and every configured upstream said that it has expired.
+    /// No source had it, and all but the spare ones said that it has expired.
     Expired,
 }
 
 impl Filler {
     pub(crate) fn start(
-        shared: Arc<Shared>,
+        node: Arc<Node>,
         runtime: &tokio::runtime::Handle,
-        hello: Hello,
+        sources: Arc<[Source]>,
         on_filled: impl Fn() + Send + 'static,
     ) -> Self {
         let work = Arc::new(Work::default());
-        let task = runtime.spawn(run(shared, work.clone(), hello, on_filled)).abort_handle();
-        Self { work, task }
+        Self { task: runtime.spawn(run(node, work.clone(), sources, on_filled)).abort_handle(), work }
     }
 
     /// Fetches `id` before the rest. False if the upstreams have said that it has expired.
     pub fn want(&self, id: FileId) -> bool {
         let mut state = self.work.state.lock();
-        if state.wanted.len() < MAX_WANTED && state.wanted.insert(key(id)) {
-            if !state.missing.contains(&key(id)) {
-                state.scan_at = None;
-            }
+        if state.wanted.len() < MAX_WANTED && state.wanted.insert(id) {
             self.work.stirred.notify_one();
         }
-        let expired = |key: &Key| state.setbacks.get(key).is_some_and(|setback| setback.expired);
-        !expired(&key(id)) && !state.missing.range(key(id)..).filter(|key| key.1).any(expired)
+        let expired = |id: &FileId| state.setbacks.get(id).is_some_and(|setback| setback.expired);
+        !expired(&id) && !state.of(Kind::Page).rev().take_while(|page| page.page >= id.page).any(expired)
     }
 }
 
@@ -105,143 +90,120 @@ impl Drop for Filler {
     }
 }
 
-impl Work {
-    pub fn set_sources(&self, sources: Vec<Callee>) {
-        self.state.lock().sources = sources;
-    }
-
-    /// Looks at the archive again at once, because it has been replaced.
-    pub fn rescan(&self) {
-        self.state.lock().scan_at = None;
-        self.stirred.notify_one();
-    }
-
-    /// The sources worth asking now.
-    pub fn sources(&self) -> Vec<Callee> {
-        let State { sources, shunned, .. } = &mut *self.state.lock();
-        shunned.retain(|_, until| *until > Instant::now());
-        let (last, first): (Vec<_>, Vec<_>) =
-            sources.iter().partition(|source| shunned.contains_key(&source.address));
-        let last = last
-            .into_iter()
-            .filter(|source| source.anchor)
-            .map(|source| Callee { last_resort: true, ..source.clone() });
-        first.into_iter().cloned().chain(last).collect()
-    }
-
-    pub fn shun(&self, source: &Callee) {
-        self.state.lock().shunned.insert(source.address.clone(), Instant::now() + SHUN);
-    }
-}
-
 impl State {
+    fn of(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &FileId> {
+        self.missing.range(FileId { kind, page: 0 }..=FileId { kind, page: u64::MAX })
+    }
+
     /// The next file to fetch. A page is checked against the page after it, and trades against their page.
-    fn pick(&mut self, now: Instant) -> Option<FileId> {
-        let ready = |key: &&Key| {
-            let needs = if key.1 { (key.0 + 1, true) } else { (key.0, true) };
-            let rested = |setback: &Setback| {
-                let urgent = !setback.expired && !self.wanted.is_empty();
-                now >= setback.at + if urgent { setback.pause.min(SCAN_EVERY) } else { setback.pause }
+    fn pick(&mut self, now: Nanos) -> Option<FileId> {
+        let ready = |id: &&FileId| {
+            let needs = FileId { kind: Kind::Page, page: id.page + u64::from(id.kind == Kind::Page) };
+            let rested = |Setback { at, tries, expired }: &Setback| {
+                let pause = RETRY[usize::from(*expired)].pause(*tries, (*at as u32).reverse_bits());
+                now >= at + if *expired || self.wanted.is_empty() { pause } else { pause.min(LOOK_EVERY) }
             };
             !self.missing.contains(&needs)
-                && !self.fetching.contains(key)
-                && self.setbacks.get(key).is_none_or(rested)
+                && !self.fetching.contains(id)
+                && self.setbacks.get(id).is_none_or(rested)
         };
         // Pages are small, and everything older waits for them, so they go before unwanted trades.
-        let pages = self.missing.iter().rev().filter(|key| key.1).take(MAX_WANTED);
-        let wanted = self.wanted.iter().rev().filter(|key| self.missing.contains(key));
-        let (page, is_page) = *wanted.chain(pages).chain(self.missing.iter().rev()).find(ready)?;
-        self.fetching.insert((page, is_page));
-        Some(FileId { kind: if is_page { Kind::Page } else { Kind::Trades }, page })
+        let wanted = self.wanted.iter().rev().filter(|id| self.missing.contains(id));
+        let [pages, trades] = [Kind::Page, Kind::Trades].map(|kind| self.of(kind).rev().take(MAX_WANTED));
+        let id = *wanted.chain(pages).chain(trades).find(ready)?;
+        self.fetching.insert(id);
+        Some(id)
     }
 
-    fn scanned(&mut self, missing: Vec<FileId>) {
-        self.missing = missing.into_iter().map(key).collect();
-        self.wanted.retain(|key| self.missing.contains(key));
-        self.setbacks.retain(|key, _| self.missing.contains(key));
-    }
-
-    fn finished(&mut self, key: Key, outcome: &Outcome) {
-        self.fetching.remove(&key);
+    fn finished(&mut self, id: FileId, outcome: &Outcome) {
+        self.fetching.remove(&id);
+        let tries = self.setbacks.remove(&id).map_or(0, |last| last.tries + 1);
         if matches!(outcome, Outcome::Filled) {
-            self.missing.remove(&key);
-            self.wanted.remove(&key);
-            return;
+            self.missing.remove(&id);
+        } else {
+            self.setbacks
+                .insert(id, Setback { at: now(), tries, expired: matches!(outcome, Outcome::Expired) });
         }
-        let expired = matches!(outcome, Outcome::Expired);
-        let longest = if expired { LONGEST_PAUSE } else { SHUN / 4 };
-        let pause = self.setbacks.get(&key).map_or(FIRST_PAUSE, |last| (last.pause * 2).min(longest));
-        self.setbacks.insert(key, Setback { at: Instant::now(), pause, expired });
     }
 }
 
-async fn run(shared: Arc<Shared>, work: Arc<Work>, hello: Hello, on_filled: impl Fn()) {
-    let (mut fetches, mut callers) = (JoinSet::new(), Vec::new());
+impl Work {
+    /// Brings the list of missing files up to date.
+    fn look(&self, view: &View) {
+        let losses = Some(view.archive().losses());
+        let scan = (self.state.lock().scanned != losses).then(|| view.archive().missing(view));
+        let state = &mut *self.state.lock();
+        if let Some(missing) = scan {
+            (state.missing, state.scanned) = (missing.into_iter().collect(), losses);
+            state.setbacks.retain(|id, _| state.missing.contains(id));
+        }
+        for kind in [Kind::Page, Kind::Trades] {
+            let expired = FileId { kind, page: 0 }..FileId { kind, page: view.archive().oldest(kind) };
+            state.missing.extract_if(expired, |_| true).for_each(|id| _ = state.setbacks.remove(&id));
+        }
+        state.wanted.retain(|id| state.missing.contains(id));
+    }
+}
+
+async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled: impl Fn()) {
+    let mut fetches = JoinSet::new();
     loop {
-        let now = Instant::now();
-        if let Some(view) = shared.view() {
-            if work.state.lock().scan_at.is_none_or(|at| at <= now) {
-                work.state.lock().scan_at = Some(now + SCAN_EVERY);
-                let missing = view.archive().missing(&view);
-                work.state.lock().scanned(missing);
-            }
+        if let Some(view) = node.view() {
+            work.look(&view);
             let mut state = work.state.lock();
-            shared.missing_files.store(state.missing.len(), Relaxed);
+            node.meters.missing_files.set(state.missing.len() as u64);
             while fetches.len() < MAX_FETCHES
-                && let Some(id) = state.pick(now)
+                && let Some(id) = state.pick(now())
             {
-                let mut caller = callers.pop().unwrap_or_else(|| Caller::new(hello));
-                let (shared, work, view) = (shared.clone(), work.clone(), view.clone());
-                fetches
-                    .spawn(async move { (id, fetch(&shared, &work, &mut caller, &view, id).await, caller) });
+                let (node, sources, view) = (node.clone(), sources.clone(), view.clone());
+                fetches.spawn(async move { (id, fetch(&node, &sources, &view, id).await) });
             }
         }
-        // A connection left idle would be closed by the other side, and look like a failure.
-        callers.clear();
-        let idle = work.state.lock().missing.is_empty() && shared.view().is_some();
         tokio::select! {
-            Some(Ok((id, outcome, caller))) = fetches.join_next() => {
-                work.state.lock().finished(key(id), &outcome);
-                callers.push(caller);
+            Some(Ok((id, outcome))) = fetches.join_next() => {
+                work.state.lock().finished(id, &outcome);
                 if matches!(outcome, Outcome::Filled) {
-                    shared.meters.files_filled.add(1);
+                    node.meters.files_filled.add(1);
                     on_filled();
                 }
             }
             () = work.stirred.notified() => {}
-            () = sleep(if idle { SCAN_EVERY } else { FIRST_PAUSE }) => {}
+            () = node.gap.notified() => work.state.lock().scanned = None,
+            () = sleep_until(now() + LOOK_EVERY) => {}
         }
     }
 }
 
-async fn fetch(shared: &Shared, work: &Work, caller: &mut Caller, view: &Arc<View>, id: FileId) -> Outcome {
-    let mut expired = work.sources().iter().any(|source| source.anchor);
-    let mut search = Search::new(work, Request::File(id));
-    while let Some((source, reply)) = search.next(caller).await {
-        expired &= !source.anchor || matches!(reply, Ok(Reply::Lacking(Lack::Expired)));
-        let fault = match reply {
+async fn fetch(node: &Node, sources: &[Source], view: &Arc<View>, id: FileId) -> Outcome {
+    let mut expired = sources.iter().any(|source| !source.spare);
+    for source in Source::order(sources).into_iter().map(|index| &sources[index]) {
+        let reply = source.call(node, &Request::File(id)).await;
+        expired &= source.spare || matches!(reply, Ok(Reply::Lacking(Lack::Expired)));
+        let packed = match reply {
+            Ok(Reply::Data(packed)) => packed,
             Ok(Reply::Lacking(_)) => continue,
-            Ok(Reply::Data(bytes)) => {
-                let view = view.clone();
-                match spawn_blocking(move || view.archive().import(&view, id, &bytes)).await {
-                    Ok(Ok(())) => return Outcome::Filled,
-                    Ok(Err(error @ ForestError::Rejected(_))) => {
-                        shared.meters.lies.add(1);
-                        tracing::warn!(source = &*source.address, %id, %error, "a history file failed its check");
-                        error.to_string()
-                    }
-                    Ok(Err(error)) => {
-                        tracing::warn!(%id, %error, "cannot store a history file");
-                        return Outcome::Later;
-                    }
-                    Err(_) => return Outcome::Later,
-                }
+            fault => {
+                tracing::debug!(source = source.address, %id, error = ?fault.err(), "a fetch failed");
+                source.shun();
+                continue;
             }
-            Ok(_) => "the answer is no file".into(),
-            Err(error) => error.to_string(),
         };
-        tracing::debug!(source = &*source.address, %id, fault, "a fetch failed");
-        work.shun(&source);
+        let view = view.clone();
+        match spawn_blocking(move || view.archive().import(&view, id, &unpack(&packed, MAX_DATA_BYTES)?))
+            .await
+        {
+            Ok(Ok(())) => return Outcome::Filled,
+            Ok(Err(error @ ForestError::Rejected(_))) => {
+                tracing::warn!(source = source.address, %id, %error, "a history file failed its check");
+                node.meters.lies.add(1);
+                source.shun();
+            }
+            Ok(Err(error)) => {
+                tracing::warn!(%id, %error, "cannot store a history file");
+                return Outcome::Later;
+            }
+            Err(_) => return Outcome::Later,
+        }
     }
     if expired { Outcome::Expired } else { Outcome::Later }
 }

@@ -1,28 +1,31 @@
-//! Carries signed epochs, history and nonces between exchange nodes and relays.
+//! Carries signed epochs, history and nonces between the operator's machines and each relay.
 //!
-//! An exchange node runs a [`Server`]. A relay runs a [`Follower`], which rebuilds the feed and serves it
-//! onwards in the same way. Every linked node hears of each epoch from its signed head, and a few are pushed
-//! the whole epoch, so relays form a tree that any of them can reach around. `docs/feed.md` has the protocol.
+//! An exchange node runs a [`Server`]. A relay runs a [`Follower`], which rebuilds the feed and serves it onwards
+//! in the same way. What the two ends of a link decide is in [`sender`] and [`receiver`], which do no I/O.
+//! `docs/feed.md` has the protocol.
 
 mod caller;
+mod credentials;
 mod fill;
 mod follow;
 mod limits;
 mod meters;
+mod node;
 mod nonces;
 mod pace;
-mod report;
+pub mod receiver;
 mod roster;
 mod scrub;
-mod search;
+pub mod sender;
+mod serve;
 mod server;
 pub mod wire;
 
-pub use caller::{CallError, inspect, newest_page, offer_relays};
+pub use caller::{inspect, newest_page, offer_relays, read_epochs};
+pub use credentials::{Credentials, CredentialsError, Holder};
 pub use fill::Filler;
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;
 pub use nonces::{Busy, Proofs};
-pub use report::{Fork, Report};
 pub use server::Server;
-pub use wire::PREAMBLE;
+pub use wire::{CallError, Fork, PREFIX, Report};

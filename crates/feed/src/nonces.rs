@@ -2,25 +2,21 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use tickproof_core::merkle::{MAX_PATH_STEPS, Tree};
-use tickproof_core::{Delegation, Epoch, Nonce, TimeProof};
+use tickproof_core::merkle::Tree;
+use tickproof_core::{Delegation, Epoch, MS, Nanos, Nonce, TimeProof};
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 use crate::meters::Meters;
 use crate::wire::MAX_ROOTS;
 
 /// A relay's own nonces that may wait for a batch: a whole site's subscribers, three times over.
 const MAX_WAITING: usize = 1 << 17;
-/// The longest path taken from upstream, which leaves room for this node's own tree.
-pub(crate) const MAX_UPSTREAM_STEPS: usize = MAX_PATH_STEPS - 20;
 /// A root that this many later epochs have not answered is lost. The next two may both be honest answers.
 const LOST_AFTER_EPOCHS: u64 = 3;
 /// It is never lost sooner than this, however quickly epochs come.
-const LOST_AFTER: Duration = Duration::from_millis(250);
+const LOST_AFTER: Nanos = 250 * MS;
 
 /// Too many nonces are waiting, because the exchange has not answered for a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,8 +61,8 @@ struct Batch {
 struct Flight {
     tree: Tree,
     waiters: Vec<(usize, Done)>,
-    /// When it last left, and the first epoch unknown then. `None` if it is known to be lost.
-    left: Option<(Instant, Epoch)>,
+    /// When it last left, and the first epoch unknown then.
+    left: (Nanos, Epoch),
 }
 
 #[derive(Default)]
@@ -74,7 +70,7 @@ struct State {
     waiting: Batch,
     /// At most [`MAX_ROOTS`]. Beyond that the next batch just grows.
     flights: HashMap<Nonce, Flight>,
-    last_left: Option<Instant>,
+    last_left: Option<Nanos>,
 }
 
 /// The roots to send now.
@@ -83,7 +79,7 @@ pub(crate) struct Departures {
     pub new: Option<Nonce>,
     pub lost: Vec<Nonce>,
     /// When the waiting batch may leave.
-    pub next: Option<Instant>,
+    pub next: Option<Nanos>,
 }
 
 #[derive(Default)]
@@ -118,14 +114,14 @@ impl Batcher {
 
     /// What must leave at `now`, when the epochs before `end` are known to be signed. New roots leave at
     /// least `gap` apart, and at once after a quiet spell.
-    pub fn depart(&self, now: Instant, end: Epoch, gap: Duration, meters: &Meters) -> Departures {
+    pub fn depart(&self, now: Nanos, end: Epoch, gap: Nanos, meters: &Meters) -> Departures {
         let state = &mut *self.state.lock();
         let mut departures = Departures::default();
         for (root, flight) in &mut state.flights {
             let lost =
-                |(at, then): (Instant, Epoch)| end.0 >= then.0 + LOST_AFTER_EPOCHS && now >= at + LOST_AFTER;
-            if flight.left.is_none_or(lost) {
-                flight.left = Some((now, end));
+                |(at, then): (Nanos, Epoch)| end.0 >= then.0 + LOST_AFTER_EPOCHS && now >= at + LOST_AFTER;
+            if lost(flight.left) {
+                flight.left = (now, end);
                 departures.lost.push(*root);
             }
         }
@@ -139,26 +135,16 @@ impl Batcher {
             // A random leaf keeps roots apart, so that a root that comes round a loop is never its own member.
             let tree = Tree::new(nonces.into_iter().chain([tickproof_core::Digest(rand::random())]));
             departures.new = Some(tree.root());
-            state.flights.insert(tree.root(), Flight { tree, waiters, left: Some((now, end)) });
+            state.flights.insert(tree.root(), Flight { tree, waiters, left: (now, end) });
             state.last_left = Some(now);
             meters.nonce_roots_offered.add(1);
         }
         departures
     }
 
-    /// Has a root leave again, because the way that it took is gone.
-    pub fn lose(&self, root: &Nonce) {
-        self.state.lock().flights.entry(*root).and_modify(|flight| flight.left = None);
-    }
-
     /// The roots that wait for an answer.
     pub fn awaited(&self) -> Vec<Nonce> {
         self.state.lock().flights.keys().copied().collect()
-    }
-
-    /// Whether `root` waits for an answer.
-    pub fn awaits(&self, root: &Nonce) -> bool {
-        self.state.lock().flights.contains_key(root)
     }
 
     /// Answers the members of the batch with this root. The proof has been checked.
@@ -176,15 +162,15 @@ impl Batcher {
 mod tests {
     use super::*;
 
-    const GAP: Duration = Duration::from_millis(10);
+    const GAP: Nanos = 10 * MS;
 
     #[test]
     fn roots_leave_at_once_when_idle_and_a_gap_apart_when_busy() {
-        let (batcher, meters, start) = (Batcher::default(), Meters::default(), Instant::now());
+        let (batcher, meters, start) = (Batcher::default(), Meters::default(), 0);
         let mut left = Vec::new();
         for ms in 0..35 {
             batcher.offer(&[Nonce::default()], drop).unwrap();
-            let departures = batcher.depart(start + Duration::from_millis(ms), Epoch(0), GAP, &meters);
+            let departures = batcher.depart(start + ms * MS, Epoch(0), GAP, &meters);
             assert_eq!(departures.next.is_some(), departures.new.is_none());
             left.extend(departures.new.map(|_| ms));
         }
@@ -193,7 +179,7 @@ mod tests {
 
     #[test]
     fn an_outage_bounds_what_waits_and_nothing_leaves_again_until_epochs_pass() {
-        let (batcher, meters, mut now) = (Batcher::default(), Meters::default(), Instant::now());
+        let (batcher, meters, mut now) = (Batcher::default(), Meters::default(), 0);
         let nonces = [Nonce::default(); 512];
         while batcher.offer(&nonces, drop).is_ok() {
             now += GAP;

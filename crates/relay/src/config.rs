@@ -23,10 +23,14 @@ pub struct Config {
     pub feed: FeedFile,
     /// Where history is kept. Erasing it loses nothing that cannot be fetched again.
     pub dir: PathBuf,
-    /// Where to take the feed from. If empty, the exchange and the listed relays.
+    /// Where to take the feed from. If empty, the feed file's upstreams.
     pub upstreams: Vec<String>,
-    /// Other relays that it passes whole epochs on to.
-    pub feed_slots: usize,
+    /// How its upstreams know it. Without them it is a stranger there.
+    pub credentials: Option<tickproof_feed::Credentials>,
+    /// What it gives to relays that follow it.
+    pub feed_limits: tickproof_feed::Limits,
+    /// The UDP port from which it sends them epochs, or 0 for any.
+    pub feed_port: u16,
     /// How long single trades are kept: by default the longest window that needs them, and 15 minutes to resume.
     pub keep_trades: Duration,
     /// How long summaries are kept: by default the longest window of all, and an hour to resume.
@@ -106,7 +110,9 @@ impl Config {
             feed,
             dir,
             upstreams: Vec::new(),
-            feed_slots: tickproof_feed::Limits::RELAY.slots,
+            credentials: None,
+            feed_limits: tickproof_feed::Limits::RELAY,
+            feed_port: 0,
             keep_trades: Duration::from_secs(75 * 60),
             keep_summaries: Duration::from_secs(25 * 3600),
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(4),

@@ -50,7 +50,7 @@ impl Relay {
         let shared = Arc::new(Shared::new(config, mailboxes.collect::<Result<_, _>>()?));
         let (listener, close_listener) =
             Listener::new(listener, shared.files.max_connections).context("cannot set up the listener")?;
-        let follower = Arc::new(follow(&shared, address.port())?);
+        let follower = Arc::new(follow(&shared, address)?);
         upkeep::look(&shared, &follower);
 
         let ((upkeep, asked), threads) = (mpsc::channel(), Vec::new());
@@ -149,14 +149,16 @@ fn bind_ports(config: &Config, address: SocketAddr) -> Result<Vec<Option<Port>>>
     Ok(ports)
 }
 
-fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
+fn follow(shared: &Arc<Shared>, address: SocketAddr) -> Result<Follower> {
     let config = &shared.config;
     let disk = config.limits.disk_bytes.map(|bytes| Mutex::new(DiskLimit::new(bytes, config.retention())));
     let following = tickproof_feed::Config {
         retention: config.retention(),
         upstreams: config.upstreams.clone(),
-        limits: tickproof_feed::Limits { slots: config.feed_slots, ..tickproof_feed::Limits::RELAY },
-        ..tickproof_feed::Config::new(config.feed.clone(), config.dir.clone(), port)
+        credentials: config.credentials.clone(),
+        datagrams: SocketAddr::new(address.ip(), config.feed_port),
+        limits: config.feed_limits,
+        ..tickproof_feed::Config::new(config.feed.clone(), config.dir.clone())
     };
     let limit_disk = move |view: &View| disk.iter().for_each(|disk| disk.lock().enforce(view));
     let shared = shared.clone();
@@ -170,8 +172,6 @@ fn follow(shared: &Arc<Shared>, port: u16) -> Result<Follower> {
         }
         Event::Relays(list) => shared.tell_workers(|| Mail::Relays(list.clone())),
         Event::Filled => shared.backlog.view().iter().for_each(|view| limit_disk(view)),
-        // Subscribers find that out by their own deadlines.
-        Event::Stalled(_) => {}
     };
     Ok(Follower::start(following, handle)?)
 }

@@ -12,6 +12,7 @@ use crate::exit::bad_input;
 /// The topology file lists the machines:
 ///
 ///   relays = ["relay-a.example.com:7100"]
+///   upstreams = ["edge-0.example.com:7100"]   # optional: the operator's own relays, which feed the others
 ///
 ///   [[exchange]]                              # once for each node; 3 or 5 are usual
 ///   address = "exchange-0.example.com:7000"   # members, publishers and the operator (TLS)
@@ -43,6 +44,15 @@ pub fn run(Args { topology, dir }: Args) -> Result<()> {
             "{}/\n    secret: move it to {address} and run `tickproof exchange --config {name}/node.toml`",
             folder.display()
         )?;
+    }
+    for (stem, addresses) in [("upstream", &topology.upstreams), ("relay", &topology.relays)] {
+        for (number, address) in addresses.iter().enumerate() {
+            let path = dir.join(format!("{stem}-{number}.toml"));
+            outln!(
+                "{}\n    secret: move it to {address}, for `tickproof relay --credentials`",
+                path.display()
+            )?;
+        }
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+use tickproof_feed::Credentials;
 use tickproof_ops::{Endpoint, Registry};
 use tickproof_relay::{Certificate, Config, Relay};
 use tickproof_udp::Interface;
@@ -28,12 +29,21 @@ pub struct Args {
     /// Where subscribers and downstream relays connect
     #[arg(long, value_name = "ADDR")]
     pub listen: String,
-    /// Take the feed only from these nodes [default: the exchange and the listed relays]
+    /// The relay's secret file from the operator. Without it the relay shares a small allowance with all strangers
+    #[arg(long, value_name = "FILE")]
+    credentials: Option<PathBuf>,
+    /// Take the feed only from these nodes [default: the feed file's upstreams]
     #[arg(long, value_name = "ADDR")]
     upstream: Vec<String>,
-    /// Pass the feed on to at most this many other relays [default: 10]
+    /// Send live epochs to at most this many relays that have no credentials here [default: 10]
     #[arg(long, value_name = "N")]
     feed_slots: Option<usize>,
+    /// Send other relays at most this many bytes a second in all: no more than the line carries [default: 250MB]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    feed_bytes: Option<u64>,
+    /// Send them epochs from this UDP port, which they must be able to reach [default: any free one]
+    #[arg(long, value_name = "PORT")]
+    feed_port: Option<u16>,
     /// Serve /metrics, /healthz and /readyz here
     #[arg(long, value_name = "ADDR")]
     metrics: Option<String>,
@@ -96,7 +106,11 @@ impl Args {
         let mut config =
             Config::new(tickproof_client::load_feed(&self.feed).map_err(bad_input)?, self.dir.clone());
         config.upstreams = self.upstream.clone();
-        config.feed_slots = self.feed_slots.unwrap_or(config.feed_slots);
+        let credentials = self.credentials.as_ref().map(|path| Credentials::load(path, &config.feed.feed));
+        config.credentials = credentials.transpose().map_err(bad_input)?;
+        config.feed_limits.slots = self.feed_slots.unwrap_or(config.feed_limits.slots);
+        config.feed_limits.bytes_per_s = self.feed_bytes.unwrap_or(config.feed_limits.bytes_per_s);
+        config.feed_port = self.feed_port.unwrap_or(0);
         config.keep_trades = self.keep_trades.unwrap_or(config.keep_trades);
         config.keep_summaries = self.keep_summaries.unwrap_or(config.keep_summaries);
         config.threads = self.threads.map_or(config.threads, usize::from);

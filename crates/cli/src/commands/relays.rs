@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use tickproof_core::RelayList;
 use tickproof_exchange::{Operator, check_address};
 use tickproof_feed::wire::endpoint;
-use tickproof_feed::{CallError, Report};
+use tickproof_feed::{CallError, Holder, Report};
 
 use crate::exit::BadInput;
 use crate::survey::{newest_list, survey};
@@ -21,9 +21,36 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// List relays, so that subscribers use them and the exchange owes them the feed
-    Add(Change),
+    Add(Addition),
     /// Take relays off the list
     Remove(Change),
+    /// Write new credentials for a listed relay, which replace any that it had, or for one of the operator's own
+    Issue(Issue),
+}
+
+#[derive(clap::Args)]
+struct Addition {
+    #[command(flatten)]
+    change: Change,
+    /// Write the relay's credentials to this new file, for `relay --credentials`
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct Issue {
+    /// operator.toml, from `init`
+    #[arg(long, value_name = "FILE")]
+    operator: PathBuf,
+    /// The new file, for `relay --credentials`
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The relay is the operator's own, and feeds others as one of the `upstreams` in their feed.toml
+    #[arg(long)]
+    own: bool,
+    /// Where the relay listens
+    #[arg(value_name = "HOST:PORT")]
+    relay: String,
 }
 
 #[derive(clap::Args)]
@@ -38,7 +65,39 @@ struct Change {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let (Action::Add(change) | Action::Remove(change)) = &args.action;
+    match args.action {
+        Action::Add(Addition { change, out: Some(out) }) => {
+            let [relay] = &change.relays[..] else {
+                bail!(BadInput("--out takes one relay at a time".into()))
+            };
+            if out.exists() {
+                bail!(BadInput(format!("{} exists already", out.display())));
+            }
+            apply(&change, true).await?;
+            issue(Issue { operator: change.operator.clone(), out, own: false, relay: relay.clone() })
+        }
+        Action::Add(Addition { change, out: None }) => {
+            apply(&change, true).await?;
+            Ok(outln!(
+                "a relay without credentials is fed as a stranger; `tickproof relays issue` writes them"
+            )?)
+        }
+        Action::Remove(change) => apply(&change, false).await,
+        Action::Issue(request) => issue(request),
+    }
+}
+
+fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
+    let (operator, address) = (Operator::load(operator)?, endpoint(&relay));
+    check_address(address).map_err(|error| BadInput(error.to_string()))?;
+    if !own && !operator.feed_file()?.relays.iter().any(|listed| endpoint(listed) == address) {
+        bail!(BadInput(format!("{relay:?} is not on the list; use `tickproof relays add --out`")));
+    }
+    operator.issue_credentials(address, if own { Holder::Operator } else { Holder::Company }, &out)?;
+    Ok(outln!("{}\n    secret: move it to {address}, for `tickproof relay --credentials`", out.display())?)
+}
+
+async fn apply(change: &Change, adding: bool) -> Result<()> {
     let operator = Operator::load(&change.operator)?;
     let (feed, file) = (*operator.feed(), operator.feed_file()?);
 
@@ -48,7 +107,7 @@ pub async fn run(args: Args) -> Result<()> {
     let current = newest_list(&feed, &reports);
     let mut relays = current.map_or(&file.relays, |list| &list.relays).clone();
     for relay in &change.relays {
-        edit(&mut relays, relay, &args.action).map_err(BadInput)?;
+        edit(&mut relays, relay, adding).map_err(BadInput)?;
     }
     // Taking the time keeps serials apart even after a change that only a minority got.
     let now_ms = jiff::Timestamp::now().as_millisecond().unsigned_abs();
@@ -62,16 +121,16 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(outln!("the list now has {count} relay{}, and so has feed.toml", if count == 1 { "" } else { "s" })?)
 }
 
-fn edit(relays: &mut Vec<String>, relay: &str, action: &Action) -> Result<(), String> {
+fn edit(relays: &mut Vec<String>, relay: &str, adding: bool) -> Result<(), String> {
     let place = relays.iter().position(|listed| endpoint(listed) == endpoint(relay));
-    match (action, place) {
-        (Action::Remove(_), None) => return Err(format!("{relay:?} is not on the list")),
-        (Action::Remove(_), Some(_)) if relays.len() == 1 => {
+    match (adding, place) {
+        (false, None) => return Err(format!("{relay:?} is not on the list")),
+        (false, Some(_)) if relays.len() == 1 => {
             return Err(format!("{relay:?} is the last relay; add another first"));
         }
-        (Action::Remove(_), Some(place)) => _ = relays.remove(place),
-        (Action::Add(_), Some(place)) => relays[place] = relay.into(),
-        (Action::Add(_), None) => {
+        (false, Some(place)) => _ = relays.remove(place),
+        (true, Some(place)) => relays[place] = relay.into(),
+        (true, None) => {
             check_address(endpoint(relay)).map_err(|error| error.to_string())?;
             relays.push(relay.into());
         }
@@ -96,7 +155,7 @@ fn need_majority(
         report.as_ref().err().inspect(|error| errln!("warning: {node}: {error}"));
     }
     if 2 * answered <= nodes.len() {
-        bail!("only {answered} of {} exchange nodes answered: {or_else}", nodes.len());
+        bail!("only {answered} of {} upstreams answered: {or_else}", nodes.len());
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tickproof_core::{Digest, Keyring};
 use tickproof_exchange::{Host, NodeId, RealHost};
-use tickproof_feed::wire::{self, Hello, Reply, Request};
+use tickproof_feed::wire::{self, Reply, Request};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -16,15 +16,18 @@ fn ask_the_time(cluster: &Cluster, id: NodeId) -> JoinHandle<Duration> {
     let file = cluster.feed_file();
     let (feed, address) = (file.feed, file.upstreams[id as usize].clone());
     cluster.runtime.spawn(async move {
-        let hello = Hello { feed: feed.id, node: 1, port: 0, link: true };
-        let (mut socket, nonce) = (wire::connect(&address, hello).await.unwrap(), Digest(rand::random()));
+        let (mut socket, nonce) =
+            (wire::connect(&address, (feed.id, 1), true, None).await.unwrap(), Digest(rand::random()));
         let sent_ns = RealHost.wall_ns();
         let mut request = Request::Nonces(vec![nonce]);
         loop {
-            wire::write_frame(&mut socket, &std::mem::replace(&mut request, Request::Ping).frame())
-                .await
-                .unwrap();
-            let frame = wire::read_frame(&mut socket, wire::MAX_LINK_BYTES).await.unwrap();
+            wire::write_frame(
+                &mut socket,
+                &std::mem::replace(&mut request, Request::Receipt(Default::default())).frame(),
+            )
+            .await
+            .unwrap();
+            let frame = wire::read_frame(&mut socket, wire::MAX_EPOCH_BYTES).await.unwrap();
             if let Reply::Time(time) = Reply::decode(&frame).unwrap() {
                 let keyring = &mut Keyring::new(feed, 0);
                 keyring.admit(&time.delegation).unwrap();

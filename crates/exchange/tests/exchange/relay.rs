@@ -19,7 +19,7 @@ impl Relay {
     pub fn start(cluster: &Cluster, index: usize) -> Self {
         let (file, end) = (cluster.feed_file(), Arc::<AtomicU64>::default());
         let (address, seen) = (file.relays[index].clone(), end.clone());
-        let config = Config::new(file, cluster.dir.path().join(format!("relay-{index}")), 0);
+        let config = Config::new(file, cluster.dir.path().join(format!("relay-{index}")));
         let on_event = move |event| {
             if let Event::View(view) = event {
                 seen.store(view.end().0, Ordering::Relaxed);

@@ -1,126 +1,162 @@
-//! One connection to a source: it moves frames, and decides nothing.
+//! A relay's link to one upstream: it dials, moves bytes, and decides nothing.
 
 use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
+use bytes::Bytes;
+use tickproof_core::{MS, Nanos, SECOND, nanos};
+use tickproof_protocol::Backoff;
 use tokio::io::BufReader;
 use tokio::sync::mpsc;
-use tokio::task::AbortHandle;
-use tokio::time::timeout;
 
-use super::driver::Input;
-use crate::pace::Pace;
-use crate::wire::{self, Hello, Reply, Request};
+use crate::node::Node;
+use crate::pace::{Pace, now, sleep_until};
+use crate::receiver::Transmit;
+use crate::wire::{
+    self, CallError, MAX_EPOCH_BYTES, MAX_REQUEST_BYTES, Refusal, Reply, Route, Udp, invalid, key_of,
+};
 
-/// Requests waiting for the socket. A source that takes none is soon left, so more are dropped.
-const MAX_QUEUED_REQUESTS: usize = 128;
-/// Frames read from one source, so that a flood of genuine ones cannot take the thread.
-const MAX_FRAMES_PER_S: u64 = 4000;
-/// An epoch counts once more for each so many bytes, which allows 256 MiB a second.
-const EPOCH_BYTES: usize = 64 << 10;
-/// The same for any other frame, which is decoded piece by piece whether or not it is needed.
-const NOTICE_BYTES: usize = 1 << 10;
-/// An idle link says that it is alive this often.
-const PING_EVERY: Duration = Duration::from_secs(1);
+/// Requests that wait for the stream: over ten seconds of them.
+const MAX_QUEUED_FRAMES: usize = 1024;
+/// Frames read from one upstream in a second, so that a flood of genuine ones cannot take the thread. A long one
+/// counts once more for each so many bytes, which allows 128 MiB a second, and so do each so many datagrams.
+const FRAMES_PER_S: u64 = 2000;
+const FRAME_BYTES: usize = 64 << 10;
+const FRAME_DATAGRAMS: usize = 16;
+/// The pause before an upstream is dialled again, and the same after it refused or was left.
+const REDIAL: [Backoff; 2] =
+    [Backoff { first: 100 * MS, longest: 500 * MS }, Backoff { first: SECOND, longest: 8 * SECOND }];
+/// How often the log repeats itself about an upstream. A link that lasts so long clears the record.
+const WARN_EVERY: Nanos = 30 * SECOND;
 
-/// Names a link. Never reused.
-pub(super) type LinkId = u64;
-
-/// Dropping it closes the connection.
-pub(super) struct Link {
-    requests: mpsc::Sender<Request>,
-    task: AbortHandle,
+/// What a link tells the driver.
+pub(super) enum News {
+    /// With the link's key and round trip. Dropping the outbox ends the link.
+    Linked(u64, Nanos, Outbox),
+    Frame(Bytes),
+    Datagrams(Vec<Bytes>),
+    Closed,
 }
 
-impl Link {
-    pub fn open(id: LinkId, address: Arc<str>, hello: Hello, inputs: mpsc::Sender<Input>) -> Self {
-        let (requests, queued) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        let task = tokio::spawn(async move {
-            if let Err(error) = carry(id, &address, hello, queued, &inputs).await {
-                let _ = inputs.send(Input::Closed(id, error)).await;
+/// Sends to an upstream.
+pub(super) struct Outbox {
+    frames: mpsc::Sender<Bytes>,
+    udp: Option<(Arc<Udp>, Route)>,
+}
+
+impl Outbox {
+    /// False if the link is stuck.
+    pub fn send(&self, transmit: Transmit) -> bool {
+        match transmit {
+            Transmit::Frame(frame) => return self.frames.try_send(frame).is_ok(),
+            Transmit::Datagram(bytes) => {
+                self.udp.iter().for_each(|(udp, route)| udp.send(*route, &bytes, bytes.len()))
             }
-        });
-        Self { requests, task: task.abort_handle() }
-    }
-
-    pub fn send(&self, request: Request) {
-        let _ = self.requests.try_send(request);
+        }
+        true
     }
 }
 
-impl Drop for Link {
-    fn drop(&mut self) {
-        self.task.abort();
+/// The driver's, for the upstream with this number.
+struct Inbox(usize, mpsc::Sender<(usize, News)>);
+
+impl Inbox {
+    async fn tell(&self, news: News) -> io::Result<()> {
+        self.1.send((self.0, news)).await.map_err(|_| io::Error::other("the relay is stopping"))
     }
 }
 
-async fn carry(
-    id: LinkId,
-    address: &str,
-    hello: Hello,
-    mut queued: mpsc::Receiver<Request>,
-    inputs: &mpsc::Sender<Input>,
-) -> io::Result<()> {
-    let (reader, mut writer) = wire::connect(address, hello).await?.into_split();
-    let read = async {
-        let mut reader = BufReader::new(reader);
-        let pace = Pace::new(MAX_FRAMES_PER_S);
+/// Keeps a link to the upstream with this number and address for as long as anybody listens.
+pub(super) async fn keep(node: Arc<Node>, index: usize, address: String, inbox: mpsc::Sender<(usize, News)>) {
+    let (mut failures, mut warn_at) = (0, 0);
+    let inbox = Inbox(index, inbox);
+    loop {
+        let dialled_at = now();
+        let outcome = carry(&node, &address, &inbox).await;
+        if inbox.tell(News::Closed).await.is_err() {
+            return;
+        }
+        match &outcome {
+            Err(CallError::Refused(Refusal::Itself)) => return,
+            Err(error) if now() >= warn_at => {
+                tracing::warn!(upstream = address, %error, "no link to an upstream");
+                warn_at = now() + WARN_EVERY;
+            }
+            _ => {}
+        }
+        failures = if now() > dialled_at + WARN_EVERY { 0 } else { failures };
+        let pause =
+            REDIAL[usize::from(!matches!(outcome, Err(CallError::Io(_))))].pause(failures, rand::random());
+        failures += 1;
+        sleep_until(now() + pause).await;
+    }
+}
+
+/// Ends well only if the driver hangs up.
+async fn carry(node: &Node, address: &str, inbox: &Inbox) -> Result<(), CallError> {
+    let mut socket = node.connect(address, true).await?;
+    let Reply::Welcome(welcome) = wire::read_reply(&mut socket, MAX_REQUEST_BYTES).await? else {
+        return Err(invalid("no welcome").into());
+    };
+    if welcome.stranger && node.upstreams.iter().any(|upstream| upstream == address) {
+        let cause = if node.credentials.is_some() {
+            "are not for a listed address, or are replaced"
+        } else {
+            "were not given"
+        };
+        tracing::info!(upstream = address, "linked as a stranger, since credentials {cause}");
+    }
+    let remote = SocketAddr::new(socket.peer_addr()?.ip(), welcome.port);
+    let any: IpAddr =
+        if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let udp = (welcome.port != 0).then(|| Udp::bind(SocketAddr::new(any, 0)).ok().map(Arc::new)).flatten();
+    let ((frames, mut queued), route) = (mpsc::channel(MAX_QUEUED_FRAMES), Route { remote, local: None });
+    let outbox = Outbox { frames, udp: udp.clone().map(|udp| (udp, route)) };
+    inbox.tell(News::Linked(welcome.key, nanos(wire::round_trip(&socket)), outbox)).await?;
+
+    let (reader, mut writer) = socket.split();
+    let receive = async {
+        let (Some(udp), mut buffer, mut datagrams) = (&udp, Vec::new(), Vec::new()) else {
+            return std::future::pending().await;
+        };
+        let pace = Pace::new(FRAMES_PER_S * FRAME_DATAGRAMS as u64);
         loop {
-            let frame = wire::read_frame(&mut reader, wire::MAX_LINK_BYTES).await?;
-            pace.pass(1 + frame.len() / if Reply::is_epoch(&frame) { EPOCH_BYTES } else { NOTICE_BYTES })
-                .await;
-            if inputs.send(Input::Frame(id, frame)).await.is_err() {
-                return Ok(());
+            udp.receive(&mut buffer, &mut datagrams).await;
+            let own = Vec::from_iter(
+                datagrams
+                    .drain(..)
+                    .map(|(_, bytes)| bytes)
+                    .filter(|bytes| key_of(bytes) == Some(welcome.key)),
+            );
+            if !own.is_empty() {
+                pace.pass(own.len()).await;
+                inbox.tell(News::Datagrams(own)).await?;
             }
+        }
+    };
+    let read = async {
+        let (mut reader, pace) = (BufReader::new(reader), Pace::new(FRAMES_PER_S));
+        loop {
+            let frame = wire::read_frame(&mut reader, MAX_EPOCH_BYTES).await?;
+            if let Ok(Reply::Refused(refusal)) = Reply::decode(&frame) {
+                return Err(refusal.into());
+            }
+            pace.pass(1 + frame.len() / FRAME_BYTES).await;
+            inbox.tell(News::Frame(frame)).await?;
         }
     };
     let write = async {
-        while let Some(request) = timeout(PING_EVERY, queued.recv()).await.unwrap_or(Some(Request::Ping)) {
-            wire::write_frame(&mut writer, &request.frame()).await?;
+        while let Some(frame) = queued.recv().await {
+            wire::write_frame(&mut writer, &frame).await?;
         }
         Ok(())
     };
+    // Pieces go before the stream's word that they were sent.
     tokio::select! {
         biased;
+        ended = receive => ended,
         ended = read => ended,
         ended = write => ended,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tickproof_core::{Digest, RelayList};
-    use tokio::io::AsyncWriteExt;
-    use tokio::net::TcpListener;
-    use tokio::time::Instant;
-
-    use super::*;
-
-    /// How many a second get through, of a frame that a source sends without end.
-    async fn flood(frame: bytes::Bytes) -> f64 {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, started) = (listener.local_addr().unwrap().to_string(), Instant::now());
-        let (hello, (inputs, mut inbox)) =
-            (Hello { feed: Digest::default(), node: 1, port: 0, link: true }, mpsc::channel(16));
-        let _link = Link::open(1, address.into(), hello, inputs);
-        let mut socket = listener.accept().await.unwrap().0;
-        tokio::spawn(async move { while socket.write_all(&frame).await.is_ok() {} });
-        let mut frames = 0.0;
-        while started.elapsed() < Duration::from_secs(1) {
-            assert!(matches!(inbox.recv().await, Some(Input::Frame(..))));
-            frames += 1.0;
-        }
-        frames / started.elapsed().as_secs_f64()
-    }
-
-    #[tokio::test]
-    async fn a_flood_is_read_slowly_and_the_more_so_the_more_there_is_to_decode() {
-        // A quarter of a second's may come at once.
-        assert!(flood(Reply::Ping.frame()).await < 1.3 * MAX_FRAMES_PER_S as f64);
-        let list =
-            RelayList { serial: 1, relays: vec!["relay.example:7100".into(); 1000], signature: [0; 64] };
-        let lists = flood(Reply::Relays(list).frame()).await;
-        assert!(lists < 300.0, "{lists}");
     }
 }

@@ -1,42 +1,40 @@
-//! The upstream side of a relay.
-//!
-//! A relay keeps a link to each of its *anchors*, which are its configured upstreams, and to a few *peers*
-//! from the relay list. One of these [`sources`] is its [`parent`] and pushes whole epochs. The others only
-//! announce them, and when an announced epoch is late the relay [`pull`]s it. The [`driver`] joins these up.
+//! The upstream side of a relay: the sockets, tasks and threads around a [`Receiver`].
 
-mod clock;
-mod dial;
+mod context;
 mod driver;
-mod intake;
+mod errands;
+mod floor;
 mod link;
-mod parent;
-mod pull;
 mod rebuild;
-mod sources;
-mod upward;
 
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tickproof_core::{Epoch, FeedFile, Keyring, Nonce, RelayList};
-use tickproof_forest::{FileId, Forest, ForestError, Retention, View};
-use tickproof_ops::{Registry, gauge};
-use tokio::sync::mpsc;
-use tokio::time::Instant;
-
-use crate::{Busy, Filler, Limits, Proofs, Server, meters};
+pub use context::Event;
+use context::{Context, Progress};
 use driver::Driver;
 use rebuild::Rebuilder;
+use tickproof_core::{FeedFile, Keyring, Nonce};
+use tickproof_forest::{FileId, Forest, ForestError, Retention};
+use tickproof_ops::{Registry, gauge};
+use tokio::sync::mpsc;
+
+use crate::caller::Source;
+use crate::credentials::Credentials;
+use crate::fill::Filler;
+use crate::limits::Limits;
+use crate::node::Node;
+use crate::nonces::{Busy, Proofs};
+use crate::pace::now;
+use crate::receiver::Receiver;
+use crate::server::Server;
 
 /// A relay is ready while it trails the newest announced epoch by at most this much feed time, and took an
 /// epoch at most this long after one was due.
 const READY_WITHIN: Duration = Duration::from_secs(1);
-/// Frames that links have read and the driver has not. A link stops reading when there are more.
-const MAX_QUEUED_INPUTS: usize = 32;
 
 /// What a [`Follower`] needs.
 #[derive(Clone, Debug)]
@@ -45,10 +43,12 @@ pub struct Config {
     pub feed: FeedFile,
     /// Where history and the relay list are kept.
     pub dir: PathBuf,
-    /// The port that the relay listens on, by which others find it on the relay list.
-    pub port: u16,
-    /// The only nodes to follow. If empty: the feed file's exchange nodes, and the listed relays.
+    /// How upstreams know the relay. Without them it is a stranger.
+    pub credentials: Option<Credentials>,
+    /// The nodes to follow, in place of the feed file's.
     pub upstreams: Vec<String>,
+    /// The UDP socket from which downstream relays are sent epochs. They are told its port, so that may be 0.
+    pub datagrams: SocketAddr,
     /// How much history to keep.
     pub retention: Retention,
     /// What downstream relays get.
@@ -56,28 +56,13 @@ pub struct Config {
 }
 
 impl Config {
-    /// Follows the feed file's nodes, and keeps all history.
-    pub fn new(feed: FeedFile, dir: impl Into<PathBuf>, port: u16) -> Self {
-        let (retention, limits) = (Retention::FOR_EVER, Limits::RELAY);
-        Self { feed, dir: dir.into(), port, upstreams: Vec::new(), retention, limits }
+    /// Follows the feed file's upstreams as a stranger, and keeps all history.
+    pub fn new(feed: FeedFile, dir: impl Into<PathBuf>) -> Self {
+        let (datagrams, retention, limits) =
+            ((Ipv4Addr::UNSPECIFIED, 0).into(), Retention::FOR_EVER, Limits::RELAY);
+        Self { feed, dir: dir.into(), credentials: None, upstreams: Vec::new(), datagrams, retention, limits }
     }
 }
-
-/// What a [`Follower`] tells its relay. The handler runs on the feed's threads and must not block.
-#[derive(Clone)]
-pub enum Event {
-    /// An epoch has been rebuilt to its signed head. Each view ends later than the last: by one epoch, or by
-    /// more after a checkpoint.
-    View(Arc<View>),
-    /// Whether the next epoch is overdue although a source is alive and none has anything newer.
-    Stalled(bool),
-    /// The operator's newest list: the stored one at the start, and then each newer one.
-    Relays(Arc<RelayList>),
-    /// A history file that was missing is there now.
-    Filled,
-}
-
-type OnEvent = Arc<dyn Fn(Event) + Send + Sync>;
 
 /// Why a [`Follower`] did not start.
 #[derive(Debug, thiserror::Error)]
@@ -107,83 +92,67 @@ pub struct Follower {
     _rebuilder: Rebuilder,
 }
 
-/// How far the follower has come.
-#[derive(Default)]
-struct Progress {
-    /// The first epoch that no source has announced.
-    announced: AtomicU64,
-    /// The first epoch not rebuilt.
-    rebuilt: AtomicU64,
-    /// When an epoch last came from upstream.
-    took_at: Mutex<Option<Instant>>,
-}
-
-impl Progress {
-    fn behind(&self) -> u64 {
-        self.announced.load(Relaxed).saturating_sub(self.rebuilt.load(Relaxed))
-    }
-
-    fn rebuilt(&self) -> Epoch {
-        Epoch(self.rebuilt.load(Relaxed))
-    }
-}
-
 impl Follower {
     /// Opens the folder, whatever state it is in, and starts following.
     pub fn start(
         config: Config,
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Self, StartError> {
-        let Config { feed: file, dir, port, upstreams, retention, limits } = config;
-        let discover = upstreams.is_empty();
-        let anchors = if discover { file.upstreams.clone() } else { upstreams };
-        if anchors.is_empty() {
+        let Config { feed: file, dir, credentials, upstreams, datagrams, retention, limits } = config;
+        let upstreams = if upstreams.is_empty() { file.upstreams.clone() } else { upstreams };
+        if upstreams.is_empty() {
             return Err(StartError::NoUpstreams);
         }
         let forest = Forest::open(&dir, file.feed, retention)
             .and_then(|opened| opened.map_or_else(|| Forest::create(&dir, file.feed, retention), Ok))
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
+        let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
-        let on_event: OnEvent = Arc::new(on_event);
-        let server = Server::new(&file, &dir, limits)?;
-        let (shared, progress) = (&server.shared, Arc::new(Progress::default()));
-        let keyring = Keyring::new(file.feed, file.lowest_serial).sharing(Arc::default());
-        let (inputs, inbox) = mpsc::channel(MAX_QUEUED_INPUTS);
+        let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
+        let (node, history, followers) = (&server.node, server.history.handle(), server.door.links.clone());
+        node.standing.lock().floor = floor
+            .into_iter()
+            .chain(latest.as_deref().map(crate::wire::KeyedHead::of))
+            .max_by_key(|head| head.epoch());
+        server.bind(datagrams);
+        latest.iter().for_each(|latest| followers.publish(latest.clone()));
+        history.spawn(floor::store(node.clone(), dir));
+
+        let ((done, inbox), progress) = (mpsc::unbounded_channel(), Arc::new(Progress::new()));
+        let sources: Arc<[Source]> =
+            upstreams.into_iter().map(|address| Source::new(address, false)).collect();
+        let on_event = Arc::new(on_event);
         let tell = on_event.clone();
-        let filler = Filler::start(shared.clone(), server.history.handle(), shared.hello(port), move || {
-            tell(Event::Filled)
-        });
-        let context = Context {
-            shared: shared.clone(),
-            history: server.history.handle().clone(),
-            work: filler.work.clone(),
-            hello: shared.hello(port),
-            progress: progress.clone(),
-            inputs,
-            on_event,
-        };
-        let view = forest.view();
-        let (rebuilder, jobs) = Rebuilder::start(forest, keyring.clone(), context.clone())?;
-        let driver = Driver::new(context, jobs, keyring, &view, dial::Dialer::new(anchors, discover));
-        server.live.handle().spawn(driver.run(inbox));
+        let filler = Filler::start(node.clone(), history, sources.clone(), move || tell(Event::Filled));
+        let keyring = Keyring::new(file.feed, file.lowest_serial).sharing(Arc::default());
+        let (latest, floor) = (latest.map(|latest| latest.head), floor.map(|floor| floor.1));
+        let receiver = Receiver::new(keyring.clone(), sources.len(), latest, floor, now());
+        let context =
+            Arc::new(Context { node: node.clone(), sources, on_event, done, progress: progress.clone() });
+        let (rebuilder, jobs) = Rebuilder::start(forest, keyring, context.clone())?;
+        server
+            .live
+            .handle()
+            .spawn(Driver::new(context, receiver, jobs, followers, history.clone()).run(inbox));
         Ok(Self { progress, filler, server, _rebuilder: rebuilder })
     }
 
-    /// Serves a downstream relay's connection. `already_read` is what has been read after its preamble.
+    /// Serves a downstream relay's connection, which began with [`crate::PREFIX`]. `already_read` is all that has
+    /// been read from it.
     pub fn adopt(&self, socket: std::net::TcpStream, already_read: Vec<u8>) {
-        self.server.adopt(socket, &already_read);
+        self.server.door.admit(socket, already_read);
     }
 
     /// Serves downstream relays on a listener of their own.
     pub fn listen(&self, listener: std::net::TcpListener) -> io::Result<()> {
-        self.server.listen(listener)
+        self.server.door.listen(listener)
     }
 
     /// Has the exchange commit `nonces`. `done` gets their proofs on the feed's thread, and must not block.
     ///
     /// They are offered again until they are answered, however long an outage lasts.
     pub fn prove(&self, nonces: Vec<Nonce>, done: impl FnOnce(Proofs) + Send + 'static) -> Result<(), Busy> {
-        self.server.shared.nonces.offer(&nonces, done)
+        self.server.node.nonces.offer(&nonces, done)
     }
 
     /// Fetches a missing file before any other. False if the upstreams have said that it has expired.
@@ -203,37 +172,33 @@ impl Follower {
 
     /// Whether the relay is level with a moving feed, or why not.
     pub fn ready(&self) -> Result<(), String> {
-        let epoch_time = self.server.shared.epoch_time();
-        let took_at = self.progress.took_at.lock().ok_or("no epoch has come from upstream yet")?;
-        let behind = self.progress.behind();
-        if behind > 1 + (READY_WITHIN.as_nanos() / epoch_time.as_nanos()) as u64 {
-            Err(format!("catching up, {behind} epochs behind"))
-        } else if took_at.elapsed() > epoch_time + READY_WITHIN {
-            Err(format!("no epoch has come for {:.1} s", took_at.elapsed().as_secs_f64()))
-        } else {
-            Ok(())
+        let (node, behind) = (&self.server.node, self.progress.behind());
+        let quiet = self.progress.took_at.lock().map(|at| Duration::from_nanos((now() - at) as u64));
+        let fork = node.standing.lock().fork;
+        match quiet {
+            _ if let Some(fork) = fork.filter(|_| quiet.is_none_or(|quiet| quiet > READY_WITHIN)) => {
+                Err(fork.to_string())
+            }
+            None => Err("no epoch has come from upstream yet".into()),
+            _ if behind > 1 + (READY_WITHIN.as_nanos() / node.epoch_time().as_nanos()) as u64 => {
+                Err(format!("catching up, {behind} epochs behind"))
+            }
+            Some(quiet) if quiet > node.epoch_time() + READY_WITHIN => {
+                Err(format!("no epoch has come for {:.1} s", quiet.as_secs_f64()))
+            }
+            _ => Ok(()),
         }
     }
 
     /// Adds the feed's metrics to `registry`.
     pub fn register(&self, registry: &mut Registry) {
         self.server.register(registry);
-        self.server.shared.meters.register(registry, meters::FOLLOWING);
+        self.server.node.meters.register_following(registry);
         let progress = self.progress.clone();
+        let help = "From each epoch's end until it was rebuilt, by this machine's clock";
+        registry.register("feed_delay_seconds", help, progress.delays.clone());
         gauge(registry, "feed_behind_epochs", "Epochs announced and not yet rebuilt", move || {
             progress.behind() as f64
         });
     }
-}
-
-/// What the driver and its helpers all reach.
-#[derive(Clone)]
-struct Context {
-    shared: Arc<crate::server::Shared>,
-    history: tokio::runtime::Handle,
-    work: Arc<crate::fill::Work>,
-    hello: crate::wire::Hello,
-    progress: Arc<Progress>,
-    inputs: mpsc::Sender<driver::Input>,
-    on_event: OnEvent,
 }

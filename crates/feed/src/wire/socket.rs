@@ -1,23 +1,40 @@
-//! Frames on sockets, each under a deadline.
+//! Frames on TCP connections, each under a deadline.
 
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tickproof_core::Digest;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::{Hello, PREAMBLE, Request};
+use super::messages::{Hello, MAX_REQUEST_BYTES, Refusal, Reply, Request};
+use crate::credentials::Credentials;
 
-/// A connection that starts no frame for this long is dead.
+/// How a feed connection starts, in every version.
+pub const PREFIX: [u8; 3] = *b"TPF";
+/// A follower's first bytes: [`PREFIX`] and the protocol's version.
+pub const PREAMBLE: [u8; 4] = *b"TPF2";
+/// A connection that moves nothing for this long is dead.
 pub const SILENCE: Duration = Duration::from_secs(3);
 /// Long enough for one lost SYN.
 const CONNECT_TIME: Duration = Duration::from_millis(1500);
-/// A frame must move this fast, after a grace of [`SILENCE`], so that trickling holds nothing for long.
-const MIN_BYTES_PER_S: f64 = 1e6;
+/// A frame must move this fast, after a grace of [`SILENCE`], so that trickling holds nothing for ever.
+const MIN_BYTES_PER_S: f64 = 1e5;
 /// Memory set aside on a length alone. A longer frame's buffer grows as its bytes arrive.
 const MAX_RESERVED_BYTES: usize = 4 << 20;
+
+/// Why a connection or a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    /// The node could not be reached, or broke the protocol.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The node declined the connection.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
 
 /// The `host:port` of a listed address. A relay that offers subscribers TLS serves the feed, which is public
 /// and signed, in the clear on the same port.
@@ -25,16 +42,33 @@ pub fn endpoint(address: &str) -> &str {
     address.strip_prefix("tls://").unwrap_or(address)
 }
 
-/// Opens a connection and says hello.
-pub async fn connect(address: &str, hello: Hello) -> io::Result<TcpStream> {
-    let mut socket = timeout(CONNECT_TIME, tickproof_dial::connect(endpoint(address))).await??;
-    hasten(&socket)?;
-    write_frame(&mut socket, &[&PREAMBLE[..], &Request::Hello(hello).frame()].concat()).await?;
+/// Opens a link or a connection for calls, says hello as `node` of `feed`, and shows any credentials.
+pub async fn connect(
+    address: &str,
+    (feed, node): (Digest, u64),
+    link: bool,
+    credentials: Option<&Credentials>,
+) -> Result<TcpStream, CallError> {
+    let connecting = timeout(CONNECT_TIME, tickproof_dial::connect(endpoint(address)));
+    let mut socket = connecting.await.map_err(io::Error::from)??;
+    tune(&socket);
+    let hello = Request::Hello(Hello { feed, node, link, certified: credentials.is_some() });
+    write_frame(&mut socket, &[&PREAMBLE[..], &hello.frame()].concat()).await?;
+    if let Some(credentials) = credentials {
+        let Reply::Challenge(challenge) = read_reply(&mut socket, MAX_REQUEST_BYTES).await? else {
+            return Err(invalid("no challenge").into());
+        };
+        let answer =
+            credentials.answer(&challenge, [endpoint(address).into(), socket.peer_addr()?.to_string()]);
+        write_frame(&mut socket, &Request::Answer(Box::new(answer)).frame()).await?;
+    }
     Ok(socket)
 }
 
-/// Has a socket send at once, and send a lost packet again after about 25 ms rather than 200.
-pub(crate) fn hasten(socket: &TcpStream) -> io::Result<()> {
+/// Suits a socket to a long line that loses packets, whatever the system's defaults are. False if it keeps the
+/// system's congestion control, which then may take that loss for a full line.
+pub(crate) fn tune(socket: &TcpStream) -> bool {
+    let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     #[allow(unsafe_code, reason = "no safe library sets TCP_RTO_MIN_US")]
     {
@@ -43,8 +77,28 @@ pub(crate) fn hasten(socket: &TcpStream) -> io::Result<()> {
         let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
         // SAFETY: the kernel reads `length` bytes of `value`. One older than 6.15 refuses, and keeps its default.
         unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
+        let socket = socket2::SockRef::from(socket);
+        // What waits in the kernel can no longer be made to yield.
+        let _ = socket.set_tcp_notsent_lowat(64 << 10);
+        socket.set_tcp_congestion(b"bbr").is_ok()
     }
-    socket.set_nodelay(true)
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
+/// The kernel's estimate of a connection's round trip, where it gives one.
+pub(crate) fn round_trip(socket: &TcpStream) -> Duration {
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "no safe library reads TCP_INFO")]
+    // SAFETY: `tcp_info` is plain integers, so zeros are valid, and the kernel writes at most `length` bytes.
+    unsafe {
+        let (mut info, mut length) = (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as _);
+        let (fd, place) = (std::os::fd::AsRawFd::as_raw_fd(socket), (&raw mut info).cast());
+        libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
+        Duration::from_micros(info.tcpi_rtt.into())
+    }
+    #[cfg(not(target_os = "linux"))]
+    Duration::ZERO
 }
 
 /// The next frame, its length included, unless that is over `limit`. Not cancel-safe.
@@ -66,6 +120,21 @@ pub async fn read_frame(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> 
         }
     }
     Ok(frame.into())
+}
+
+/// The next reply, unless it is a refusal. Not cancel-safe.
+pub async fn read_reply(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<Reply, CallError> {
+    let frame = read_frame(socket, limit).await.map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => io::Error::new(
+            error.kind(),
+            "it hung up without an answer: it has stopped, or runs an earlier release",
+        ),
+        _ => error,
+    })?;
+    match Reply::decode(&frame).map_err(invalid)? {
+        Reply::Refused(refusal) => Err(refusal.into()),
+        reply => Ok(reply),
+    }
 }
 
 /// Writes a whole frame.

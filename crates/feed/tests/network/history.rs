@@ -4,11 +4,11 @@ use std::fs;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tickproof_core::Epoch;
-use tickproof_feed::Limits;
+use tickproof_core::{Digest, Epoch};
+use tickproof_feed::{Limits, inspect};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, Unavailable};
 
-use crate::rig::{Exchange, Fault, Market, Network, Proxy, Relay, eventually, listener};
+use crate::rig::{Exchange, Fault, Market, Proxy, Relay, eventually, listener};
 
 fn old_exchange(market: Market) -> Exchange {
     let exchange = Exchange::new(1, Limits::EXCHANGE, market, Vec::new());
@@ -85,25 +85,6 @@ fn a_relay_whose_next_epoch_has_a_retired_key_starts_from_a_checkpoint() {
 }
 
 #[test]
-fn a_relay_behind_a_retired_key_takes_the_checkpoint_from_a_peer_if_no_anchor_answers() {
-    let (port, address) = listener();
-    let mut exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, vec![address]);
-    exchange.advance(PAGE_EPOCHS + 3);
-    let (peer, relay) =
-        (Relay::start(&exchange.file, port, TempDir::new().unwrap(), |_| {}), Relay::of(&exchange, &[]));
-    [&peer, &relay].iter().for_each(|relay| relay.passes(&exchange, 0));
-    let dir = relay.stop();
-    exchange.rotate_key();
-    exchange.advance(2 * PAGE_EPOCHS);
-    peer.passes(&exchange, 0);
-    exchange.file.lowest_serial = exchange.view().latest().unwrap().delegation.serial;
-    exchange.kill(0);
-    let relay = Relay::in_folder(&exchange, &[], dir);
-    relay.passes(&exchange, 0);
-    assert_eq!((relay.metric("checkpoints"), relay.metric("lies")), (1.0, 0.0));
-}
-
-#[test]
 fn a_disk_with_every_file_damaged_or_gone_is_repaired() {
     let exchange = old_exchange(Market::SMALL);
     let relay = Relay::of(&exchange, &[]);
@@ -138,31 +119,15 @@ fn altered_checkpoints_and_files_are_refused_and_fetched_elsewhere() {
 }
 
 #[test]
-fn a_peer_that_trickles_checkpoints_and_files_is_given_up() {
-    let mut network =
-        Network::new(1, 2, [Limits { slots: 1, ..Limits::EXCHANGE }, Limits::RELAY], Market::SMALL);
-    network.exchange.advance(10 * PAGE_EPOCHS);
-    network.start(0, Some(Fault::Trickle));
-    comes_to_hold_everything(network.relay(0), &network.exchange);
-    // The newcomer hears only from its peer at first.
-    let front = network.front_exchange(Fault::Freeze).remove(0);
-    network.start(1, None);
-    eventually("it has asked the peer", || network.proxy(0).spoiled() > 0);
-    front.set(Fault::None);
-    comes_to_hold_everything(network.relay(1), &network.exchange);
-}
-
-#[test]
-fn an_upstream_that_trickles_as_a_last_resort_does_not_keep_a_relay_from_one_that_recovers() {
+fn an_upstream_that_trickles_does_not_keep_a_relay_from_one_that_recovers() {
     // The first epochs have expired, so only a checkpoint will do.
     let retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, ..Retention::FOR_EVER };
     let exchange = old_exchange(Market { retention, ..Market::SMALL });
     let [slow, mended] =
         [Fault::Trickle, Fault::Freeze].map(|fault| Proxy::new(&exchange.file.upstreams[0], fault));
     let relay = Relay::of(&exchange, &[&slow.address, &mended.address]);
-    eventually("it has timed out, and is asked again", || slow.spoiled() > 1);
+    eventually("it has been asked", || slow.spoiled() > 0);
     mended.set(Fault::None);
-    // That call may last a minute, which is longer than this waits.
     relay.passes(&exchange, 1);
 }
 
@@ -200,4 +165,63 @@ fn history_that_has_expired_upstream_is_said_to_be_gone() {
     eventually("what is kept has come", || relay.view().epoch(Epoch(7 * PAGE_EPOCHS)).is_ok());
     assert!(relay.follower.want(file(Kind::Trades, 7)));
     assert_eq!(relay.view().epoch(Epoch(0)), Err(Unavailable::Missing(file(Kind::Trades, 0))));
+}
+
+#[test]
+fn an_altered_file_is_not_stored() {
+    let exchange = old_exchange(Market::SMALL);
+    let liar = Proxy::new(&exchange.file.upstreams[0], Fault::None);
+    let relay = Relay::of(&exchange, &[&liar.address]);
+    comes_to_hold_everything(&relay, &exchange);
+    exchange.advance(PAGE_EPOCHS);
+    relay.passes(&exchange, 0);
+    let dir = relay.stop();
+    let path = dir.path().join(FileId { kind: Kind::Trades, page: 2 }.to_string());
+    fs::remove_file(&path).unwrap();
+    liar.set(Fault::AlterHistory);
+    let relay = Relay::in_folder(&exchange, &[&liar.address], dir);
+    eventually("the lie was repeated", || relay.metric("lies") >= 2.0);
+    assert!(!path.exists());
+    liar.set(Fault::None);
+    comes_to_hold_everything(&relay, &exchange);
+}
+
+/// The other history is as long, a little longer, or so much longer that only a checkpoint would reach it.
+#[tokio::test]
+async fn a_relay_never_leaves_its_history_for_another_even_after_a_restart() {
+    for (ahead, restarts) in [(0, false), (3, true), (25 * PAGE_EPOCHS, false), (25 * PAGE_EPOCHS, true)] {
+        let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+        let (feed, genuine) = (exchange.file.feed, &exchange.file.upstreams[0]);
+        let other = Exchange::of(feed.id, 1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+        // They part after the page from which a restart resumes.
+        [&exchange, &other].iter().for_each(|exchange| exchange.advance(PAGE_EPOCHS + 3));
+        other.commit(Digest([1; 32]));
+        exchange.advance(5);
+        other.advance(5 + ahead);
+        let way = Proxy::new(genuine, Fault::None);
+        let mut relay = Relay::of(&exchange, &[&way.address]);
+        relay.passes(&exchange, 0);
+        let held = exchange.view().latest().unwrap().head;
+        let stored = || fs::read(relay.dir().join("head.bin")).unwrap_or_default();
+        eventually("the head is stored", || stored().ends_with(&held.signature));
+        way.point_at(&other.file.upstreams[0]);
+        way.set(Fault::Freeze);
+        if restarts {
+            relay = Relay::in_folder(&exchange, &[&way.address], relay.stop());
+        } else {
+            // The link falls silent and is dialled again.
+            eventually("it is cut off", || relay.metric("depth") < 0.0);
+        }
+        way.set(Fault::None);
+        eventually("it says why", || relay.follower.ready().is_err_and(|why| why.contains("two histories")));
+        let report = inspect(&feed, &relay.address).await.unwrap();
+        assert_eq!((report.newest.unwrap().1, report.fork.unwrap().held), (held, held));
+        let view = relay.view();
+        assert_eq!(view.latest(), Some(&exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap()));
+
+        way.point_at(genuine);
+        exchange.run(true);
+        relay.passes(&exchange, 1);
+        assert_eq!((relay.jumps(), relay.metric("lies")), (0, 0.0));
+    }
 }

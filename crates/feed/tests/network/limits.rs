@@ -1,138 +1,123 @@
-//! What strangers and bad input can and cannot do to a server.
+//! What strangers and rivals can take, and what they cannot.
 
-use std::sync::mpsc;
-use std::time::Duration;
+use std::net::UdpSocket;
 
-use bytes::Bytes;
+use tempfile::TempDir;
 use tickproof_core::{Digest, Epoch};
-use tickproof_feed::wire::{self, Hello, Lack, Refusal, Reply, Request};
-use tickproof_feed::{Limits, inspect};
-use tickproof_forest::{FileId, Kind};
-use tokio::io::AsyncWriteExt;
+use tickproof_feed::wire::{self, Channel, Lack, Receipt, Refusal, Reply, Request};
+use tickproof_feed::{CallError, Credentials, Holder, Limits, inspect};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::rig::{Exchange, Market, Network, eventually};
+use crate::rig::{Exchange, MEMBERS_SECRET, Market, Relay, eventually, listener};
 
-async fn stranger(exchange: &Exchange, link: bool) -> TcpStream {
-    let hello = Hello { feed: exchange.file.feed.id, node: 1, port: 0, link };
-    wire::connect(&exchange.file.upstreams[0], hello).await.unwrap()
+async fn connect(exchange: &Exchange, link: bool, credentials: Option<&Credentials>) -> TcpStream {
+    wire::connect(&exchange.file.upstreams[0], (exchange.file.feed.id, 1), link, credentials).await.unwrap()
 }
 
-/// The first reply that `pick` wants, or `None` if the connection ends first.
-async fn reply<T>(socket: &mut TcpStream, pick: impl Fn(Reply) -> Option<T>) -> Option<T> {
-    loop {
-        let frame = wire::read_frame(socket, wire::MAX_LINK_BYTES).await.ok()?;
-        if let Some(picked) = pick(Reply::decode(&frame).unwrap()) {
-            return Some(picked);
-        }
-    }
+#[test]
+fn a_stranger_without_a_slot_keeps_up_by_calls_and_takes_one_that_comes_free() {
+    let exchange = Exchange::new(1, Limits { slots: 1, ..Limits::EXCHANGE }, Market::SMALL, Vec::new());
+    exchange.run(true);
+    let first = Relay::of(&exchange, &[]);
+    eventually("it has the slot", || exchange.total("followers") == 1.0);
+    let second = Relay::of(&exchange, &[]);
+    second.passes(&exchange, 10);
+    assert!(exchange.total("followers") <= 1.0 && exchange.total("history_bytes") > 0.0);
+    drop(first);
+    second.passes(&exchange, 15);
+    eventually("the other has it", || second.metric("depth") == 1.0 && exchange.total("followers") == 1.0);
+    assert_eq!(second.jumps(), 0);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn strangers_that_take_all_they_can_leave_a_listed_relay_its_feed_and_its_nonces() {
-    let limits = Limits { slots: 2, strangers: 12, ..Limits::EXCHANGE };
-    let mut network = Network::new(1, 1, [limits, Limits::RELAY], Market::SMALL);
-    let mut slots = 0;
-    for _ in 0..12 {
-        let mut socket = stranger(&network.exchange, true).await;
-        socket.write_all(&Request::Follow { urgent: true }.frame()).await.unwrap();
-        let held =
-            reply(&mut socket, |reply| if let Reply::Slot(held) = reply { Some(held) } else { None }).await;
-        slots += usize::from(held.unwrap());
-        tokio::spawn(async move {
-            let (mut reader, mut writer) = socket.split();
-            let flood = async {
-                let roots =
-                    || Request::Nonces((0..wire::MAX_ROOTS).map(|_| Digest(rand::random())).collect());
-                while writer.write_all(&roots().frame()).await.is_ok() {}
-            };
-            let mut sink = tokio::io::sink();
-            let _ = tokio::join!(flood, tokio::io::copy(&mut reader, &mut sink));
-        });
-    }
-    assert_eq!(slots, 2);
-    assert_eq!(
-        reply(&mut stranger(&network.exchange, true).await, Some).await,
-        Some(Reply::Refused(Refusal::Full))
+#[tokio::test]
+async fn a_crowd_of_strangers_takes_no_listed_relays_link_and_shuts_nobody_out() {
+    let (port, address) = listener();
+    let exchange = Exchange::new(
+        1,
+        Limits { connections: 16, ..Limits::EXCHANGE },
+        Market::SMALL,
+        vec![address.clone()],
     );
-
-    let (start, taken) = (network.exchange.view().end().0, network.exchange.total("nonce_roots_taken"));
-    network.start(0, None);
-    let (exchange, relay, (done, answer)) = (&network.exchange, network.relay(0), mpsc::channel());
-    relay.follower.prove(vec![Digest([1; 32])], move |proofs| _ = done.send(proofs)).unwrap();
-    answer.recv_timeout(Duration::from_secs(60)).unwrap();
-    eventually("the relay has a stranger's slot", || relay.metric("depth") == 1.0);
-    relay.passes(exchange, 5);
-    let taken = exchange.total("nonce_roots_taken") - taken;
-    let epochs = exchange.view().end().0 - start + 2;
-    assert!(taken > 0.0 && taken <= 1030.0 * epochs as f64, "{taken} roots in {epochs} epochs");
-    assert_eq!(exchange.total("followers"), 2.0);
-}
-
-#[tokio::test]
-async fn opening_links_without_end_is_held_to_a_rate() {
-    let (exchange, started) = (Exchange::small(1), std::time::Instant::now());
-    for _ in 0..600 {
-        assert!(reply(&mut stranger(&exchange, true).await, Some).await.is_some());
+    exchange.run(true);
+    let credentials = Some(exchange.credentials(&address, Holder::Company, 1));
+    let relay = Relay::start(&exchange.file, port, TempDir::new().unwrap(), |config| {
+        config.credentials = credentials
+    });
+    relay.passes(&exchange, 2);
+    let mut crowd = Vec::new();
+    for index in 0..40 {
+        crowd.push(TcpStream::connect(&exchange.file.upstreams[0]).await.unwrap());
+        crowd.push(connect(&exchange, index % 2 == 0, None).await);
     }
-    // Strangers may open 250 a second, and a quarter of a second's at once.
-    assert!(started.elapsed() > Duration::from_secs(2));
+    relay.passes(&exchange, 2);
+    assert!(exchange.total("refusals") > 0.0 && exchange.total("connections") <= 9.0);
+    inspect(&exchange.file.feed, &exchange.file.upstreams[0]).await.unwrap();
+    assert_eq!(relay.jumps(), 0);
 }
 
 #[tokio::test]
-async fn bad_requests_end_their_connection_and_nothing_else() {
+async fn those_that_call_for_files_and_read_none_hold_up_only_themselves() {
+    let market = Market { trades_per_epoch: 6000, ..Market::SMALL };
+    let exchange = Exchange::new(1, Limits::EXCHANGE, market, vec!["greedy:1".into(), "honest:1".into()]);
+    exchange.advance(PAGE_EPOCHS);
+    let call = Request::File(FileId { kind: Kind::Trades, page: 0 }).frame();
+    let [greedy, honest] =
+        ["greedy:1", "honest:1"].map(|address| exchange.credentials(address, Holder::Company, 1));
+    let mut unread = Vec::new();
+    for credentials in [Some(&greedy), None].repeat(40) {
+        let mut socket = connect(&exchange, false, credentials).await;
+        let _ = socket.write_all(&call.repeat(50)).await;
+        unread.push(socket);
+    }
+    for credentials in [honest, Credentials::of_member("member:1", &MEMBERS_SECRET)] {
+        let mut socket = connect(&exchange, false, Some(&credentials)).await;
+        socket.write_all(&call).await.unwrap();
+        let reply = wire::read_reply(&mut socket, usize::MAX).await.unwrap();
+        assert!(matches!(reply, Reply::Data(_)), "{:?}", matches!(reply, Reply::Lacking(Lack::Busy)));
+    }
+}
+
+#[tokio::test]
+async fn datagrams_go_only_to_the_address_that_opened_the_link() {
+    let exchange = Exchange::small(1);
+    let mut socket = connect(&exchange, true, None).await;
+    let Ok(Reply::Welcome(welcome)) = wire::read_reply(&mut socket, 4096).await else { panic!("no welcome") };
+    let [own, other] = ["127.0.0.1:0", "127.0.0.2:0"].map(|address| UdpSocket::bind(address).unwrap());
+    let (mut channel, receipt) = (Channel::new(welcome.key), Request::Receipt(Receipt::default()).frame());
+    [&own, &other].iter().for_each(|udp| udp.set_nonblocking(true).unwrap());
+    let mut heard = 0;
+    while heard < 5 {
+        // The other speaks last, so it would have the route.
+        for udp in [&own, &other] {
+            udp.send_to(&channel.send(&receipt, false).unwrap(), ("127.0.0.1", welcome.port)).unwrap();
+            socket.write_all(&receipt).await.unwrap();
+        }
+        wire::read_reply(&mut socket, 4096).await.unwrap();
+        heard += usize::from(own.recv(&mut [0; 1500]).is_ok());
+        assert!(other.recv(&mut [0; 1500]).is_err());
+    }
+}
+
+#[tokio::test]
+async fn another_feed_another_version_and_a_misplaced_request_are_turned_away() {
     let exchange = Exchange::small(1);
     let (feed, node) = (exchange.file.feed, &exchange.file.upstreams[0]);
-    let too_many_roots = Request::Nonces(vec![Digest::default(); wire::MAX_ROOTS + 1]).frame();
-    for link in [false, true] {
-        let misplaced = if link { Request::Checkpoint } else { Request::Unfollow }.frame();
-        for bytes in [&[0xff; 4][..], &[0; 4], &[1, 0, 0, 0, 99], &too_many_roots, &misplaced] {
-            let mut socket = stranger(&exchange, link).await;
-            socket.write_all(bytes).await.unwrap();
-            assert_eq!(reply(&mut socket, |_| None::<()>).await, None);
-        }
+    let foreign = inspect(&tickproof_core::Feed { id: Digest([1; 32]), ..feed }, node).await;
+    assert!(matches!(foreign, Err(CallError::Refused(Refusal::OtherFeed))));
+    for (preamble, refusal) in [(b"TPF1", Refusal::OtherFeed), (b"TPF3", Refusal::Version)] {
+        let (mut socket, mut answer) = (TcpStream::connect(node).await.unwrap(), Vec::new());
+        socket.write_all(&[&preamble[..], &[1, 0, 0, 0, 0]].concat()).await.unwrap();
+        socket.read_to_end(&mut answer).await.unwrap();
+        assert_eq!(answer, Reply::Refused(refusal).frame());
     }
-    let other = tickproof_core::Feed { id: Digest::default(), ..feed };
-    assert_eq!(inspect(&other, node).await.unwrap_err().to_string(), "it serves another feed");
-
-    let lack = |reply| if let Reply::Lacking(lack) = reply { Some(lack) } else { None };
-    let far_file = Request::File(FileId { kind: Kind::Trades, page: Epoch::MAX.0 });
-    for (link, request) in [(true, Request::Want { from: Epoch(1 << 40), to: Epoch::MAX }), (false, far_file)]
-    {
-        let mut socket = stranger(&exchange, link).await;
+    for (link, request) in [(true, Request::Checkpoint), (false, Request::Follow(Some(Epoch(0))))] {
+        let mut socket = connect(&exchange, link, None).await;
         socket.write_all(&request.frame()).await.unwrap();
-        assert_eq!(reply(&mut socket, lack).await, Some(Lack::Missing));
-    }
-    let _silent = TcpStream::connect(node).await.unwrap();
-    assert_eq!(inspect(&feed, node).await.unwrap().depth, Some(0));
-    eventually("silent connections are closed", || exchange.total("connections") == 0.0);
-}
-
-#[tokio::test]
-async fn changed_and_cut_frames_decode_to_an_error_or_to_what_they_say() {
-    let exchange = Exchange::small(1);
-    let mut socket = stranger(&exchange, true).await;
-    let requests = [Request::Follow { urgent: false }, Request::Nonces(vec![Digest([3; 32])]), Request::Ping];
-    let mut frames: Vec<Bytes> = requests.iter().map(Request::frame).collect();
-    socket.write_all(&frames.concat()).await.unwrap();
-    while !matches!(Reply::decode(frames.last().unwrap()), Ok(Reply::Time(_))) {
-        frames.push(wire::read_frame(&mut socket, wire::MAX_LINK_BYTES).await.unwrap());
-    }
-    let report = inspect(&exchange.file.feed, &exchange.file.upstreams[0]).await.unwrap();
-    frames.push(Reply::Report(Box::new(report)).frame());
-    for frame in &frames {
-        for (index, change) in
-            (4..frame.len()).flat_map(|index| [1, 0x80, 0xff].map(|change| (index, change)))
-        {
-            let mut changed = frame.to_vec();
-            changed[index] ^= change;
-            for bytes in [Bytes::from(changed), frame.slice(..index)] {
-                let again = [
-                    Reply::decode(&bytes).map(|it| it.frame()),
-                    Request::decode(&bytes).map(|it| it.frame()),
-                ];
-                assert!(again.iter().flatten().all(|again| again[4..] == bytes[4..]));
-            }
+        while wire::read_reply(&mut socket, 4096).await.is_ok() {
+            let _ = socket.write_all(&Request::Receipt(Receipt::default()).frame()).await;
         }
     }
+    assert_eq!(exchange.total("followers"), 0.0);
 }

@@ -64,11 +64,11 @@ fn nonces_go_round_a_parent_that_loses_or_spoils_their_proofs() {
         let proxies: Vec<_> =
             exchange.file.upstreams.iter().map(|node| Proxy::new(node, Fault::None)).collect();
         let relay = Relay::of(&exchange, &[&proxies[0].address, &proxies[1].address]);
-        relay.passes(&exchange, 2);
-        eventually("it has one parent", || exchange.total("followers") == 1.0);
-        let parent = &proxies[usize::from(exchange.metric(1, "followers") == 1.0)];
-        parent.set(fault);
-        ask(&relay, &exchange, 5).verifies(&exchange);
-        assert!(parent.spoiled() > 0 && relay.metric("nonce_roots_reoffered") > 0.0);
+        // Whichever it follows, the first root takes a spoiled way.
+        proxies.iter().for_each(|proxy| proxy.set(fault));
+        let asked = ask(&relay, &exchange, 5);
+        eventually("a proof was spoiled", || proxies.iter().any(|proxy| proxy.spoiled() > 0));
+        proxies[usize::from(proxies[0].spoiled() > 0)].set(Fault::None);
+        asked.verifies(&exchange);
     }
 }

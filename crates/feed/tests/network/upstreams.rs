@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use tempfile::TempDir;
-use tickproof_core::{Digest, Epoch};
+use tickproof_core::Epoch;
 
 use crate::rig::{Exchange, Fault, Proxy, Relay, eventually, listener};
 
@@ -20,6 +19,12 @@ fn a_chain_of_relays_rebuilds_every_epoch_in_order() {
     let view = second.view();
     assert_eq!(view.latest(), Some(&exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap()));
     assert_eq!((second.metric("depth"), second.metric("lies")), (2.0, 0.0));
+    let streamed = || exchange.total("streamed_epochs") + first.metric("streamed_epochs");
+    eventually("epochs come by datagram", || {
+        let before = streamed();
+        second.passes(&exchange, 3);
+        streamed() == before
+    });
     eventually("it is ready", || second.follower.ready().is_ok());
 }
 
@@ -40,42 +45,50 @@ fn a_burst_of_epochs_and_then_silence_leaves_no_relay_behind() {
 }
 
 /// Spoils the parent of a relay with two upstreams, and waits until the other has taken its place.
-fn leaves_its_parent(fault: Fault) -> Relay {
+fn leaves_its_parent(fault: Fault) -> (Relay, (Exchange, Vec<Proxy>)) {
     let exchange = Exchange::small(2);
     let proxies: Vec<_> = exchange.file.upstreams.iter().map(|node| Proxy::new(node, Fault::None)).collect();
     let relay = Relay::of(&exchange, &[&proxies[0].address, &proxies[1].address]);
     relay.passes(&exchange, 2);
     eventually("it has one parent", || exchange.total("followers") == 1.0);
-    let parent = usize::from(exchange.metric(1, "followers") == 1.0);
-    proxies[parent].set(fault);
-    eventually("it has moved", || {
-        (exchange.metric(parent, "followers"), exchange.total("followers")) == (0.0, 1.0)
+    // A relay that has only just started may still move to its home, and then the other is spoiled instead.
+    eventually("it has left a spoiled parent", || {
+        let parent = usize::from(exchange.metric(1, "followers") == 1.0);
+        let (spoiled, moves) = (proxies[parent].spoiled(), relay.metric("moves"));
+        proxies[1 - parent].set(Fault::None);
+        proxies[parent].set(fault);
+        eventually("it has moved", || exchange.metric(1 - parent, "followers") == 1.0);
+        proxies[parent].spoiled() > spoiled && relay.metric("moves") > moves
     });
     relay.passes(&exchange, 3);
-    assert!(proxies[parent].spoiled() > 0);
     assert_eq!(relay.jumps(), 0);
-    relay
+    (relay, (exchange, proxies))
+}
+
+fn catches(fault: Fault) {
+    let (relay, _running) = leaves_its_parent(fault);
+    eventually("the lie was caught", || relay.metric("lies") > 0.0);
 }
 
 #[test]
 fn a_parent_that_is_merely_slow_is_left() {
-    assert_eq!(leaves_its_parent(Fault::Delay(Duration::from_millis(400))).metric("lies"), 0.0);
+    assert_eq!(leaves_its_parent(Fault::Delay(Duration::from_millis(400))).0.metric("lies"), 0.0);
 }
 
 #[test]
 fn a_frozen_parent_is_left() {
-    assert!(leaves_its_parent(Fault::Freeze).metric("pulls") > 0.0);
+    assert_eq!(leaves_its_parent(Fault::Freeze).0.metric("lies"), 0.0);
 }
 
 #[test]
 fn a_parent_that_alters_an_epoch_is_left() {
-    assert!(leaves_its_parent(Fault::Alter).metric("lies") > 0.0);
+    catches(Fault::Alter);
 }
 
 #[test]
 fn a_parent_that_renumbers_an_epoch_or_forges_a_head_or_a_retired_key_is_left() {
     for fault in [Fault::Renumber, Fault::ForgeHead, Fault::ForgeRetiredKey] {
-        assert!(leaves_its_parent(fault).metric("lies") > 0.0, "{fault:?}");
+        catches(fault);
     }
 }
 
@@ -83,34 +96,6 @@ fn a_parent_that_renumbers_an_epoch_or_forges_a_head_or_a_retired_key_is_left() 
 fn a_parent_that_announces_epochs_and_never_sends_them_is_left() {
     leaves_its_parent(Fault::Withhold);
     leaves_its_parent(Fault::Deny);
-}
-
-#[test]
-fn a_late_parent_is_kept_while_there_is_no_other_and_its_follower_offers_no_slot() {
-    let exchange = Exchange::small(1);
-    let parent = Proxy::new(&exchange.file.upstreams[0], Fault::None);
-    let full =
-        Relay::start(&exchange.file, listener().0, TempDir::new().unwrap(), |config| config.limits.slots = 0);
-    let relay = Relay::of(&exchange, &[&parent.address, &full.address]);
-    eventually("it has a parent", || relay.metric("depth") == 1.0 && relay.offers_a_slot(&exchange));
-    parent.set(Fault::Delay(Duration::from_millis(400)));
-    eventually("it distrusts its parent", || relay.metric("depth") < 0.0);
-    relay.passes(&exchange, 5);
-    assert_eq!(exchange.total("followers"), 2.0);
-    eventually("it offers no slot", || !relay.offers_a_slot(&exchange));
-    parent.set(Fault::None);
-    eventually("all is as it was", || relay.metric("depth") == 1.0 && relay.offers_a_slot(&exchange));
-}
-
-#[test]
-fn a_relay_that_was_paused_offers_no_slot_for_a_while() {
-    let exchange = Exchange::small(1);
-    let relay = Relay::of(&exchange, &[]);
-    eventually("it offers a slot", || relay.offers_a_slot(&exchange));
-    let pause_the_feeds_thread = |_| std::thread::sleep(Duration::from_millis(200));
-    relay.follower.prove(vec![Digest::default()], pause_the_feeds_thread).unwrap();
-    eventually("it offers none", || !relay.offers_a_slot(&exchange));
-    eventually("it offers one again", || relay.offers_a_slot(&exchange));
 }
 
 #[test]
@@ -142,18 +127,13 @@ fn exchange_nodes_can_die_one_by_one() {
 }
 
 #[test]
-fn a_paused_exchange_is_a_stall_and_being_cut_off_is_not() {
+fn a_relay_that_is_cut_off_is_not_ready_and_then_makes_up_the_gap() {
     let exchange = Exchange::small(1);
     let proxy = Proxy::new(&exchange.file.upstreams[0], Fault::None);
     let relay = Relay::of(&exchange, &[&proxy.address]);
     relay.passes(&exchange, 2);
-    exchange.run(false);
-    eventually("it is stalled", || relay.seen.lock().stalled);
-    exchange.run(true);
-    eventually("it moves", || !relay.seen.lock().stalled);
     proxy.set(Fault::Freeze);
     eventually("it is not ready", || relay.follower.ready().is_err());
-    assert!(!relay.seen.lock().stalled);
     proxy.set(Fault::None);
     relay.passes(&exchange, 2);
     assert_eq!(relay.jumps(), 0);

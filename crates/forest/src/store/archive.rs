@@ -56,6 +56,7 @@ struct Shelf {
     retention: Retention,
     /// How many pages the feed has finished.
     pages: u64,
+    losses: u64,
 }
 
 struct Stored {
@@ -100,7 +101,7 @@ impl Archive {
         Ok(Arc::new(Self {
             location,
             feed,
-            shelf: Mutex::new(Shelf { files, retention, pages: 0 }),
+            shelf: Mutex::new(Shelf { files, retention, pages: 0, losses: 0 }),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),
             open_trades: Cache::new(MAX_OPEN_FILES / 2),
             loaded: RwLock::default(),
@@ -127,7 +128,21 @@ impl Archive {
 
     /// Changes how much is kept, from the next page's end on.
     pub fn set_retention(&self, retention: Retention) {
-        self.shelf.lock().retention = retention;
+        let mut shelf = self.shelf.lock();
+        let old = std::mem::replace(&mut shelf.retention, retention);
+        shelf.losses += u64::from(
+            retention.trades_epochs > old.trades_epochs || retention.pages_epochs > old.pages_epochs,
+        );
+    }
+
+    /// Rises whenever a file may have become [missing](Self::missing), other than by a jump.
+    pub fn losses(&self) -> u64 {
+        self.shelf.lock().losses
+    }
+
+    /// The oldest page whose file of this kind is kept.
+    pub fn oldest(&self, kind: Kind) -> u64 {
+        self.shelf.lock().oldest(kind)
     }
 
     /// The files within the retention that are absent or known to be damaged, in the order to import them.
@@ -245,6 +260,7 @@ impl Archive {
             if let Some(stored) = shelf.files.get_mut(&id).filter(|stored| stored.sound) {
                 tracing::warn!(file = %id, %error, "cannot read a history file");
                 stored.sound = OUT_OF_DESCRIPTORS.contains(&error.raw_os_error());
+                shelf.losses += 1;
             }
             shelf.absence(id)
         })
@@ -296,6 +312,10 @@ impl Archive {
     pub(crate) fn expire(&self, pages: u64) {
         let mut shelf = self.shelf.lock();
         shelf.pages = pages;
+        // This page has just left memory, and its write may have failed.
+        let unwritten =
+            |page| !shelf.has(FileId { kind: Kind::Trades, page }) && page >= shelf.oldest(Kind::Trades);
+        shelf.losses += u64::from(pages.checked_sub(3).is_some_and(unwritten));
         let mut expired = Vec::new();
         for kind in [Kind::Page, Kind::Trades] {
             let range = FileId { kind, page: 0 }..FileId { kind, page: shelf.oldest(kind) };

@@ -7,13 +7,14 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch, FeedFile, Keyring, Seq, VerifiedHead};
-use tickproof_feed::wire::{self, Hello, Reply, Request};
+use tickproof_feed::read_epochs;
+use tickproof_feed::wire::{self, KeyedHead, Receipt, Reply, Request};
 use tickproof_forest::SignedEpoch;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -30,8 +31,9 @@ const SIGNED_WITHIN_NS: u64 = 500 * MS;
 const SILENT_EPOCHS: u64 = 4;
 /// The pause before trying a node again, which is short because it delays the sight of a head.
 const RETRY: Duration = Duration::from_millis(30);
-/// Whole epochs are read in runs this far apart, which also keeps the link alive.
+/// Whole epochs are read in runs this far apart, of at most so many.
 const READ_EVERY: Duration = Duration::from_millis(530);
+const MAX_READ_EPOCHS: u64 = 512;
 /// How long the reading may go without progress once the run is over.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -166,31 +168,30 @@ impl Contents {
     }
 }
 
-async fn link(feed: &FeedFile, address: &str) -> Result<(TcpStream, Keyring)> {
-    let hello = Hello { feed: feed.feed.id, node: rand::random(), port: 0, link: true };
-    Ok((wire::connect(address, hello).await?, Keyring::new(feed.feed, feed.lowest_serial)))
-}
-
-async fn reply(socket: &mut TcpStream) -> Result<Reply> {
-    Ok(Reply::decode(&wire::read_frame(socket, wire::MAX_LINK_BYTES).await?)?)
+async fn connect(feed: &FeedFile, address: &str, link: bool) -> Result<(TcpStream, Keyring)> {
+    let socket = wire::connect(address, (feed.feed.id, 0), link, None).await?;
+    Ok((socket, Keyring::new(feed.feed, feed.lowest_serial)))
 }
 
 /// Notes one node's heads until the connection fails.
 async fn listen(feed: &FeedFile, address: &str, notes: &Mutex<Notes>) -> Result<()> {
-    let ((mut socket, mut keyring), clock) = (link(feed, address).await?, Clock::start());
-    let mut heard_ns = None;
+    let ((mut socket, mut keyring), clock) = (connect(feed, address, true).await?, Clock::start());
+    let (mut heard_ns, mut newest) = (None, None);
     let mut hear = async || -> Result<()> {
         loop {
-            if let Reply::Have(have) = reply(&mut socket).await? {
-                keyring.admit(&have.delegation)?;
-                let (head, now_ns, notes) = (keyring.verify(&have.head)?, clock.now_ns(), &mut *notes.lock());
+            if let Reply::Beat(beat) = wire::read_reply(&mut socket, wire::MAX_REQUEST_BYTES).await?
+                && let Some(KeyedHead(delegation, head)) = beat.newest
+                && newest.replace(head) != Some(head)
+            {
+                keyring.admit(&delegation)?;
+                let (head, now_ns, notes) = (keyring.verify(&head)?, clock.now_ns(), &mut *notes.lock());
                 notes.sight(&head, now_ns);
                 let before_ns = heard_ns.replace(now_ns);
                 notes
                     .silences_ns
                     .extend(before_ns.filter(|ns| now_ns - ns > SILENT_EPOCHS * feed.feed.epoch_ns));
             }
-            wire::write_frame(&mut socket, &Request::Ping.frame()).await?;
+            wire::write_frame(&mut socket, &Request::Receipt(Receipt::default()).frame()).await?;
         }
     };
     let outcome = hear().await;
@@ -200,35 +201,26 @@ async fn listen(feed: &FeedFile, address: &str, notes: &Mutex<Notes>) -> Result<
 
 /// Reads whole epochs in order from one node, until it fails to give one.
 async fn read(feed: &FeedFile, address: &str, next: &mut Epoch, notes: &Mutex<Notes>) -> Result<()> {
-    let (mut socket, mut keyring) = link(feed, address).await?;
     loop {
         sleep(READ_EVERY).await;
+        let (mut socket, mut keyring) = connect(feed, address, false).await?;
         let to = notes.lock().sighted_ns.last_key_value().map_or(*next, |(newest, _)| *newest);
-        let request = if *next < to { Request::Want { from: *next, to } } else { Request::Ping };
-        wire::write_frame(&mut socket, &request.frame()).await?;
-        let mut asked = Instant::now();
-        while *next < to {
-            match reply(&mut socket).await? {
-                Reply::Epoch(epoch, bytes) if epoch == *next => {
-                    let signed = SignedEpoch::from_bytes(&bytes)?;
-                    let head = signed.check(&mut keyring)?;
-                    let trades = tokio::task::block_in_place(|| signed.body.trades(&feed.feed, head.epoch()));
-                    let contents = Contents::of(trades.iter().map(|t| (t.seq, t.time_ns, t.submission())));
-                    let notes = &mut *notes.lock();
-                    notes.contents.insert(head.epoch(), contents);
-                    notes.head(head.epoch(), head.head().digest(&feed.feed));
-                    epoch
-                        .0
-                        .checked_sub(1)
-                        .inspect(|before| notes.head(Epoch(*before), signed.details.previous));
-                    (*next, asked) = (epoch.next(), Instant::now());
-                }
-                Reply::Lacking(_) => bail!("it lacks the epoch"),
-                _ if asked.elapsed() > wire::SILENCE => bail!("it does not answer"),
-                _ => {}
-            }
-            wire::write_frame(&mut socket, &Request::Ping.frame()).await?;
+        let (from, mut packed) = (*next, Vec::new());
+        let range = from..to.min(Epoch(from.0 + MAX_READ_EPOCHS));
+        let whole = read_epochs(&mut socket, range, |_, bytes| packed.push(bytes)).await;
+        for packed in packed {
+            let signed = SignedEpoch::from_bytes(&wire::unpack(&packed, wire::MAX_EPOCH_BYTES)?)?;
+            let epoch = signed.check(&mut keyring)?.epoch();
+            ensure!(epoch == *next, "it gives another epoch");
+            let trades = tokio::task::block_in_place(|| signed.body.trades(&feed.feed, epoch));
+            let contents = Contents::of(trades.iter().map(|t| (t.seq, t.time_ns, t.submission())));
+            let notes = &mut *notes.lock();
+            notes.contents.insert(epoch, contents);
+            notes.head(epoch, signed.head.head.digest(&feed.feed));
+            epoch.0.checked_sub(1).inspect(|before| notes.head(Epoch(*before), signed.details.previous));
+            *next = epoch.next();
         }
+        ensure!(whole?, "it lacks the epoch");
     }
 }
 

@@ -59,6 +59,7 @@ impl Layout {
             genesis_ns: None,
             retention_s: spec.retention_s,
             relays,
+            upstreams: Vec::new(),
             exchange: exchange.collect::<Result<_>>()?,
         };
         let relative = |path: &Path| path.strip_prefix(dir).unwrap_or(path).into();

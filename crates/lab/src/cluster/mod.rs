@@ -88,9 +88,17 @@ impl Cluster {
             }
             None => Layout::create(&dir, spec, &mut ports, init)?,
         };
+        let operator = Operator::load(dir.join("operator.toml"))?;
+        // A folder from the first release has none.
+        for (number, address) in layout.topology.relays.iter().enumerate() {
+            let path = spec::credentials_path(&dir, number);
+            if !path.exists() {
+                operator.issue_credentials(address, tickproof_feed::Holder::Company, &path)?;
+            }
+        }
         let cluster = Self {
             feed_file: fs::read_to_string(dir.join("feed.toml"))?.parse()?,
-            operator: Operator::load(dir.join("operator.toml"))?,
+            operator,
             exchange_count: layout.exchange.len(),
             liars: spec.liars.keys().copied().collect(),
             processes: Mutex::new(spec.processes(&dir, &layout)?),

@@ -92,11 +92,16 @@ impl Spec {
             }
             let (feed, data) = (text(&dir.join("feed.toml"))?, text(&data_dir)?);
             args.extend(["--feed", &feed, "--dir", &data, "--listen", address].map(String::from));
+            args.extend(["--credentials".into(), text(&credentials_path(dir, number))?]);
             args.extend_from_slice(&self.relay_args);
             processes.push(process(&name, Role::Relay, address, data_dir, args));
         }
         Ok(processes)
     }
+}
+
+pub(super) fn credentials_path(dir: &Path, relay: usize) -> PathBuf {
+    dir.join(format!("relay-{relay}.toml"))
 }
 
 fn text(path: &Path) -> Result<String> {

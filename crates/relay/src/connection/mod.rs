@@ -16,8 +16,6 @@ use crate::websocket::{self, WebSocket};
 const TLS_HANDSHAKE: u8 = 0x16;
 /// The first byte of a preamble. No HTTP method that a browser sends starts with it.
 const BARE: u8 = PREAMBLE[0];
-/// How a downstream relay's preamble starts, in any version.
-const FEED: &[u8] = b"TPF";
 /// The most that is read of one connection before the next has its turn.
 const READ_BYTES: usize = 4096;
 
@@ -105,7 +103,7 @@ impl Connection {
             earlier.extend_from_slice(wire);
             if earlier.len() < PREAMBLE.len() {
                 return Ok(Received::All);
-            } else if earlier.starts_with(FEED) {
+            } else if earlier.starts_with(&tickproof_feed::PREFIX) {
                 return Ok(Received::Feed(std::mem::take(earlier)));
             }
             std::mem::swap(start, earlier);

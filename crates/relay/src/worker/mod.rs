@@ -158,7 +158,7 @@ impl<'a> Worker<'a> {
             }
         }
         for (socket, bytes) in connections.exchange(machine, &self.shared.config, self.poll.registry(), now) {
-            self.follower.adopt(socket, bytes[tickproof_feed::PREAMBLE.len()..].to_vec());
+            self.follower.adopt(socket, bytes);
         }
         self.nonces.answer(machine, now);
 

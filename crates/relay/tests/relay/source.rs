@@ -75,7 +75,14 @@ impl Source {
         let nonces = Arc::<Mutex<Vec<Nonce>>>::default();
         let roots = nonces.clone();
         let limits = tickproof_feed::Limits::EXCHANGE;
-        let server = Server::start(&file, dir.path(), limits, move |root| roots.lock().push(root)).unwrap();
+        let server = Server::start(
+            &file,
+            dir.path(),
+            limits,
+            tickproof_feed::Credentials::of_member(&file.upstreams[0], &[1; 32]),
+            move |root| roots.lock().push(root),
+        )
+        .unwrap();
         server.listen(listener).unwrap();
         let mut source = Self {
             file,

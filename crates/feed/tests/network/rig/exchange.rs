@@ -10,10 +10,11 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tickproof_core::*;
-use tickproof_feed::{Limits, Server};
+use tickproof_feed::{Credentials, Holder, Limits, Server};
 use tickproof_forest::{Batch, Forest, Retention, View};
 use tickproof_ops::Registry;
 
+pub const MEMBERS_SECRET: [u8; 32] = [4; 32];
 const EPOCH: Duration = Duration::from_millis(100);
 
 /// The size of the feed.
@@ -41,8 +42,6 @@ struct Inner {
     forest: Mutex<(Forest, Signer)>,
     nodes: Mutex<Vec<Option<(Server, Registry)>>>,
     roots: Arc<Mutex<Vec<Nonce>>>,
-    /// When each epoch was handed to the servers.
-    published: Mutex<Vec<Instant>>,
     running: AtomicBool,
     loses_roots: AtomicBool,
     stopped: AtomicBool,
@@ -51,9 +50,14 @@ struct Inner {
 impl Exchange {
     /// `nodes` servers, whose feed file lists `relays`. No epoch is signed until [`Self::run`].
     pub fn new(nodes: usize, limits: Limits, market: Market, relays: Vec<String>) -> Self {
+        Self::of(Digest(rand::random()), nodes, limits, market, relays)
+    }
+
+    /// The same with a given feed id. Exchanges of one id and market sign one history.
+    pub fn of(id: Digest, nodes: usize, limits: Limits, market: Market, relays: Vec<String>) -> Self {
         let root = RootKey::new(&[1; 32]);
         let epoch_ns = EPOCH.as_nanos() as u64;
-        let feed = Feed { id: Digest(rand::random()), root_key: root.public(), genesis_ns: 0, epoch_ns };
+        let feed = Feed { id, root_key: root.public(), genesis_ns: 0, epoch_ns };
         let (listeners, upstreams): (Vec<_>, _) = (0..nodes).map(|_| super::listener()).unzip();
         let file = FeedFile {
             version: FORMAT_VERSION,
@@ -66,7 +70,9 @@ impl Exchange {
         let (dir, roots) = (TempDir::new().unwrap(), Arc::new(Mutex::new(Vec::new())));
         let node = |(index, listener): (usize, _)| {
             let (roots, dir) = (roots.clone(), dir.path().join(format!("node-{index}")));
-            let server = Server::start(&file, &dir, limits, move |root| roots.lock().push(root)).unwrap();
+            let member = Credentials::of_member(&file.upstreams[index], &MEMBERS_SECRET);
+            let server =
+                Server::start(&file, &dir, limits, member, move |root| roots.lock().push(root)).unwrap();
             let mut registry = Registry::default();
             server.register(&mut registry);
             server.listen(listener).unwrap();
@@ -78,7 +84,6 @@ impl Exchange {
             forest: Mutex::new((forest, signer(&root, &feed, 1, Epoch(0)))),
             nodes: Mutex::new(listeners.into_iter().enumerate().map(node).collect()),
             roots,
-            published: Mutex::default(),
             running: false.into(),
             loses_roots: false.into(),
             stopped: false.into(),
@@ -121,6 +126,11 @@ impl Exchange {
         *old = signer(&self.root, &self.file.feed, old.delegation().serial + 1, forest.view().end());
     }
 
+    /// Adds a nonce root to the next epoch.
+    pub fn commit(&self, root: Nonce) {
+        self.inner.roots.lock().push(root);
+    }
+
     /// Drops nonce roots, as an election can.
     pub fn lose_roots(&self, lose: bool) {
         self.inner.loses_roots.store(lose, Relaxed);
@@ -134,9 +144,8 @@ impl Exchange {
         self.inner.forest.lock().0.view()
     }
 
-    #[allow(dead_code, reason = "the benchmark shares this rig")]
-    pub fn published_at(&self, epoch: Epoch) -> Instant {
-        self.inner.published.lock()[epoch.0 as usize]
+    pub fn credentials(&self, address: &str, holder: Holder, issued_ms: u64) -> Credentials {
+        Credentials::issue(&self.file.feed, &self.root, address, holder, issued_ms)
     }
 
     /// A metric of one node, or 0 if it is dead.
@@ -179,7 +188,6 @@ impl Inner {
         let mut roots = std::mem::take(&mut *self.roots.lock());
         roots.retain(|_| !self.loses_roots.load(Relaxed));
         let view = forest.extend(body, roots, signer).unwrap();
-        self.published.lock().push(Instant::now());
         self.nodes.lock().iter().flatten().for_each(|(server, _)| server.publish(view.clone()));
     }
 }

@@ -1,22 +1,21 @@
 //! A stand-in exchange, bare relays, and a proxy that misbehaves.
 
 mod exchange;
-mod network;
 mod proxy;
 mod relay;
 
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
-pub use exchange::{Exchange, Market};
-pub use network::Network;
+pub use exchange::{Exchange, MEMBERS_SECRET, Market};
 pub use proxy::{Fault, Proxy};
 pub use relay::Relay;
 use tickproof_ops::Registry;
 
-/// A listener on a free loopback port, and its address.
+/// A listener on a loopback port that is free for UDP too, and its address.
 pub fn listener() -> (TcpListener, String) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut listeners = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap());
+    let listener = listeners.find(|it| std::net::UdpSocket::bind(it.local_addr().unwrap()).is_ok()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (listener, address)
 }

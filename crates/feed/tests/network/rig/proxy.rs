@@ -1,4 +1,4 @@
-//! Stands in front of an honest server, and spoils what it sends.
+//! Stands in front of an honest server, and lies to the relays that follow it. It carries no datagrams.
 
 use std::io;
 use std::net::TcpListener;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::codec::Encoded;
-use tickproof_feed::wire::{self, Lack, Reply, Standing};
+use tickproof_feed::wire::{self, Lack, Reply, Welcome, pack, unpack};
 use tickproof_forest::SignedEpoch;
 use tickproof_ops::Background;
 use tokio::io::AsyncWriteExt;
@@ -22,13 +22,13 @@ pub enum Fault {
     None,
     /// Everything comes this much later.
     Delay(Duration),
-    /// Epochs to all followers queue for one line of this many bytes a second.
-    Narrow(u64),
     /// Nothing comes, and nothing closes.
     Freeze,
     /// Epochs, files and checkpoints have a changed byte.
     Alter,
-    /// It claims the best place in the tree and a free slot, and sends no epoch, file or time proof.
+    /// Only files and checkpoints have.
+    AlterHistory,
+    /// It announces each epoch, and sends no epoch, file or time proof.
     Withhold,
     /// It announces each epoch, and then says that it lacks it.
     Deny,
@@ -40,7 +40,7 @@ pub enum Fault {
     WrongTime,
     /// Each epoch comes under the next one's number.
     Renumber,
-    /// In place of each epoch comes a head from the future, which nobody signed.
+    /// Each head that is announced is from the future, and nobody signed it.
     ForgeHead,
     /// Each epoch names a key that is retired, and was never delegated.
     ForgeRetiredKey,
@@ -54,9 +54,8 @@ pub struct Proxy {
 
 struct State {
     fault: Mutex<Fault>,
+    target: Mutex<String>,
     spoiled: AtomicUsize,
-    /// When the narrow line is free.
-    free_at: Mutex<Instant>,
 }
 
 impl Proxy {
@@ -67,14 +66,13 @@ impl Proxy {
     pub fn on(listener: TcpListener, target: &str, fault: Fault) -> Self {
         let address = listener.local_addr().unwrap().to_string();
         let state =
-            Arc::new(State { fault: fault.into(), spoiled: 0.into(), free_at: Instant::now().into() });
-        let (background, shared, target) =
-            (Background::start("proxy").unwrap(), state.clone(), target.to_owned());
+            Arc::new(State { fault: fault.into(), target: Mutex::new(target.into()), spoiled: 0.into() });
+        let (background, shared) = (Background::start("proxy").unwrap(), state.clone());
         listener.set_nonblocking(true).unwrap();
         background.handle().spawn(async move {
             let listener = tokio::net::TcpListener::from_std(listener).unwrap();
             while let Ok((socket, _)) = listener.accept().await {
-                tokio::spawn(carry(socket, target.clone(), shared.clone()));
+                tokio::spawn(carry(socket, shared.clone()));
             }
         });
         Self { address, state, _background: background }
@@ -84,9 +82,9 @@ impl Proxy {
         *self.state.fault.lock() = fault;
     }
 
-    /// Keeps the narrow line busy for `time`.
-    pub fn clog(&self, time: Duration) {
-        self.state.queue(time);
+    /// Sends later connections to another server.
+    pub fn point_at(&self, target: &str) {
+        *self.state.target.lock() = target.into();
     }
 
     /// Frames that a fault has hit.
@@ -95,17 +93,8 @@ impl Proxy {
     }
 }
 
-impl State {
-    /// Takes the narrow line for `time`, and returns the wait for it. As with a shaper, an idle line delays nothing.
-    fn queue(&self, time: Duration) -> Duration {
-        let (mut free_at, now) = (self.free_at.lock(), Instant::now());
-        let wait = free_at.saturating_duration_since(now);
-        *free_at = now + wait + time;
-        wait
-    }
-}
-
-async fn carry(mut near: TcpStream, target: String, state: Arc<State>) -> io::Result<()> {
+async fn carry(mut near: TcpStream, state: Arc<State>) -> io::Result<()> {
+    let target = state.target.lock().clone();
     let mut far = TcpStream::connect(target).await?;
     near.set_nodelay(true)?;
     far.set_nodelay(true)?;
@@ -113,16 +102,12 @@ async fn carry(mut near: TcpStream, target: String, state: Arc<State>) -> io::Re
     let (line, mut delayed) = mpsc::unbounded_channel();
     let read = async {
         loop {
-            let frame = wire::read_frame(&mut replies, usize::MAX).await?;
-            let fault = *state.fault.lock();
-            let delay = match fault {
-                Fault::Delay(delay) => delay,
-                Fault::Narrow(bytes_per_s) if matches!(Reply::decode(&frame), Ok(Reply::Epoch(..))) => {
-                    state.queue(Duration::from_secs_f64(frame.len() as f64 / bytes_per_s as f64))
-                }
-                _ => Duration::ZERO,
+            let reply = match Reply::decode(&wire::read_frame(&mut replies, usize::MAX).await?).unwrap() {
+                Reply::Welcome(welcome) => Reply::Welcome(Welcome { port: 0, ..welcome }),
+                reply => reply,
             };
-            if fault == Fault::Trickle && matches!(Reply::decode(&frame), Ok(Reply::Data(_))) {
+            let fault = *state.fault.lock();
+            if fault == Fault::Trickle && matches!(reply, Reply::Data(_)) {
                 state.spoiled.fetch_add(1, Relaxed);
                 let (now, zeros) = (Instant::now(), Bytes::from(vec![0; 100_000]));
                 let _ = line.send((now, Bytes::copy_from_slice(&200_000_000u32.to_le_bytes())));
@@ -131,12 +116,10 @@ async fn carry(mut near: TcpStream, target: String, state: Arc<State>) -> io::Re
                 });
                 return std::future::pending().await;
             }
-            let sent = spoil(&frame, fault);
-            if fault == Fault::Deny && sent.as_ref() != Some(&frame) {
-                let _ = line.send((Instant::now(), Reply::Lacking(Lack::Missing).frame()));
-            }
-            state.spoiled.fetch_add((sent.as_ref() != Some(&frame) || !delay.is_zero()).into(), Relaxed);
-            let _ = sent.map(|frame| line.send((Instant::now() + delay, frame)));
+            let delay = if let Fault::Delay(delay) = fault { delay } else { Duration::ZERO };
+            let sent = spoil(reply.clone(), fault);
+            state.spoiled.fetch_add((sent != Some(reply) || !delay.is_zero()).into(), Relaxed);
+            let _ = sent.map(|reply| line.send((Instant::now() + delay, reply.frame())));
         }
     };
     let write = async {
@@ -155,39 +138,32 @@ async fn carry(mut near: TcpStream, target: String, state: Arc<State>) -> io::Re
     }
 }
 
-fn spoil(frame: &Bytes, fault: Fault) -> Option<Bytes> {
-    match (fault, Reply::decode(frame).unwrap()) {
-        (Fault::Freeze, _) | (Fault::LoseNonces | Fault::Withhold, Reply::Time(_)) => None,
-        (Fault::Alter, Reply::Epoch(..) | Reply::Data(_)) => {
-            let mut frame = frame.to_vec();
-            *frame.last_mut()? ^= 1;
-            Some(frame.into())
+fn spoil(reply: Reply, fault: Fault) -> Option<Reply> {
+    let altered = |packed: &[u8]| {
+        let mut bytes = unpack(packed, usize::MAX).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        pack(&bytes)
+    };
+    Some(match (fault, reply) {
+        (Fault::Freeze, _) | (Fault::LoseNonces, Reply::Time(_)) => return None,
+        (Fault::Withhold, Reply::Epoch(..) | Reply::Data(_) | Reply::Time(_)) => return None,
+        (Fault::Alter, Reply::Epoch(epoch, packed)) => Reply::Epoch(epoch, altered(&packed)),
+        (Fault::Alter | Fault::AlterHistory, Reply::Data(packed)) => Reply::Data(altered(&packed)),
+        (Fault::Deny, Reply::Epoch(..)) => Reply::Lacking(Lack::Missing),
+        (Fault::Renumber, Reply::Epoch(epoch, packed)) => Reply::Epoch(epoch.next(), packed),
+        (Fault::ForgeHead, Reply::Beat(mut beat)) => {
+            beat.newest.iter_mut().for_each(|newest| newest.1.head.epoch.0 += 1 << 20);
+            Reply::Beat(beat)
         }
-        (Fault::Withhold | Fault::Deny, Reply::Epoch(_, bytes)) => {
-            let signed = SignedEpoch::from_bytes(&bytes).unwrap();
-            let have = wire::Have { delegation: signed.delegation, head: signed.head, bytes: u64::MAX };
-            Some(Reply::Have(Box::new(have)).frame())
-        }
-        (Fault::Renumber, Reply::Epoch(epoch, bytes)) => Some(Reply::Epoch(epoch.next(), bytes).frame()),
-        (Fault::ForgeHead, Reply::Epoch(_, bytes)) => {
-            let SignedEpoch { delegation, mut head, .. } = SignedEpoch::from_bytes(&bytes).unwrap();
-            head.head.epoch.0 += 1 << 20;
-            Some(Reply::Have(Box::new(wire::Have { delegation, head, bytes: 0 })).frame())
-        }
-        (Fault::ForgeRetiredKey, Reply::Epoch(_, bytes)) => {
-            let mut signed = SignedEpoch::from_bytes(&bytes).unwrap();
+        (Fault::ForgeRetiredKey, Reply::Epoch(epoch, packed)) => {
+            let mut signed = SignedEpoch::from_bytes(&unpack(&packed, usize::MAX).unwrap()).unwrap();
             (signed.delegation.serial, signed.head.head.serial) = (0, 0);
-            Some(Reply::epoch_frame(&signed))
-        }
-        (Fault::Withhold, Reply::Data(_)) => None,
-        (Fault::Withhold, Reply::Slot(_)) => Some(Reply::Slot(true).frame()),
-        (Fault::Withhold, Reply::Standing(standing)) => {
-            Some(Reply::Standing(Standing { depth: Some(0), free: true, ..standing }).frame())
+            Reply::Epoch(epoch, pack(&signed.to_bytes()))
         }
         (Fault::WrongTime, Reply::Time(mut time)) => {
             time.proof.path.0.pop();
-            Some(Reply::Time(time).frame())
+            Reply::Time(time)
         }
-        _ => Some(frame.clone()),
-    }
+        (_, reply) => reply,
+    })
 }

@@ -7,7 +7,6 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tickproof_core::{Epoch, FeedFile};
-use tickproof_feed::wire::{self, Hello, Reply};
 use tickproof_feed::{Config, Event, Follower};
 use tickproof_forest::View;
 use tickproof_ops::Registry;
@@ -27,7 +26,6 @@ pub struct Seen {
     pub view: Option<Arc<View>>,
     /// Each view's newest epoch, and when it came.
     pub epochs: Vec<(Epoch, Instant)>,
-    pub stalled: bool,
     pub list_serial: u64,
 }
 
@@ -49,7 +47,7 @@ impl Relay {
         adjust: impl FnOnce(&mut Config),
     ) -> Self {
         let (address, seen) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(Seen::default())));
-        let mut config = Config::new(file.clone(), dir.path(), address.port());
+        let mut config = Config::new(file.clone(), dir.path());
         adjust(&mut config);
         let record = seen.clone();
         let follower = Follower::start(config, move |event| record.lock().note(event)).unwrap();
@@ -70,20 +68,6 @@ impl Relay {
 
     pub fn metric(&self, name: &str) -> f64 {
         super::metric(&self.registry, name)
-    }
-
-    /// What it tells a new link.
-    pub fn offers_a_slot(&self, exchange: &Exchange) -> bool {
-        let hello = Hello { feed: exchange.file.feed.id, node: 0, port: 0, link: true };
-        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let mut socket = wire::connect(&self.address, hello).await.unwrap();
-            loop {
-                let frame = wire::read_frame(&mut socket, usize::MAX).await.unwrap();
-                if let Reply::Standing(standing) = Reply::decode(&frame).unwrap() {
-                    return standing.free;
-                }
-            }
-        })
     }
 
     pub fn view(&self) -> Arc<View> {
@@ -119,7 +103,6 @@ impl Seen {
                 self.epochs.push((view.latest().unwrap().epoch(), Instant::now()));
                 self.view = Some(view);
             }
-            Event::Stalled(stalled) => self.stalled = stalled,
             Event::Relays(list) => self.list_serial = list.serial,
             Event::Filled => {}
         }

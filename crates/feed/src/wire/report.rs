@@ -5,16 +5,16 @@ use std::fmt;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::{Delegation, RelayList, SignedHead};
 
-use crate::wire::{optional, put_optional};
+use super::codec::{optional, put_optional};
 
 /// A node's public state. Only the heads and the list are signed; the rest is the node's own word.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// The newest head that it holds, and the delegation of its key.
+    /// The newest head that it has checked, and the delegation of its key.
     pub newest: Option<(Delegation, SignedHead)>,
-    /// Hops from the exchange: 0 for an exchange node, and `None` for a relay that nobody pushes to.
+    /// Hops from the exchange: 0 for an exchange node, and `None` for a relay that nobody feeds.
     pub depth: Option<u8>,
-    /// Followers that it pushes whole epochs to.
+    /// Followers that it sends live epochs to.
     pub followers: u64,
     /// History files that it has yet to fetch.
     pub missing_files: u64,

@@ -1,0 +1,78 @@
+//! What a relay's driver, its rebuilding thread and its calls all reach.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::Histogram;
+use tickproof_core::{Epoch, Nanos, RelayList};
+use tickproof_forest::{SignedEpoch, View};
+use tokio::sync::mpsc;
+
+use crate::caller::Source;
+use crate::node::Node;
+use crate::wire::Fork;
+
+/// What a [`Follower`](crate::Follower) tells its relay. The handler runs on the feed's threads and must not block.
+#[derive(Clone)]
+pub enum Event {
+    /// An epoch has been rebuilt to its signed head. Each view ends later than the last: by one epoch, or by
+    /// more after a checkpoint.
+    View(Arc<View>),
+    /// The operator's newest list: the stored one at the start, and then each newer one.
+    Relays(Arc<RelayList>),
+    /// A history file that was missing is there now.
+    Filled,
+}
+
+/// What the driver's helpers tell it.
+pub(super) enum Done {
+    /// The forest has rebuilt the epochs before this.
+    Rebuilt(Epoch),
+    /// The forest cannot go on from where it is.
+    Stuck,
+    /// An epoch that the upstream with this number was called for, or the end of the call: whether it gave all.
+    Fetched(usize, Result<(Epoch, Bytes), bool>),
+    /// The upstream with this number has another history.
+    Fork(usize, Box<Fork>),
+    /// The search for a checkpoint has ended, with its last epoch if one was taken.
+    Jumped(Option<Arc<SignedEpoch>>),
+}
+
+pub(super) struct Context {
+    pub node: Arc<Node>,
+    pub sources: Arc<[Source]>,
+    pub on_event: Arc<dyn Fn(Event) + Send + Sync>,
+    /// The receiver's window bounds what waits here.
+    pub done: mpsc::UnboundedSender<Done>,
+    pub progress: Arc<Progress>,
+}
+
+/// How far the relay has come.
+pub(super) struct Progress {
+    /// The first epoch that no upstream has announced.
+    pub announced: AtomicU64,
+    /// The first epoch not rebuilt.
+    pub rebuilt: AtomicU64,
+    /// When an epoch last came from upstream.
+    pub took_at: Mutex<Option<Nanos>>,
+    /// Seconds from each epoch's end until it was rebuilt, by this machine's clock.
+    pub delays: Histogram,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        let bounds = [0.01, 0.02, 0.03, 0.04, 0.05, 0.06, 0.07, 0.09, 0.11, 0.14, 0.2, 0.3, 0.5, 1.0, 2.0];
+        Self {
+            announced: 0.into(),
+            rebuilt: 0.into(),
+            took_at: Mutex::default(),
+            delays: Histogram::new(bounds),
+        }
+    }
+
+    pub fn behind(&self) -> u64 {
+        self.announced.load(Relaxed).saturating_sub(self.rebuilt.load(Relaxed))
+    }
+}

@@ -1,0 +1,112 @@
+//! The calls that a relay makes for its [`Receiver`](crate::receiver::Receiver), on the history thread.
+
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+
+use tickproof_core::{Epoch, Keyring, Rejection, SignedHead};
+use tickproof_forest::{Checkpoint, ForestError, SignedEpoch};
+use tokio::sync::oneshot;
+
+use super::context::{Context, Done};
+use super::rebuild::Job;
+use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs, report};
+use crate::wire::{Fork, KeyedHead, Lack, MAX_EPOCH_BYTES, Reply, Request};
+
+pub(super) async fn fetch(context: Arc<Context>, from: usize, range: Range<Epoch>) {
+    let done = context.done.clone();
+    let take = move |epoch, packed| _ = done.send(Done::Fetched(from, Ok((epoch, packed))));
+    let talk =
+        context.sources[from].talk(&context.node, async move |socket| read_epochs(socket, range, take).await);
+    let _ = context.done.send(Done::Fetched(from, Err(talk.await.unwrap_or(false))));
+}
+
+/// Gives an upstream this node's relay list, and takes its own, so that both hold the newer.
+pub(super) async fn swap_lists(context: Arc<Context>, with: usize) {
+    let Context { node, sources, .. } = &*context;
+    let request = node.roster.signed().map_or(Request::Report, |list| Request::Relays((*list).clone()));
+    let answer = sources[with].talk(node, async move |socket| report(socket, &request).await).await;
+    if answer.ok().and_then(|report| report.relays).is_some_and(|list| node.roster.offer(list).is_err()) {
+        node.meters.lies.add(1);
+    }
+}
+
+/// Moves the forest to the first checkpoint, of `oldest` or later, that verifies and continues from `held`.
+pub(super) async fn jump(
+    context: Arc<Context>,
+    jobs: mpsc::Sender<Job>,
+    oldest: Epoch,
+    held: Option<SignedHead>,
+) {
+    let mut latest = None;
+    for from in Source::order(&context.sources) {
+        let source = &context.sources[from];
+        match try_jump(&context, from, &jobs, oldest, held).await {
+            Ok(None) => {}
+            Ok(Some(signed)) => {
+                tracing::info!(
+                    source = source.address,
+                    epoch = signed.epoch().0,
+                    "started from a checkpoint"
+                );
+                context.node.meters.checkpoints.add(1);
+                latest = Some(signed);
+                break;
+            }
+            // The first checkpoint under a new key comes with the page's end.
+            Err(Rejection::RetiredKey(_)) => {}
+            Err(rejection) => {
+                tracing::warn!(source = source.address, %rejection, "a checkpoint failed its check");
+                context.node.meters.lies.add(1);
+                source.shun();
+            }
+        }
+    }
+    let _ = context.done.send(Done::Jumped(latest));
+}
+
+async fn try_jump(
+    context: &Context,
+    from: usize,
+    jobs: &mpsc::Sender<Job>,
+    oldest: Epoch,
+    held: Option<SignedHead>,
+) -> Result<Option<Arc<SignedEpoch>>, Rejection> {
+    if let Some(held) = held
+        && !shares_history(context, from, held).await?
+    {
+        return Ok(None);
+    }
+    let Ok(Reply::Data(packed)) = context.sources[from].call(&context.node, &Request::Checkpoint).await
+    else {
+        return Ok(None);
+    };
+    let checkpoint: Checkpoint = decode(&packed, MAX_DATA_BYTES)?;
+    if checkpoint.epoch() < oldest {
+        return Ok(None);
+    }
+    let (done, jumped) = oneshot::channel();
+    let _ = jobs.send(Job::Jump(checkpoint, done));
+    match jumped.await {
+        Ok(Ok(view)) => Ok(view.latest().cloned()),
+        Ok(Err(ForestError::Rejected(rejection))) => Err(rejection),
+        _ => Ok(None),
+    }
+}
+
+/// Whether an upstream has the head `held` too, or can no longer say. A checkpoint does not show what led to it.
+async fn shares_history(context: &Context, from: usize, held: SignedHead) -> Result<bool, Rejection> {
+    let epoch = held.head.epoch;
+    let other: SignedEpoch =
+        match context.sources[from].call(&context.node, &Request::Epochs(epoch..epoch.next())).await {
+            Ok(Reply::Epoch(_, packed)) => decode(&packed, MAX_EPOCH_BYTES)?,
+            reply => return Ok(matches!(reply, Ok(Reply::Lacking(Lack::Expired)))),
+        };
+    if other.epoch() != epoch {
+        return Err(Rejection::OutOfPlace { expected: epoch, got: other.epoch() });
+    }
+    if other.head.head != held.head {
+        KeyedHead::of(&other).verify(&mut Keyring::new(context.node.feed, held.head.serial))?;
+        let _ = context.done.send(Done::Fork(from, Box::new(Fork { held, other: other.head })));
+    }
+    Ok(other.head.head == held.head)
+}

@@ -1,0 +1,114 @@
+//! What all the tasks of one exchange node or relay share.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tickproof_core::{Feed, FeedFile};
+use tickproof_forest::View;
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, watch};
+
+use crate::credentials::Credentials;
+use crate::limits::Limits;
+use crate::meters::Meters;
+use crate::nonces::Batcher;
+use crate::roster::Roster;
+use crate::sender::Line;
+use crate::wire::{self, CallError, Fork, KeyedHead, Report};
+
+pub(crate) struct Node {
+    pub feed: Feed,
+    /// The operator's machines, as the feed file names them.
+    pub upstreams: Vec<String>,
+    /// Random for each start.
+    pub id: u64,
+    pub credentials: Option<Credentials>,
+    pub limits: Limits,
+    pub roster: Roster,
+    pub meters: Arc<Meters>,
+    pub nonces: Batcher,
+    pub line: Mutex<Line>,
+    pub views: watch::Sender<Option<Arc<View>>>,
+    /// Signals a view that does not follow on from the last, and so may lack files.
+    pub gap: Notify,
+    pub standing: Mutex<Standing>,
+}
+
+/// The parts of a [`Report`] that a node is told.
+#[derive(Default)]
+pub(crate) struct Standing {
+    pub depth: Option<u8>,
+    pub fork: Option<Fork>,
+    pub warnings: Vec<String>,
+    /// The newest head that was checked before this start.
+    pub floor: Option<KeyedHead>,
+}
+
+impl Node {
+    pub fn new(file: &FeedFile, dir: &Path, limits: Limits, credentials: Option<Credentials>) -> Self {
+        Self {
+            feed: file.feed,
+            upstreams: file.upstreams.clone(),
+            id: rand::random(),
+            credentials,
+            limits,
+            roster: Roster::open(file, dir),
+            meters: Arc::default(),
+            nonces: Batcher::default(),
+            line: Mutex::new(Line::new(limits.bytes_per_s)),
+            views: watch::Sender::new(None),
+            gap: Notify::new(),
+            standing: Mutex::default(),
+        }
+    }
+
+    pub fn epoch_time(&self) -> Duration {
+        Duration::from_nanos(self.feed.epoch_ns)
+    }
+
+    pub fn view(&self) -> Option<Arc<View>> {
+        self.views.borrow().clone()
+    }
+
+    pub fn set_view(&self, view: Arc<View>) {
+        let follows_on = self.view().is_some_and(|last| last.end().next() == view.end());
+        if !follows_on {
+            // The history must not pass for whole until the filler next looks.
+            self.meters.missing_files.set(view.archive().missing(&view).len() as u64);
+        }
+        // The old view is freed after the lock is.
+        let _old = self.views.send_replace(Some(view));
+        if !follows_on {
+            self.gap.notify_one();
+        }
+    }
+
+    /// Where others know this node to be.
+    pub fn address(&self) -> Option<&str> {
+        self.credentials.as_ref().map(|credentials| &*credentials.certificate.address)
+    }
+
+    pub async fn connect(&self, address: &str, link: bool) -> Result<TcpStream, CallError> {
+        wire::connect(address, (self.feed.id, self.id), link, self.credentials.as_ref()).await
+    }
+
+    pub fn newest(&self) -> Option<KeyedHead> {
+        let latest = self.view().and_then(|view| view.latest().map(|signed| KeyedHead::of(signed)));
+        latest.into_iter().chain(self.standing.lock().floor).max_by_key(KeyedHead::epoch)
+    }
+
+    pub fn report(&self) -> Report {
+        let (newest, standing) = (self.newest(), self.standing.lock());
+        Report {
+            newest: newest.map(|KeyedHead(delegation, head)| (delegation, head)),
+            depth: standing.depth,
+            followers: self.meters.followers.get(),
+            missing_files: self.meters.missing_files.get(),
+            relays: self.roster.signed().as_deref().cloned(),
+            fork: standing.fork,
+            warnings: standing.warnings.clone(),
+        }
+    }
+}

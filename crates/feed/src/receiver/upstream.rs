@@ -1,0 +1,109 @@
+//! What a relay knows of one upstream, and its end of the link to it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use tickproof_core::{Epoch, NEVER, Nanos, SECOND};
+use tickproof_protocol::Backoff;
+
+use crate::wire::{Assembly, Channel, Fork, Request};
+
+/// How long an upstream that failed is passed over. Failures are forgotten after the longest.
+const REST: Backoff = Backoff { first: 2 * SECOND, longest: 60 * SECOND };
+
+/// What must be sent to an upstream.
+#[derive(Debug)]
+pub enum Transmit {
+    /// On its link's stream.
+    Frame(Bytes),
+    /// To its UDP port.
+    Datagram(Vec<u8>),
+}
+
+pub(super) struct Upstream {
+    pub link: Option<Link>,
+    /// Until when others are preferred.
+    pub rests_until: Nanos,
+    failures: u32,
+    /// Until when it is not followed at all.
+    pub barred_until: Nanos,
+    /// Whether it has ever had no slot for this relay.
+    pub was_full: bool,
+    /// When it last lacked an epoch that it had announced, or had it only under a retired key.
+    pub declined_at: Nanos,
+    /// Why it was left, until it shows this relay's history again.
+    pub fork: Option<Fork>,
+}
+
+pub(super) struct Link {
+    pub channel: Channel,
+    pub round_trip: Nanos,
+    /// The first epoch that it has not announced. Those before are known to be signed.
+    pub end: Epoch,
+    pub depth: Option<u8>,
+    /// Whether a beat has come.
+    pub heard: bool,
+    /// Whether its last epoch came in pieces.
+    pub coded: bool,
+    /// When a piece that was needed last came.
+    pub piece_at: Nanos,
+    pub assemblies: BTreeMap<Epoch, Assembly>,
+    /// When to ask for what these epochs still lack.
+    pub repairs: BTreeMap<Epoch, Nanos>,
+    pub receipt_at: Nanos,
+    pub outbox: VecDeque<Transmit>,
+}
+
+impl Upstream {
+    pub fn new() -> Self {
+        Self {
+            link: None,
+            rests_until: -NEVER,
+            failures: 0,
+            barred_until: -NEVER,
+            was_full: false,
+            declined_at: -NEVER,
+            fork: None,
+        }
+    }
+
+    /// The first epoch that it has not announced on an open link.
+    pub fn end(&self) -> Epoch {
+        self.link.as_ref().map_or(Epoch(0), |link| link.end)
+    }
+
+    pub fn rest(&mut self, now: Nanos) {
+        let failures = if now > self.rests_until + REST.longest { 0 } else { self.failures };
+        // The clock's lowest bits stand in for a random number.
+        let pause = REST.pause(failures, (now as u32).reverse_bits());
+        (self.rests_until, self.failures) = (now + pause, failures + 1);
+    }
+
+    pub fn send(&mut self, request: &Request) {
+        if let Some(link) = &mut self.link {
+            let frame = request.frame();
+            link.outbox.extend(link.channel.send(&frame, false).map(Transmit::Datagram));
+            link.outbox.push_back(Transmit::Frame(frame));
+        }
+    }
+}
+
+impl Link {
+    pub fn new(key: u64, round_trip: Nanos, now: Nanos) -> Self {
+        let (channel, (end, depth, heard, coded, assemblies, repairs, outbox)) =
+            (Channel::new(key), Default::default());
+        Self {
+            channel,
+            round_trip,
+            end,
+            depth,
+            heard,
+            coded,
+            assemblies,
+            repairs,
+            piece_at: now,
+            receipt_at: now,
+            outbox,
+        }
+    }
+}

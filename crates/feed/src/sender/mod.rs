@@ -1,0 +1,388 @@
+//! The server's end of every link: which follower is sent what, by which path, and when. It does no I/O.
+//!
+//! Each follower has a pace of its own, and all share the machine's [`Line`]. What that cannot carry at once leaves
+//! in this order, so that nothing a follower asks for or claims can delay the first class:
+//!
+//! 1. each new epoch, once and with the usual spare pieces, for those that this machine is [`Rank::Home`] to;
+//! 2. all else for followers with credentials, the one that has had least first;
+//! 3. strangers.
+
+mod line;
+mod path;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use line::{Line, even};
+use path::{Path, fewest_pieces_for};
+use tickproof_core::codec::Malformed;
+use tickproof_core::{Epoch, MS, NEVER, Nanos, Nonce, SECOND};
+use tickproof_forest::SignedEpoch;
+use tickproof_protocol::{Allowance, TokenBucket};
+
+use crate::wire::{Beat, Channel, Datagram, KeyedHead, MAX_DATAGRAM_BYTES, Parcel, Reply, Request, Time};
+
+/// Epochs kept for followers, and the bytes of their bodies beside the newest's.
+const RECENT: (usize, usize) = (64, 64 << 20);
+/// The most pieces in one system call. A slow path gets fewer, since they arrive at its queue all at once.
+const TRAIN: usize = 16;
+/// Repairs of an epoch by datagram. After these it goes by the stream.
+const MAX_REPAIRS: u8 = 3;
+/// However slow its path's pace, an epoch leaves within this share of its length.
+const WIDEST_SPREAD: f64 = 0.7;
+/// The share of the line that all but the first class may take, which leaves some for history.
+const LESSER_SHARE: f64 = 0.75;
+/// A link with nothing else to carry carries a beat this long after an epoch was due, or once a second.
+const BEAT_AFTER: Nanos = 50 * MS;
+/// Requests taken by datagram from a follower, which sends about 70 a second.
+const DATAGRAMS: Allowance = Allowance { per_second: 400.0, burst: 100.0 };
+
+/// Names a link, and starts its datagrams. It must be secret and random.
+pub type Key = u64;
+
+/// What a server owes a follower.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    /// The operator's own relay, or a listed one that this machine is meant to feed.
+    Home,
+    /// Any other listed relay.
+    Listed,
+    /// Anyone else.
+    Stranger,
+}
+
+/// What a [`Sender`] wants done.
+#[derive(Debug)]
+pub enum Output {
+    /// Write a short frame to the link's stream.
+    Frame(Key, Bytes),
+    /// Write a whole epoch's frame to it, and then call [`Sender::handle_written`].
+    Epoch(Key, Bytes),
+    /// Send datagrams of this size each, which lie end to end, to where the link's own come from.
+    Datagrams(Key, usize, Vec<u8>),
+    /// Have these nonce roots committed, and hand each proof to [`Sender::answer`].
+    Roots(Key, Vec<Nonce>),
+}
+
+/// What a [`Sender`] has done.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    /// Requests for more pieces.
+    pub repairs: u64,
+    /// Times that a path's breaker tripped.
+    pub trips: u64,
+    /// Epochs that went by the stream.
+    pub streamed: u64,
+}
+
+/// See the module.
+pub struct Sender {
+    epoch_ns: Nanos,
+    slots: usize,
+    /// Consecutive, up to the one that `beat` announces.
+    recent: VecDeque<Arc<Parcel>>,
+    beat: Beat,
+    beat_at: Nanos,
+    links: BTreeMap<Key, Link>,
+    lesser: TokenBucket,
+    outputs: VecDeque<Output>,
+    wake_at: Nanos,
+    /// What it has done.
+    pub stats: Stats,
+}
+
+struct Link {
+    rank: Rank,
+    channel: Channel,
+    path: Path,
+    requests: TokenBucket,
+    pace: TokenBucket,
+    /// The next epoch to send, while it follows.
+    cursor: Option<Epoch>,
+    /// The number of the frame that set the cursor, since frames can pass each other.
+    followed_by: u64,
+    /// The first epoch that is new to it.
+    unsent: Epoch,
+    transfers: BTreeMap<Epoch, Transfer>,
+    /// Whether epochs go in pieces, as the path was last found. If not, its datagrams are probes.
+    coded: bool,
+    writing: bool,
+    /// Bytes beyond the first class since the last epoch.
+    had: usize,
+}
+
+/// One epoch's way to one follower.
+struct Transfer {
+    parcel: Arc<Parcel>,
+    /// Pieces sent, and to be sent in all. A whole epoch on the stream counts as one.
+    sent: usize,
+    goal: usize,
+    /// How many of them are first class.
+    first_class: usize,
+    whole: bool,
+    repairs: u8,
+}
+
+impl Sender {
+    /// For epochs of this length. At most `slots` strangers may follow.
+    pub fn new(epoch_ns: Nanos, slots: usize) -> Self {
+        let (recent, beat, links, lesser, outputs, stats) = Default::default();
+        Self { epoch_ns, slots, recent, beat, beat_at: 0, links, lesser, outputs, wake_at: 0, stats }
+    }
+
+    /// The first epoch not held.
+    pub fn end(&self) -> Epoch {
+        self.beat.newest.map_or(Epoch(0), |newest| newest.epoch().next())
+    }
+
+    /// How many links follow.
+    pub fn followers(&self) -> usize {
+        self.links.values().filter(|link| link.cursor.is_some()).count()
+    }
+
+    /// Sets what later beats say of this node.
+    pub fn describe(&mut self, depth: Option<u8>, list_serial: u64) {
+        (self.beat.depth, self.beat.list_serial) = (depth, list_serial);
+    }
+
+    /// Offers a checked epoch, unless a later one is held. One that leaves a gap replaces all the others.
+    pub fn publish(&mut self, signed: Arc<SignedEpoch>, now: Nanos) {
+        if signed.epoch() < self.end() {
+            return;
+        }
+        let mut bytes = 0;
+        let fits = |parcel: &&Arc<Parcel>| {
+            bytes += parcel.signed().body.bytes().len();
+            bytes <= RECENT.1 && signed.epoch() == self.end()
+        };
+        let kept = self.recent.iter().rev().take(RECENT.0 - 1).take_while(fits).count();
+        self.recent.drain(..self.recent.len() - kept);
+        self.beat.newest = Some(KeyedHead::of(&signed));
+        self.recent.push_back(Arc::new(Parcel::new(signed)));
+        let oldest = self.recent[0].signed().epoch();
+        for link in self.links.values_mut() {
+            link.transfers = link.transfers.split_off(&oldest);
+            link.had = 0;
+        }
+        self.beat_at = now;
+    }
+
+    /// Adds a link that has been welcomed.
+    pub fn open(&mut self, key: Key, rank: Rank, now: Nanos) {
+        let (channel, path, unsent) = (Channel::new(key), Path::new(now, self.quiet()), self.end());
+        let (requests, pace, cursor, transfers) = Default::default();
+        let (followed_by, coded, writing, had) = Default::default();
+        let mut link = Link {
+            rank,
+            channel,
+            path,
+            requests,
+            pace,
+            cursor,
+            followed_by,
+            unsent,
+            transfers,
+            coded,
+            writing,
+            had,
+        };
+        link.send(key, Reply::Beat(Box::new(self.beat)).frame(), &mut self.outputs);
+        self.links.insert(key, link);
+    }
+
+    /// Changes a link's rank, after the relay list has changed.
+    pub fn set_rank(&mut self, key: Key, rank: Rank) {
+        self.links.entry(key).and_modify(|link| link.rank = rank);
+    }
+
+    /// Forgets a link.
+    pub fn close(&mut self, key: Key) {
+        self.links.remove(&key);
+    }
+
+    /// Takes a frame from a link's stream. After an error the link must be closed.
+    pub fn handle_frame(&mut self, key: Key, frame: &[u8], now: Nanos) -> Result<(), Malformed> {
+        let number = self.links.get_mut(&key).and_then(|link| link.channel.read_frame());
+        number.map_or(Ok(()), |number| self.obey(key, number, Request::decode(frame)?, now))
+    }
+
+    /// Takes a datagram with a link's key, from that link's address. After an error the link must be closed.
+    pub fn handle_datagram(&mut self, key: Key, datagram: &Bytes, now: Nanos) -> Result<(), Malformed> {
+        let Some(link) = self.links.get_mut(&key) else { return Ok(()) };
+        if !link.requests.try_spend(DATAGRAMS, 1.0, now) {
+            return Ok(());
+        }
+        match link.channel.read_datagram(datagram)? {
+            Some(Datagram::Frame(number, frame)) => self.obey(key, number, Request::decode(&frame)?, now),
+            Some(Datagram::Piece(_)) => Err(Malformed("a follower sends no pieces")),
+            None => Ok(()),
+        }
+    }
+
+    /// Notes that the link's stream has taken an [`Output::Epoch`].
+    pub fn handle_written(&mut self, key: Key) {
+        self.links.entry(key).and_modify(|link| link.writing = false);
+    }
+
+    /// Sends the proof for one of a link's roots.
+    pub fn answer(&mut self, key: Key, time: Box<Time>) {
+        if let Some(link) = self.links.get_mut(&key) {
+            link.send(key, Reply::Time(time).frame(), &mut self.outputs);
+        }
+    }
+
+    fn obey(&mut self, key: Key, number: u64, request: Request, now: Nanos) -> Result<(), Malformed> {
+        let holds_slot = |link: &&Link| link.rank == Rank::Stranger && link.cursor.is_some();
+        let full = || self.links.values().filter(holds_slot).count() >= self.slots;
+        let (no_slot, end) = (matches!(request, Request::Follow(Some(_))) && full(), self.end());
+        let Some(link) = self.links.get_mut(&key) else { return Ok(()) };
+        match request {
+            Request::Receipt(receipt) => {
+                let behind = link.cursor.is_some_and(|cursor| cursor < end);
+                self.stats.trips += u64::from(link.path.note(receipt, behind, now));
+            }
+            Request::Follow(_) if number < link.followed_by => {}
+            Request::Follow(_) if no_slot && link.rank == Rank::Stranger && link.cursor.is_none() => {
+                link.send(key, Reply::NoSlot.frame(), &mut self.outputs);
+            }
+            Request::Follow(from) => {
+                (link.cursor, link.followed_by) = (from, number);
+                link.transfers.clear();
+            }
+            Request::Repair(epoch, pieces) => {
+                let idle = |transfer: &&mut Transfer| !transfer.whole && transfer.sent == transfer.goal;
+                if let Some(transfer) = link.transfers.get_mut(&epoch).filter(idle) {
+                    self.stats.repairs += 1;
+                    transfer.repairs += 1;
+                    transfer.whole = transfer.repairs > MAX_REPAIRS;
+                    let pieces = (pieces as usize).clamp(1, transfer.parcel.needed().unwrap_or(1));
+                    transfer.goal += if transfer.whole { 1 } else { link.path.pieces_for(pieces) + 1 };
+                }
+            }
+            Request::Nonces(roots) => self.outputs.push_back(Output::Roots(key, roots)),
+            _ => return Err(Malformed("a request that a link does not carry")),
+        }
+        Ok(())
+    }
+
+    /// The next thing to do at `now`. After `None`, come back with the next input or at [`Self::poll_timeout`].
+    pub fn poll(&mut self, line: &mut Line, now: Nanos) -> Option<Output> {
+        if now >= self.beat_at {
+            self.beat_at = now + self.quiet();
+            let frame = Reply::Beat(Box::new(self.beat)).frame();
+            self.links.iter_mut().for_each(|(key, link)| link.send(*key, frame.clone(), &mut self.outputs));
+        }
+        if self.outputs.is_empty() {
+            self.transmit(line, now);
+        }
+        self.outputs.pop_front()
+    }
+
+    /// When [`Self::poll`] has more to do, if no input comes first.
+    pub fn poll_timeout(&self) -> Nanos {
+        self.wake_at.min(self.beat_at)
+    }
+
+    fn quiet(&self) -> Nanos {
+        (self.epoch_ns + BEAT_AFTER).min(SECOND)
+    }
+
+    /// Sends a train of pieces or a whole epoch, to the follower whose turn it is.
+    fn transmit(&mut self, line: &mut Line, now: Nanos) {
+        let lesser = even(line.allowance.per_second * LESSER_SHARE);
+        let (mut best, mut wake_at) = (None, NEVER);
+        for (key, link) in &mut self.links {
+            let Some(epoch) = link.due(&self.recent, now) else { continue };
+            let transfer = &link.transfers[&epoch];
+            let first_class = transfer.sent < transfer.first_class;
+            let pace = link.pace_of(transfer, self.epoch_ns);
+            let class_at = if first_class { now } else { self.lesser.ready_at(lesser, 0.0) };
+            let ready_at = link.pace.ready_at(pace, 0.0).max(class_at).max(line.live_at());
+            let turn =
+                (!first_class, link.rank == Rank::Stranger, if first_class { 0 } else { link.had }, *key);
+            if ready_at > now {
+                wake_at = wake_at.min(ready_at);
+            } else if best.is_none_or(|(best, _, _)| turn < best) {
+                best = Some((turn, epoch, pace));
+            }
+        }
+        self.wake_at = wake_at;
+        let Some(((is_lesser, _, _, key), epoch, pace)) = best else { return };
+        let link = self.links.get_mut(&key).expect("it was just seen");
+        let bytes = link.transmit(key, epoch, pace, &mut self.outputs);
+        self.stats.streamed += u64::from(link.transfers[&epoch].whole);
+        line.spend(bytes, now);
+        link.pace.spend(pace, bytes as f64, now);
+        if is_lesser {
+            link.had += bytes;
+            self.lesser.spend(lesser, bytes as f64, now);
+        }
+    }
+}
+
+impl Link {
+    /// Sends a short frame by both paths. No datagram goes to an address before one has come from there.
+    fn send(&mut self, key: Key, frame: Bytes, outputs: &mut VecDeque<Output>) {
+        if self.channel.receipt().received == 0 {
+            self.channel.send_alone();
+        } else if let Some(copy) = self.channel.send(&frame, !self.coded) {
+            outputs.push_back(Output::Datagrams(key, copy.len(), copy));
+        }
+        outputs.push_back(Output::Frame(key, frame));
+    }
+
+    /// The oldest epoch that has more to be sent. If none has, it starts on the next.
+    fn due(&mut self, recent: &VecDeque<Arc<Parcel>>, now: Nanos) -> Option<Epoch> {
+        self.coded = self.path.takes_pieces(now);
+        let cursor = self.cursor?;
+        if let Some((epoch, transfer)) =
+            self.transfers.iter().find(|(_, transfer)| transfer.sent < transfer.goal)
+        {
+            return (!(transfer.whole && self.writing)).then_some(*epoch);
+        }
+        let index = usize::try_from(cursor.0.checked_sub(recent.front()?.signed().epoch().0)?).ok()?;
+        let parcel = recent.get(index)?.clone();
+        let needed = parcel.needed().filter(|_| self.coded);
+        let goal = needed.map_or(1, |needed| self.path.pieces_for(needed));
+        let is_first = self.rank == Rank::Home && cursor >= self.unsent && index + 2 >= recent.len();
+        let first_class = if is_first { needed.map_or(1, fewest_pieces_for) } else { 0 };
+        let transfer = Transfer { parcel, sent: 0, goal, first_class, whole: needed.is_none(), repairs: 0 };
+        self.transfers.insert(cursor, transfer);
+        (self.cursor, self.unsent) = (Some(cursor.next()), self.unsent.max(cursor.next()));
+        self.due(recent, now)
+    }
+
+    /// The stream paces itself, so only a limit holds there.
+    fn pace_of(&self, transfer: &Transfer, epoch_ns: Nanos) -> Allowance {
+        let needed = transfer.parcel.needed().unwrap_or(1);
+        let spare = self.path.pieces_for(needed) as f64 / needed as f64;
+        let least = transfer.parcel.packed().len() as f64 * spare * 1e9 / (WIDEST_SPREAD * epoch_ns as f64);
+        even(self.path.bytes_per_s.max(if transfer.whole { 4.0 * least } else { least }))
+    }
+
+    /// Sends the next part of an epoch, and returns its bytes.
+    fn transmit(&mut self, key: Key, epoch: Epoch, pace: Allowance, outputs: &mut VecDeque<Output>) -> usize {
+        let transfer = self.transfers.get_mut(&epoch).expect("it is due");
+        if transfer.whole {
+            let frame = Reply::Epoch(epoch, transfer.parcel.packed().clone()).frame();
+            (transfer.sent, self.writing) = (transfer.goal, true);
+            self.channel.send_alone();
+            outputs.push_back(Output::Epoch(key, frame.clone()));
+            return frame.len();
+        }
+        let stop = if transfer.sent < transfer.first_class { transfer.first_class } else { transfer.goal };
+        let count = (pace.burst as usize / MAX_DATAGRAM_BYTES / 2).clamp(1, TRAIN).min(stop - transfer.sent);
+        let mut train = Vec::with_capacity(count * MAX_DATAGRAM_BYTES);
+        for sent in transfer.sent..transfer.sent + count {
+            self.channel.put_piece(&transfer.parcel.piece(sent), &mut train);
+        }
+        transfer.sent += count;
+        let (bytes, done) = (train.len(), transfer.sent == transfer.goal);
+        outputs.push_back(Output::Datagrams(key, bytes / count, train));
+        if done {
+            self.send(key, Reply::Sent(epoch).frame(), outputs);
+        }
+        bytes
+    }
+}

@@ -1,0 +1,142 @@
+//! Answers calls for past epochs, files, checkpoints and reports, away from the live feed.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Epoch, nanos};
+use tickproof_forest::{Unavailable, View};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::net::TcpStream;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::gate::{Caller, Gate, Share};
+use super::yielding::Yielding;
+use crate::node::Node;
+use crate::pace::{now, sleep_until};
+use crate::wire::{self, Lack, Reply, Request, invalid, pack};
+
+/// How long a call waits for the caller's earlier ones. After that another source is the better bet.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
+/// How long a call waits for an epoch that was announced and is still being rebuilt.
+const REBUILD_TIME: Duration = Duration::from_millis(200);
+/// What is sent in one turn, which is the most that history delays an epoch by.
+const CHUNK_BYTES: usize = 32 << 10;
+
+struct Call<'a> {
+    node: &'a Node,
+    share: Arc<Share>,
+    socket: TcpStream,
+    pace: Yielding,
+}
+
+/// `early` is what was read from the socket with the hello.
+pub(super) async fn serve(
+    node: &Node,
+    gate: &Gate,
+    caller: &Caller,
+    mut early: impl AsyncRead + Unpin,
+    socket: TcpStream,
+) -> io::Result<()> {
+    let mut call = Call { node, share: gate.standing(caller).1, socket, pace: Yielding::new() };
+    loop {
+        let frame = wire::read_frame(&mut (&mut early).chain(&mut call.socket), wire::MAX_LIST_BYTES).await?;
+        call.share = gate.standing(caller).1;
+        call.share.requests.pass(1 + frame.len() / 1024).await;
+        match Request::decode(&frame).map_err(invalid)? {
+            Request::File(id) => {
+                _ = call.give(0, move |view| data(view.archive().export(id).map_err(lack)?)).await?
+            }
+            Request::Checkpoint => {
+                _ = call.give(1, |view| data(view.checkpoint().ok_or(Lack::Missing)?.to_bytes())).await?
+            }
+            Request::Epochs(range) => {
+                for epoch in (range.start.0..range.end.0).map(Epoch) {
+                    if !call.give_epoch(epoch).await? {
+                        break;
+                    }
+                }
+            }
+            Request::Relays(list) => {
+                node.roster.offer(list).map_err(invalid)?;
+                call.report().await?;
+            }
+            Request::Report => call.report().await?,
+            _ => return Err(invalid("a request that only a link carries")),
+        }
+    }
+}
+
+impl Call<'_> {
+    async fn report(&mut self) -> io::Result<()> {
+        let frame = Reply::Report(Box::new(self.node.report())).frame();
+        self.share.requests.pass(frame.len() / 1024).await;
+        wire::write_frame(&mut self.socket, &frame).await
+    }
+
+    async fn give_epoch(&mut self, epoch: Epoch) -> io::Result<bool> {
+        let rebuilt = |view: &Option<Arc<View>>| view.as_ref().is_some_and(|view| view.end() > epoch);
+        let _ = timeout(REBUILD_TIME, self.node.views.subscribe().wait_for(rebuilt)).await;
+        // Even an empty epoch may cost a read from disk.
+        self.share.requests.pass(1).await;
+        let read = move |view: &View| {
+            let signed =
+                if epoch < view.end() { view.epoch(epoch).map_err(lack) } else { Err(Lack::Missing) };
+            Ok(Reply::Epoch(epoch, pack(&signed?.to_bytes())))
+        };
+        self.give(1, read).await
+    }
+
+    /// Sends what `read` gives, or why not, and says which. `kind` picks among the share's transfers.
+    async fn give(
+        &mut self,
+        kind: usize,
+        read: impl FnOnce(&View) -> Result<Reply, Lack> + Send + 'static,
+    ) -> io::Result<bool> {
+        let share = self.share.clone();
+        // Held until the reply is written, since it is in memory for that long.
+        let transfer = timeout(MAX_QUEUE_TIME, share.transfers[kind].acquire()).await;
+        let frame = match (&transfer, self.node.view()) {
+            (Ok(_), Some(view)) => spawn_blocking(move || read(&view).map(|reply| reply.frame())).await?,
+            (Ok(_), None) => Err(Lack::Missing),
+            (Err(_), _) => Err(Lack::Busy),
+        };
+        match frame {
+            Ok(frame) => self.write_bulk(&frame).await.map(|()| true),
+            Err(lack) => {
+                wire::write_frame(&mut self.socket, &Reply::Lacking(lack).frame()).await.map(|()| false)
+            }
+        }
+    }
+
+    async fn write_bulk(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.pace.resume(now());
+        for chunk in frame.chunks(CHUNK_BYTES) {
+            self.share.history.pass(chunk.len()).await;
+            let turn = self.share.queue.lock().await;
+            let free_at = || self.node.line.lock().history_at();
+            while free_at() > now() {
+                sleep_until(free_at()).await;
+            }
+            self.node.line.lock().spend(chunk.len(), now());
+            drop(turn);
+            wire::write_frame(&mut self.socket, chunk).await?;
+            self.node.meters.history_bytes.add(chunk.len());
+            sleep_until(self.pace.sent(chunk.len(), nanos(wire::round_trip(&self.socket)), now())).await;
+        }
+        Ok(())
+    }
+}
+
+fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
+    Ok(Reply::Data(pack(&bytes)))
+}
+
+fn lack(unavailable: Unavailable) -> Lack {
+    match unavailable {
+        Unavailable::Expired => Lack::Expired,
+        Unavailable::Missing(_) => Lack::Missing,
+    }
+}

@@ -1,0 +1,143 @@
+//! Greets new connections, on the history thread so that no crowd of them can delay an epoch.
+
+use std::io::{self, Cursor};
+use std::net::SocketAddr;
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use tickproof_core::Digest;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+
+use super::calls;
+use super::gate::{Caller, Gate};
+use super::links::Links;
+use super::room::Room;
+use crate::node::Node;
+use crate::wire::{self, Hello, MAX_REQUEST_BYTES, PREAMBLE, PREFIX, Refusal, Reply, Request, invalid};
+
+/// The pause after a failed accept, which usually means that descriptors have run out.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// What opening a link counts as, in requests.
+const OPENING: usize = 40;
+
+pub(crate) struct Door {
+    node: Arc<Node>,
+    gate: Arc<Gate>,
+    pub links: Links,
+    /// Those that have yet to say who they are.
+    waiting: Room,
+    history: Handle,
+    warnings: [Once; 2],
+}
+
+impl Door {
+    /// Starts the task that serves links on `live`. Calls are served on `history`.
+    pub fn new(node: Arc<Node>, live: &Handle, history: &Handle) -> Arc<Self> {
+        let gate = Arc::new(Gate::new(node.clone()));
+        let (links, waiting) =
+            (Links::start(node.clone(), gate.clone(), live), Room::new(node.limits.connections / 2));
+        Arc::new(Self {
+            node,
+            gate,
+            links,
+            waiting,
+            history: history.clone(),
+            warnings: [Once::new(), Once::new()],
+        })
+    }
+
+    pub fn listen(self: &Arc<Self>, listener: std::net::TcpListener) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        let _entered = self.history.enter();
+        let (listener, door) = (TcpListener::from_std(listener)?, self.clone());
+        tokio::spawn(async move {
+            loop {
+                match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+                    Ok(socket) => door.admit(socket, Vec::new()),
+                    Err(_) => sleep(ACCEPT_PAUSE).await,
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Serves a connection of which `early` has been read.
+    pub fn admit(self: &Arc<Self>, socket: std::net::TcpStream, early: Vec<u8>) {
+        let (Ok(peer), door) = (socket.peer_addr(), self.clone()) else { return };
+        let task = self.history.spawn(async move {
+            if let Err(error) = door.greet(socket, peer, early).await {
+                tracing::debug!(%peer, %error, "a feed connection failed");
+            }
+        });
+        self.node.meters.refusals.add(self.waiting.add(peer.ip(), task.abort_handle()).into());
+    }
+
+    async fn greet(&self, socket: std::net::TcpStream, peer: SocketAddr, early: Vec<u8>) -> io::Result<()> {
+        socket.set_nonblocking(true)?;
+        let (mut socket, mut early) = (TcpStream::from_std(socket)?, Cursor::new(early));
+        if !wire::tune(&socket) {
+            self.warnings[0].call_once(|| {
+                tracing::warn!(
+                    "TCP may not use BBR, so far relays get history slowly: run `modprobe tcp_bbr`"
+                );
+            });
+        }
+        let hello = match self.read_hello(&mut (&mut early).chain(&mut socket), peer).await? {
+            Ok(hello) => hello,
+            Err(refusal) => return wire::write_frame(&mut socket, &Reply::Refused(refusal).frame()).await,
+        };
+        let caller = if hello.certified {
+            let challenge = Digest(rand::random());
+            wire::write_frame(&mut socket, &Reply::Challenge(challenge).frame()).await?;
+            let Request::Answer(answer) = read_request(&mut socket).await? else {
+                return Err(invalid("no answer"));
+            };
+            self.gate.identify(*answer, &challenge, socket.local_addr()?)
+        } else {
+            Caller::Stranger
+        };
+        let (_, share) = self.gate.standing(&caller);
+        let task = if hello.link {
+            share.requests.pass(OPENING).await;
+            self.links.open(socket.into_std()?, caller, share.clone())
+        } else {
+            let (node, gate) = (self.node.clone(), self.gate.clone());
+            tokio::spawn(async move { calls::serve(&node, &gate, &caller, early, socket).await })
+                .abort_handle()
+        };
+        self.node.meters.refusals.add(share.connections.add(peer.ip(), task).into());
+        Ok(())
+    }
+
+    async fn read_hello(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        peer: SocketAddr,
+    ) -> io::Result<Result<Hello, Refusal>> {
+        let mut preamble = [0; 4];
+        timeout(wire::SILENCE, reader.read_exact(&mut preamble)).await??;
+        if !preamble.starts_with(&PREFIX) {
+            return Err(invalid("not the feed's protocol"));
+        }
+        let frame = wire::read_frame(reader, MAX_REQUEST_BYTES).await?;
+        if preamble != PREAMBLE {
+            self.warnings[1]
+                .call_once(|| tracing::warn!(%peer, "refused a caller of another release: upgrade it"));
+            // The first release can read no better reason.
+            return Ok(Err(if preamble < PREAMBLE { Refusal::OtherFeed } else { Refusal::Version }));
+        }
+        Ok(match Request::decode(&frame).map_err(invalid)? {
+            Request::Hello(hello) if hello.feed != self.node.feed.id => Err(Refusal::OtherFeed),
+            Request::Hello(hello) if hello.node == self.node.id => Err(Refusal::Itself),
+            Request::Hello(hello) => Ok(hello),
+            _ => return Err(invalid("no hello")),
+        })
+    }
+}
+
+async fn read_request(socket: &mut TcpStream) -> io::Result<Request> {
+    Request::decode(&wire::read_frame(socket, MAX_REQUEST_BYTES).await?).map_err(invalid)
+}

@@ -1,0 +1,11 @@
+//! The sockets and tasks that serve the feed, the same on an exchange node and on a relay.
+
+mod calls;
+mod door;
+mod gate;
+mod links;
+mod room;
+mod yielding;
+
+pub(crate) use door::Door;
+pub(crate) use links::Links;

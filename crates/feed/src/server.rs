@@ -1,0 +1,142 @@
+//! The feed as a node serves it.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+use std::sync::Arc;
+
+use tickproof_core::{Epoch, FeedFile, MS, Nanos, Nonce};
+use tickproof_forest::View;
+use tickproof_ops::{Background, Registry, gauge};
+
+use crate::caller::Source;
+use crate::credentials::Credentials;
+use crate::fill::Filler;
+use crate::limits::Limits;
+use crate::node::Node;
+use crate::pace::{now, sleep_until};
+use crate::scrub;
+use crate::serve::Door;
+
+/// The least time between an exchange node's nonce roots.
+const ROOT_GAP: Nanos = 5 * MS;
+/// How often an exchange node looks for roots that an election lost.
+const ROOT_CHECK: Nanos = 100 * MS;
+
+/// Serves the feed until it is dropped.
+pub struct Server {
+    pub(crate) node: Arc<Node>,
+    pub(crate) door: Arc<Door>,
+    /// Carries epochs and nonces, and never waits for a disk.
+    pub(crate) live: Background,
+    /// Greets connections, and carries files and checkpoints.
+    pub(crate) history: Background,
+}
+
+impl Server {
+    /// Starts an exchange node's server, which keeps the relay list in `dir`. Its credentials are
+    /// [a member's](Credentials::of_member).
+    ///
+    /// `on_root` is handed each nonce root to commit, at most 200 new ones a second, and must not block. A
+    /// root that no published epoch commits is handed over again.
+    pub fn start(
+        file: &FeedFile,
+        dir: &Path,
+        limits: Limits,
+        credentials: Credentials,
+        on_root: impl Fn(Nonce) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        std::fs::create_dir_all(dir)?;
+        let server = Self::new(Node::new(file, dir, limits, Some(credentials)))?;
+        let node = server.node.clone();
+        node.standing.lock().depth = Some(0);
+        server.live.handle().spawn(async move {
+            loop {
+                let end = node.view().map_or(Epoch(0), |view| view.end());
+                let roots = node.nonces.depart(now(), end, ROOT_GAP, &node.meters);
+                roots.new.into_iter().chain(roots.lost).for_each(&on_root);
+                tokio::select! {
+                    () = node.nonces.stirred.notified() => {}
+                    () = sleep_until(roots.next.unwrap_or(now() + ROOT_CHECK)) => {}
+                }
+            }
+        });
+        Ok(server)
+    }
+
+    pub(crate) fn new(node: Node) -> io::Result<Self> {
+        let (node, live, history) =
+            (Arc::new(node), Background::start("feed")?, Background::start("feed-history")?);
+        let stored = node.clone();
+        history.handle().spawn(async move { stored.roster.store().await });
+        history.handle().spawn(scrub::run(node.clone()));
+        Ok(Self { door: Door::new(node.clone(), live.handle(), history.handle()), node, live, history })
+    }
+
+    /// Serves whoever connects to `listener`, and sends epochs from the UDP port of the same number.
+    pub fn listen(&self, listener: TcpListener) -> io::Result<()> {
+        self.bind(listener.local_addr()?);
+        self.door.listen(listener)
+    }
+
+    pub(crate) fn bind(&self, address: SocketAddr) {
+        if let Err(error) = self.door.links.bind(address) {
+            tracing::warn!(%address, %error, "no UDP port for the feed, so followers are sent epochs by TCP");
+        }
+    }
+
+    /// Offers the newest epoch of `view` to followers, and answers the nonces that it commits.
+    pub fn publish(&self, view: Arc<View>) {
+        view.latest().inspect(|signed| self.door.links.publish(Arc::clone(signed)));
+        self.node.set_view(view.clone());
+        for root in self.node.nonces.awaited() {
+            if let Some((signed, proof)) = view.latest().zip(view.time_proof(&root)) {
+                self.node.nonces.answer(&root, signed.delegation, proof);
+            }
+        }
+    }
+
+    /// Fetches whatever the last published view's archive lacks: from `members`, or failing them from listed relays.
+    pub fn fill(&self, members: Vec<String>) -> Filler {
+        let [members, relays] = [(members, false), (self.relays(), true)]
+            .map(|(addresses, spare)| addresses.into_iter().map(move |address| Source::new(address, spare)));
+        Filler::start(self.node.clone(), self.history.handle(), members.chain(relays).collect(), || {})
+    }
+
+    /// Where the relays on the newest list serve the feed.
+    pub fn relays(&self) -> Vec<String> {
+        self.node.roster.relays()
+    }
+
+    /// Replaces the warnings in this node's [`crate::Report`].
+    pub fn set_warnings(&self, warnings: Vec<String>) {
+        self.node.standing.lock().warnings = warnings;
+    }
+
+    /// The files that the archive lacked when it was last asked, less those fetched since.
+    pub fn missing_files(&self) -> usize {
+        self.node.meters.missing_files.get() as usize
+    }
+
+    /// Adds the feed's metrics to `registry`.
+    pub fn register(&self, registry: &mut Registry) {
+        self.node.meters.register_serving(registry);
+        let mut add = |name, help, read: fn(&Node) -> f64| {
+            let node = Arc::downgrade(&self.node);
+            gauge(registry, name, help, move || node.upgrade().map_or(f64::NAN, |node| read(&node)));
+        };
+        add("feed_epochs", "The number of the first epoch not yet held", |node| {
+            node.view().map_or(0.0, |view| view.end().0 as f64)
+        });
+        add("feed_relay_list_serial", "The serial of the relay list held", |node| {
+            node.roster.serial() as f64
+        });
+        add("feed_depth", "Hops from the exchange, or -1 while nobody is followed", |node| {
+            node.standing.lock().depth.map_or(-1.0, f64::from)
+        });
+        add("feed_delegation_left_seconds", "Feed time that the signing key in use may still sign", |node| {
+            let left = node.newest().map(|newest| newest.0.last.0.saturating_sub(newest.epoch().0));
+            left.map_or(f64::NAN, |epochs| epochs as f64 * node.epoch_time().as_secs_f64())
+        });
+    }
+}

@@ -1,0 +1,151 @@
+//! An epoch on its way: compressed, and cut into pieces of which any large enough set restores it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use tickproof_core::Epoch;
+use tickproof_core::codec::{Encoded, Malformed};
+use tickproof_forest::{MAX_BODY_BYTES, SignedEpoch};
+
+/// The longest epoch, packed or not.
+pub const MAX_EPOCH_BYTES: usize = MAX_BODY_BYTES + (8 << 20);
+/// The longest piece. With its headers it fits a tunnel's 1,420 bytes over IPv4.
+pub(super) const MAX_PIECE_BYTES: usize = 1344;
+/// The longest packed epoch that goes in pieces, which is over thirty times the usual. A longer one goes by stream.
+const MAX_CODED_BYTES: usize = 8 << 20;
+
+/// Compresses what is sent in bulk.
+pub fn pack(bytes: &[u8]) -> Bytes {
+    zstd::bulk::compress(bytes, 1).expect("any bytes compress").into()
+}
+
+/// Undoes [`pack`], unless that gives more than `limit` bytes.
+pub fn unpack(packed: &[u8], limit: usize) -> Result<Vec<u8>, Malformed> {
+    const UNREADABLE: Malformed = Malformed("it does not decompress");
+    let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().ok_or(UNREADABLE)?;
+    let length =
+        usize::try_from(stated).ok().filter(|length| *length <= limit).ok_or(Malformed("too long"))?;
+    zstd::bulk::decompress(packed, length).map_err(|_| UNREADABLE)
+}
+
+/// How a packed epoch of some length is cut. Both ends derive it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Cut {
+    piece_bytes: usize,
+    /// The pieces that are the epoch itself, and so how many restore it.
+    needed: usize,
+    /// The pieces that the Reed-Solomon code adds.
+    added: usize,
+}
+
+impl Cut {
+    fn of(length: usize) -> Option<Self> {
+        let needed = (1..=MAX_CODED_BYTES).contains(&length).then(|| length.div_ceil(MAX_PIECE_BYTES))?;
+        Some(Self { piece_bytes: length.div_ceil(needed).next_multiple_of(2), needed, added: needed.max(16) })
+    }
+}
+
+/// One piece of an epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The length of the whole, packed.
+    pub length: u32,
+    /// Which piece it is.
+    pub index: u16,
+    /// The piece.
+    pub bytes: Bytes,
+}
+
+/// An epoch for all of a node's followers. It is packed and coded once, and only if one of them needs that.
+#[derive(Debug)]
+pub struct Parcel {
+    signed: Arc<SignedEpoch>,
+    packed: OnceLock<Bytes>,
+    pieces: OnceLock<Vec<Bytes>>,
+}
+
+impl Parcel {
+    /// Does no work yet.
+    pub fn new(signed: Arc<SignedEpoch>) -> Self {
+        Self { signed, packed: OnceLock::new(), pieces: OnceLock::new() }
+    }
+
+    /// The epoch.
+    pub fn signed(&self) -> &SignedEpoch {
+        &self.signed
+    }
+
+    /// The whole of it.
+    pub fn packed(&self) -> &Bytes {
+        self.packed.get_or_init(|| pack(&self.signed.to_bytes()))
+    }
+
+    /// How many pieces restore it. `None` if it is too long to go in pieces.
+    pub fn needed(&self) -> Option<usize> {
+        Cut::of(self.packed().len()).map(|cut| cut.needed)
+    }
+
+    /// The piece to send after `sent` others. They repeat only after twice as many as are needed.
+    ///
+    /// # Panics
+    /// If it is too long to go in pieces.
+    pub fn piece(&self, sent: usize) -> Piece {
+        let pieces = self.pieces.get_or_init(|| {
+            let cut = Cut::of(self.packed().len()).expect("the epoch goes in pieces");
+            let mut padded = self.packed().to_vec();
+            padded.resize(cut.needed * cut.piece_bytes, 0);
+            let padded = Bytes::from(padded);
+            let own = || padded.chunks(cut.piece_bytes).map(|piece| padded.slice_ref(piece));
+            let added =
+                reed_solomon_simd::encode(cut.needed, cut.added, own()).expect("the code takes any cut");
+            own().chain(added.into_iter().map(Bytes::from)).collect()
+        });
+        let (index, length) = (sent % pieces.len(), self.packed().len() as u32);
+        Piece { epoch: self.signed.epoch(), length, index: index as u16, bytes: pieces[index].clone() }
+    }
+}
+
+/// The pieces that one server has sent of one epoch. Its memory is what has arrived.
+#[derive(Debug, Default)]
+pub struct Assembly {
+    length: usize,
+    pieces: BTreeMap<usize, Bytes>,
+}
+
+impl Assembly {
+    /// How many more it needs, once it has any.
+    pub fn lacking(&self) -> Option<usize> {
+        Cut::of(self.length).map(|cut| cut.needed - self.pieces.len())
+    }
+
+    /// Adds a piece. With the last that is needed, gives the packed epoch and is empty again.
+    pub fn add(&mut self, Piece { length, index, bytes, .. }: Piece) -> Result<Option<Vec<u8>>, Malformed> {
+        let (length, index) = (length as usize, usize::from(index));
+        let fits = |cut: &Cut| bytes.len() == cut.piece_bytes && index < cut.needed + cut.added;
+        let agrees = self.pieces.is_empty() || self.length == length;
+        let cut =
+            Cut::of(length).filter(|cut| agrees && fits(cut)).ok_or(Malformed("a piece does not fit"))?;
+        self.length = length;
+        self.pieces.insert(index, bytes);
+        if self.pieces.len() < cut.needed {
+            return Ok(None);
+        }
+        let mut own = std::mem::take(self).pieces;
+        let added = own.split_off(&cut.needed);
+        if !added.is_empty() {
+            let added = added.iter().map(|(index, piece)| (index - cut.needed, piece));
+            let held = own.iter().map(|(index, piece)| (*index, piece));
+            let restored = reed_solomon_simd::decode(cut.needed, cut.added, held, added);
+            own.extend(
+                restored.expect("enough pieces fit").into_iter().map(|(index, piece)| (index, piece.into())),
+            );
+        }
+        let mut packed = Vec::with_capacity(cut.needed * cut.piece_bytes);
+        own.values().for_each(|piece| packed.extend_from_slice(piece));
+        packed.truncate(length);
+        Ok(Some(packed))
+    }
+}

@@ -1,0 +1,8 @@
+//! The two state machines on simulated lines, by seed and with no real time.
+
+mod lines;
+mod net;
+mod pieces;
+mod rivals;
+mod upstreams;
+mod world;

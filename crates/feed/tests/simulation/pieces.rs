@@ -1,0 +1,77 @@
+//! Cutting an epoch up and putting it together, and the channel that the pieces take.
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use tickproof_core::codec::Encoded;
+use tickproof_feed::wire::{Assembly, Channel, Datagram, Parcel, Piece, Receipt, pack, unpack};
+
+use crate::world::Exchange;
+
+#[test]
+fn any_large_enough_set_of_pieces_restores_an_epoch_of_any_length() {
+    let mut random = StdRng::seed_from_u64(1);
+    for bytes in (0..3000).step_by(97).chain([21_000, 22_000, 190_000, 3_000_000]) {
+        let parcel = Parcel::new(Exchange::new().sign(bytes));
+        let (needed, mut assembly) = (parcel.needed().unwrap(), Assembly::default());
+        let mut order = Vec::from_iter(0..needed + needed.max(16));
+        order.shuffle(&mut random);
+        for (held, sent) in order[..needed - 1].iter().enumerate() {
+            [(); 2].iter().for_each(|()| assert_eq!(assembly.add(parcel.piece(*sent)), Ok(None)));
+            assert_eq!(assembly.lacking(), Some(needed - held - 1));
+        }
+        let packed = assembly.add(parcel.piece(order[needed - 1])).unwrap().unwrap();
+        assert!(unpack(&packed, usize::MAX).unwrap() == parcel.signed().to_bytes());
+    }
+    assert_eq!(Parcel::new(Exchange::new().sign(9 << 20)).needed(), None);
+}
+
+#[test]
+fn a_piece_that_does_not_fit_is_an_error() {
+    let parcel = Parcel::new(Exchange::new().sign(10_000));
+    let (first, good) = (parcel.piece(0), parcel.piece(1));
+    let past_the_end = (parcel.needed().unwrap() + 16) as u16;
+    let bad = [
+        Piece { index: past_the_end, ..good.clone() },
+        Piece { bytes: good.bytes.slice(2..), ..good.clone() },
+        Piece { length: good.length + 10_000, ..good.clone() },
+        Piece { length: 0, ..good.clone() },
+        Piece { length: u32::MAX, ..good.clone() },
+    ];
+    for piece in bad {
+        let mut assembly = Assembly::default();
+        assembly.add(first.clone()).unwrap();
+        assert!(assembly.add(piece).is_err());
+    }
+    // The same cut, but of another length.
+    let mut assembly = Assembly::default();
+    assembly.add(first).unwrap();
+    let whole = (good.bytes.len() * parcel.needed().unwrap()) as u32;
+    assert!(
+        assembly.add(Piece { length: if good.length == whole { whole - 1 } else { whole }, ..good }).is_err()
+    );
+}
+
+#[test]
+fn unpacking_stops_at_its_limit() {
+    let packed = pack(&vec![0; 1 << 20]);
+    assert_eq!(unpack(&packed, 1 << 20).map(|bytes| bytes.len()), Ok(1 << 20));
+    assert!(unpack(&packed, (1 << 20) - 1).is_err() && unpack(&packed[..packed.len() - 1], 1 << 20).is_err());
+}
+
+#[test]
+fn each_frame_counts_once_by_whichever_path_is_first_and_only_with_the_key() {
+    let (mut near, mut far) = (Channel::new(7), Channel::new(7));
+    let copies = Vec::from_iter((0..1100).map(|_| Bytes::from(near.send(b"\x01\0\0\0f", true).unwrap())));
+    let frame = |number| Ok(Some(Datagram::Frame(number, "\x01\0\0\0f".into())));
+    assert_eq!(Channel::new(8).read_datagram(&copies[0]), Ok(None));
+    assert_eq!([&copies[1], &copies[1]].map(|copy| far.read_datagram(copy)), [frame(1), Ok(None)]);
+    assert_eq!([(); 3].map(|()| far.read_frame()), [Some(0), None, Some(2)]);
+    assert_eq!(
+        [0, 1026, 1027].map(|number| far.read_datagram(&copies[number])),
+        [Ok(None), frame(1026), Ok(None)]
+    );
+    assert_eq!(far.receipt(), Receipt { received: 5, through: 1028 });
+    assert_eq!(near.send(&[0; 1400], true), None);
+}

@@ -1,0 +1,61 @@
+//! Listed relays that ask for all that they may.
+
+use tickproof_core::{Epoch, MS, SECOND};
+use tickproof_feed::wire::{Receipt, Request};
+
+use crate::net::FAR;
+use crate::world::World;
+
+/// The longest delay of one site among 59 rivals, on lines that are just enough for honest ones.
+fn beside(mut rival: impl FnMut(Epoch, u64) -> Vec<Request>) -> (i64, f64) {
+    let mut world = World::with_rogues(1, 6, 60_000_000, 60, FAR);
+    for turn in 1..=150 {
+        let newest = Epoch(world.exchange.epochs.len().saturating_sub(1) as u64);
+        for (site, machine) in (1..60).flat_map(|site| (0..2).map(move |machine| (site, machine))) {
+            let home = site % 6 == machine;
+            rival(newest, if home { turn } else { turn + 1000 })
+                .iter()
+                .for_each(|request| world.say(site, machine, request));
+        }
+        world.run(SECOND / 50);
+    }
+    world.run(50 * MS);
+    (world.delays(0, [1.0])[0], world.copies())
+}
+
+fn receipt(turn: u64, of_a_hundred: u64) -> Request {
+    Request::Receipt(Receipt { received: turn * of_a_hundred, through: turn * 100 })
+}
+
+#[test]
+fn whatever_rivals_ask_or_claim_a_site_is_as_early() {
+    let follow = |turn| (turn == 1).then_some(Request::Follow(Some(Epoch(0))));
+    let (honest, usual_copies) =
+        beside(|_, turn| [receipt(turn, 100)].into_iter().chain(follow(turn)).collect());
+    let greedy: [&dyn Fn(Epoch, u64) -> Vec<Request>; 4] = [
+        // They follow every machine, and claim heavy loss.
+        &|_, turn| [receipt(turn, 75)].into_iter().chain(follow(turn % 1000)).collect(),
+        // They ask for each epoch again and again.
+        &|newest, turn| {
+            [receipt(turn, 100), Request::Repair(newest, u32::MAX)]
+                .into_iter()
+                .chain(follow(turn % 1000))
+                .collect()
+        },
+        // They keep starting over.
+        &|newest, turn| {
+            vec![receipt(turn, 100), Request::Follow(Some(Epoch(newest.0.saturating_sub(turn % 3))))]
+        },
+        // They take the stream.
+        &|newest, turn| {
+            Vec::from_iter(
+                (turn % 10 == 0).then_some(Request::Follow(Some(Epoch(newest.0.saturating_sub(5))))),
+            )
+        },
+    ];
+    for (index, rival) in greedy.into_iter().enumerate() {
+        let (longest, copies) = beside(rival);
+        assert!(copies > 1.5 * usual_copies, "{index}: the rivals took only {copies} copies");
+        assert!(longest <= honest + 10, "{index}: {longest} ms against {honest}");
+    }
+}

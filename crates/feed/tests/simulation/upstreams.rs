@@ -1,0 +1,287 @@
+//! What a relay believes of its upstreams, one message at a time.
+
+use std::sync::Arc;
+
+use tickproof_core::codec::Encoded;
+use tickproof_core::merkle::{Path, Step};
+use tickproof_core::*;
+use tickproof_feed::Fork;
+use tickproof_feed::receiver::{Fault, Output, Receiver};
+use tickproof_feed::wire::{Beat, Channel, KeyedHead, Parcel, Reply, Time, pack};
+use tickproof_forest::SignedEpoch;
+
+use crate::world::{Exchange, signer};
+
+/// A receiver with two upstreams, and what it has done.
+struct Relay {
+    receiver: Receiver,
+    now: Nanos,
+    taken: Vec<u64>,
+    times: usize,
+    left: Vec<(usize, Fault)>,
+    jumps: Vec<(Epoch, Option<SignedHead>)>,
+}
+
+impl Relay {
+    fn new(exchange: &Exchange) -> Self {
+        Self::resumed(exchange, None, None)
+    }
+
+    fn resumed(exchange: &Exchange, latest: Option<usize>, floor: Option<usize>) -> Self {
+        let [latest, floor] = [latest, floor].map(|epoch| epoch.map(|epoch| exchange.epochs[epoch].head));
+        let mut receiver = Receiver::new(exchange.keyring(), 2, latest, floor, 0);
+        (0..2).for_each(|upstream| receiver.handle_linked(upstream, 7, 0, 0));
+        Self { receiver, now: 0, taken: Vec::new(), times: 0, left: Vec::new(), jumps: Vec::new() }
+    }
+
+    fn hears(&mut self, from: usize, reply: Reply) -> &mut Self {
+        self.receiver.handle_frame(from, &reply.frame(), self.now);
+        self.poll()
+    }
+
+    fn poll(&mut self) -> &mut Self {
+        while let Some(output) = self.receiver.poll(self.now) {
+            match output {
+                Output::Epoch(signed) => self.taken.push(signed.epoch().0),
+                Output::Time(_) => self.times += 1,
+                Output::Leave(from, fault) => self.left.push((from, fault)),
+                Output::Jump { oldest, held } => self.jumps.push((oldest, held)),
+                _ => {}
+            }
+        }
+        self
+    }
+
+    fn is_sent(&mut self, from: usize, epochs: &[Arc<SignedEpoch>]) -> &mut Self {
+        epochs.iter().fold(self, |relay, signed| relay.hears(from, whole(signed)))
+    }
+
+    #[track_caller]
+    fn caught_a_lie(&self) {
+        assert!(matches!(self.left[..], [(0, Fault::Lie(_))]), "{:?}", self.left);
+        assert!(self.taken.is_empty() && self.times == 0 && self.receiver.announced() == Epoch(0));
+    }
+}
+
+fn history(epochs: usize) -> Exchange {
+    let mut exchange = Exchange::new();
+    (0..epochs).for_each(|_| _ = exchange.sign(10));
+    exchange
+}
+
+/// The same history up to `at`, and then another of the same length.
+fn forked(exchange: &Exchange, at: usize) -> Exchange {
+    let mut fork = Exchange { epochs: exchange.epochs[..at].to_vec(), ..exchange.clone() };
+    (at..exchange.epochs.len()).for_each(|_| _ = fork.sign(11));
+    fork
+}
+
+fn whole(signed: &SignedEpoch) -> Reply {
+    Reply::Epoch(signed.epoch(), pack(&signed.to_bytes()))
+}
+
+fn beat(signed: &SignedEpoch) -> Reply {
+    Reply::Beat(Box::new(Beat { newest: Some(KeyedHead::of(signed)), ..Beat::default() }))
+}
+
+fn fork(held: &SignedEpoch, other: &SignedEpoch) -> Fault {
+    Fault::Fork(Box::new(Fork { held: held.head, other: other.head }))
+}
+
+#[test]
+fn no_changed_byte_of_an_epoch_is_taken_and_the_genuine_one_then_is() {
+    let exchange = history(1);
+    let genuine = exchange.epochs[0].to_bytes();
+    let changed =
+        (0..genuine.len()).map(|at| [&genuine[..at], &[genuine[at] ^ 1], &genuine[at + 1..]].concat());
+    for bytes in changed.chain([genuine[1..].to_vec(), [&genuine[..], &[0]].concat()]) {
+        let mut relay = Relay::new(&exchange);
+        relay.hears(0, Reply::Epoch(Epoch(0), pack(&bytes))).caught_a_lie();
+        assert_eq!(relay.is_sent(1, &exchange.epochs).taken, [0]);
+    }
+}
+
+#[test]
+fn a_genuine_epoch_under_another_number_is_a_lie() {
+    let exchange = history(2);
+    Relay::new(&exchange)
+        .hears(0, Reply::Epoch(Epoch(0), pack(&exchange.epochs[1].to_bytes())))
+        .caught_a_lie();
+}
+
+#[test]
+fn a_head_that_nobody_signed_announces_nothing() {
+    let exchange = history(1);
+    let mut forged = (*exchange.epochs[0]).clone();
+    forged.head.head.epoch = Epoch(1 << 20);
+    Relay::new(&exchange).hears(0, beat(&forged)).caught_a_lie();
+    // Nor is it taken for a fork.
+    (forged.head.head.epoch, forged.head.head.lanes) = (Epoch(0), 77);
+    let mut relay = Relay::resumed(&exchange, Some(0), None);
+    relay.hears(0, beat(&forged)).caught_a_lie();
+    assert_eq!(relay.receiver.fork(), None);
+}
+
+#[test]
+fn a_reply_that_no_link_carries_is_a_lie() {
+    Relay::new(&history(0)).hears(0, Reply::Challenge(Digest::default())).caught_a_lie();
+}
+
+#[test]
+fn a_retired_key_is_excused_only_if_it_really_signed() {
+    let mut exchange = Exchange::new();
+    exchange.signer = signer(&exchange.feed, 4);
+    let old = exchange.sign(10);
+    let mut relay = Relay::new(&exchange);
+    relay.hears(0, beat(&old)).hears(0, whole(&old));
+    assert!(relay.left.is_empty() && relay.taken.is_empty() && relay.receiver.announced() == Epoch(0));
+    for spoil in [
+        |it: &mut SignedEpoch| it.delegation.signature[0] ^= 1,
+        |it: &mut SignedEpoch| it.head.signature[0] ^= 1,
+    ] {
+        let mut forged = (*old).clone();
+        spoil(&mut forged);
+        [beat(&forged), whole(&forged)]
+            .into_iter()
+            .for_each(|lie| Relay::new(&exchange).hears(0, lie).caught_a_lie());
+    }
+}
+
+#[test]
+fn a_new_key_retires_the_old_only_from_its_own_epoch_on() {
+    let mut exchange = history(2);
+    exchange.signer = signer(&exchange.feed, 6);
+    let (new, mut relay) = (exchange.sign(10), Relay::new(&exchange));
+    relay.hears(0, beat(&new)).hears(0, whole(&new)).is_sent(0, &exchange.epochs[..2]);
+    exchange.signer = signer(&exchange.feed, 5);
+    relay.hears(0, whole(&exchange.sign(10)));
+    assert_eq!((relay.taken, relay.left), (vec![0, 1, 2], vec![]));
+}
+
+#[test]
+fn only_a_window_of_epochs_is_held_beyond_the_forest() {
+    let exchange = history(70);
+    let mut relay = Relay::new(&exchange);
+    assert_eq!(relay.is_sent(0, &exchange.epochs).taken.len(), 64);
+    relay.receiver.handle_rebuilt(Epoch(3));
+    assert_eq!(relay.is_sent(0, &exchange.epochs).taken, Vec::from_iter(0..67));
+}
+
+#[test]
+fn pieces_count_only_with_the_links_key_and_spoiled_ones_blame_their_sender() {
+    let exchange = &mut Exchange::new();
+    let parcel = Parcel::new(exchange.sign(5000));
+    let send = |relay: &mut Relay, from, key, spoiled: bool| {
+        for sent in 0..parcel.needed().unwrap() {
+            let mut datagram = Vec::new();
+            Channel::new(key).put_piece(&parcel.piece(sent), &mut datagram);
+            datagram[200] ^= u8::from(spoiled);
+            relay.receiver.handle_datagram(from, &datagram.into(), 0);
+        }
+        relay.poll();
+    };
+    let mut relay = Relay::new(exchange);
+    send(&mut relay, 0, 8, true);
+    send(&mut relay, 0, 7, false);
+    assert_eq!((relay.taken, relay.left), (vec![0], vec![]));
+    let mut relay = Relay::new(exchange);
+    send(&mut relay, 0, 7, true);
+    relay.caught_a_lie();
+    send(&mut relay, 1, 7, false);
+    assert_eq!(relay.taken, [0]);
+}
+
+#[test]
+fn only_a_time_proof_for_its_root_under_its_own_delegation_is_handed_on() {
+    let (root, exchange) = (Digest([9; 32]), &mut Exchange::new());
+    let mut answer = |steps| {
+        let path = Path(vec![Step::Left(Digest([3; 32])); steps]);
+        let signed = exchange.sign_with(0, path.root(root));
+        Time {
+            root,
+            delegation: signed.delegation,
+            proof: TimeProof { head: signed.head, details: signed.details, path },
+        }
+    };
+    let (genuine, too_long) = (answer(108), answer(109));
+    let hears = |time: Time| {
+        let mut relay = Relay::new(exchange);
+        relay.hears(0, Reply::Time(Box::new(time)));
+        relay
+    };
+    assert_eq!([genuine.clone(), too_long].map(|time| hears(time).times), [1, 0]);
+    let other_span =
+        RootKey::new(&[1; 32]).delegate(&exchange.feed, 5, genuine.delegation.key, Epoch(7), Epoch(8));
+    hears(Time { root: Digest([8; 32]), ..genuine.clone() }).caught_a_lie();
+    for delegation in [
+        other_span,
+        *signer(&exchange.feed, 6).delegation(),
+        Delegation { signature: [0; 64], ..genuine.delegation },
+    ] {
+        // The relay knows the right delegation already, so only the comparison can catch these.
+        let mut relay = hears(genuine.clone());
+        relay.times = 0;
+        relay.hears(0, Reply::Time(Box::new(Time { delegation, ..genuine.clone() }))).caught_a_lie();
+    }
+}
+
+#[test]
+fn a_relay_keeps_its_history_and_reports_both_heads_until_the_upstream_is_mended() {
+    let exchange = history(8);
+    let (true_epochs, other) = (&exchange.epochs, forked(&exchange, 3).epochs);
+    for (shown, fault) in [
+        (beat(&other[3]), fork(&true_epochs[3], &other[3])),
+        (whole(&other[5]), fork(&true_epochs[4], &other[5])),
+    ] {
+        let mut relay = Relay::new(&exchange);
+        relay.is_sent(0, &true_epochs[..5]).hears(0, whole(&other[6])).hears(0, shown);
+        assert_eq!(relay.receiver.fork().map(|fork| Fault::Fork(fork.into())).as_ref(), Some(&fault));
+        assert_eq!(relay.left, [(0, fault)]);
+        relay.receiver.handle_linked(0, 7, 0, 0);
+        assert!(relay.hears(0, beat(&other[2])).receiver.fork().is_some());
+        assert_eq!(relay.hears(0, beat(&true_epochs[4])).receiver.fork(), None);
+        assert!(relay.left.len() == 1 && relay.taken == [0, 1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn an_early_epoch_of_another_history_blames_the_upstream_that_gave_it() {
+    let exchange = history(8);
+    let (other, mut relay) = (forked(&exchange, 1).epochs, Relay::new(&exchange));
+    relay.is_sent(1, &other[2..5]).is_sent(0, &exchange.epochs[6..]).is_sent(0, &exchange.epochs[..6]);
+    assert_eq!(
+        (relay.left, relay.taken),
+        (vec![(1, fork(&exchange.epochs[1], &other[2]))], Vec::from_iter(0..8))
+    );
+}
+
+#[test]
+fn a_restarted_relay_takes_nothing_until_it_leads_to_the_head_that_it_had() {
+    let exchange = history(100);
+    let (other, mut relay) = (forked(&exchange, 5).epochs, Relay::resumed(&exchange, Some(2), Some(90)));
+    relay.is_sent(0, &other[3..]);
+    assert_eq!(
+        (&relay.left[..], &relay.taken[..]),
+        (&[(0, fork(&exchange.epochs[90], &other[90]))][..], &[][..])
+    );
+    let mut relay = Relay::resumed(&exchange, Some(2), Some(90));
+    relay.is_sent(0, &other[3..=90]).is_sent(1, &exchange.epochs[3..90]);
+    assert!(relay.taken.is_empty());
+    assert_eq!(relay.is_sent(1, &exchange.epochs[90..=90]).taken, Vec::from_iter(3..=90));
+    // The floor may be the very next epoch, or one that the forest holds.
+    assert!(Relay::resumed(&exchange, Some(4), Some(5)).is_sent(0, &other[5..6]).taken.is_empty());
+    assert_eq!(Relay::resumed(&exchange, Some(4), Some(4)).is_sent(0, &exchange.epochs[5..6]).taken, [5]);
+}
+
+#[test]
+fn a_checkpoint_is_sought_only_from_far_behind_and_must_continue_from_the_newest_head() {
+    let exchange = history(700);
+    let jumps = |latest, floor, newest: usize| {
+        std::mem::take(
+            &mut Relay::resumed(&exchange, latest, floor).hears(0, beat(&exchange.epochs[newest])).jumps,
+        )
+    };
+    assert_eq!([jumps(None, None, 127), jumps(None, None, 128)], [vec![], vec![(Epoch(65), None)]]);
+    assert_eq!(jumps(Some(9), None, 649), []);
+    assert_eq!(jumps(Some(9), Some(640), 650), [(Epoch(640), Some(exchange.epochs[640].head))]);
+}
