@@ -37,6 +37,8 @@ pub struct Spec {
     pub relay_host: Ipv4Addr,
     /// Words before every relay's command, such as those that bind it to cores.
     pub relay_launcher: Vec<String>,
+    /// The same for each exchange node in turn.
+    pub exchange_launchers: Vec<Vec<String>>,
 }
 
 impl Spec {
@@ -54,6 +56,7 @@ impl Spec {
             relay_args: Vec::new(),
             relay_host: Ipv4Addr::LOCALHOST,
             relay_launcher: Vec::new(),
+            exchange_launchers: Vec::new(),
         }
     }
 
@@ -64,8 +67,13 @@ impl Spec {
             bail!("there is no relay {liar} to lie: the cluster has {}, counted from 0", relays.len());
         }
         let program = text(&std::path::absolute(&self.program)?)?;
-        let process = |name: &str, role, address: &str, data_dir, args: Vec<String>| {
-            let launcher = if role == Role::Relay { self.relay_launcher.clone() } else { Vec::new() };
+        let mut launchers = self.exchange_launchers.iter().cloned();
+        let mut process = |name: &str, role, address: &str, data_dir, args: Vec<String>| {
+            let launcher = if role == Role::Relay {
+                self.relay_launcher.clone()
+            } else {
+                launchers.next().unwrap_or_default()
+            };
             let argv = [launcher, vec![program.clone()], args].concat();
             let info = NodeInfo { name: name.into(), role, pid: 0, address: address.into(), data_dir, argv };
             Process::new(info, dir.join(name).join("log"))

@@ -2,6 +2,8 @@
 //!
 //!     cargo build --release && cargo run --release -p tickproof-lab --example acks -- --rate 400000
 
+mod lines;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,15 +13,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use tickproof_core::Epoch;
-use tickproof_exchange::{Host, Operator, RealHost};
+use tickproof_exchange::{Host, NodeAddresses, Operator, RealHost};
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 use tickproof_lab::load::offer;
 use tickproof_lab::market::{Market, MarketSpec};
 use tickproof_publisher::{Ack, Publisher, PublisherFile, Start};
 use tokio::time::Instant;
 
+use self::lines::{Distance, Lines};
+
 /// How long a fault lasts, and how long the exchange then runs whole.
 const FAULT_TIME: Duration = Duration::from_secs(2);
+
+const LATE_NS: u64 = 500_000_000;
 
 #[derive(Parser)]
 struct Args {
@@ -37,6 +43,33 @@ struct Args {
     /// What to do to the leader, again and again
     #[arg(long)]
     fault: Option<Fault>,
+    /// Milliseconds between the nodes, which then run in network namespaces with CUBIC
+    #[arg(long)]
+    round_trip: Option<u64>,
+    /// Percent of packets lost each way
+    #[arg(long, default_value_t = 0.0, requires = "round_trip")]
+    loss: f64,
+    /// Publishers are as far from every node, and not beside them
+    #[arg(long, requires = "round_trip")]
+    far_publishers: bool,
+    /// Slows a follower from --after on; a link needs --round-trip, which may be 0
+    #[arg(long, conflicts_with = "fault")]
+    slow: Option<Slow>,
+    /// Slows the leader instead
+    #[arg(long, requires = "slow")]
+    leader: bool,
+    #[arg(long, default_value_t = 10, value_name = "SECONDS")]
+    after: u64,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Slow {
+    /// 6 MB/s each way
+    Link,
+    /// It runs for 2 ms in 50
+    Processor,
+    /// It is killed, for comparison
+    Dead,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -92,6 +125,27 @@ fn strike(cluster: &Cluster, fault: Fault, until: Instant) -> Result<Vec<(u64, u
     Ok(strikes)
 }
 
+/// Slows a node until `until`, and returns when that began.
+fn slow_down(cluster: &Cluster, lines: Option<&Lines>, args: &Args, until: Instant) -> Result<u64> {
+    thread::sleep(Duration::from_secs(args.after));
+    let Node::Exchange(leader) = cluster.leader()? else { unreachable!("only exchange nodes lead") };
+    let (number, began_ns) = ((leader + usize::from(!args.leader)) % args.nodes, RealHost.wall_ns());
+    let node = Node::Exchange(number);
+    match args.slow.context("nothing is to be slow")? {
+        Slow::Link => lines.context("--slow link needs --round-trip")?.narrow(number, 6e6),
+        Slow::Dead => cluster.kill(node)?,
+        Slow::Processor => {
+            while Instant::now() < until {
+                cluster.pause(node)?;
+                thread::sleep(Duration::from_millis(48));
+                cluster.resume(node)?;
+                thread::sleep(Duration::from_millis(2));
+            }
+        }
+    }
+    Ok(began_ns)
+}
+
 /// Prints quantiles of `(nanoseconds, weight)`.
 fn report(name: &str, samples: impl Iterator<Item = (u64, u64)>) {
     let mut samples: Vec<_> = samples.collect();
@@ -109,10 +163,31 @@ fn report(name: &str, samples: impl Iterator<Item = (u64, u64)>) {
 }
 
 fn main() -> Result<()> {
-    let Args { program, nodes, rate, publishers, seconds, fault } = Args::parse();
-    let dir = tempfile::TempDir::new()?;
-    let spec = Spec::new(program.canonicalize().context("--program")?, dir.path());
-    let cluster = Cluster::start(&Spec { exchange: nodes, relays: 0, ..spec })?;
+    let args = Args::parse();
+    let Args { nodes, rate, publishers, seconds, fault, .. } = args;
+    let lines = args.round_trip.map(|ms| {
+        let (round_trip, loss) = (Duration::from_millis(ms), args.loss / 100.0);
+        tickproof_lab::line::isolate()?;
+        Lines::open(nodes, Distance { round_trip, loss, of_publishers: args.far_publishers })
+    });
+    let (lines, dir) = (lines.transpose()?, tempfile::TempDir::new()?);
+    let spec = Spec {
+        exchange: nodes,
+        relays: 0,
+        retention_s: Some(20),
+        exchange_launchers: lines
+            .iter()
+            .flat_map(|lines| (0..nodes).map(|node| lines.launcher(node)))
+            .collect(),
+        ..Spec::new(args.program.canonicalize().context("--program")?, dir.path())
+    };
+    let cluster = Cluster::start_with(&spec, |dir, mut topology| {
+        for (node, addresses) in topology.exchange.iter_mut().enumerate().filter(|_| lines.is_some()) {
+            let host = lines::address(node);
+            *addresses = NodeAddresses::new(format!("{host}:7000"), format!("{host}:7001"));
+        }
+        tickproof_exchange::init(dir, &topology)
+    })?;
     let (feed, file) = (cluster.feed_file().feed, PublisherFile::load(&cluster.publisher_path())?);
     let (runtime, operator) =
         (tokio::runtime::Runtime::new()?, Operator::load(dir.path().join("operator.toml"))?);
@@ -128,6 +203,7 @@ fn main() -> Result<()> {
     }
     let until = started + Duration::from_secs(seconds);
     let strikes = fault.map(|fault| strike(&cluster, fault, until)).transpose()?.unwrap_or_default();
+    let slowed_ns = args.slow.map(|_| slow_down(&cluster, lines.as_ref(), &args, until)).transpose()?;
     let mut timed = Vec::new();
     for stream in streams {
         timed.extend(runtime.block_on(stream)??);
@@ -143,6 +219,23 @@ fn main() -> Result<()> {
         trades as f64 / started.elapsed().as_secs_f64()
     );
     report("due to acknowledged", timed.iter().map(|timed| (timed.came_ns - timed.due_ns, timed.ack.count)));
+    if let Some(slowed_ns) = slowed_ns {
+        let waits = |keep: &dyn Fn(u64) -> bool| {
+            let kept = timed.iter().filter(|timed| keep(timed.due_ns));
+            Vec::from_iter(kept.map(|timed| (timed.came_ns - timed.due_ns, timed.ack.count))).into_iter()
+        };
+        report("  before the slowness", waits(&|due_ns| due_ns < slowed_ns));
+        report("  since", waits(&|due_ns| due_ns >= slowed_ns));
+        let late =
+            timed.iter().filter(|timed| timed.came_ns - timed.due_ns > LATE_NS).map(|timed| timed.came_ns);
+        let last_s = late.max().map_or(0.0, |came_ns| came_ns.saturating_sub(slowed_ns) as f64 / 1e9);
+        println!("  the last acknowledgement that took over 500 ms came {last_s:.1} s after it began");
+        for (_, status) in runtime.block_on(operator.status()) {
+            status
+                .iter()
+                .for_each(|it| println!("  exchange-{}'s log: {} MB", it.id, it.log_bytes / 1_000_000));
+        }
+    }
     let mut first_acks = BTreeMap::new();
     for Timed { ack, came_ns, .. } in &timed {
         let first = first_acks.entry(Epoch(ack.epoch)).or_insert(*came_ns);
