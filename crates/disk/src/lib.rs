@@ -47,6 +47,13 @@ pub fn is_damage(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(5 | 74 | 117))
 }
 
+/// The room on the disk under `path`, which is none once it can take no more files.
+#[cfg(unix)]
+pub fn free_bytes(path: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(if disk.f_files > 0 && disk.f_favail == 0 { 0 } else { disk.f_bavail * disk.f_frsize })
+}
+
 /// Who may read a new file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Readers {
@@ -75,6 +82,23 @@ pub fn replace(disk: &dyn Disk, path: &Path, bytes: &[u8], readers: Readers) -> 
     fs::rename(&draft, path)?;
     disk.sync_folder(&folder(path))?;
     Ok(file)
+}
+
+/// Copies a folder and all under it to a new one, durably.
+pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if entry.file_type()?.is_dir() {
+            copy_folder(&from, &to)?;
+        } else {
+            let mut copy = open_new(&to, Readers::All)?;
+            io::copy(&mut File::open(from)?, &mut copy)?;
+            RealDisk.sync(&to, &copy)?;
+        }
+    }
+    RealDisk.sync_folder(to).and_then(|()| RealDisk.sync_folder(&folder(to)))
 }
 
 /// Where [`replace`] writes first.

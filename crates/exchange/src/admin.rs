@@ -2,9 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tickproof_core::Keyring;
+use tickproof_core::codec::Encoded;
+use tickproof_forest::{FileId, Unavailable};
+use tokio::task::spawn_blocking;
 
 use crate::command::{Command, Outcome};
 use crate::member::{Member, NodeId};
@@ -14,15 +18,40 @@ use crate::vault::WrappedKey;
 /// A node this many seconds behind the time is not ready, since what it serves would be stale.
 const BEHIND_S: u64 = 2;
 
-/// Every order is answered by the [`NodeStatus`] after it. All but the first are for the leader.
+/// Orders that change something are for the leader, and are answered by the [`NodeStatus`] after them.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Order {
     Status,
-    AddPublisher { name: String, id: u64 },
-    RevokePublisher { name: String },
+    AddPublisher {
+        name: String,
+        id: u64,
+    },
+    RevokePublisher {
+        name: String,
+    },
     Rotate(WrappedKey),
-    AdmitMember { old: NodeId, new: NodeId, member: Member },
-    ReplaceMember { old: NodeId, new: NodeId },
+    AdmitMember {
+        old: NodeId,
+        new: NodeId,
+        member: Member,
+    },
+    ReplaceMember {
+        old: NodeId,
+        new: NodeId,
+    },
+    /// Answered by an encoded `LogCopy`.
+    CopyLog,
+    /// An encoded [`FileId`]. Answered by that history file, or by `None` if it has expired.
+    CopyFile(Vec<u8>),
+}
+
+/// Sent as the value inside, since the asker knows its type.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(crate) enum Answer {
+    Status(Box<NodeStatus>),
+    Log(Bytes),
+    File(Option<Bytes>),
 }
 
 /// One node's view of itself and of the exchange.
@@ -58,6 +87,10 @@ pub struct NodeStatus {
     pub unused_node_id: NodeId,
     /// The publishers' names.
     pub publishers: Vec<String>,
+    /// The time of each publisher's last trade, if it has made one.
+    pub last_trades_ns: BTreeMap<String, u64>,
+    /// What will stop it unless the operator acts.
+    pub warnings: Vec<String>,
 }
 
 impl NodeStatus {
@@ -94,11 +127,13 @@ impl NodeStatus {
             settled,
             unused_node_id: ledger.unused_node_id(),
             publishers: ledger.streams.publishers(),
+            last_trades_ns: ledger.streams.last_trades_ns(),
+            warnings: shared.warnings.lock().clone(),
         }
     }
 }
 
-pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<NodeStatus> {
+pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
     match order {
         Order::Status => {}
         Order::AddPublisher { name, id } => commit(shared, Command::AddPublisher { name, id }).await?,
@@ -113,8 +148,19 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<NodeStatus> {
             shared.consensus.admit_member(old, new, member).await?;
         }
         Order::ReplaceMember { old, new } => shared.consensus.replace_member(old, new).await?,
+        Order::CopyLog => {
+            let (log, feed) = (shared.consensus.copy_log().await?, shared.feed);
+            return Ok(Answer::Log(spawn_blocking(move || log.to_bytes(&feed.id.0)).await??.into()));
+        }
+        Order::CopyFile(id) => {
+            let (id, view) = (FileId::from_bytes(&id)?, shared.outlet.view().context("starting")?);
+            return match spawn_blocking(move || view.archive().export(id)).await? {
+                Err(Unavailable::Expired) => Ok(Answer::File(None)),
+                exported => Ok(Answer::File(Some(exported?.into()))),
+            };
+        }
     }
-    Ok(NodeStatus::of(shared))
+    Ok(Answer::Status(NodeStatus::of(shared).into()))
 }
 
 async fn commit(shared: &Shared, command: Command) -> Result<()> {

@@ -9,6 +9,7 @@
 mod admin;
 mod agreement;
 mod authority;
+mod backup;
 mod clock;
 mod command;
 mod consensus;
@@ -33,8 +34,10 @@ mod server;
 mod shared;
 mod topology;
 mod vault;
+mod warnings;
 
 pub use admin::NodeStatus;
+pub use backup::{Copied, restore};
 pub use files::{NodeFile, NodeFiles};
 pub use host::{Host, RealHost};
 pub use init::{DEFAULT_KEY_LIFE, init, init_with_history};

@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -27,7 +28,7 @@ use crate::peer::Dialer;
 use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
-use crate::{history, metrics, nonce_roots, sequencer, server};
+use crate::{history, metrics, nonce_roots, sequencer, server, warnings};
 
 /// How a node is started.
 pub struct Options {
@@ -88,6 +89,7 @@ impl Node {
             outlet: outlet.into(),
             door: watch::Sender::new(Err("starting".into())),
             cold_start: Mutex::new(history::HEARING.into()),
+            warnings: Mutex::default(),
             seats: Mutex::default(),
         });
         let metrics =
@@ -119,6 +121,7 @@ impl Node {
         );
 
         let mut work = JoinSet::new();
+        let (data_dir, retention) = (data_dir.clone(), file.retention_s.map(Duration::from_secs));
         let (node, feed_listen) =
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());
         work.spawn(halt.clone().on_error(async move {
@@ -128,6 +131,7 @@ impl Node {
             tokio::join!(
                 sequencer::run(&node),
                 history::guard(&node),
+                warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),
                 node.outlet.fill_history(id, node.consensus.members()),
             );

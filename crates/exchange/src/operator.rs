@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::join_all;
+use serde::de::DeserializeOwned;
 use tickproof_core::{Epoch, Feed, FeedFile, RootKey};
-use tickproof_publisher::link::connect_tcp;
+use tickproof_publisher::link::{Link, connect_tcp};
 use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,6 +15,7 @@ use crate::admin::{NodeStatus, Order};
 use crate::consensus::{NOT_LEADING, UNFINISHED};
 use crate::files::{self, FEED_FILE, FolderLock, NodeFile, NodeFiles, OperatorFile};
 use crate::member::NodeId;
+use crate::peer::GREETING_TIME;
 use crate::topology::NodeAddresses;
 
 /// How long a node has to report its status.
@@ -243,12 +245,45 @@ impl Operator {
         bail!("the exchange has no leader; `tickproof status` says what each node waits for")
     }
 
+    /// The one with the most trades comes last.
+    pub(crate) async fn links_to_serving_nodes(&self) -> Vec<OrderLink<'_>> {
+        let statuses =
+            self.status().await.into_iter().filter_map(|(address, status)| Some((address, status.ok()?)));
+        let mut serving = Vec::from_iter(statuses.filter(|(_, status)| status.serving));
+        serving.sort_by_key(|(_, status)| (status.trades, status.leading));
+        serving
+            .into_iter()
+            .map(|(address, _)| OrderLink { caller: &self.caller, address, link: None })
+            .collect()
+    }
+
     async fn send(&self, address: &str, order: &Order, limit: Duration) -> Result<NodeStatus> {
-        let exchange = async {
-            let mut link = self.caller.call(connect_tcp(address).await?, None).await?;
-            link.outgoing.send(order).await?;
-            link.incoming.receive::<Result<NodeStatus, String>>().await?.map_err(|refusal| anyhow!(refusal))
+        let mut link = OrderLink { caller: &self.caller, address: address.into(), link: None };
+        timeout(limit, link.ask(order)).await.context("no answer in time")?
+    }
+}
+
+/// A connection to one node, made when needed.
+pub(crate) struct OrderLink<'a> {
+    caller: &'a Caller,
+    address: String,
+    link: Option<Link>,
+}
+
+impl OrderLink<'_> {
+    pub(crate) async fn ask<T: DeserializeOwned>(&mut self, order: &Order) -> Result<T> {
+        let mut link = match self.link.take() {
+            Some(link) => link,
+            None => {
+                let call = async { self.caller.call(connect_tcp(&self.address).await?, None).await };
+                timeout(GREETING_TIME, call).await.context("no answer in time")??
+            }
         };
-        timeout(limit, exchange).await.context("no answer in time")?
+        link.incoming.allow(u32::MAX as usize);
+        link.outgoing.send(order).await?;
+        let answer = timeout(ORDER_TIME, link.incoming.receive()).await.context("no answer in time")?;
+        let answer: Result<T, String> = answer?;
+        self.link = Some(link);
+        answer.map_err(|refusal| anyhow!(refusal))
     }
 }

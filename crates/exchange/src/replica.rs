@@ -31,6 +31,12 @@ pub(crate) fn image(ledger: &[u8], checkpoint: Option<&[u8]>) -> Result<Bytes> {
     Ok(postcard::to_stdvec(&(Bytes::copy_from_slice(ledger), checkpoint.map(Bytes::copy_from_slice)))?.into())
 }
 
+/// The checkpoint in an [`image`].
+pub(crate) fn checkpoint_in(image: &[u8]) -> Result<Option<Checkpoint>> {
+    let (_, checkpoint): (&[u8], Option<&[u8]>) = postcard::from_bytes(image)?;
+    Ok(checkpoint.map(Checkpoint::from_bytes).transpose()?)
+}
+
 /// The replica at a page end, whose files may not be on disk yet.
 #[derive(Clone)]
 pub(crate) struct PendingImage {
@@ -228,12 +234,11 @@ impl Replica {
 
     /// Replaces all state by that of an [`image`].
     pub(crate) async fn restore(&mut self, image: &[u8]) -> Result<()> {
-        let (ledger, checkpoint): (&[u8], Option<&[u8]>) = postcard::from_bytes(image)?;
+        let (ledger, checkpoint): (&[u8], _) = (postcard::from_bytes(image)?, checkpoint_in(image)?);
         let mut ledger = Ledger::decode(ledger)?;
         let signer =
             ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault_key)?;
         ledger.delegation = Some(*signer.delegation());
-        let checkpoint = checkpoint.map(Checkpoint::from_bytes).transpose()?;
         let view = self.sealer.restore(SignedPlace { checkpoint, epochs: Vec::new() }).await?;
         self.resume_at(&view);
         (ledger.recorded, self.signer) = (view.end(), Some(Arc::new(signer)));

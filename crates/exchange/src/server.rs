@@ -104,11 +104,13 @@ async fn answer_each<R: DeserializeOwned, T: Serialize, F: Future<Output = Resul
 }
 
 async fn serve_operator(shared: &Shared, mut link: Link) -> io::Result<()> {
-    let order = timeout(GREETING_TIME, link.incoming.receive()).await??;
-    tokio::select! {
-        answer = admin::obey(shared, order) => reply(&mut link.outgoing, answer).await,
-        // The operator has given up.
-        _ = link.incoming.receive::<()>() => Ok(()),
+    loop {
+        let order = timeout(IDLE_TIME, link.incoming.receive()).await??;
+        tokio::select! {
+            answer = admin::obey(shared, order) => reply(&mut link.outgoing, answer).await?,
+            // The operator has given up.
+            _ = link.incoming.receive::<()>() => return Ok(()),
+        }
     }
 }
 

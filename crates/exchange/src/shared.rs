@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub(crate) door: watch::Sender<Result<Door, String>>,
     /// What a leader that started from cold is waiting for, until it is current.
     pub(crate) cold_start: Mutex<String>,
+    /// What will stop the node unless the operator acts.
+    pub(crate) warnings: Mutex<Vec<String>>,
     /// The connections that each publisher may still open.
     pub(crate) seats: Mutex<BTreeMap<u64, Arc<Semaphore>>>,
 }

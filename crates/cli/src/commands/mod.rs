@@ -1,6 +1,7 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod backup;
 mod bench;
 mod demo;
 mod exchange;
@@ -13,6 +14,7 @@ mod publish;
 mod publishers;
 mod relay;
 mod relays;
+mod restore;
 mod status;
 mod up;
 mod verify;
@@ -53,5 +55,7 @@ commands! {
     Keys => keys,
     Publishers => publishers,
     Members => members,
+    Backup => backup,
+    Restore => restore,
     Liar => liar,
 }

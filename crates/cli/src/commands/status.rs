@@ -29,6 +29,9 @@ pub struct Args {
     /// Warn when the signing key's delegation ends within this many days
     #[arg(long, value_name = "DAYS", default_value_t = 30)]
     warn_days: u32,
+    /// With --operator, warn of a publisher whose last trade is this many minutes old; 0 for never
+    #[arg(long, value_name = "MINUTES", default_value_t = 10)]
+    warn_silence: u32,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -87,7 +90,11 @@ pub async fn run(args: Args) -> Result<()> {
     let node = |(index, (address, report))| {
         Node::new(if index < file.upstreams.len() { "exchange" } else { "relay" }, address, report, &file)
     };
+    let newest = members.iter().filter_map(|(_, it)| it.as_ref().ok()).max_by_key(|member| member.trades);
+    let last_trades_ns = newest.map(|member| member.last_trades_ns.clone()).unwrap_or_default();
+    let silent = silent_publishers(&last_trades_ns, u64::try_from(now_ns)?, args.warn_silence);
     let mut status = Status {
+        warnings: silent,
         nodes: addresses.into_iter().zip(reports).enumerate().map(node).collect(),
         members: members.into_iter().map(Member::new).collect(),
         ..Status::default()
@@ -103,6 +110,16 @@ pub async fn run(args: Args) -> Result<()> {
         1 => bail!("there is a warning"),
         count => bail!("there are {count} warnings"),
     }
+}
+
+/// A publisher that has died looks like a quiet market to everyone else.
+fn silent_publishers(last_trades_ns: &BTreeMap<String, u64>, now_ns: u64, after_minutes: u32) -> Vec<String> {
+    let warning = |(name, last_ns): (&String, &u64)| {
+        let minutes = Duration::from_nanos(now_ns.saturating_sub(*last_ns)).as_secs() / 60;
+        (after_minutes > 0 && minutes >= after_minutes.into())
+            .then(|| format!("publisher {name} has made no trade for {minutes} minutes"))
+    };
+    last_trades_ns.iter().filter_map(warning).collect()
 }
 
 impl Node {
@@ -134,8 +151,12 @@ impl Member {
             name: known.map(|status| format!("exchange-{}", status.id)),
             leading: known.is_some_and(|status| status.leading),
             trades: known.map(|status| status.trades),
-            problem: status
-                .map_or_else(|error| Some(format!("no answer: {error:#}")), |status| status.waiting),
+            problem: match status {
+                Ok(status) => {
+                    status.waiting.into_iter().chain(status.warnings).reduce(|a, b| format!("{a}; {b}"))
+                }
+                Err(error) => Some(format!("no answer: {error:#}")),
+            },
         }
     }
 }
@@ -236,4 +257,13 @@ fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; 
         outln!("{}", line.trim_end())?;
     }
     Ok(())
+}
+
+#[test]
+fn a_publisher_is_named_once_it_has_been_silent_for_long() {
+    let minute_ns = 60_000_000_000;
+    let last_trades_ns = [("metals".into(), 9 * minute_ns), ("softs".into(), 11 * minute_ns)].into();
+    let silent = |after_minutes| silent_publishers(&last_trades_ns, 20 * minute_ns, after_minutes);
+    assert_eq!(silent(10), ["publisher metals has made no trade for 11 minutes"]);
+    assert!(silent(0).is_empty());
 }

@@ -2,6 +2,7 @@
 
 mod support;
 
+mod backup;
 mod bench;
 mod clients;
 mod clocks;

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tickproof_disk::Readers;
@@ -17,6 +17,21 @@ const FORMAT: &[u8; 8] = b"tpraft01";
 
 /// Where damaged files are kept for the operator.
 const DAMAGED: &str = "damaged";
+
+/// A value as a file holds it: after the format and the feed, and before a checksum.
+pub(super) fn wrap(feed_id: &[u8], value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = postcard::to_extend(value, [FORMAT, feed_id].concat())?;
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    Ok(bytes)
+}
+
+/// `None` if the bytes are damaged. Intact ones of another version or feed are an error, since they are somebody's data.
+pub(super) fn unwrap<T: DeserializeOwned>(feed_id: &[u8], bytes: &[u8]) -> Result<Option<T>> {
+    let intact = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
+    let Some((body, _)) = intact.filter(|(body, _)| body.len() > FORMAT.len()) else { return Ok(None) };
+    let body = body.strip_prefix(FORMAT).context("it has a format that this version cannot read")?;
+    Ok(Some(postcard::from_bytes(body.strip_prefix(feed_id).context("it belongs to another feed")?)?))
+}
 
 #[derive(Clone)]
 pub(crate) struct Folder {
@@ -35,9 +50,7 @@ impl Folder {
 
     /// Replaces a file durably. A crash leaves the old contents or the new.
     pub(super) fn replace(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        let mut bytes = postcard::to_extend(value, [FORMAT, self.feed_id.as_slice()].concat())?;
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        self.write(&self.path.join(name), &bytes).map(drop)
+        self.write(&self.path.join(name), &wrap(&self.feed_id, value)?).map(drop)
     }
 
     /// Replaces a file by exactly these bytes, and returns it open at its end.
@@ -56,25 +69,18 @@ impl Folder {
         }
     }
 
-    /// Reads a replaced file; `None` if it is missing or damaged. An intact file of another version or
-    /// another feed is an error, since it is somebody's data.
+    /// Reads a replaced file; `None` if it is missing or damaged.
     pub(super) fn read<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let path = self.path.join(name);
         if !path.try_exists().unwrap_or(true) {
             return Ok(None);
         }
         let (bytes, _) = self.readable(&path)?;
-        let intact =
-            bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
-        let Some((body, _)) = intact.filter(|(body, _)| body.len() > FORMAT.len()) else {
+        let value = unwrap(&self.feed_id, &bytes).map_err(|error| anyhow!("{}: {error}", path.display()))?;
+        let Some(value) = value else {
             tracing::warn!(path = %path.display(), "a file is damaged");
             return Ok(None);
         };
-        ensure!(body.starts_with(FORMAT), "{} has a format that this version cannot read", path.display());
-        let value = body[FORMAT.len()..].strip_prefix(self.feed_id.as_slice());
-        let value = value.with_context(|| format!("{} belongs to another feed", path.display()))?;
-        let value =
-            postcard::from_bytes(value).with_context(|| format!("cannot decode {}", path.display()))?;
         // The sync of its name may have failed in an earlier run.
         self.write(&path, &bytes)?;
         Ok(Some(value))

@@ -1,6 +1,7 @@
 //! Replication by Raft. No other module names openraft.
 
 mod answers;
+mod copy;
 mod folder;
 mod handover;
 mod keeper;
@@ -17,6 +18,7 @@ mod snapshots;
 mod timing;
 mod types;
 
+pub(crate) use self::copy::LogCopy;
 pub(crate) use self::folder::Folder;
 pub(crate) use self::local::{Consensus, MAX_LOG_BYTES, NOT_LEADING, Term};
 pub(crate) use self::membership::UNFINISHED;

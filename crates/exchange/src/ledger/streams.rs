@@ -92,6 +92,15 @@ impl Streams {
         self.accounts.values().map(|account| account.name.clone()).collect()
     }
 
+    /// By name, when each publisher last made a trade.
+    pub(crate) fn last_trades_ns(&self) -> BTreeMap<String, u64> {
+        let last = |id: u64| {
+            let own = self.by_writer.values().filter(move |stream| stream.publisher == id);
+            own.filter_map(|stream| Some(stream.acks.back()?.time_ns)).max()
+        };
+        self.accounts.iter().filter_map(|(id, account)| Some((account.name.clone(), last(*id)?))).collect()
+    }
+
     /// Checks what can be checked before an [`Open`] takes room in the log.
     pub(crate) fn may_open(&self, publisher: u64, open: &Open) -> Result<(), String> {
         self.account(publisher)?;

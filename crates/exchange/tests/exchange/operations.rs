@@ -116,7 +116,9 @@ fn publishers_are_added_and_revoked() {
     cluster.runtime.block_on(operator.add_publisher("desk", &path)).unwrap();
     let file = PublisherFile::load(&path).unwrap();
     let mut desk = cluster.open(&file, "desk", Start::New);
-    desk.publish(5);
+    let time_ns = desk.publish(5).time_ns;
+    cluster.wait_until_all_serve();
+    assert_eq!(cluster.status(0).last_trades_ns, [("desk".into(), time_ns)].into());
     cluster.runtime.block_on(operator.revoke_publisher("desk")).unwrap();
     assert!(desk.next(PATIENCE).unwrap().unwrap_err().contains("revoked"));
 

@@ -1,0 +1,28 @@
+//! `tickproof backup`
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use tickproof_exchange::{Copied, Operator};
+
+/// Copy a running exchange's trades and state into a folder. Repeating it copies only what is new
+#[derive(clap::Args)]
+pub struct Args {
+    /// operator.toml, from `init`
+    #[arg(long, value_name = "FILE")]
+    operator: PathBuf,
+    /// A new folder, or an earlier backup
+    #[arg(long, value_name = "DIR")]
+    to: PathBuf,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { operator, to }: Args) -> Result<()> {
+    let Copied { files, missing_files } = Operator::load(operator)?.backup(&to).await?;
+    outln!("{} has the exchange's log, and {files} more history files", to.display())?;
+    ensure!(
+        missing_files == 0,
+        "it lacks {missing_files} files that no member could give; repeat this later"
+    );
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! `backup` and `restore`, with real processes under load.
+
+use std::fs;
+
+use tickproof_lab::cluster::Node;
+
+use crate::support::{Ledger, Network, wait_until};
+
+const EXCHANGE: [Node; 3] = [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2)];
+
+fn backup(network: &Network) {
+    network.run(&["backup", "--operator", "operator.toml", "--to", "backup"]).succeeds();
+}
+
+fn lose_every_disk_and_restore(network: &Network) {
+    network.kill_together(&EXCHANGE).unwrap();
+    for (number, node) in EXCHANGE.into_iter().enumerate() {
+        let config = format!("exchange-{number}/node.toml");
+        let restore = || network.run(&["restore", "--config", &config, "--from", "backup"]);
+        assert!(restore().ends_with(1).stderr().contains("is not empty"));
+        network.wipe(node).unwrap();
+        restore().succeeds();
+    }
+}
+
+fn start_exchange(network: &Network) {
+    EXCHANGE.into_iter().for_each(|node| network.restart(node).unwrap());
+}
+
+#[test]
+fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cannot_be_known() {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (2, 20));
+    let ledger = Ledger::new(network.dir(), 600_000);
+    let publish = ledger.publish(&["--rate", "4000", "--stream", "day", "trades.csv"]);
+    ledger.wait_for_more();
+    let mut watch = network.watch(&[0, 1], &[]);
+    let pass_pages = || {
+        let epoch = || ledger.acks().last().unwrap()["epoch"].as_u64().unwrap();
+        let target = epoch() + 100;
+        wait_until("pages end", || epoch() > target);
+    };
+    for _ in 0..2 {
+        pass_pages();
+        backup(&network);
+    }
+    pass_pages();
+    // No row is in flight, so the acknowledgements are all the trades, and the oracle can check every result.
+    let acked = || ledger.acks().len();
+    publish.killed();
+    fs::write(network.dir().join("trades.csv"), ledger.csv(acked() + 20_000)).unwrap();
+    ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).succeeds();
+    ledger.wait_for_end(&mut watch);
+
+    lose_every_disk_and_restore(&network);
+    start_exchange(&network);
+    network.wait_ready().unwrap();
+    fs::write(network.dir().join("trades.csv"), ledger.csv(acked())).unwrap();
+    let retry = ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).ends_with(1);
+    assert!(retry.stderr().contains("cannot know which rows"), "{}", retry.stderr());
+
+    // Relays hold the history that they checked, so a fresh result shows that the exchange goes on from it.
+    let restored = watch.events().iter().filter_map(|event| event["epoch"].as_u64()).max().map(|it| it + 50);
+    watch.wait_for_event("results are fresh", |event| {
+        event["fresh"] == true && event["epoch"].as_u64() > restored
+    });
+    ledger.check(&watch.events());
+    wait_until("every node has all history", || {
+        let mut status = network.run(&["status", "--operator", "operator.toml", "--json"]);
+        status.exit_code();
+        status.events()[0]["nodes"].as_array().unwrap().iter().all(|node| node["missing_files"] == 0)
+    });
+}
+
+#[test]
+fn a_backup_alone_has_every_trade_acknowledged_before_it_and_a_retry_makes_no_second() {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
+    let ledger = Ledger::new(network.dir(), 4000);
+    fs::write(network.dir().join("trades.csv"), ledger.csv(3000)).unwrap();
+    ledger.publish(&["--rate", "2000", "--stream", "day", "trades.csv"]).succeeds();
+    backup(&network);
+    lose_every_disk_and_restore(&network);
+    network.wipe(Node::Relay(0)).and_then(|()| network.restart(Node::Relay(0))).unwrap();
+    start_exchange(&network);
+
+    fs::write(network.dir().join("trades.csv"), ledger.csv(4000)).unwrap();
+    ledger.publish(&["--resume", "--stream", "day", "trades.csv"]).succeeds();
+    ledger.check_watch(&mut network.watch(&[0], &[]));
+}
+
+#[test]
+fn a_folder_that_is_no_backup_is_left_alone() {
+    let network = Network::start(0);
+    let run = network.run(&["backup", "--operator", "operator.toml", "--to", "."]).ends_with(1);
+    assert!(run.stderr().contains("so it is no backup"));
+}

@@ -1,0 +1,157 @@
+//! A copy of a running exchange, and a node's data made from one.
+//!
+//! A backup is a folder with the history files in `forest`, and the committed log in `log`. It holds no secret in the
+//! clear. What was signed after it is taken back from relays when the restored nodes start (`history`).
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Feed, Keyring};
+use tickproof_disk::{Lock, Readers, RealDisk};
+use tickproof_forest::{FileId, Forest, ForestError, Kind, PAGE_EPOCHS, Retention, View};
+
+use crate::admin::Order;
+use crate::consensus::{Folder, LogCopy};
+use crate::files::NodeFile;
+use crate::host::RealHost;
+use crate::operator::{Operator, OrderLink};
+use crate::replica::checkpoint_in;
+use crate::sealer::FOREST_DIR;
+
+const LOG_FILE: &str = "log";
+
+/// What a backup or a restore has copied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Copied {
+    /// History files copied this time.
+    pub files: u64,
+    /// Those that have not expired, and of which there was no sound copy.
+    pub missing_files: u64,
+}
+
+impl Operator {
+    /// Copies into `dir` every trade that was acknowledged before this call and has not expired. An earlier backup
+    /// there is extended, and stays good if this is interrupted.
+    pub async fn backup(&self, dir: &Path) -> Result<Copied> {
+        let feed = *self.feed();
+        let _lock = lock(dir)?;
+        let is_ours = |name: &str| [FOREST_DIR, LOG_FILE, "log.new"].contains(&name);
+        for entry in fs::read_dir(dir)? {
+            let name = entry?.file_name();
+            ensure!(
+                name.to_str().is_some_and(is_ours),
+                "{} holds {name:?}, so it is no backup",
+                dir.display()
+            );
+        }
+        let earlier = dir.join(LOG_FILE).exists().then(|| read_log(dir, &feed)).transpose()?;
+        let earlier = earlier.map(|log| checkpoint_in(&log.image)).transpose()?.flatten();
+
+        let mut nodes = self.links_to_serving_nodes().await;
+        let newest =
+            nodes.last_mut().context("no member serves; `tickproof status` says what each waits for")?;
+        let log: Bytes = newest.ask(&Order::CopyLog).await?;
+        let mut copied = Copied::default();
+        if let Some(forest) = open_forest(dir, &feed, &LogCopy::from_bytes(&feed.id.0, &log)?)? {
+            let view = forest.view();
+            copied = fetch_missing(&view, &mut nodes).await?;
+            // Each page file names the one before, so the earlier backup's newest stands for all of its own.
+            let joint = earlier.map(|at| FileId { kind: Kind::Page, page: at.epoch().0 / PAGE_EPOCHS });
+            if let Some((id, Ok(bytes))) = joint.map(|id| (id, view.archive().export(id)))
+                && let Err(ForestError::Rejected(_)) = view.archive().import(&view, id, &bytes)
+            {
+                bail!("{} holds a history that the exchange has given up; use a new folder", dir.display());
+            }
+        }
+        let path = dir.join(LOG_FILE);
+        tickproof_disk::replace(&RealDisk, &path, &log, Readers::All)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(copied)
+    }
+}
+
+/// Asks the nodes in turn for each file that the archive lacks, and checks it against the view's head.
+async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>]) -> Result<Copied> {
+    let (mut copied, mut expired) = (Copied::default(), BTreeSet::new());
+    // They come newest first, so whatever follows an expired one of its kind has expired too.
+    'files: for id in view.archive().missing(view) {
+        if expired.contains(&id.kind) {
+            continue;
+        }
+        let mut denials = 0;
+        for node in nodes.iter_mut() {
+            match node.ask::<Option<Bytes>>(&Order::CopyFile(id.to_bytes())).await {
+                Ok(Some(bytes)) => match view.archive().import(view, id, &bytes) {
+                    Ok(()) => {
+                        copied.files += 1;
+                        continue 'files;
+                    }
+                    Err(ForestError::Io(error)) => {
+                        return Err(error).with_context(|| format!("cannot store {id}"));
+                    }
+                    Err(_) => {}
+                },
+                Ok(None) => denials += 1,
+                Err(_) => {}
+            }
+        }
+        match denials {
+            0 => copied.missing_files += 1,
+            _ => _ = expired.insert(id.kind),
+        }
+    }
+    Ok(copied)
+}
+
+/// Makes the node's data folder, which must be empty, from the backup in `from`. That is only read.
+pub async fn restore(node: &NodeFile, from: &Path) -> Result<Copied> {
+    let (feed, dir) = (node.feed.feed, &node.data_dir);
+    let log = read_log(from, &feed)?;
+    let _lock = lock(dir)?;
+    ensure!(
+        fs::read_dir(dir)?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found")),
+        "{} is not empty, and may hold trades that the backup lacks; move it aside first",
+        dir.display()
+    );
+    let (source, mut copied) = (from.join(FOREST_DIR), Copied::default());
+    if source.exists() {
+        tickproof_disk::copy_folder(&source, &dir.join(FOREST_DIR))
+            .with_context(|| format!("cannot copy {}", source.display()))?;
+    }
+    if let Some(forest) = open_forest(dir, &feed, &log)? {
+        for id in forest.archive().files() {
+            *if forest.archive().export(id).is_ok() {
+                &mut copied.files
+            } else {
+                &mut copied.missing_files
+            } += 1;
+        }
+    }
+    log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
+    Ok(copied)
+}
+
+fn lock(dir: &Path) -> Result<Lock> {
+    fs::create_dir_all(dir)
+        .and_then(|()| Lock::folder(dir))
+        .with_context(|| format!("cannot use {}", dir.display()))
+}
+
+fn read_log(dir: &Path, feed: &Feed) -> Result<LogCopy> {
+    let path = dir.join(LOG_FILE);
+    let log =
+        fs::read(&path).map_err(|error| anyhow!(error)).and_then(|it| LogCopy::from_bytes(&feed.id.0, &it));
+    log.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The forest under `dir` as of the log's snapshot, unless no page has ended by then.
+fn open_forest(dir: &Path, feed: &Feed, log: &LogCopy) -> Result<Option<Forest>> {
+    let open =
+        |at| Forest::restore(dir.join(FOREST_DIR), Retention::FOR_EVER, &at, &mut Keyring::new(*feed, 0));
+    Ok(checkpoint_in(&log.image)?.map(open).transpose()?)
+}

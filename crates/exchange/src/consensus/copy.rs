@@ -1,0 +1,67 @@
+//! The committed log in one piece, for a backup.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{LogIdOptionExt, RaftLogReader};
+use serde::{Deserialize, Serialize};
+
+use super::folder::{self, Folder};
+use super::local::Consensus;
+use super::log::Log;
+use super::snapshots::Snapshots;
+use super::types::{Entry, SnapshotMeta, Vote};
+use crate::halt::Halt;
+
+/// A snapshot, and the committed entries after it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LogCopy {
+    meta: SnapshotMeta,
+    pub(crate) image: Bytes,
+    entries: Vec<Entry>,
+}
+
+impl Consensus {
+    /// Everything that this node has applied.
+    pub(crate) async fn copy_log(&self) -> Result<LogCopy> {
+        let snapshot = self.snapshots.current().context("this node has no history yet")?;
+        let first = snapshot.meta.last_log_id.next_index();
+        let end = self.raft()?.metrics().borrow_watched().last_applied.next_index().max(first);
+        let entries = self.log.clone().try_get_log_entries(first..end).await?;
+        ensure!(entries.len() as u64 == end - first, "the log has moved on; try again");
+        Ok(LogCopy { meta: snapshot.meta, image: snapshot.snapshot, entries })
+    }
+}
+
+impl LogCopy {
+    pub(crate) fn to_bytes(&self, feed_id: &[u8]) -> Result<Vec<u8>> {
+        folder::wrap(feed_id, self)
+    }
+
+    pub(crate) fn from_bytes(feed_id: &[u8], bytes: &[u8]) -> Result<Self> {
+        folder::unwrap(feed_id, bytes)?.context("it is damaged")
+    }
+
+    /// Fills an empty folder. Until the last step, a node would take it for a lost disk.
+    pub(crate) async fn install(self, folder: Folder) -> Result<()> {
+        let (snapshot, halt) = (self.meta.last_log_id, Halt::default());
+        let last = self.entries.last().map(|entry| entry.log_id).or(snapshot).context("it has no history")?;
+        Snapshots::open(folder.clone())?.save(self.meta, self.image)?;
+        let mut log = Log::open(folder, snapshot, halt.clone())?;
+        let write = async {
+            log.save_vote(&Vote::new(last.leader_id.term, last.leader_id.node_id)).await?;
+            if !self.entries.is_empty() {
+                log.blocking_append(self.entries).await?;
+            }
+            anyhow::Ok(log.declare_whole().await?)
+        };
+        let written = tokio::select! {
+            biased;
+            cause = halt.cause() => Err(cause),
+            written = write => written,
+        };
+        log.close();
+        written
+    }
+}
