@@ -1,6 +1,7 @@
 //! The subcommands. Each module has `Args`, whose doc comment is its help, and `run(Args) -> Result<()>`,
 //! which starts the runtime that suits it.
 
+mod backup;
 mod bench;
 mod demo;
 mod exchange;
@@ -14,6 +15,7 @@ mod publishers;
 mod query;
 mod relay;
 mod relays;
+mod restore;
 mod status;
 mod symbols;
 mod up;
@@ -57,5 +59,7 @@ commands! {
     Keys => keys,
     Publishers => publishers,
     Members => members,
+    Backup => backup,
+    Restore => restore,
     Liar => liar,
 }
