@@ -51,6 +51,7 @@ pub struct User {
     links: Vec<(LinkId, ConnectionId)>,
     socket: VecDeque<Notice>,
     alarm: Option<Duration>,
+    connected_at: Option<Duration>,
 }
 
 /// A query, and what came of it.
@@ -117,6 +118,7 @@ impl User {
             links: Vec::new(),
             socket: VecDeque::new(),
             alarm: None,
+            connected_at: None,
         }
     }
 
@@ -233,12 +235,14 @@ impl User {
             Action::Datagram { relay, bytes } => format!("-> {relay} {}", trace::requests(bytes, true)),
             other => format!("-> {other:?}"),
         });
-        if !prompted && !matches!(action, Action::Close { .. }) {
+        // The first write waits for the handshake, whose answer prompts it.
+        let is_first = matches!(action, Action::Send { .. }) && self.connected_at == Some(net.now());
+        if !prompted && !is_first {
             self.packets.note(net.now());
         }
         match action {
             Action::Connect { link, relay } => {
-                self.connections += 1;
+                (self.connections, self.connected_at) = (self.connections + 1, Some(net.now()));
                 self.links.push((link, net.connect(self.number, Line::number_of(&relay))));
             }
             Action::Send { link, bytes } => _ = net.write(self.links[place(link)?].1, End::User, &bytes),

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use tickproof_core::evidence::{Bundle, Place};
-use tickproof_core::{Epoch, Nanos, Outcome, Rejection};
+use tickproof_core::{Epoch, Nanos, Outcome, QueryId, Rejection};
 use tickproof_protocol::Advice;
 
 use super::Subscriber;
@@ -27,14 +27,26 @@ impl Subscriber {
             && self.datagrams
             && bytes.len() > TRAIN_BYTES
             && bytes.len() / Bundle::new(bytes).count().max(1) > TRAIN_BYTES;
+        let reaches = self.reaches(origin, bytes);
         for (count, claim) in Bundle::new(bytes).enumerate() {
             let claim = claim?;
             let place = claim.place();
+            let reach = |place: Place| {
+                let furthest = reaches.iter().find(|(query, _)| *query == place.query);
+                Place { to: furthest.map_or(place.to, |(_, to)| *to), ..place }
+            };
             // A bundle has one delegation or time proof at most, and each costs a signature.
             if (place.is_none() && count > 1)
-                || place.is_some_and(|place| self.is_held_back(origin, &place, now))
+                || place.is_some_and(|place| self.is_held_back(origin, &reach(place), now))
             {
                 continue;
+            }
+            if self.contacts[origin.contact].role == Role::Candidate
+                && !advice.more
+                && place.is_some_and(|place| self.is_no_better(&reach(place), now))
+            {
+                self.dismiss(origin.contact, now);
+                return Ok(effect);
             }
             let first = place
                 .and_then(|place| self.verifier.progress(place.query))
@@ -53,7 +65,7 @@ impl Subscriber {
                 (Outcome::Full, _) if origin.transport == Transport::Stream => return Ok(Effect::Blocked),
                 (Outcome::Full, Some(place)) => self.note_gap(origin, &place, now),
                 (Outcome::OutOfPlace { known }, Some(place)) => {
-                    self.note_misfit(origin, advice, &place, known, now)
+                    self.note_misfit(origin, advice, &reach(place), known, now)
                 }
                 (Outcome::Ignored, Some(_)) if origin.transport == Transport::Datagrams => {
                     self.home.is_confused |=
@@ -74,6 +86,22 @@ impl Subscriber {
         Ok(effect)
     }
 
+    /// How far a bundle claims to take each query that a candidate was asked for. It is judged by that, and not by
+    /// the first of several updates.
+    fn reaches(&self, origin: Origin, bytes: &[u8]) -> Vec<(QueryId, Epoch)> {
+        let mut reaches: Vec<_> =
+            self.contacts[origin.contact].asked.iter().map(|query| (*query, Epoch(0))).collect();
+        if !reaches.is_empty() {
+            for place in Bundle::new(bytes).filter_map(|claim| claim.ok()?.place()) {
+                reaches
+                    .iter_mut()
+                    .filter(|(query, _)| *query == place.query)
+                    .for_each(|(_, to)| *to = place.to.max(*to));
+            }
+        }
+        reaches
+    }
+
     /// Whether an update must be dropped, since it is late and would move the cursor from under a better one.
     fn is_held_back(&mut self, origin: Origin, place: &Place, now: Nanos) -> bool {
         let is_held = now < self.search.holds_until
@@ -90,6 +118,20 @@ impl Subscriber {
     fn leaves_late(&self, place: &Place, now: Nanos) -> bool {
         let step = self.verifier.progress(place.query).map_or(1, |progress| progress.step);
         self.limits(now).is_some_and(|limits| limits.cap(Epoch(place.to.0 + step - 1)) < now)
+    }
+
+    /// Whether a candidate's update is as late as those that home goes on sending.
+    fn is_no_better(&self, place: &Place, now: Nanos) -> bool {
+        let (progress, (active_at, timeout)) = (self.verifier.progress(place.query), self.activity());
+        let step = progress.map_or(0, |progress| self.verifier.clock().span(progress.step));
+        let is_served = self
+            .find(place.query)
+            .is_some_and(|index| matches!(self.queries[index].at_home, AtHome::Asked(_)));
+        is_served
+            && self.home.deadline.was_past_cap
+            && now - active_at < step + timeout
+            && self.leaves_late(place, now)
+            && progress.is_some_and(|progress| place.to.0 - place.from.0 <= 2 * progress.step)
     }
 
     /// Call when an update has verified. The relay that delivers first becomes home.

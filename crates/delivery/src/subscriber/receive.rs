@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::split_frame;
-use tickproof_core::{Event, Nanos, QueryId, Refusal, Rejection, nanos};
+use tickproof_core::{Event, NEVER, Nanos, QueryId, Refusal, Rejection, nanos};
 use tickproof_protocol::{Cookie, Datagram, Fragment, MAX_REPLY_BYTES, Reply, Request};
 
 use super::contact::{Role, Transport};
@@ -351,12 +351,15 @@ impl Subscriber {
     /// changed on the way, so the first such failure counts as a loss.
     fn reject(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
         let contact = &mut self.contacts[origin.contact];
-        if matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..)) {
-            self.has_key = false;
-        }
+        let lacks_key = matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..));
+        self.has_key &= !lacks_key;
         if matches!(rejection, Rejection::RetiredKey(serial) if serial >= contact.key_serial) {
             // Another relay has shown a new key since this one was first asked, which it cannot know.
             return self.leave(origin.contact, "it is behind a change of key", now);
+        }
+        // The train with a new key can be lost any number of times.
+        if lacks_key && origin.transport == Transport::Datagrams && contact.failed_under != contact.counter {
+            contact.failed_at = -NEVER;
         }
         let since = now - contact.failed_at;
         if origin.transport == Transport::Stream || (since < LEASE && contact.failed_under != contact.counter)

@@ -21,7 +21,7 @@ use crate::tuning::{
 const STEP: Nanos = (SECOND as f64 / UNPROMPTED.per_second) as Nanos;
 /// What repairs may take of the budget during a search.
 const REPAIRS: Allowance =
-    Allowance { per_second: UNPROMPTED.per_second / 4.0, burst: UNPROMPTED.burst / 2.0 };
+    Allowance { per_second: UNPROMPTED.per_second / 8.0, burst: UNPROMPTED.burst / 2.0 };
 /// The steps of a burst, which pass seven bad relays. After them a joiner turns patient.
 const FIRST_STEPS: u32 = UNPROMPTED.burst as u32;
 
@@ -143,7 +143,7 @@ impl Subscriber {
             (search.stream_steps, search.streamed_at) = (search.stream_steps.saturating_add(1), Some(now));
         }
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
-        self.spend(self.step_cost(transport, now), now);
+        self.spend_from(true, self.step_cost(transport, now), now);
 
         let Some(relay) = relay else { return };
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
@@ -169,27 +169,36 @@ impl Subscriber {
         }
     }
 
-    /// Counts packets that nothing prompted. In trouble, all of them are taken from its purse too.
+    /// Counts packets that nothing prompted. Once steps have emptied the purse, all of them are taken from it.
     pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
+        // So are those to a home that is always late, and always just in time to end a search before its first step.
+        let is_idle = self.home.deadline.was_past_cap && self.search.steps == 0;
+        self.spend_from(is_idle || self.is_long(now), packets, now);
+    }
+
+    fn spend_from(&mut self, takes_purse: bool, packets: f64, now: Nanos) {
         self.budget.spend(UNPROMPTED, packets, now);
-        if self.is_in_trouble() {
+        if takes_purse {
             let purse = self.purse(now);
             self.search.purse.spend(purse, packets, now);
         }
         self.counts.unprompted = self.counts.unprompted.saturating_add_signed(packets as i64);
     }
 
-    /// From when a repair is paid for. The last of the purse is for steps.
+    /// From when a repair is paid for. The last of the purse is for steps, and that of the budget for a search's first.
     pub(super) fn repair_paid_at(&self, now: Nanos) -> Nanos {
-        let by_purse =
-            if self.is_in_trouble() { self.search.purse.ready_at(self.purse(now), 2.0) } else { now };
-        self.budget.ready_at(UNPROMPTED, 1.0).max(self.search.repairs.ready_at(REPAIRS, 1.0)).max(by_purse)
+        let by_purse = if self.is_long(now) { self.search.purse.ready_at(self.purse(now), 2.0) } else { now };
+        let kept = if self.search.steps == 0 { 2.0 } else { 0.0 };
+        self.budget
+            .ready_at(UNPROMPTED, 1.0 + kept)
+            .max(self.search.repairs.ready_at(REPAIRS, 1.0))
+            .max(by_purse)
     }
 
     pub(super) fn spend_on_repair(&mut self, now: Nanos) {
         self.spend(1.0, now);
         self.counts.repairs += 1;
-        if self.search.steps > 0 {
+        if self.search.is_noticed() {
             self.search.repairs.spend(REPAIRS, 1.0, now);
         }
     }
@@ -197,7 +206,7 @@ impl Subscriber {
     /// Call when a connection has failed before it brought anything, and so has cost one packet.
     pub(super) fn refund_connection(&mut self, now: Nanos) {
         if self.search.stream_steps > 0 {
-            self.spend(1.0 - self.step_cost(Transport::Stream, now), now);
+            self.spend_from(true, 1.0 - self.step_cost(Transport::Stream, now), now);
         }
     }
 
@@ -360,7 +369,7 @@ impl Subscriber {
         // With no word by datagram, every second step is a stream's, and there is no sign of a crowd.
         let first_steps =
             if self.datagrams && !self.datagrams_work(now) { 2 * FIRST_STEPS } else { FIRST_STEPS };
-        let quick_steps = first_steps + if survey.is_refused { self.relays.count() as u32 } else { 0 };
+        let quick_steps = first_steps + if survey.is_refused { 2 * self.relays.count() as u32 } else { 0 };
         let is_receiving = self.contacts.iter().any(|contact| {
             (contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME)
                 || contact.partial.as_ref().is_some_and(|partial| !partial.is_due(now))
@@ -370,9 +379,10 @@ impl Subscriber {
         !survey.is_urgent && !was_served && (self.search.steps >= quick_steps || is_receiving)
     }
 
-    /// Whether there is more to it than a loss that a repair mends.
-    fn is_in_trouble(&self) -> bool {
-        self.search.steps > 0 || self.home.deadline.was_past_cap
+    /// Whether the purse is nearly empty, and there is still more to it than a loss that a repair mends.
+    fn is_long(&self, now: Nanos) -> bool {
+        (self.search.steps > 0 || self.home.deadline.was_past_cap)
+            && self.search.purse.ready_at(self.purse(now), UNPROMPTED.burst) > now
     }
 
     fn datagrams_work(&self, now: Nanos) -> bool {

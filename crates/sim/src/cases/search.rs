@@ -33,8 +33,8 @@ pub const TRICKS: [(&str, Trick); 13] = [
     }),
 ];
 
-/// A result that waits no longer than this is service: it is what a subscriber puts up with before it searches.
-const SERVED_WITHIN: Duration = ms(750);
+/// A result counts as service if it waits no longer than this and the three round trips of a failover.
+const SERVED_WITHIN: Duration = ms(630);
 
 /// What the subscribers of the bad relays went through.
 pub struct Search {
@@ -46,12 +46,14 @@ pub struct Search {
     pub burst: f64,
 }
 
-/// All but `honest` relays turn bad, and the run goes on until they have been left, or for `most_ms`.
+/// All but `honest` relays turn bad, and the run goes on until all but a two-hundredth have left them, or for `most_ms`.
 pub fn find(setup: Setup, honest: usize, trick: Trick, most_ms: u64) -> Search {
     let mut crowd = Crowd::settle(setup);
     let (displaced, start) = (crowd.served_by(honest..setup.relays), crowd.world.now());
     (honest..setup.relays).for_each(|relay| trick(&mut crowd.world, relay));
-    while crowd.world.now() < start + ms(most_ms) && !crowd.served_by(honest..setup.relays).is_empty() {
+    while crowd.world.now() < start + ms(most_ms)
+        && crowd.served_by(honest..setup.relays).len() * 200 > displaced.len()
+    {
         crowd.world.run(1000);
     }
     let end = crowd.watch(0).end;
@@ -65,8 +67,10 @@ pub fn find(setup: Setup, honest: usize, trick: Trick, most_ms: u64) -> Search {
             .iter()
             .find(|taken| taken.at > start && taken.relay < honest)
             .map_or(end, |taken| taken.at);
-        let is_service =
-            |taken: &&Taken| (start..found).contains(&end_of(taken.epoch())) && taken.wait() <= SERVED_WITHIN;
+        let is_service = |taken: &&Taken| {
+            (start..found).contains(&end_of(taken.epoch()))
+                && taken.wait() <= SERVED_WITHIN + 3 * world.net.round_trip(*user, taken.relay)
+        };
         (found - start)
             .saturating_sub(EPOCH * query.step * query.results.iter().filter(is_service).count() as u32)
     };

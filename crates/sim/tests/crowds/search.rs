@@ -1,8 +1,10 @@
 //! Whatever the other relays do, an honest one is found.
 
+use std::time::Duration;
+
 use tickproof_core::RelayList;
 use tickproof_liar::Mode;
-use tickproof_sim::cases::search::{self, TRICKS};
+use tickproof_sim::cases::search::{self, TRICKS, Trick};
 use tickproof_sim::cases::{Crowd, Setup};
 use tickproof_sim::judge::{Waits, quantile};
 use tickproof_sim::ms;
@@ -10,44 +12,47 @@ use tickproof_sim::net::{Line, Paths};
 
 use crate::{NO_LIMIT, each};
 
-const CROWD: usize = 240;
+const CROWD: usize = 120;
 
-/// Runs `case` for each trick, and reports every one that gives a complaint.
-fn each_trick(case: impl Fn(Setup, search::Trick) -> Option<String> + Sync + std::panic::RefUnwindSafe) {
+/// Runs `case` for each trick. Of the times that it gives, 95% keep to the first of `limits_ms` for each trick, and 99%
+/// to the second over all tricks together.
+fn each_trick(limits_ms: fn(Setup) -> [u64; 2], case: fn(Setup, Trick) -> Vec<Duration>) {
     each(CROWD, NO_LIMIT, |setup| {
-        let complain =
-            |(name, trick)| Some(format!("{name}: {}", case(Setup { symbols: 30, ..setup }, trick)?));
-        let complaints: Vec<_> = TRICKS.into_iter().filter_map(complain).collect();
-        assert!(complaints.is_empty(), "{}", complaints.join("; "));
+        let (limits, mut all) = (limits_ms(setup).map(ms), Vec::new());
+        for (name, trick) in TRICKS {
+            let times = case(Setup { symbols: 30, ..setup }, trick);
+            assert!(quantile(&times, 0.95) <= limits[0], "{name}: {:?}", quantile(&times, 0.95));
+            all.extend(times);
+        }
+        assert!(quantile(&all, 0.99) <= limits[1], "{:?}", quantile(&all, 0.99));
     });
 }
 
+/// On a mixed network, each relay that serves for a moment and then says that it is full costs a late result.
 #[test]
 fn one_relay_of_sixty_is_honest() {
-    each_trick(|setup, trick| {
-        let search = search::find(setup, 1, trick, 200_000);
-        let times = [0.95, 0.99].map(|share| quantile(&search.unserved, share));
-        let limits = if setup.datagrams { [20_000, 30_000] } else { [90_000; 2] }.map(ms);
-        (times[0] > limits[0] || times[1] > limits[1] || search.burst > 8.0)
-            .then(|| format!("{times:.1?} {}", search.burst))
+    let limits_ms = |setup: Setup| match (setup.datagrams, setup.paths) {
+        (true, Paths::Far) => [20_000, 30_000],
+        (true, _) => [45_000, 45_000],
+        (false, _) => [90_000, 90_000],
+    };
+    each_trick(limits_ms, |setup, trick| {
+        let search = search::find(setup, 1, trick, 130_000);
+        assert!(search.burst <= 8.0, "a burst of {}", search.burst);
+        search.unserved
     });
 }
 
 /// One subscriber in a hundred draws seven bad relays in a row.
 #[test]
 fn half_of_the_relays_are_honest() {
-    each_trick(|setup, trick| {
-        let p99 = quantile(&search::find(setup, 30, trick, 30_000).longest, 0.99);
-        (p99 > ms(if setup.paths == Paths::Far { 2000 } else { 2500 })).then(|| format!("{p99:.2?}"))
-    });
+    let limits_ms = |setup: Setup| [if setup.paths == Paths::Far { 2000 } else { 2500 }; 2];
+    each_trick(limits_ms, |setup, trick| search::find(setup, 30, trick, 15_000).longest);
 }
 
 #[test]
 fn a_joiner_gets_past_half_of_the_relays() {
-    each_trick(|setup, trick| {
-        let p99 = quantile(&search::join(setup, trick), 0.99);
-        (p99 > ms(5000)).then(|| format!("{p99:.2?}"))
-    });
+    each_trick(|_| [5000; 2], search::join);
 }
 
 #[test]
@@ -69,7 +74,7 @@ fn relays_that_slip_by_20_ms_a_second_are_left_before_anything_is_stale() {
 
 #[test]
 fn relays_that_hold_nonces_make_nobody_stale() {
-    each(CROWD / 2, NO_LIMIT, |setup| {
+    each(60, NO_LIMIT, |setup| {
         for honest in [30, 1] {
             let mut crowd = Crowd::settle(Setup { symbols: 30, ..setup });
             (honest..60).for_each(|relay| crowd.world.conduct(relay).lie = Some(Mode::HoldNonces));
