@@ -18,7 +18,7 @@ claims and reads back cursors. The old policy was first moved onto it unchanged,
 A verifier with one query and one nonce takes 1,320 bytes before its first update. An update of one symbol's VWAP under a head already checked took 3.7 to 4.4 µs with 100
 queries in one verifier, and 5.0 to 7.3 µs with 10,000 (three runs each, the test profile, a shared machine).
 
-**The signature check** is the library's `verify_strict` alone. [The table of multiples](signature-check.md) stated its conditions a second time, to save 11 to 14 µs a head.
+**The signature check** is the library's `verify_strict` alone. [The table of multiples](signature-check.md) stated its conditions a second time, to save 11 to 20 µs a head.
 
 ## Recordings
 
