@@ -278,7 +278,7 @@ mod tests {
 
     #[test]
     fn only_the_shortest_form_is_read() {
-        for bytes in [&[0x80, 0][..], &[0x81, 0x80, 0], &[0xff; 40], &[0x80]] {
+        for bytes in [&[0x80, 0][..], &[0x81, 0x80, 0], &[0x80, 0, 1], &[0xff; 40], &[0x80]] {
             assert!(Reader::new(bytes).varint().is_err());
             assert!(Reader::new(bytes).wide().is_err());
         }

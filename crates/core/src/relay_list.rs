@@ -120,10 +120,42 @@ mod tests {
     use super::*;
     use crate::Digest;
 
+    fn feed(root: &RootKey) -> Feed {
+        Feed { id: Digest([1; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 1_000_000 }
+    }
+
+    #[test]
+    fn known_relays_only_move_forward_and_those_of_an_undated_file_stay() {
+        let (root, file) = (RootKey::new(&[7; 32]), Arc::<[_]>::from(["a".into(), "b".into()]));
+        let list = |serial, relays: &str| {
+            RelayList::sign(&feed(&root), &root, serial, relays.chars().map(String::from).collect())
+        };
+        for (mut known, taken, relays, serial) in [
+            (KnownRelays::new(file.clone(), Some(5)), [false, true, false, false], "db", Some(6)),
+            (KnownRelays::new(file.clone(), None), [true, true, false, false], "abd", Some(6)),
+            (KnownRelays::fixed(file), [false; 4], "ab", None),
+        ] {
+            let offers = [list(5, "c"), list(6, "db"), list(5, "c"), list(7, "")];
+            assert_eq!(offers.map(|list| known.offer(&list, &feed(&root)).unwrap()), taken);
+            assert_ne!(known.offer(&RelayList { serial: 9, ..list(8, "e") }, &feed(&root)), Ok(true));
+            assert_eq!((known.relays().concat(), known.serial()), (relays.into(), serial));
+        }
+    }
+
+    #[test]
+    fn a_list_past_its_limits_does_not_decode() {
+        let decodes = |count, bytes| {
+            let list = RelayList { serial: 1, relays: vec!["a".repeat(bytes); count], signature: [0; 64] };
+            RelayList::from_bytes(&list.to_bytes()).is_ok()
+        };
+        assert!(decodes(RelayList::MAX_RELAYS, RelayList::MAX_ADDRESS_BYTES));
+        assert!(!decodes(RelayList::MAX_RELAYS + 1, 1) && !decodes(1, RelayList::MAX_ADDRESS_BYTES + 1));
+    }
+
     #[test]
     fn no_changed_byte_and_no_other_feed_verifies() {
         let root = RootKey::new(&[7; 32]);
-        let feed = Feed { id: Digest([1; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 1_000_000 };
+        let feed = feed(&root);
         let list = RelayList::sign(&feed, &root, 3, vec!["a.example:7101".into(), "b.example:7101".into()]);
         let bytes = list.to_bytes();
         assert_eq!(RelayList::from_bytes(&bytes).map(|list| list.verify(&feed)), Ok(Ok(())));

@@ -201,3 +201,35 @@ fn a_stopwatch_counts_the_most_that_any_clock_does() {
     assert_eq!(ticking.max(), Some(45_960));
     assert_eq!([nanos(Duration::from_secs(3)), nanos(Duration::MAX)], [3 * SECOND, NEVER]);
 }
+
+#[test]
+fn a_bound_that_a_head_has_raised_brings_stale_timers_forward_and_yields_to_any_nonce() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::timed(&mut exchange);
+    let (idle, busy) = (user.subscribe_at(COUNT, 10), user.subscribe_at(COUNT, 10));
+    exchange.run(20);
+    user.hear(&exchange, idle, 10);
+    user.hear(&exchange, busy, 14);
+    assert_eq!(user.verifier.clock().latest_end(Epoch(15)), Some(user.now + 100 * MS));
+    assert_eq!(user.verifier.progress(idle).unwrap().stale_at, user.now + FRESH_FOR - 400 * MS);
+    user.renew(&mut exchange, 100 * MS);
+    assert!(!user.verifier.clock().is_doubtful(user.now));
+}
+
+#[test]
+fn a_head_that_comes_again_casts_no_doubt_and_a_query_turns_stale_only_once() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::timed(&mut exchange);
+    let (first, second) = (user.subscribe_at(COUNT, 10), user.subscribe_at(COUNT, 10));
+    user.hear(&exchange, first, 10);
+    user.now = user.verifier.progress(first).unwrap().stale_at;
+    user.hear(&exchange, second, 10);
+    assert!(!user.verifier.clock().is_doubtful(user.now));
+    assert_eq!(user.told(), "10 10 stale stale");
+    // This nonce leaves the bound as it was.
+    exchange.run(19);
+    user.renew(&mut exchange, 0);
+    assert_eq!(user.told(), "");
+    let shown = format!("{:?}", user.verifier);
+    assert!(shown.contains("Nonces") && !shown.contains("9, 9, 9"), "the seed is secret");
+}

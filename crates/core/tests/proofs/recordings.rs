@@ -129,3 +129,21 @@ fn the_stored_recording_gives_the_results_that_its_release_printed() {
     assert_eq!(String::from_utf8(printed), String::from_utf8(read("results.jsonl")));
     assert_eq!(Vec::from_iter(extents.unwrap().iter().map(|extent| extent.results)), [8; 5]);
 }
+
+#[test]
+fn a_recording_may_prove_only_so_many_results_that_it_never_delivers() {
+    let exchange = Exchange::new(8193);
+    let mut user = User::new(&exchange);
+    let query = user.subscribe_at("SELECT * FROM trades WHERE symbol = 'NONE' WINDOW 100ms", 0);
+    let mut checker = Replay::new(exchange.feed, 0);
+    for head in [2047, 4095, 6143, 8191, 8192] {
+        while user.verifier.progress(query).unwrap().due <= Epoch(head) {
+            user.hear(&exchange, query, head);
+        }
+        let outcome = checker.read(&user.verifier.take_recording(), &mut Vec::new());
+        assert_eq!(outcome.is_ok(), head < 8192);
+        // The frames that say which results were taken are left out.
+        user.events();
+        user.verifier.take_recording();
+    }
+}

@@ -133,6 +133,7 @@ fn updates_are_turned_away_from_when_the_queue_is_full_until_half_is_taken() {
         user.verifier.notify(Event::Unreachable { relay: user.relay.clone(), reason: String::new() });
     }
     for _ in 1..2048 {
+        assert!(user.verifier.is_full());
         assert_eq!(user.hear(&exchange, rows, 10), Outcome::Full);
         user.verifier.poll_event(0);
     }

@@ -85,6 +85,7 @@ fn errors_point_at_the_place_and_say_what_is_right() {
         ("SELECT * FROM trades DURING '2027-01-05T13:00Z' TO '2027-01-05T14:00Z' [EVERY] 1s", "one result"),
         ("SELECT * FROM trades WINDOW [0s]", "at least one"),
         ("SELECT * FROM trades WINDOW [100.0000001ms]", "whole number"),
+        ("SELECT * FROM trades WINDOW 1s [LIMIT] 3", "expected EVERY"),
         ("SELECT * FROM trades WINDOW 1s [ALIGNED]", "EVERY 1m ALIGNED"),
         ("SELECT * FROM trades WINDOW 1s EVERY 1s [LIMIT] 3", "end of the query"),
     ] {
@@ -99,4 +100,12 @@ fn errors_point_at_the_place_and_say_what_is_right() {
 fn an_overlong_query_is_refused_without_being_echoed() {
     let error = "é".repeat(MAX_QUERY_BYTES).parse::<Query>().unwrap_err().to_string();
     assert!(error.contains("at most 16384 bytes") && error.len() < 300, "{error}");
+    assert!(error.ends_with(" ^^^"), "{error}");
+    assert!(format!("{:MAX_QUERY_BYTES$}", "SELECT * FROM trades WINDOW 1s").parse::<Query>().is_ok());
+}
+
+#[test]
+fn an_error_shows_the_query_on_one_line_above_its_pointer() {
+    let error = "SELECT\n\u{1b} é".parse::<Query>().unwrap_err().to_string();
+    assert_eq!(Vec::from_iter(error.lines().skip(1)), ["  SELECT   é", "         ^"]);
 }
