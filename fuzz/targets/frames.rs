@@ -33,7 +33,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = feed::Request::decode(bytes).map(|request| request.frame());
     _ = feed::Reply::decode(&bytes::Bytes::copy_from_slice(bytes)).map(|reply| reply.frame());
     if let Some(key) = feed::key_of(bytes)
-        && let Ok(Some(feed::Datagram::Piece(piece))) = feed::Channel::new(key).read_datagram(&bytes::Bytes::copy_from_slice(bytes))
+        && let Ok(Some(feed::Datagram::Piece(piece))) =
+            feed::Channel::new(key).read_datagram(&bytes::Bytes::copy_from_slice(bytes))
     {
         _ = feed::Assembly::default().add(piece);
     }

@@ -10,11 +10,12 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use tickproof_core::evidence::Evidence;
 use tickproof_core::merkle;
-use tickproof_core::{Answer, Details, Epoch, Head, Keyring, KnownRelays, MS, Nanos, Nonce, TimeProof};
+use tickproof_core::{Answer, Details, Epoch, Head, Keyring, MS, Nanos, Nonce, TimeProof};
 use tickproof_delivery::relay::{self, Asker, Path, Relay, StreamId, Wire};
 use tickproof_delivery::{Action, Choice, Event, LinkId, Options, QueryId, Start, Subscriber};
 use tickproof_forest::{Prover, View};
 use tickproof_fuzz::{EPOCHS, Edit, SCENE, edited, world::signer};
+use tickproof_protocol::KnownRelays;
 use tickproof_proving::{Errand, Proving};
 
 /// Exchange time when every clock reads zero.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tickproof_core::{Feed, RelayList};
+use tickproof_core::Feed;
 use tickproof_feed::{CallError, Report, inspect, offer_relays};
+use tickproof_protocol::RelayList;
 use tokio::sync::Semaphore;
 
 /// Connections open at once: well under the usual limit of 1,024 files.

@@ -18,7 +18,6 @@ pub mod proof;
 pub mod query;
 pub mod recording;
 mod rejection;
-mod relay_list;
 mod series;
 mod time_proof;
 mod trade;
@@ -36,7 +35,6 @@ pub use number::{Decimal, NumberError, Price, Qty};
 pub use proof::schedule::Cursor;
 pub use query::{Column, Query, QueryError};
 pub use rejection::Rejection;
-pub use relay_list::{KnownRelays, RelayList};
 pub use time_proof::{Nonce, TimeProof};
 pub use trade::{
     MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol, Trade, TradeError,

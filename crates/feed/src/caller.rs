@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tickproof_core::codec::{Encoded, Malformed};
-use tickproof_core::{Epoch, Feed, MS, NEVER, Nanos, RelayList, SECOND};
+use tickproof_core::{Epoch, Feed, MS, NEVER, Nanos, SECOND};
 use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch};
+use tickproof_protocol::RelayList;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 

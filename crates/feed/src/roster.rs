@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Feed, FeedFile, Rejection, RelayList};
+use tickproof_core::{Feed, FeedFile, Rejection};
 use tickproof_disk::{Readers, RealDisk, replace};
+use tickproof_protocol::RelayList;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 

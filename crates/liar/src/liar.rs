@@ -9,10 +9,10 @@ use foldhash::fast::FixedState;
 use rand::prelude::*;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Cursor, Epoch, Refusal, RelayList};
+use tickproof_core::{Cursor, Epoch, Refusal};
 use tickproof_delivery::relay::Declined;
 use tickproof_forest::{Packing, Prover, Stream, View};
-use tickproof_protocol::{Advice, Reply};
+use tickproof_protocol::{Advice, RelayList, Reply};
 use tickproof_proving::Tamper;
 
 use crate::graft::{graft, proof_of};

@@ -9,6 +9,7 @@ mod backoff;
 mod bucket;
 mod cookie;
 mod datagram;
+mod relay_list;
 mod reply;
 mod request;
 
@@ -16,6 +17,7 @@ pub use backoff::Backoff;
 pub use bucket::{Allowance, TokenBucket};
 pub use cookie::{Cookie, CookieKey};
 pub use datagram::{Datagram, Fragment, MAX_DATAGRAM_BYTES, MAX_FRAGMENTS, SAFE_DATAGRAM_BYTES, Tag, Train};
+pub use relay_list::{KnownRelays, RelayList};
 pub use reply::{Advice, MAX_REPLY_BYTES, Reply};
 pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want};
 

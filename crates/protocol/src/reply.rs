@@ -1,8 +1,9 @@
 //! From a relay to a subscriber.
 
+use crate::RelayList;
+use tickproof_core::Refusal;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::evidence::{MAX_FRAME_BYTES, put_frame};
-use tickproof_core::{Refusal, RelayList};
 
 /// The longest frame from a relay: one epoch of a very busy market, or a page of every symbol.
 pub const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES;

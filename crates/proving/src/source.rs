@@ -6,9 +6,10 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tickproof_core::evidence::Evidence;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query, RelayList};
+use tickproof_core::{Cursor, Delegation, Epoch, Feed, Nanos, Nonce, Query};
 use tickproof_delivery::relay::{Asker, Declined, Job, JobId, Place, Relay, Source};
 use tickproof_forest::{Packing, Prover, Stream, View};
+use tickproof_protocol::RelayList;
 
 use crate::budget::Budget;
 use crate::query::QUICK_BYTES;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use tickproof_core::Epoch;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, RelayList};
 use tickproof_delivery::relay::Declined;
 use tickproof_forest::{Stream, View};
+use tickproof_protocol::RelayList;
 
 /// Falsifies what a [`Proving`](crate::Proving) sends. A subscription is known by its stream, its id, and the end of
 /// the view at which it was `opened`.

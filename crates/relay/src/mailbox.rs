@@ -9,10 +9,11 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
-use tickproof_core::{Nonce, RelayList};
+use tickproof_core::Nonce;
 use tickproof_delivery::relay::Asker;
 use tickproof_feed::Proofs;
 use tickproof_forest::View;
+use tickproof_protocol::RelayList;
 use tickproof_proving::Proved;
 
 use crate::files::File;

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tickproof_core::{FeedFile, KnownRelays};
+use tickproof_core::FeedFile;
 use tickproof_delivery::{Choice, Options};
+use tickproof_protocol::KnownRelays;
 
 use crate::{Address, AddressError};
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{Keyring, KnownRelays, SignatureCache};
+use tickproof_core::{Keyring, SignatureCache};
 use tickproof_delivery::{Choice, Options, QueryId, Start, Subscriber};
 use tickproof_market::Random;
+use tickproof_protocol::KnownRelays;
 
 use crate::net::{Arrival, Kernel, Line, Net, Paths};
 use crate::processor::TICK;

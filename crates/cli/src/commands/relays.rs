@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use tickproof_core::RelayList;
 use tickproof_exchange::{Operator, check_address};
 use tickproof_feed::wire::endpoint;
 use tickproof_feed::{CallError, Holder, Report};
+use tickproof_protocol::RelayList;
 
 use crate::exit::BadInput;
 use crate::survey::{newest_list, survey};

@@ -2,7 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use tickproof_core::{Cursor, Epoch, Nonce, Refusal, RelayList};
+use tickproof_core::{Cursor, Epoch, Nonce, Refusal};
+use tickproof_protocol::RelayList;
 
 /// Where the evidence comes from. Its bytes are opaque here.
 pub trait Source {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{FeedFile, Keyring, KnownRelays, QueryId};
+use tickproof_core::{FeedFile, Keyring, QueryId};
+use tickproof_protocol::KnownRelays;
 
 /// What a [`Subscriber`](super::Subscriber) starts from.
 #[derive(Clone, Debug)]

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use tickproof_core::{Feed, KnownRelays, Nanos, Rejection, RelayList};
+use tickproof_core::{Feed, Nanos, Rejection};
+use tickproof_protocol::{KnownRelays, RelayList};
 
 use super::contact::Transport;
 use super::{Choice, Shunned};

@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
-use tickproof_core::{Epoch, Nanos, RelayList};
+use tickproof_core::{Epoch, Nanos};
 use tickproof_forest::{SignedEpoch, View};
+use tickproof_protocol::RelayList;
 use tokio::sync::mpsc;
 
 use crate::caller::Source;

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::{Delegation, Digest, Epoch, Nonce, RelayList, TimeProof};
+use tickproof_core::{Delegation, Digest, Epoch, Nonce, TimeProof};
 use tickproof_forest::FileId;
+use tickproof_protocol::RelayList;
 
 use super::codec::{KeyedHead, choice, flag, frame, optional, put_optional};
 use super::datagram::Receipt;

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::{Delegation, RelayList, SignedHead};
+use tickproof_core::{Delegation, SignedHead};
+use tickproof_protocol::RelayList;
 
 use super::codec::{optional, put_optional};
 

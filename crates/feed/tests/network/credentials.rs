@@ -1,9 +1,10 @@
 //! Who counts as a listed relay.
 
 use tempfile::TempDir;
-use tickproof_core::{Digest, Feed, RelayList, RootKey};
+use tickproof_core::{Digest, Feed, RootKey};
 use tickproof_feed::wire::{self, Hello, Receipt, Refusal, Reply, Request};
 use tickproof_feed::{CallError, Credentials, CredentialsError, Holder, Limits, offer_relays};
+use tickproof_protocol::RelayList;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 

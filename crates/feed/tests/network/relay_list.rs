@@ -1,7 +1,8 @@
 //! How the operator's list spreads.
 
-use tickproof_core::{RelayList, RootKey};
+use tickproof_core::RootKey;
 use tickproof_feed::{inspect, offer_relays};
+use tickproof_protocol::RelayList;
 
 use crate::rig::{Exchange, Relay, eventually};
 

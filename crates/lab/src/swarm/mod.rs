@@ -16,8 +16,8 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tickproof_core::KnownRelays;
 use tickproof_delivery::Options;
+use tickproof_protocol::KnownRelays;
 
 use crate::bench::run::{Clock, Run};
 use crate::market::Market;

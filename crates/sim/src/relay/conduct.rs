@@ -4,10 +4,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, Refusal, RelayList};
+use tickproof_core::{Epoch, Refusal};
 use tickproof_delivery::relay::Declined;
 use tickproof_forest::{Stream, View};
 use tickproof_liar::{Liar, Mode};
+use tickproof_protocol::RelayList;
 use tickproof_proving::Tamper;
 
 /// Picks some queries.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tickproof_core::RelayList;
 use tickproof_liar::Mode;
+use tickproof_protocol::RelayList;
 use tickproof_sim::cases::search::{self, TRICKS, Trick};
 use tickproof_sim::cases::{Crowd, Setup};
 use tickproof_sim::judge::{Waits, quantile};

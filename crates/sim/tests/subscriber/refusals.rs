@@ -1,7 +1,8 @@
 //! Relays that decline, drain or leave the list.
 
-use tickproof_core::{KnownRelays, QueryId, Refusal, Rejection, RelayList, RootKey};
+use tickproof_core::{QueryId, Refusal, Rejection, RootKey};
 use tickproof_liar::Mode;
+use tickproof_protocol::{KnownRelays, RelayList};
 use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
 use tickproof_sim::net::Line;
 use tickproof_sim::{World, ms};

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Feed, FeedFile, Rejection, RootKey, Tag};
+use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::{Feed, FeedFile, Rejection, RootKey, Tag};
 
 /// Where a feed's relays listen. It says nothing about their honesty.
 ///
@@ -118,7 +118,7 @@ impl Encoded for RelayList {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Digest;
+    use tickproof_core::Digest;
 
     fn feed(root: &RootKey) -> Feed {
         Feed { id: Digest([1; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 1_000_000 }
