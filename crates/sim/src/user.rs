@@ -122,7 +122,8 @@ impl User {
         }
     }
 
-    pub(crate) fn subscribe(&mut self, text: &str, step: u32, start: Start, now: Duration) -> QueryId {
+    /// Adds a query that is said to have `step`. [`World::subscribe`](crate::World::subscribe) asks the oracle.
+    pub fn subscribe(&mut self, text: &str, step: u32, start: Start, now: Duration) -> QueryId {
         let (results, stales) = (Vec::new(), Vec::new());
         self.queries.push(Asked { text: text.into(), since: now, until: None, results, stales, step });
         let query = Arc::new(text.parse().expect("the query is sound"));

@@ -16,6 +16,7 @@ mod by_datagram {
     mod order;
     mod recording;
     mod refusals;
+    mod timetables;
 }
 
 #[path = "."]
@@ -29,4 +30,5 @@ mod by_stream {
     mod order;
     mod recording;
     mod refusals;
+    mod timetables;
 }
