@@ -5,13 +5,12 @@
 use std::time::Duration;
 
 use clap::Parser;
-use rayon::prelude::*;
-use tickproof_sim::World;
 use tickproof_sim::cases::passing::{self, Aftermath};
 use tickproof_sim::cases::search::{self, TRICKS};
 use tickproof_sim::cases::{Crowd, Limit, Setup, overload};
 use tickproof_sim::judge::quantile;
 use tickproof_sim::net::Paths;
+use tickproof_sim::{World, in_parallel};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -118,20 +117,7 @@ fn cases() -> Vec<Case> {
     cases
 }
 
-fn cell(args: &Args, (name, limits, run): &Case, paths: Paths, datagrams: bool) -> String {
-    let Args { subscribers, relays, symbols, .. } = *args;
-    let setting =
-        |limit: &Limit| format!("{paths:?} {} {limit:?}", if datagrams { "datagram" } else { "stream" });
-    let limits = limits.iter().filter(|limit| setting(limit).contains(&args.only));
-    let runs: Vec<_> = limits.flat_map(|limit| (0..args.seeds).map(|seed| (*limit, seed))).collect();
-    let figure = |(limit, seed)| {
-        let figure = run(Setup { paths, datagrams, limit, relays, subscribers, load: 0.5, symbols, seed });
-        if args.verbose {
-            eprintln!("{name}, {}, seed {seed}: {figure:.3}", setting(&limit));
-        }
-        figure
-    };
-    let mut figures: Vec<f64> = runs.into_par_iter().with_max_len(1).map(figure).collect();
+fn cell(name: &str, mut figures: Vec<f64>) -> String {
     figures.sort_by(|a, b| if name.ends_with('%') { b.total_cmp(a) } else { a.total_cmp(b) });
     let show =
         |figure: f64| format!("{figure:.*}", [10.0, 1.0].iter().filter(|limit| figure < **limit).count());
@@ -143,18 +129,42 @@ fn cell(args: &Args, (name, limits, run): &Case, paths: Paths, datagrams: bool) 
     .replace("inf", "never")
 }
 
+fn row(args: &Args, (name, limits, run): &Case) -> String {
+    let Args { subscribers, relays, symbols, .. } = *args;
+    let settings = [(Paths::Far, true), (Paths::Far, false), (Paths::Mixed, true), (Paths::Mixed, false)];
+    let describe = |Setup { paths, datagrams, limit, .. }: Setup| {
+        format!("{paths:?} {} {limit:?}", if datagrams { "datagram" } else { "stream" })
+    };
+    let runs = limits.iter().flat_map(|limit| (0..args.seeds).map(|seed| (*limit, seed)));
+    let setups = runs.flat_map(|(limit, seed)| {
+        settings.map(|(paths, datagrams)| Setup {
+            paths,
+            datagrams,
+            limit,
+            relays,
+            subscribers,
+            load: 0.5,
+            symbols,
+            seed,
+        })
+    });
+    let figures = in_parallel(setups.filter(|setup| describe(*setup).contains(&args.only)), |setup| {
+        let figure = run(setup);
+        if args.verbose {
+            eprintln!("{name}, {}, seed {}: {figure:.3}", describe(setup), setup.seed);
+        }
+        ((setup.paths, setup.datagrams), figure)
+    });
+    let column =
+        |setting| figures.iter().filter(|(other, _)| *other == setting).map(|(_, figure)| *figure).collect();
+    format!("| {name} | {} |", settings.map(|setting| cell(name, column(setting))).join(" | "))
+}
+
 fn main() {
     let args = Args::parse();
-    let settings = [(Paths::Far, true), (Paths::Far, false), (Paths::Mixed, true), (Paths::Mixed, false)];
-    println!(
-        "| Case | Far, by datagram | Far, by stream | Mixed, by datagram | Mixed, by stream |\n|---|---|---|---|---|"
-    );
-    for case in cases()
-        .iter()
-        .filter(|case| args.cases.is_empty() || args.cases.iter().any(|part| case.0.contains(part)))
-    {
-        let cells: Vec<_> =
-            settings.par_iter().map(|(paths, datagrams)| cell(&args, case, *paths, *datagrams)).collect();
-        println!("| {} | {} |", case.0, cells.join(" | "));
-    }
+    let is_wanted =
+        |case: &&Case| args.cases.is_empty() || args.cases.iter().any(|part| case.0.contains(part));
+    println!("| Case | Far, by datagram | Far, by stream | Mixed, by datagram | Mixed, by stream |");
+    println!("|---|---|---|---|---|");
+    cases().iter().filter(is_wanted).for_each(|case| println!("{}", row(&args, case)));
 }

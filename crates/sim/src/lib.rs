@@ -7,6 +7,7 @@ pub mod cases;
 mod exchange;
 pub mod judge;
 pub mod net;
+mod parallel;
 mod processor;
 mod relay;
 mod trace;
@@ -17,6 +18,7 @@ mod world;
 use std::time::Duration;
 
 pub use exchange::{EPOCH, Exchange, end_of};
+pub use parallel::in_parallel;
 pub use processor::Processor;
 pub use relay::{Conduct, Pick, Relay};
 pub use trading::{Mix, Trading};

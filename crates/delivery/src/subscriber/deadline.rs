@@ -2,6 +2,7 @@
 
 use tickproof_core::{Clock, Epoch, Nanos};
 
+use super::contact::Transport;
 use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE};
 
 /// What home's recent updates have shown. Lateness is kept as local time less exchange time, so that a new bound
@@ -36,8 +37,9 @@ impl Deadline {
         Some(Limits { epoch, deadline: if self.is_full { cap } else { usual.min(cap) }, cap })
     }
 
-    /// Takes in that the result for `epoch` has come from home at the first try.
-    pub fn note(&mut self, clock: &Clock, round_trip: Nanos, epoch: Epoch, now: Nanos) {
+    /// Takes in that the result for `epoch` has come from home at the first try. A stream hides its own second tries, so
+    /// there one result raises the peak by little.
+    pub fn note(&mut self, clock: &Clock, round_trip: Nanos, epoch: Epoch, transport: Transport, now: Nanos) {
         let (Some(limits), Some(end)) =
             (self.limits(clock, round_trip, now), clock.earliest_end(Epoch(0), now))
         else {
@@ -45,7 +47,9 @@ impl Deadline {
         };
         if now < limits.cap(epoch) {
             let (peak, at) = self.peak.unwrap_or((end + first_peak(limits.epoch, round_trip), now));
-            self.peak = Some(((peak - (now - at) / PEAK_FADE).max(now - clock.span(epoch.0)), now));
+            let (faded, lateness) = (peak - (now - at) / PEAK_FADE, now - clock.span(epoch.0));
+            let most = if transport == Transport::Stream { peak + MARGIN } else { lateness };
+            self.peak = Some((faded.max(lateness.min(most)), now));
         }
     }
 }

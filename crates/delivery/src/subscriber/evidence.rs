@@ -177,7 +177,7 @@ impl Subscriber {
             query.large_until = now + RENEWAL;
         }
         if let Some(due) = due.filter(|_| !was_joining && !advice.resent && !origin.was_repaired) {
-            self.home.deadline.note(clock, round_trip, due, now);
+            self.home.deadline.note(clock, round_trip, due, origin.transport, now);
         }
         // A train that this has overtaken is of no more use.
         if origin.transport == Transport::Datagrams && self.queries.len() == 1 {

@@ -179,7 +179,12 @@ impl Subscriber {
             self.dismiss(home, now);
         }
         let renew_at = now + self.pause(Backoff::steady(RENEWAL), 0);
-        self.home = Home { is_outdated: true, renew_at, ..Home::default() };
+        // A rival has been quicker than home, so home's deadline is long enough for it.
+        let deadline = match self.contacts[contact].role {
+            Role::Rival => std::mem::take(&mut self.home.deadline),
+            _ => Deadline::default(),
+        };
+        self.home = Home { deadline, is_outdated: true, renew_at, ..Home::default() };
         let contact = &mut self.contacts[contact];
         contact.role = Role::Home;
         let (asked, has_link) = (std::mem::take(&mut contact.asked), contact.link.is_some());

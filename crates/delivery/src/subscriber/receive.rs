@@ -63,9 +63,10 @@ impl Subscriber {
         contact.bytes += bytes.len() as u64;
         if let Some(link) = contact.link.as_mut().filter(|link| !link.has_spoken) {
             link.has_spoken = true;
-            // The handshake and the request took a round trip each.
+            // The handshake and the request took a round trip each. A rival also waited for its epoch, and is no
+            // further than home if it wins.
             let round_trip = (now - link.opened_at) / 2;
-            if contact.transport == Transport::Stream {
+            if contact.transport == Transport::Stream && contact.role != Role::Rival {
                 contact.measure(round_trip);
             }
             self.relays.note_connection(&contact.relay, true);

@@ -324,13 +324,16 @@ impl Subscriber {
     }
 
     fn race_pause(&mut self) -> Nanos {
-        let transport = self.home().map_or(Transport::Datagrams, |home| self.contacts[home].transport);
+        // A handshake for TLS or WebSocket costs a relay more than many seconds of service.
+        let handshake = self
+            .home()
+            .map_or(Transport::Datagrams, |home| usable(Transport::Datagrams, &self.contacts[home].relay));
         let (backoff, tries) = match self.wish() {
             Some(Wish::Leave) => {
                 (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(FIRST_STEPS))
             }
             Some(_) => (PREFERRED, self.search.tries),
-            None => (Backoff::steady(RACE_EVERY * cost(transport) as Nanos), 0),
+            None => (Backoff::steady(RACE_EVERY * cost(handshake) as Nanos), 0),
         };
         let pause = self.pause(backoff, tries);
         // A crowd that has joined together must not race together.

@@ -6,6 +6,8 @@ use tickproof_core::{QueryId, Start};
 
 use super::{Crowd, Setup};
 use crate::judge::{Waits, assert_safe};
+use crate::ms;
+use crate::net::Paths;
 
 /// How relays fared with twice the subscribers that they hold.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +33,13 @@ pub fn twice(setup: Setup, ramp_ms: u64) -> Overload {
 
 /// One subscriber takes `count` queries, replaces a quarter of them at once, and then loses its relay. Gives how many
 /// turned stale or ended since they had a result, and the longest wait after the loss.
+///
+/// The network loses nothing, since far's loss holds one connection to 600 KB/s. In place of a mixed one it adds 40 ms.
 pub fn many_queries(setup: Setup, count: usize) -> (usize, Duration) {
-    let mut crowd = Crowd::settle(setup);
+    let delay = ms(if setup.paths == Paths::Mixed { 20 } else { 0 });
+    let mut crowd = Crowd::settle_in(Setup { paths: Paths::Near, ..setup }, |world| {
+        world.net.lines.iter_mut().for_each(|line| line.impairment.delay = delay);
+    });
     let user = crowd.world.join(&[""; 0]);
     for count in [count, count / 4] {
         for _ in 0..count {

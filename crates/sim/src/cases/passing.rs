@@ -116,7 +116,13 @@ pub fn stalls(setup: Setup) -> Aftermath {
         crowd.world.relays.iter_mut().for_each(|relay| relay.processor.stall(ms(200), now));
         crowd.world.run(200);
     }
-    after_harm(crowd)
+    let (everyone, trouble) = (crowd.settled(), Crowd::SETTLED_AT..crowd.world.now());
+    let aftermath = aftermath(&mut crowd, everyone.clone());
+    assert!(
+        quantile(&Waits::of(&crowd.world, trouble, everyone).all, 0.9) > ms(150),
+        "the stalls hit nothing"
+    );
+    aftermath
 }
 
 /// The exchange signs nothing for a while, and halfway so many relays lose their power.

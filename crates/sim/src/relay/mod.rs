@@ -59,6 +59,9 @@ struct Process {
     tasks: Vec<Task>,
     nonces: Nonces,
     prover: Prover,
+    /// What the last task cost, and about what the machine has had since.
+    proving: Duration,
+    serving: Duration,
     /// When the machine next has work.
     wake_at: Option<Nanos>,
 }
@@ -134,6 +137,8 @@ impl Relay {
             tasks: Vec::new(),
             nonces: Nonces::default(),
             prover: Prover::default(),
+            proving: Duration::ZERO,
+            serving: Duration::ZERO,
             wake_at: None,
         });
     }
@@ -207,7 +212,13 @@ impl Relay {
             {
                 return;
             }
-            let (before, mut spent) = (process.machine.stats(), process.read(net) + process.run_task(now));
+            let (before, mut spent) = (process.machine.stats(), process.read(net));
+            // Threads that prove have a lower priority, and get a third of a processor that is short.
+            if (!is_due && spent.is_zero()) || process.proving <= process.serving / 2 {
+                let proving = process.run_task(now);
+                (spent, process.proving, process.serving) = (spent + proving, proving, Duration::ZERO);
+            }
+            process.serving += cost::SEND;
             let has_more =
                 process.machine.work(nanos(now), &mut Sockets { relay: self.number, net }, TURN_PACKETS);
             while let Some(errand) = process.machine.source_mut().poll_errand() {

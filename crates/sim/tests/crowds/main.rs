@@ -6,8 +6,8 @@ mod overload;
 mod passing;
 mod search;
 
-use rayon::prelude::*;
 use tickproof_sim::cases::{Limit, Setup};
+use tickproof_sim::in_parallel;
 use tickproof_sim::net::Paths;
 
 #[global_allocator]
@@ -23,7 +23,7 @@ fn each(subscribers: usize, limits: &[Limit], case: impl Fn(Setup) + Sync + std:
     let seed: u64 = std::env::var("TICKPROOF_SEED").map_or(0, |seed| seed.parse().expect("a number"));
     let first = seed as usize + std::thread::current().name().map_or(0, str::len);
     let settings = [(Paths::Far, true), (Paths::Far, false), (Paths::Mixed, true), (Paths::Mixed, false)];
-    let failures = settings.into_par_iter().enumerate().filter_map(|(turn, (paths, datagrams))| {
+    let failures = in_parallel(settings.into_iter().enumerate(), |(turn, (paths, datagrams))| {
         let limit = limits[(first + turn) % limits.len()];
         let setup = Setup { paths, datagrams, limit, relays: 60, subscribers, load: 0.5, symbols: 200, seed };
         let panic = std::panic::catch_unwind(|| case(setup)).err()?;
@@ -34,6 +34,6 @@ fn each(subscribers: usize, limits: &[Limit], case: impl Fn(Setup) + Sync + std:
             message.unwrap_or_default()
         ))
     });
-    let failures: Vec<_> = failures.collect();
+    let failures: Vec<_> = failures.into_iter().flatten().collect();
     assert!(failures.is_empty(), "\n{}", failures.join("\n"));
 }

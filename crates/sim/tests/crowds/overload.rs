@@ -157,15 +157,17 @@ fn one_subscriber_holds_ten_thousand_queries_changes_thousands_and_fails_over() 
 #[test]
 fn one_user_takes_all_that_it_may_and_others_still_join_and_resume() {
     each(300, &[Limit::Bytes, Limit::Processor], |setup| {
-        let limits = Limits { subscribers: 2000, queries: 5000, ..Limits::default() };
+        let limits = Limits { subscribers: 600, queries: 5000, ..Limits::default() };
         let mut crowd = limited(Setup { relays: 2, load: 0.1, ..setup }, limits);
-        let names: Vec<_> = (0..2704).map(|name| format!("'S{name}'")).collect();
+        let letters = || ('A'..='Z').chain('a'..='z');
+        let names: Vec<_> =
+            letters().flat_map(|first| letters().map(move |second| format!("'{first}{second}'"))).collect();
         let wide =
             format!("SELECT count FROM trades WHERE symbol IN ({}) WINDOW 1s EVERY 24h", names.join(","));
         let costly = "SELECT symbol, vwap FROM trades WHERE qty > 1 GROUP BY symbol WINDOW 1s";
         let world = &mut crowd.world;
         (world.options.relays, world.options.datagrams) = (World::listed([0]), false);
-        let seats = std::iter::repeat_n(("SELECT count FROM trades WINDOW 1s EVERY 1h", 1), 2000);
+        let seats = std::iter::repeat_n(("SELECT count FROM trades WINDOW 1s EVERY 1h", 1), 600);
         for (query, count) in
             [(&*wide, 100), (&wide, 100), (&wide, 100), (costly, 1000)].into_iter().chain(seats)
         {

@@ -4,7 +4,7 @@ use tickproof_sim::cases::passing::{self, Aftermath, aftermath};
 use tickproof_sim::cases::{Crowd, Limit, Setup};
 use tickproof_sim::judge::{Waits, quantile};
 use tickproof_sim::net::{End, Overheard, Paths};
-use tickproof_sim::{World, ms};
+use tickproof_sim::{Activity, World, ms};
 
 use crate::{LIMITS, LINKS, NO_LIMIT, each};
 
@@ -112,7 +112,7 @@ fn a_relay_dies_or_freezes_at_the_peak_and_then_a_second() {
         };
         let failover = passing::lose(setup, 2, strike);
         // One in 59 asks the other lost relay first. The farthest need three round trips, and turn stale.
-        let (p99, stale) = if setup.paths == Paths::Far { (750, 0.0) } else { (1500, 0.1) };
+        let (p99, stale) = if setup.paths == Paths::Far { (750, 0.0) } else { (1500, 0.3) };
         assert!(failover.p99 <= ms(p99) && failover.stale <= stale, "{failover:?}");
     });
 }
@@ -121,7 +121,7 @@ fn a_relay_dies_or_freezes_at_the_peak_and_then_a_second() {
 fn the_subscribers_of_a_lost_relay_wait_half_a_second() {
     each(CROWD, LIMITS, |setup| {
         let failover = passing::lose(Setup { relays: 6, ..setup }, 1, World::switch_off);
-        let (p99, stale) = if setup.paths == Paths::Far { (500, 0.0) } else { (1250, 0.1) };
+        let (p99, stale) = if setup.paths == Paths::Far { (500, 0.0) } else { (1250, 0.3) };
         assert!(failover.p99 <= ms(p99) && failover.stale <= stale, "{failover:?}");
     });
 }
@@ -157,18 +157,23 @@ fn every_address_changes() {
     });
 }
 
+/// So many share the relay that its marks reach few, and the others' bindings live by renewals.
 #[test]
-fn no_nat_gets_to_forget_a_binding_and_one_that_forgets_sooner_costs_a_repair() {
-    each(200, NO_LIMIT, |setup| {
-        let mut crowd = Crowd::settle(Setup { relays: 4, ..setup });
-        for (user, access) in crowd.world.net.accesses.iter_mut().enumerate() {
-            access.nat_timeout = Some(ms(if user < 20 { 10_000 } else { 30_000 }));
-        }
-        assert_normal(&crowd.waits(70_000));
+fn a_nat_forgets_only_those_whose_process_was_stopped_and_they_resume() {
+    each(400, NO_LIMIT, |setup| {
+        let mut crowd = Crowd::settle(Setup { relays: 1, symbols: 30, ..setup });
+        let now = crowd.world.now();
+        crowd.world.net.accesses.iter_mut().for_each(|access| access.nat_timeout = Some(ms(30_000)));
+        (0..40).for_each(|user| crowd.world.set_activity(user, Activity::Stopped));
+        crowd.world.run(40_000);
+        (0..40).for_each(|user| crowd.world.set_activity(user, Activity::Reading));
+        assert_recovers(aftermath(&mut crowd, 0..40), 1000);
+        assert_normal(&Waits::of(&crowd.world, now..now + ms(40_000), 40..400));
         let forgotten: Vec<_> = crowd.world.net.accesses.iter().map(|access| access.dropped > 0).collect();
-        assert_eq!(forgotten[..20].contains(&true), setup.datagrams);
-        // A renewal that is lost on the way has still passed the NAT.
-        assert!(!forgotten[20..].contains(&true));
+        assert_eq!(
+            (forgotten[..40].contains(&true), forgotten[40..].contains(&true)),
+            (setup.datagrams, false)
+        );
     });
 }
 

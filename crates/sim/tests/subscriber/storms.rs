@@ -5,13 +5,12 @@
 use std::collections::BTreeSet;
 
 use rand::prelude::*;
-use rayon::prelude::*;
 use tickproof_core::{Epoch, QueryId, Refusal, Start};
 use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
 use tickproof_sim::judge::{assert_current, assert_safe};
 use tickproof_sim::net::{Impairment, Link, Paths, Unit};
-use tickproof_sim::{Activity, Conduct, User, World, end_of, ms};
+use tickproof_sim::{Activity, Conduct, User, World, end_of, in_parallel, ms};
 
 use crate::support::*;
 
@@ -190,10 +189,8 @@ fn run_with_one_good_relay(seed: u64) -> [usize; 3] {
 fn run_all(run: fn(u64) -> [usize; 3]) {
     let seeds = std::env::var("TICKPROOF_SEEDS").unwrap_or("0..40".into());
     let (start, end) = seeds.split_once("..").expect("TICKPROOF_SEEDS is START..END");
-    let outcomes: Vec<_> = (start.parse::<u64>().unwrap()..end.parse().unwrap())
-        .into_par_iter()
-        .map(|seed| std::panic::catch_unwind(|| run(seed)).map_err(|_| seed))
-        .collect();
+    let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
+    let outcomes = in_parallel(seeds, |seed| std::panic::catch_unwind(|| run(seed)).map_err(|_| seed));
     let failed: Vec<u64> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
     assert!(failed.is_empty(), "seeds {failed:?} failed");
     let totals = [0, 1, 2].map(|index| outcomes.iter().flatten().map(|counts| counts[index]).sum::<usize>());

@@ -1,0 +1,26 @@
+//! Runs several worlds at once.
+
+use std::sync::Mutex;
+use std::thread;
+
+/// The outcomes of `run` for each of `inputs`, in their order, from a thread for each core.
+///
+/// A thread of rayon's would start another world on its own stack whenever one waited for the forest or the oracle.
+pub fn in_parallel<I: Send, O: Send>(
+    inputs: impl IntoIterator<Item = I>,
+    run: impl Fn(I) -> O + Sync,
+) -> Vec<O> {
+    let inputs = Mutex::new(Vec::from_iter(inputs).into_iter().enumerate());
+    let next = || inputs.lock().expect("taking an input does not panic").next();
+    let work = || Vec::from_iter(std::iter::from_fn(next).map(|(place, input)| (place, run(input))));
+    let mut outcomes: Vec<_> = thread::scope(|scope| {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
+    });
+    outcomes.sort_by_key(|(place, _)| *place);
+    outcomes.into_iter().map(|(_, outcome)| outcome).collect()
+}
