@@ -14,7 +14,7 @@ TIMEOUT_S = 60
 
 class Prober:
     def __init__(self, program: Path, operator: Path, log: EventLog) -> None:
-        self._argv = [str(program), "status", "--operator", str(operator), "--json"]
+        self._argv = [str(program), "status", "--operator", str(operator), "--json", "--quick"]
         self._log = log
         self.latest: Json = {"started": 0, "nodes": [], "members": []}
 

@@ -15,6 +15,7 @@ mod show;
 mod signals;
 mod survey;
 mod trade_file;
+mod trial;
 
 use std::process::ExitCode;
 

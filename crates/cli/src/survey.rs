@@ -8,7 +8,7 @@ use tickproof_protocol::RelayList;
 use tokio::sync::Semaphore;
 
 /// Connections open at once: well under the usual limit of 1,024 files.
-const MAX_CALLS: usize = 256;
+pub const MAX_CALLS: usize = 256;
 
 /// The report of the node at each address, after it was offered `list` if there is one.
 pub async fn survey(

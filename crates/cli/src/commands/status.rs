@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tickproof_core::{Delegation, Epoch, FeedFile, Keyring, SignedHead};
 use tickproof_exchange::{NodeStatus, Operator};
 use tickproof_feed::{CallError, Fork, Report};
 
 use crate::show::harmless;
-use crate::survey::{newest_list, survey};
+use crate::survey::{MAX_CALLS, newest_list, survey};
+use crate::trial::{Failure, try_relay};
 
 /// A node that trails by more than this, or a feed that is older, cannot give fresh results.
 const MAX_LAG: Duration = Duration::from_secs(2);
@@ -32,6 +34,12 @@ pub struct Args {
     /// With --operator, warn of a publisher whose last trade is this many minutes old; 0 for never
     #[arg(long, value_name = "MINUTES", default_value_t = 10)]
     warn_silence: u32,
+    /// Ask relays only about themselves. Otherwise each is also given a real query for a few seconds
+    #[arg(long)]
+    quick: bool,
+    /// Trust these PEM certificates for relays that use TLS, in place of the system's
+    #[arg(long, value_name = "FILE")]
+    tls_ca: Option<PathBuf>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -46,6 +54,9 @@ struct Status {
     nodes: Vec<Node>,
     members: Vec<Member>,
     warnings: Vec<String>,
+    /// Whether the feed itself is late, so that no relay is to blame.
+    #[serde(skip)]
+    halted: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -100,6 +111,11 @@ pub async fn run(args: Args) -> Result<()> {
         ..Status::default()
     };
     status.judge(&file, u64::try_from(now_ns)?, DAY * args.warn_days);
+    if !args.quick {
+        let read = |path: PathBuf| std::fs::read(&path).with_context(|| path.display().to_string());
+        status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref()).await;
+    }
+    status.gather_warnings();
     if args.json {
         outln!("{}", serde_json::to_string(&status)?)?
     } else {
@@ -174,7 +190,8 @@ impl Status {
                 }
             }
             let age = between(feed.end_ns(epoch), now_ns);
-            if age > MAX_LAG {
+            self.halted = age > MAX_LAG;
+            if self.halted {
                 let age = age.as_secs_f64();
                 self.warnings.push(format!("the newest epoch ended {age:.1} s ago, by this machine's clock"));
             }
@@ -199,6 +216,26 @@ impl Status {
         if !self.members.is_empty() && !self.members.iter().any(|member| member.leading) {
             self.warnings.push("the exchange has no leader".into());
         }
+    }
+
+    /// What a relay does counts for more than what it says of itself.
+    async fn try_relays(&mut self, file: &FeedFile, authority: Option<&[u8]>) {
+        let halted = self.halted;
+        let relays = stream::iter(self.nodes.iter_mut().filter(|node| node.role == "relay"));
+        let trial = async |node: &mut Node| match try_relay(file, &node.address, authority).await {
+            // Behind a web proxy, a relay answers only queries.
+            Ok(()) if node.followers.is_none() => node.problem = None,
+            Ok(()) => {}
+            Err(Failure::Lags | Failure::CannotServe(_)) if halted => {}
+            Err(failure) => {
+                let more = node.problem.take().map(|problem| format!("; {problem}"));
+                node.problem = Some(format!("{failure}{}", more.unwrap_or_default()));
+            }
+        };
+        relays.for_each_concurrent(MAX_CALLS, trial).await;
+    }
+
+    fn gather_warnings(&mut self) {
         let nodes = self.nodes.iter().map(|node| (node.role, &node.address, &node.problem));
         let members = self.members.iter().map(|member| ("member", &member.address, &member.problem));
         let problems = members
