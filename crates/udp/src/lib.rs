@@ -6,6 +6,7 @@
 mod batch;
 mod inbox;
 mod port;
+mod queue;
 mod raw;
 
 use std::net::{IpAddr, SocketAddr};

@@ -9,6 +9,7 @@ use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use socket2::{Domain, Socket, Type};
 
 use crate::batch::Batch;
+use crate::queue::{Queue, Train};
 use crate::raw::Framer;
 use crate::{Ends, Inbox, Interface};
 
@@ -21,6 +22,7 @@ const BATCH_BYTES: usize = 24 << 10;
 pub struct Port {
     socket: UdpSocket,
     address: SocketAddr,
+    queue: Queue,
     batch: Batch,
     framer: Option<Framer>,
     sent: Sent,
@@ -57,7 +59,14 @@ impl Port {
         socket.bind(&address.into())?;
         let socket = UdpSocket::from(socket);
         let address = socket.local_addr()?;
-        Ok(Self { socket, address, batch: Batch::default(), framer: None, sent: Sent::default() })
+        Ok(Self {
+            socket,
+            address,
+            queue: Queue::default(),
+            batch: Batch::default(),
+            framer: None,
+            sent: Sent::default(),
+        })
     }
 
     /// Where it is bound.
@@ -79,20 +88,22 @@ impl Port {
     /// Queues a train: datagrams of `segment` bytes each, but for the last. They leave by the next [`Self::flush`].
     #[inline]
     pub fn send(&mut self, ends: Ends, train: &[u8], segment: usize) {
-        let framed =
-            self.framer.as_mut().is_some_and(|framer| framer.send(ends, train, segment, &mut self.sent));
-        if !framed {
-            self.batch.push(ends, train, segment);
-            if self.batch.bytes() >= BATCH_BYTES {
-                self.batch.send(&self.socket, &mut self.sent);
-            }
+        let start = self.queue.bytes.len();
+        self.queue.bytes.extend_from_slice(train);
+        self.queue.trains.push(Train { ends, bytes: start..self.queue.bytes.len(), segment });
+        if self.queue.bytes.len() >= BATCH_BYTES {
+            self.flush();
         }
     }
 
     /// Sends all that is queued. After a false, raw frames still wait for the card: call it again in a millisecond.
     pub fn flush(&mut self) -> bool {
-        self.batch.send(&self.socket, &mut self.sent);
-        self.framer.as_mut().is_none_or(|framer| framer.flush(&mut self.sent))
+        let is_flushed =
+            self.framer.as_mut().is_none_or(|framer| framer.take(&mut self.queue, &mut self.sent));
+        self.batch.send(&self.queue, &self.socket, &mut self.sent);
+        self.queue.bytes.clear();
+        self.queue.trains.clear();
+        is_flushed
     }
 
     /// The counts so far.

@@ -70,25 +70,20 @@ impl Ring {
         Ok(Self { socket, frames, transmit, completions, offsets, free })
     }
 
-    /// Returns how many it had room for.
-    pub fn queue<'a>(&mut self, frames: impl Iterator<Item = &'a [u8]>) -> usize {
-        self.take_back();
-        let first = self.transmit.counter(self.offsets.tx.producer).load(Acquire);
-        let mut next = first;
-        for frame in frames {
-            assert!(frame.len() <= FRAME_BYTES);
-            let Some(addr) = self.free.pop() else { break };
-            let entry = XdpDesc { addr, len: frame.len() as u32, options: XdpDescOptions::empty() };
-            // SAFETY: the kernel has given this frame back. The ring has an entry for each frame, so it has read
-            // whichever one was here.
-            unsafe {
-                self.frames.start.add(addr as usize).copy_from_nonoverlapping(frame.as_ptr(), frame.len());
-                self.transmit.entry::<XdpDesc>(self.offsets.tx.desc, next).write(entry);
-            }
-            next = next.wrapping_add(1);
-        }
-        self.transmit.counter(self.offsets.tx.producer).store(next, Release);
-        next.wrapping_sub(first) as usize
+    /// Has `write` fill a frame and give its length, unless the kernel has them all.
+    #[inline]
+    pub fn queue(&mut self, write: impl FnOnce(&mut [u8]) -> usize) -> bool {
+        let Some(addr) = self.free.pop() else { return false };
+        // SAFETY: it is one of the frames, and the kernel has given it back.
+        let room =
+            unsafe { std::slice::from_raw_parts_mut(self.frames.start.add(addr as usize), FRAME_BYTES) };
+        let entry = XdpDesc { addr, len: write(room) as u32, options: XdpDescOptions::empty() };
+        let written = self.transmit.counter(self.offsets.tx.producer);
+        let next = written.load(Acquire);
+        // SAFETY: the ring has an entry for each frame, so the kernel has read whichever one was here.
+        unsafe { self.transmit.entry::<XdpDesc>(self.offsets.tx.desc, next).write(entry) };
+        written.store(next.wrapping_add(1), Release);
+        true
     }
 
     /// Has the kernel send what is queued, for as long as it gets on. Says whether nothing is left that could go soon.
@@ -106,7 +101,8 @@ impl Ring {
         }
     }
 
-    fn take_back(&mut self) {
+    /// Frees the frames that have left.
+    pub fn take_back(&mut self) {
         let (ring, offsets) = (&self.completions, &self.offsets.cr);
         let [mut next, end] = [offsets.consumer, offsets.producer].map(|at| ring.counter(at).load(Acquire));
         while next != end {
