@@ -69,22 +69,26 @@ pub(super) fn can_poll() -> bool {
     is_outermost && super::run(Command::new("ethtool").arg("--version")).is_ok()
 }
 
-/// Has threads on these cores poll a device of this thread's namespace, as a card's interrupts come in batches.
+/// Has threads on these cores poll a device of this thread's namespace.
 ///
-/// Otherwise its peer's sender interrupts another core for each packet, which in a virtual machine costs it more
-/// than the packet does. A veth is polled only if its peer does not offload TCP's segmentation, and holds its
-/// peer back only if that has a queue.
+/// Otherwise the sender interrupts another core for each packet, which in a virtual machine costs it more than the
+/// packet does. The threads keep polling from one epoch to the next, so that it does not even wake them.
 pub(super) fn poll_on(device: &str, cores: &[usize]) -> Result<()> {
     // The threads are named after the device, so it has a name of its own while they start.
     let script = r#"
         ip link set $0 name t$$
-        ethtool --features t$$ gro on tso off
+        ethtool --features t$$ gro on
         cd /sys/class/net/t$$
-        echo 1 > threaded; echo 100000 > gro_flush_timeout; echo 2 > napi_defer_hard_irqs
+        echo 1 > threaded; echo 200000 > gro_flush_timeout; echo 5000 > napi_defer_hard_irqs
         for thread in $(pgrep "^napi/t$$-"); do taskset --pid --cpu-list $1 $thread; chrt --fifo --pid 1 $thread; done
-        ip link set t$$ name $0
-        tc qdisc replace dev $0 root mq"#;
+        ip link set t$$ name $0"#;
     with_sysfs(script, device, &list(cores))
+}
+
+/// A veth is polled only if its peer does not offload TCP's segmentation, and holds back only a peer with a queue.
+pub(super) fn send_to_polled(device: &str) -> Result<()> {
+    super::run(Command::new("ethtool").args(["--features", device, "tso", "off"]))?;
+    super::run(Command::new("tc").args(["qdisc", "replace", "dev", device, "root", "mq"]))
 }
 
 /// Has these cores do the kernel's work on what a device of this thread's namespace receives.

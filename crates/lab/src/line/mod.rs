@@ -117,9 +117,13 @@ impl Line {
         line.on_far_side(|| join(FAR_DEVICE, GATEWAY, &far))?;
         line.set_cut(false)?;
         if let Some(cores) = &line.cores {
-            let receive_on = if cores::can_poll() { cores::poll_on } else { cores::receive_on };
-            receive_on(NEAR_DEVICE, &cores.servers)?;
-            line.on_far_side(|| receive_on(FAR_DEVICE, &cores.others))?;
+            cores::receive_on(NEAR_DEVICE, &cores.servers)?;
+            if cores::can_poll() {
+                cores::send_to_polled(NEAR_DEVICE)?;
+                line.on_far_side(|| cores::poll_on(FAR_DEVICE, &cores.others))?;
+            } else {
+                line.on_far_side(|| cores::receive_on(FAR_DEVICE, &cores.others))?;
+            }
             cores::keep_to(&cores.others)?;
         }
         Ok(line)
