@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
-use mio::Waker;
+use mio::{Poll, Waker};
 use parking_lot::Mutex;
 use tickproof_disk::Lock;
 use tickproof_feed::{Event, Follower};
@@ -19,7 +19,7 @@ use crate::disk::DiskLimit;
 use crate::listener::Listener;
 use crate::mailbox::{Mail, Mailbox};
 use crate::shared::Shared;
-use crate::worker::{self, Worker};
+use crate::worker::Worker;
 use crate::{Config, metrics, prover, upkeep};
 
 /// A running relay, on threads of its own. Dropping it stops it at once.
@@ -44,8 +44,7 @@ impl Relay {
             .with_context(|| format!("cannot use {}", config.dir.display()))?;
         let address = listener.local_addr()?;
         let ports = bind_ports(&config, address)?;
-        let polls =
-            ports.iter().map(|port| worker::poll_for(port.as_ref())).collect::<Result<Vec<_>, _>>()?;
+        let polls = ports.iter().map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
         let mailboxes = polls.iter().map(|poll| Mailbox::new(poll.registry()).map(Arc::new));
         let shared = Arc::new(Shared::new(config, mailboxes.collect::<Result<_, _>>()?));
         let (listener, close_listener) =

@@ -1,21 +1,21 @@
 //! An event loop around one of the relay's state machines. Reading and sending take short turns.
 
 mod connections;
+mod datagrams;
 mod nonces;
 
-use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Poll, Token};
 use tickproof_core::{MS, Nanos, SECOND, nanos};
 use tickproof_delivery::relay::{self as machine, Path, StreamId, Wire};
 use tickproof_feed::Follower;
 use tickproof_proving::{Errand, Proving};
-use tickproof_udp::{Ends, Inbox, Port};
+use tickproof_udp::{Ends, Port};
 
 use self::connections::Connections;
+use self::datagrams::Reader;
 use self::nonces::Nonces;
 use crate::heaviest::Sampler;
 use crate::mailbox::{MAIL, Mail};
@@ -25,8 +25,6 @@ use crate::shared::{Report, Shared};
 const DATAGRAMS: Token = Token(MAIL.0 - 1);
 /// Packets that are sent in a turn. A fraction of a millisecond, and enough to make the turn's own calls cheap.
 const TURN_PACKETS: usize = 128;
-/// Batches of datagrams that are read in a turn: about as many requests as a turn can answer.
-const TURN_READS: usize = 4;
 
 type Machine = machine::Relay<Proving>;
 
@@ -38,8 +36,7 @@ pub(crate) struct Worker<'a> {
     started: Instant,
     machine: Machine,
     sockets: Sockets,
-    inbox: Inbox,
-    has_datagrams: bool,
+    reader: Reader,
     is_flushed: bool,
     nonces: Nonces,
     /// When the current second began, and how much of it went to work.
@@ -52,15 +49,6 @@ struct Sockets {
     port: Option<Port>,
     connections: Connections,
     sampler: Sampler,
-}
-
-/// Makes the poll of a worker that will have this `port`.
-pub(crate) fn poll_for(port: Option<&Port>) -> io::Result<Poll> {
-    let poll = Poll::new()?;
-    if let Some(port) = port {
-        poll.registry().register(&mut SourceFd(&port.as_raw_fd()), DATAGRAMS, Interest::READABLE)?;
-    }
-    Ok(poll)
 }
 
 impl<'a> Worker<'a> {
@@ -85,8 +73,7 @@ impl<'a> Worker<'a> {
             started: Instant::now(),
             machine: Machine::new(start, source, 0),
             sockets: Sockets { port, connections, sampler: Sampler::default() },
-            inbox: Inbox::default(),
-            has_datagrams: false,
+            reader: Reader::new(DATAGRAMS),
             is_flushed: true,
             nonces: Nonces::new(config),
             second: (0, 0),
@@ -105,7 +92,7 @@ impl<'a> Worker<'a> {
             for event in &events {
                 match event.token() {
                     MAIL => {}
-                    DATAGRAMS => self.has_datagrams = true,
+                    DATAGRAMS => self.reader.notice(),
                     _ => self.sockets.connections.notice(event),
                 }
             }
@@ -115,8 +102,9 @@ impl<'a> Worker<'a> {
             let has_more = self.take_turn(woke);
             let now = self.now();
             self.report(now - woke, now);
-            let wake_at = self.machine.poll_timeout().unwrap_or(Nanos::MAX).min(self.second.0 + SECOND);
-            let wake_at = if self.is_flushed { wake_at } else { now + MS };
+            let to_send = if self.is_flushed { self.machine.poll_timeout() } else { Some(now + MS) };
+            let to_read = self.sockets.port.as_ref().and(self.reader.deadline());
+            let wake_at = [to_send, to_read].into_iter().flatten().fold(self.second.0 + SECOND, Nanos::min);
             pause = if has_more { 0 } else { (wake_at - now).max(0) };
         }
     }
@@ -150,12 +138,10 @@ impl<'a> Worker<'a> {
     /// Reads a little and sends a little. Says whether more of either waits.
     fn take_turn(&mut self, now: Nanos) -> bool {
         let (machine, Sockets { port, connections, .. }) = (&mut self.machine, &mut self.sockets);
-        for _ in 0..TURN_READS {
-            let Some(port) = port.as_ref().filter(|_| self.has_datagrams) else { break };
-            self.has_datagrams = port.receive(&mut self.inbox);
-            for (Ends { remote, local }, bytes) in self.inbox.datagrams() {
+        if let Some(port) = port {
+            self.reader.read(port, self.poll.registry(), now, |Ends { remote, local }, bytes| {
                 machine.handle_datagram(Path { remote, local }, bytes, now);
-            }
+            });
         }
         for (socket, bytes) in connections.exchange(machine, &self.shared.config, self.poll.registry(), now) {
             self.follower.adopt(socket, bytes);
@@ -174,7 +160,7 @@ impl<'a> Worker<'a> {
             }
         }
         self.nonces.offer(self.follower, &self.shared.mailboxes[self.index]);
-        has_work || self.has_datagrams || self.sockets.connections.has_ready()
+        has_work || self.sockets.connections.has_ready()
     }
 
     /// Publishes how it stands after a turn that `took` so long.
