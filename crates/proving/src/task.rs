@@ -1,8 +1,9 @@
 //! A bundle that may take long to prove: a piece of a first window or a catch-up, or a costly step.
 
-use tickproof_core::Refusal;
+use jiff::{SignedDuration, Timestamp};
+use tickproof_core::{Epoch, Refusal};
 use tickproof_delivery::relay::{Declined, Job};
-use tickproof_forest::{FileId, Packing, Prover, Unavailable, View};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Packing, Prover, Unavailable, View};
 
 use crate::OpenQuery;
 use crate::budget::Budget;
@@ -40,7 +41,7 @@ impl Task {
         let packed = prover.bundle(view, [(self.job.query, &mut query.stream)], packing, &mut bundle);
         match packed.failed.first().filter(|_| bundle.is_empty()) {
             Some((_, Unavailable::Missing(file))) => return Err(*file),
-            Some(_) => return Ok(self.lack_history()),
+            Some(_) => return Ok(self.lack_history(view)),
             None => {}
         }
         query.note_bundle(before, bundle.len(), &self.budget);
@@ -56,9 +57,19 @@ impl Task {
         Proved { task: self.clone(), outcome: Err(declined), key_serial: 0 }
     }
 
-    /// Gives it up, since a file that it needs is gone for good.
-    pub fn lack_history(&self) -> Proved {
-        let reason = "this relay no longer keeps the history that the query needs";
-        self.decline(Declined(Refusal::HistoryGone, reason.into()))
+    /// Gives it up, since a file that it needs is gone for good, and says how far back history goes.
+    pub fn lack_history(&self, view: &View) -> Proved {
+        let (kind, what) = if self.query.stream.plan().uses_bars {
+            (Kind::Page, "summaries")
+        } else {
+            (Kind::Trades, "trades")
+        };
+        let pages = view.archive().files().into_iter().filter(|file| file.kind == kind).map(|file| file.page);
+        let oldest = Epoch(pages.min().unwrap_or(view.end().0 / PAGE_EPOCHS) * PAGE_EPOCHS);
+        let since = Timestamp::UNIX_EPOCH + SignedDuration::from_nanos(view.feed().start_ns(oldest) as i64);
+        let reason = format!(
+            "this relay no longer keeps the history that the query needs: its {what} go back to {since}"
+        );
+        self.decline(Declined(Refusal::HistoryGone, reason))
     }
 }

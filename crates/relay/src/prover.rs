@@ -25,7 +25,7 @@ pub(crate) fn run(shared: &Shared, follower: &Follower) {
                 shared.backlog.postpone(worker, task);
                 continue;
             }
-            Err(_) => task.lack_history(),
+            Err(_) => task.lack_history(&view),
         };
         shared.backlog.remove(worker, task.job.id);
         shared.mailboxes[worker].post(Mail::Proved(Box::new(proved)));

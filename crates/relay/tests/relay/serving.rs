@@ -203,7 +203,7 @@ fn expired_history_is_refused_as_gone() {
         peer
     };
     for relay in [&deleted, &never_had] {
-        ask(relay).expect_refusal(Some(0), Refusal::HistoryGone, "no longer keeps");
+        ask(relay).expect_refusal(Some(0), Refusal::HistoryGone, "its trades go back to 1970-01-01T00:00:");
         Peer::held(&source, relay, "SELECT * FROM trades WINDOW 4s").assert_exact(&source);
     }
     let mut served = ask(&keeps);
