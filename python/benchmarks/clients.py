@@ -1,0 +1,85 @@
+"""Times every client on the same small and large results, replayed from a local cluster.
+
+    cargo build --release -p tickproof -p tickproof-client --bins --examples && npm --prefix js run build
+    TICKPROOF=target/release/tickproof PYTHONPATH=python/tests python python/benchmarks/clients.py
+
+Each figure is a whole process's CPU time and wall time in ms, the median of three runs. The first case shows
+what a process costs by itself.
+"""
+
+import resource
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from network import PROGRAM, Network
+
+import tickproof
+
+ROOT = Path(__file__).parents[2]
+MARKET = ["--rate", "100000", "--symbols", "5000", "--seed", "77", "--seconds", "25"]
+RUNS = 3
+
+
+def cases(symbols: list[str]) -> list[tuple[str, list[str], int]]:
+    """Each one's name, queries and results for each query."""
+    vwap = "SELECT vwap FROM trades WHERE symbol = '{}' WINDOW 5s".format
+    table = "SELECT symbol, {} FROM trades GROUP BY symbol WINDOW 5s EVERY 500ms".format
+    return [
+        ("One result", [vwap("COPPER")], 1),
+        ("1,000 queries of one VWAP", [vwap(symbol) for symbol in symbols[:1000]], 100),
+        ("VWAP of each symbol", [table("vwap")], 20),
+        ("Bars of each symbol", [table("open, high, low, close, volume")], 20),
+        ("The whole tape", ["SELECT * FROM trades WHERE qty >= 10 WINDOW 100ms"], 100),
+        ("A first window", ["SELECT * FROM trades WHERE symbol = 'CRUDE' WINDOW 10s"], 1),
+    ]
+
+
+def clients(feed: str, first: int, count: int) -> dict[str, list[str]]:
+    """Each one's command, without the queries."""
+    args = [feed, str(first), str(count)]
+    python = [sys.executable, str(ROOT / "python/benchmarks/drain.py")]
+    watch = [PROGRAM, "watch", "--feed", feed, "--from", str(first), "--count", str(count)]
+    return {
+        "Rust": [str(Path(PROGRAM).parent / "examples/drain"), *args],
+        "watch --json": [*watch, "--json"],
+        "watch": watch,
+        "Python": [*python, "objects", *args],
+        "pandas": [*python, "frame", *args],
+        "Node": ["node", str(ROOT / "js/bench/drain.js"), *args],
+    }
+
+
+def run(command: list[str]) -> tuple[float, float, bytes | None]:
+    """Its CPU and wall time in ms, and the rows that it counted."""
+
+    def clocks() -> tuple[float, float]:
+        return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]), time.monotonic()
+
+    before, output = clocks(), subprocess.DEVNULL if command[0] == PROGRAM else subprocess.PIPE
+    rows = subprocess.run(command, stdout=output, check=True).stdout
+    cpu_ms, wall_ms = ((after - start) * 1e3 for after, start in zip(clocks(), before, strict=True))
+    return cpu_ms, wall_ms, rows
+
+
+def main() -> None:
+    with tempfile.TemporaryDirectory() as folder, Network.up(Path(folder), "--relays", "1") as network:
+        subprocess.run([PROGRAM, "generate", "--to", f"{folder}/publisher.toml", *MARKET], check=True)
+        first = tickproof.query(network.feed, "SELECT count FROM trades WINDOW 1s").epoch - 120
+        print("| Case | Results | Rows |", " | ".join(clients("", 0, 0)), "|")
+        for name, queries, count in cases(tickproof.symbols(network.feed)):
+            commands = clients(str(network.feed), first, count).values()
+            rounds = [[run([*command, *queries]) for command in commands] for _ in range(RUNS)]
+            (rows,) = {int(rows) for runs in rounds for *_, rows in runs if rows}
+            cells = [
+                ", ".join(f"{statistics.median(times[clock] for times in runs):,.0f}" for clock in (0, 1))
+                for runs in zip(*rounds, strict=True)
+            ]
+            print(f"| {name} | {count * len(queries):,} | {rows:,} |", " | ".join(cells), "|", flush=True)
+
+
+if __name__ == "__main__":
+    main()
