@@ -63,9 +63,14 @@ impl Subscriber {
         contact.bytes += bytes.len() as u64;
         if let Some(link) = contact.link.as_mut().filter(|link| !link.has_spoken) {
             link.has_spoken = true;
-            // The handshake and the request took a round trip each. A rival also waited for its epoch, and is no
-            // further than home if it wins.
-            let round_trip = (now - link.opened_at) / 2;
+            // The handshake and the request took a round trip each, and a nonce half an epoch more. A rival waited for
+            // its epoch, and is no further than home if it wins.
+            let for_nonce = if contact.has_nonce && contact.asked.is_empty() {
+                self.verifier.clock().span(1) / 2
+            } else {
+                0
+            };
+            let round_trip = (now - link.opened_at - for_nonce) / 2;
             if contact.transport == Transport::Stream && contact.role != Role::Rival {
                 contact.measure(round_trip);
             }
