@@ -22,6 +22,8 @@ use crate::{Doctor, Mode, Orders, Victim};
 const HONEST_FOR: Duration = Duration::from_secs(1);
 /// The same for the modes that fall silent as soon as they have won a subscriber.
 const BAIT: Duration = Duration::from_millis(500);
+/// How long after its last lie a subscription that comes back gets no new honest spell.
+const RECALL: Duration = Duration::from_secs(60);
 /// How far back its views reach, and so how late it can serve.
 const MEMORY: Duration = Duration::from_secs(4);
 /// [`Mode::Slip`] loses one part in this many of the time that passes.
@@ -56,6 +58,8 @@ pub struct Liar {
     victims: Vec<Victim>,
     /// Doctored bundles. They are kept for a while, since a subscriber asks again.
     doctored: foldhash::HashMap<(Arc<Plan>, Cursor), ById>,
+    /// By [`Self::name`], when each subscription that was lied to first came, and when it was last lied to.
+    deceived: foldhash::HashMap<u64, (Epoch, Epoch)>,
     prover: Prover,
     seed: u64,
     random: StdRng,
@@ -73,6 +77,7 @@ impl Liar {
             doctor: Doctor::new(seed),
             victims: Vec::new(),
             doctored: Default::default(),
+            deceived: Default::default(),
             prover: Prover::default(),
             seed,
             random: StdRng::seed_from_u64(seed),
@@ -87,16 +92,23 @@ impl Liar {
         self.views.back().map_or(0, |view| (span.as_nanos() as u64).div_ceil(view.feed().epoch_ns))
     }
 
+    /// What a subscription is known by, under any lease.
+    fn name(&self, stream: &Stream) -> u64 {
+        FixedState::with_seed(self.seed).hash_one((stream.plan(), stream.cursor().first))
+    }
+
+    /// When a subscription first came, given when its lease `opened` it.
+    fn first_came(&self, stream: &Stream, opened: Epoch) -> Epoch {
+        self.deceived.get(&self.name(stream)).map_or(opened, |(came, _)| opened.min(*came))
+    }
+
     /// The lie that a subscription is told once the view ends at `end`.
     fn lie_for(&self, stream: &Stream, opened: Epoch, end: Epoch) -> Option<Mode> {
         let mode = match self.mode? {
-            Mode::Any => {
-                let draw =
-                    FixedState::with_seed(self.seed).hash_one((stream.plan(), stream.cursor().first, opened));
-                Mode::ALL[(draw >> 32) as usize % (Mode::ALL.len() - 1)]
-            }
+            Mode::Any => Mode::ALL[(self.name(stream) >> 32) as usize % (Mode::ALL.len() - 1)],
             mode => mode,
         };
+        let opened = self.first_came(stream, opened);
         let from = match mode {
             Mode::HoldNonces | Mode::OldList => return None,
             Mode::Late | Mode::Slip | Mode::Refuse => 0,
@@ -159,7 +171,10 @@ impl Tamper for Liar {
         self.views.push_back(view.clone());
         self.views.drain(..self.views.len().saturating_sub(self.epochs(MEMORY) as usize));
         self.doctor.observe(view.clone());
-        let oldest = self.views[0].end().0;
+        let (oldest, recall) = (self.views[0].end().0, self.epochs(RECALL));
+        if end.0.is_multiple_of(self.epochs(MEMORY)) {
+            self.deceived.retain(|_, (_, lied)| lied.0 + recall > end.0);
+        }
         self.doctored.retain(|(plan, cursor), _| cursor.known.0 + plan.step >= oldest);
         let due: Vec<_> = self.victims.extract_if(.., |victim| victim.to <= end).collect();
         if !due.is_empty() {
@@ -190,7 +205,8 @@ impl Tamper for Liar {
     }
 
     fn answer(&mut self, id: u32, stream: &mut Stream, opened: Epoch, out: &mut Vec<u8>) {
-        let (before, Epoch(end)) = (stream.cursor(), self.end());
+        let (before, opened, Epoch(end)) = (stream.cursor(), self.first_came(stream, opened), self.end());
+        self.deceived.insert(self.name(stream), (opened, Epoch(end)));
         let late = |liar: &Self, millis| end.saturating_sub(liar.epochs(Duration::from_millis(millis)));
         let bundle = match self.lie_for(stream, opened, self.end()) {
             None | Some(Mode::Stall | Mode::Full) => None,

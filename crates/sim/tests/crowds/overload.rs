@@ -166,7 +166,7 @@ fn one_user_takes_all_that_it_may_and_others_still_join_and_resume() {
             format!("SELECT count FROM trades WHERE symbol IN ({}) WINDOW 1s EVERY 24h", names.join(","));
         let costly = "SELECT symbol, vwap FROM trades WHERE qty > 1 GROUP BY symbol WINDOW 1s";
         let world = &mut crowd.world;
-        (world.options.relays, world.options.datagrams) = (World::listed([0]), false);
+        world.options.relays = World::listed([0]);
         let seats = std::iter::repeat_n(("SELECT count FROM trades WINDOW 1s EVERY 1h", 1), 600);
         for (query, count) in
             [(&*wide, 100), (&wide, 100), (&wide, 100), (costly, 1000)].into_iter().chain(seats)
@@ -177,7 +177,7 @@ fn one_user_takes_all_that_it_may_and_others_still_join_and_resume() {
             world.run(if count > 1 { 500 } else { 2 });
         }
         assert!(world.relays[0].stats().refused > 0, "the user has reached no limit");
-        (world.options.relays, world.options.datagrams) = (World::listed([0, 1]), setup.datagrams);
+        world.options.relays = World::listed([0, 1]);
         let displaced = crowd.served_by(1..2).into_iter().take(40).collect::<Vec<_>>();
         let others: Vec<_> = crowd.served_by(1..2).into_iter().skip(40).collect();
         others.into_iter().for_each(|user| crowd.world.unsubscribe(user, tickproof_core::QueryId(0)));

@@ -2,7 +2,7 @@
 
 use tickproof_core::Rejection;
 use tickproof_liar::Mode;
-use tickproof_sim::judge::assert_well;
+use tickproof_sim::judge::{assert_safe, assert_well};
 use tickproof_sim::{Trading, World, ms};
 
 use super::DATAGRAMS;
@@ -122,4 +122,18 @@ fn a_relay_that_serves_on_time_but_repeats_itself_without_end_is_left() {
     world.run(3000);
     assert_well(&world);
     assert_eq!((world.users[0].switches(), world.users[0].rejections()), (vec![(0, 1)], vec![]));
+}
+
+#[test]
+fn a_subscriber_that_comes_back_to_the_only_relay_gets_no_second_honest_spell() {
+    for mode in [Mode::Lag, Mode::Stall, Mode::Garbage] {
+        let mut world = started(DATAGRAMS, 1);
+        (world.conduct(0).lie, world.exchange.trading) = (Some(mode), Trading::Few(40));
+        world.join(&[VWAP]);
+        world.run(20_000);
+        assert_safe(&world);
+        let user = &world.users[0];
+        assert!(world.relays[0].stats().admitted > 1 && !user.stales(0).is_empty(), "{mode}");
+        assert!(user.results(0).iter().filter(|taken| taken.fresh).count() <= 10, "{mode}");
+    }
 }
