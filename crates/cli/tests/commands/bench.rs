@@ -184,3 +184,12 @@ fn far_subscribers_who_are_cut_off_lose_nothing() {
     let Some(report) = cut_off(&["--far"]) else { return };
     assert!(report["wait_ms"]["p50"].as_f64().is_none_or(|ms| ms >= 20.0), "{report}");
 }
+
+#[test]
+fn subscribers_can_be_browsers() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("calm.toml"), WORKLOAD.split_once("[[fault]]").unwrap().0).unwrap();
+    let args =
+        ["bench", "calm.toml", "--subscribers", "10", "--browsers", "--relay-arg=--no-datagrams", "--json"];
+    checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
+}

@@ -16,7 +16,7 @@ use super::{disk, faults, history, publish};
 use crate::cluster::{self, Cluster, Spec};
 use crate::line::{self, Line};
 use crate::market::{Market, MarketSpec};
-use crate::swarm::{Crowd, Swarm, Visit};
+use crate::swarm::{Crowd, Swarm, Visit, issue_certificate};
 use crate::threads::joined;
 use crate::workload::{Action, Target, Workload};
 
@@ -34,6 +34,8 @@ pub struct Audience {
     pub threads: u64,
     /// Whether they ask for datagrams.
     pub datagrams: bool,
+    /// Whether their connections are WebSocket inside TLS. Only a run on one machine can arrange that.
+    pub browsers: bool,
 }
 
 impl Audience {
@@ -41,7 +43,7 @@ impl Audience {
     pub fn crowd(&self, start_ns: u64, part: u64, parts: u64) -> Crowd {
         let (Self { subscribers, threads, datagrams, .. }, ramp_ns) = (*self, self.ramp.as_nanos() as u64);
         let ramp_ns = start_ns.saturating_sub(ramp_ns)..start_ns.saturating_sub(ramp_ns / 3);
-        Crowd { subscribers, part, parts, ramp_ns, threads, datagrams }
+        Crowd { subscribers, part, parts, ramp_ns, threads, datagrams, certificate: None }
     }
 }
 
@@ -66,6 +68,9 @@ pub fn run(
     faults::aim(&mut workload, spec.relays)?;
     let lying = workload.fault.iter().filter(|fault| fault.action == Action::Lie);
     spec.liars.extend(lying.flat_map(|fault| &fault.relays).map(|relay| (*relay, None)));
+    let keys = tempfile::tempdir()?;
+    let (certificate, flags) = audience.browsers.then(|| issue_certificate(keys.path())).transpose()?.unzip();
+    spec.relay_args.extend(flags.into_iter().flatten());
     let cores = line.and_then(Line::cores);
     spec.relay_host = line.map_or(spec.relay_host, |_| line::SERVERS);
     spec.relay_launcher.extend(cores.iter().flat_map(|cores| cores.launcher()));
@@ -75,8 +80,10 @@ pub fn run(
     await_history(&feed)?;
 
     let run = Run::new(workload, feed, Clock::start().now_ns() + audience.ramp.as_nanos() as u64)?;
-    let (crowd, publisher) =
-        (audience.crowd(run.start_ns, 0, 1), PublisherFile::load(&cluster.publisher_path())?);
+    let (crowd, publisher) = (
+        Crowd { certificate, ..audience.crowd(run.start_ns, 0, 1) },
+        PublisherFile::load(&cluster.publisher_path())?,
+    );
     progress(&format!(
         "connecting for {:.1?}, then measuring for {:?}",
         audience.ramp, run.workload.duration

@@ -8,6 +8,8 @@ use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, Socket, Type};
 
+use super::browser::Browser;
+
 /// The bit that marks a datagram socket's events, in its seat's token.
 pub const DATAGRAM: usize = 1 << (usize::BITS - 2);
 
@@ -15,6 +17,7 @@ pub const DATAGRAM: usize = 1 << (usize::BITS - 2);
 pub struct Link {
     stream: TcpStream,
     unsent: Vec<u8>,
+    browser: Option<Box<Browser>>,
 }
 
 impl Link {
@@ -28,8 +31,13 @@ impl Link {
         }
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-            _ => Ok(Self { stream: TcpStream::from_std(socket.into()), unsent: Vec::new() }),
+            _ => Ok(Self { stream: TcpStream::from_std(socket.into()), unsent: Vec::new(), browser: None }),
         }
+    }
+
+    /// Has it speak as a browser does. Call it before anything is sent.
+    pub(super) fn speak_as(&mut self, browser: Option<Browser>) {
+        self.browser = browser.map(Box::new);
     }
 
     /// Has `registry` report this link under `token`.
@@ -45,6 +53,11 @@ impl Link {
     /// Sends what is waiting and then `bytes`, as far as the socket takes them.
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.unsent.extend_from_slice(bytes);
+        if let Some(browser) = &mut self.browser {
+            let sent = browser.send(&mut self.stream, &mut self.unsent);
+            return sent
+                .or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(()) } else { Err(error) });
+        }
         while !self.unsent.is_empty() {
             match self.stream.write(&self.unsent) {
                 Ok(count) => self.unsent = self.unsent.split_off(count),
@@ -57,7 +70,11 @@ impl Link {
 
     /// Reads what has come, which may be nothing. The end of the stream is an error.
     pub fn receive(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.stream.read(buffer) {
+        let read = match &mut self.browser {
+            Some(browser) => browser.receive(&mut self.stream, buffer),
+            None => self.stream.read(buffer),
+        };
+        match read {
             Ok(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "it closed the connection")),
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
             outcome => outcome,

@@ -2,6 +2,7 @@
 //!
 //! Those of one pair of threads share only the check of byte-identical signatures.
 
+mod browser;
 mod link;
 mod processes;
 mod record;
@@ -22,6 +23,7 @@ use tickproof_protocol::KnownRelays;
 use crate::bench::run::{Clock, Run};
 use crate::market::Market;
 use crate::workload::Template;
+pub(crate) use browser::issue_certificate;
 pub(crate) use link::Link;
 pub use processes::{Swarm, serve_orders};
 pub use record::{Arrival, Stint, Track, Visit};
@@ -44,6 +46,8 @@ pub struct Crowd {
     pub threads: u64,
     /// Whether they use datagrams.
     pub datagrams: bool,
+    /// If their connections are WebSocket inside TLS, the certificate that they trust.
+    pub certificate: Option<Vec<u8>>,
 }
 
 impl Crowd {
@@ -72,6 +76,7 @@ struct Scene {
     templates: Vec<Template>,
     /// Each relay's place in the feed file, and its address.
     relays: HashMap<Arc<str>, (usize, SocketAddr)>,
+    tls: Option<Arc<rustls::ClientConfig>>,
 }
 
 /// Plays a crowd in this process until the run is over.
@@ -85,6 +90,7 @@ fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
     let scene = Arc::new(Scene {
         templates: templates.collect::<Result<_>>()?,
         relays: run.feed.relays.iter().enumerate().map(resolve).collect::<Result<_>>()?,
+        tls: crowd.certificate.as_deref().map(browser::trusting).transpose()?,
         clock: Clock::start(),
         market,
         run,

@@ -13,6 +13,7 @@ use tickproof_core::{Epoch, Query};
 use tickproof_delivery::{Action, Event, LinkId, Options, Start, Subscriber};
 
 use super::Scene;
+use super::browser::Browser;
 use super::link::{DATAGRAM, Link, bind_datagrams};
 use super::record::{Arrival, Stint, Track, Visit};
 use crate::bench::run::{Clock, SECOND};
@@ -270,6 +271,7 @@ impl Guest {
         let (_, address) =
             turn.scene.relays.get(relay).ok_or_else(|| io::Error::other("not in the feed file"))?;
         let mut link = Link::open(*address, self.visit.seat)?;
+        link.speak_as(turn.scene.tls.clone().map(Browser::new).transpose()?);
         link.register(turn.registry, turn.token)?;
         self.links.push((id, link));
         Ok(())

@@ -35,6 +35,9 @@ pub struct Args {
     workload: Option<WorkloadArgs>,
     #[command(flatten)]
     audience: Option<AudienceArgs>,
+    /// Have subscribers use only WebSocket inside TLS, as pages served by HTTPS do
+    #[arg(long)]
+    browsers: bool,
     /// Relays [default: one for each 18,000 subscribers, and one for each that a fault hits]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
@@ -118,7 +121,7 @@ impl AudienceArgs {
         let usual = own.div_ceil(1000).max(own.div_ceil(100).min(8));
         let threads = self.threads.map_or(usual.clamp(1, cores), NonZeroU64::get);
         let ramp = self.ramp.unwrap_or(Duration::from_millis((3000 + subscribers / 2).min(60_000)));
-        Audience { subscribers, ramp, threads, datagrams: !no_datagrams }
+        Audience { subscribers, ramp, threads, datagrams: !no_datagrams, browsers: false }
     }
 }
 
@@ -130,6 +133,8 @@ pub fn run(args: Args) -> Result<()> {
         return Err(BadInput("name a workload and --subscribers".into()).into());
     };
     let (workload, audience) = (workload.load()?, audience.audience(1));
+    let audience =
+        Audience { browsers: args.browsers, datagrams: audience.datagrams && !args.browsers, ..audience };
     args.against.iter().try_for_each(|peer| peer.check_installed()).map_err(bad_input)?;
     let kind = args.line.kind(&workload)?;
     kind.iter().try_for_each(|_| isolate())?;

@@ -53,7 +53,15 @@ fn report(hits: &[Hit], plant: impl FnOnce(&mut Visit)) -> Report {
         ..Visit::default()
     }];
     plant(&mut visits[0]);
-    let crowd = Crowd { subscribers: 1, part: 0, parts: 1, ramp_ns: 0..0, threads: 1, datagrams: false };
+    let crowd = Crowd {
+        subscribers: 1,
+        part: 0,
+        parts: 1,
+        ramp_ns: 0..0,
+        threads: 1,
+        datagrams: false,
+        certificate: None,
+    };
     let judge = Judge { run: &run, hits, clock_error_ns: 0 };
     let mut tally = judge.tally(&crowd, &visits);
     judge.check(&ledger, &visits, &mut tally).unwrap();

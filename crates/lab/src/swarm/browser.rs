@@ -1,0 +1,94 @@
+//! WebSocket inside TLS, as a page served by HTTPS reaches a relay.
+
+use std::io::{self, ErrorKind, Read};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use mio::net::TcpStream;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, Stream};
+use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
+use tungstenite::{Bytes, Message};
+
+const NAME: &str = "relay";
+const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: relay\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+    Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+
+/// Writes a certificate and its key into `dir`. Returns the certificate, and the flags that give a relay both.
+pub fn issue_certificate(dir: &Path) -> Result<(Vec<u8>, Vec<String>)> {
+    let (made, mut flags) = (rcgen::generate_simple_self_signed([NAME.into()])?, Vec::new());
+    for (flag, pem) in [("--tls-cert", made.cert.pem()), ("--tls-key", made.signing_key.serialize_pem())] {
+        let path = dir.join(flag.trim_start_matches('-'));
+        std::fs::write(&path, pem)?;
+        flags.push(format!("{flag}={}", path.display()));
+    }
+    Ok((made.cert.der().to_vec(), flags))
+}
+
+/// Settings that trust that certificate, and shake hands in full each time.
+pub fn trusting(certificate: &[u8]) -> Result<Arc<ClientConfig>> {
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.into())?;
+    let builder = ClientConfig::builder_with_provider(tickproof_publisher::tls::provider());
+    let mut config =
+        builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
+    config.resumption = rustls::client::Resumption::disabled();
+    Ok(config.into())
+}
+
+/// One connection's layers.
+pub struct Browser {
+    tls: ClientConnection,
+    /// The answer to the request, until it is whole.
+    response: Option<Vec<u8>>,
+    socket: WebSocketContext,
+    unread: Bytes,
+}
+
+impl Browser {
+    pub fn new(config: Arc<ClientConfig>) -> io::Result<Self> {
+        let mut tls = ClientConnection::new(config, NAME.try_into().expect("it is a name"))
+            .map_err(io::Error::other)?;
+        io::Write::write_all(&mut tls.writer(), REQUEST)?;
+        let socket =
+            WebSocketContext::new(Role::Client, Some(WebSocketConfig::default().read_buffer_size(4096)));
+        Ok(Self { tls, response: Some(Vec::new()), socket, unread: Bytes::new() })
+    }
+
+    /// Sends `unsent` as a message, once the relay has answered the request.
+    pub fn send(&mut self, stream: &mut TcpStream, unsent: &mut Vec<u8>) -> io::Result<()> {
+        let stream = &mut Stream::new(&mut self.tls, stream);
+        while let Some(response) = &mut self.response {
+            let mut byte = [0];
+            stream.read_exact(&mut byte)?;
+            response.push(byte[0]);
+            self.response.take_if(|response| response.ends_with(b"\r\n\r\n"));
+        }
+        if !unsent.is_empty() {
+            self.socket.write(stream, Message::binary(std::mem::take(unsent))).map_err(to_io)?;
+        }
+        self.socket.flush(stream).map_err(to_io)
+    }
+
+    /// Fills `buffer` as far as messages have come.
+    pub fn receive(&mut self, stream: &mut TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut count = 0;
+        while self.response.is_none() && count < buffer.len() {
+            if self.unread.is_empty() {
+                match self.socket.read(&mut Stream::new(&mut self.tls, stream)).map_err(to_io) {
+                    Ok(Message::Binary(bytes)) => self.unread = bytes,
+                    Ok(_) => {}
+                    Err(error) if count == 0 => return Err(error),
+                    Err(_) => break,
+                }
+            }
+            let part = self.unread.split_to(self.unread.len().min(buffer.len() - count));
+            count += (&part[..]).read(&mut buffer[count..])?;
+        }
+        if count == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(count) }
+    }
+}
+
+fn to_io(error: tungstenite::Error) -> io::Error {
+    if let tungstenite::Error::Io(error) = error { error } else { io::Error::other(error) }
+}
