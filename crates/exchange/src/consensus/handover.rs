@@ -6,18 +6,27 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::local::{Consensus, MAX_LOG_BYTES};
 use super::machine::Raft;
-use super::messages::{ANSWER_TIME, Message, ask};
+use super::messages::{Message, ask};
 use super::types::LogId;
 use crate::member::NodeId;
-use crate::peer::Peer;
+use crate::peer::Service;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// The timers between two looks.
+const NAPS: u32 = 5;
+
+/// How long a member's word that it keeps up counts. Over a slow link, few answers get through.
+const ANSWER_LIFE: Duration = Duration::from_millis(1500);
+
+/// When each member said that it keeps up, unless it has said otherwise since.
+type KeepingUp = Mutex<BTreeMap<NodeId, Option<Instant>>>;
 
 /// A stage that is this late makes results late.
 const SLOW_MS: u64 = 250;
@@ -50,11 +59,36 @@ impl Lag {
 impl Consensus {
     /// Watches how this node keeps up, and as leader acts on it. Never returns.
     pub(super) async fn give_way_when_slow(&self, raft: &Raft) -> Result<()> {
-        let (mut applying, mut committing, mut peers) = (Lag::default(), Lag::default(), BTreeMap::new());
+        let keeping_up = KeepingUp::default();
+        let asking = self.dialer.with_each(self.members(), Service::Consensus, |mut peer| {
+            let keeping_up = &keeping_up;
+            async move {
+                loop {
+                    sleep(2 * LOOK_EVERY).await;
+                    if raft.is_leader()
+                        && let Ok(keeps_up) = ask(&mut peer, Message::KeepsUp, ANSWER_LIFE).await
+                    {
+                        keeping_up.lock().insert(peer.id, bool::then(keeps_up, Instant::now));
+                    }
+                }
+            }
+        });
+        tokio::join!(asking, self.watch_own_pace(raft, &keeping_up));
+        Ok(())
+    }
+
+    async fn watch_own_pace(&self, raft: &Raft, keeping_up: &KeepingUp) {
+        let (mut applying, mut committing) = (Lag::default(), Lag::default());
         let (mut alone_since, mut blamed_link) = (None, None::<Instant>);
         let slow = Duration::from_millis(SLOW_MS);
         loop {
-            sleep(LOOK_EVERY).await;
+            // A node that gets too little of a processor is late for every timer. It holds its publishers back,
+            // and so shows no backlog of its own.
+            let began = Instant::now();
+            for _ in 0..NAPS {
+                sleep(LOOK_EVERY / NAPS).await;
+            }
+            let slept = began.elapsed();
             let (committed, applied) = {
                 let metrics = raft.metrics();
                 let now = metrics.borrow_watched();
@@ -63,13 +97,14 @@ impl Consensus {
             let signing = (applying.observe(committed, applied) >= slow).then_some("signing");
             // A log that is nearly full has been waiting for history to be stored.
             let disk = self.log.stopwatch.delay() >= slow || self.log.bytes() >= MAX_LOG_BYTES / 8 * 7;
-            let own = disk.then_some("disk").or(signing);
-            self.keeps_up.store(own.is_none() && *self.caught_up.borrow(), Ordering::Relaxed);
+            let own = disk.then_some("disk").or(signing).or((slept >= 3 * LOOK_EVERY).then_some("processor"));
+            let keeps_up = own.is_none() && slept < 2 * LOOK_EVERY && *self.caught_up.borrow();
+            self.keeps_up.store(keeps_up, Ordering::Relaxed);
             let link = committing.observe(self.last(), committed) >= self.timing().allow(SLOW_MS, 3.0)
                 && blamed_link.is_none_or(|at| at.elapsed() >= BLAME_LINK_EVERY);
 
             let cause = own.or(link.then_some("link")).filter(|_| raft.is_leader());
-            if cause.is_none() || !self.others_keep_up(&mut peers).await {
+            if cause.is_none() || !self.others_keep_up(keeping_up) {
                 alone_since = None;
             } else if alone_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_FOR {
                 tracing::warn!(cause, "handing over the lead, since this node alone is slow");
@@ -102,12 +137,10 @@ impl Consensus {
     }
 
     /// Whether there is a majority without this node, in which nobody is slow.
-    async fn others_keep_up(&self, peers: &mut BTreeMap<NodeId, Peer>) -> bool {
-        let members = self.members.borrow().clone();
-        self.meet(peers, &members.addresses);
-        peers.retain(|id, _| members.voters.contains(id));
-        let answers = peers.values_mut().map(|peer| ask::<bool>(peer, Message::KeepsUp, 2 * ANSWER_TIME));
-        join_all(answers).await.into_iter().flatten().filter(|keeps_up| *keeps_up).count() >= members.majority
+    fn others_keep_up(&self, keeping_up: &KeepingUp) -> bool {
+        let (members, keeping_up) = (self.members.borrow(), keeping_up.lock());
+        let said = members.voters.iter().filter_map(|id| *keeping_up.get(id)?);
+        said.filter(|at| at.elapsed() < ANSWER_LIFE).count() >= members.majority
     }
 
     /// If this node leads, makes the most advanced follower lead, which spares the feed an election timeout. False if

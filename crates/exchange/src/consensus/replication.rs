@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt};
-use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult};
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::link::Link;
 use tokio::sync::{mpsc, watch};
@@ -31,7 +31,8 @@ pub(super) type Append = AppendEntriesRequest<Types>;
 #[derive(Serialize, Deserialize)]
 pub(super) enum Appended {
     Matched(Option<LogId>),
-    Conflict(LogId),
+    /// With the ends of the follower's terms, which spare the leader a search.
+    Conflict(LogId, Option<Vec<LogId>>),
     HigherVote(Vote),
 }
 
@@ -39,7 +40,9 @@ impl From<AppendResult<Types>> for Appended {
     fn from(result: AppendResult<Types>) -> Self {
         match result {
             Ok(last) => Self::Matched(last),
-            Err(AppendError::Conflict { log_id, .. }) => Self::Conflict(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
             Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
         }
     }
@@ -49,7 +52,9 @@ impl From<Appended> for AppendResult<Types> {
     fn from(answer: Appended) -> Self {
         match answer {
             Appended::Matched(last) => Ok(last),
-            Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         }
     }

@@ -103,8 +103,22 @@ async fn publish(file: PublisherFile, market: Market, name: String, seconds: u64
     Ok(timed)
 }
 
+fn wait_until(all_work: &dyn Fn() -> bool) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !all_work() {
+        ensure!(Instant::now() < deadline, "a node has not worked for a minute");
+        thread::sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}
+
 /// Returns when each fault struck, and how long each restart took until every node served.
-fn strike(cluster: &Cluster, fault: Fault, until: Instant) -> Result<Vec<(u64, u64)>> {
+fn strike(
+    cluster: &Cluster,
+    all_work: &dyn Fn() -> bool,
+    fault: Fault,
+    until: Instant,
+) -> Result<Vec<(u64, u64)>> {
     let mut strikes = Vec::new();
     while Instant::now() + 3 * FAULT_TIME < until {
         // The odd part spreads the faults over the phases of an epoch.
@@ -119,7 +133,8 @@ fn strike(cluster: &Cluster, fault: Fault, until: Instant) -> Result<Vec<(u64, u
         harm(cluster, leader)?;
         thread::sleep(FAULT_TIME);
         let healed_ns = RealHost.wall_ns();
-        heal(cluster, leader).and_then(|()| cluster.wait_ready())?;
+        heal(cluster, leader)?;
+        wait_until(all_work)?;
         strikes.push((struck_ns, RealHost.wall_ns() - healed_ns));
     }
     Ok(strikes)
@@ -193,7 +208,11 @@ fn main() -> Result<()> {
         (tokio::runtime::Runtime::new()?, Operator::load(dir.path().join("operator.toml"))?);
     let term =
         || runtime.block_on(operator.status()).into_iter().filter_map(|(_, s)| Some(s.ok()?.term)).max();
-    cluster.leader()?;
+    let all_work = || {
+        let statuses = runtime.block_on(operator.status());
+        statuses.iter().all(|(_, status)| status.as_ref().is_ok_and(|status| status.waiting.is_none()))
+    };
+    wait_until(&all_work)?;
     let (first_term, started) = (term().context("no node answers")?, Instant::now());
 
     let mut streams = Vec::new();
@@ -202,7 +221,8 @@ fn main() -> Result<()> {
         streams.push(runtime.spawn(publish(file.clone(), market, seed.to_string(), seconds)));
     }
     let until = started + Duration::from_secs(seconds);
-    let strikes = fault.map(|fault| strike(&cluster, fault, until)).transpose()?.unwrap_or_default();
+    let strikes =
+        fault.map(|fault| strike(&cluster, &all_work, fault, until)).transpose()?.unwrap_or_default();
     let slowed_ns = args.slow.map(|_| slow_down(&cluster, lines.as_ref(), &args, until)).transpose()?;
     let mut timed = Vec::new();
     for stream in streams {

@@ -30,8 +30,8 @@ use crate::halt::Halt;
 
 const VOTE_FILE: &str = "vote";
 
-/// Entries sent to a follower in one request. A lagging one gains about this much with each fsync.
-const REPLICATION_BYTES: usize = 4 << 20;
+/// Entries sent to a follower in one request. Many are under way at once, but a probe goes alone.
+const REPLICATION_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct VoteFile {
