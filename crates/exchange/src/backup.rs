@@ -60,6 +60,7 @@ impl Operator {
         if let Some(forest) = open_forest(dir, &feed, &LogCopy::from_bytes(&feed.id.0, &log)?)? {
             let view = forest.view();
             copied = fetch_missing(&view, &mut nodes).await?;
+            view.archive().sync_imported().with_context(|| format!("cannot write in {}", dir.display()))?;
             // Each page file names the one before, so the earlier backup's newest stands for all of its own.
             let joint = earlier.map(|at| FileId { kind: Kind::Page, page: at.epoch().0 / PAGE_EPOCHS });
             if let Some((id, Ok(bytes))) = joint.map(|id| (id, view.archive().export(id)))

@@ -146,7 +146,7 @@ impl OperatorFile {
     }
 }
 
-/// The forest never changes a file in place, so nodes on one disk can share them.
+/// The forest never adds to a file of an earlier run, so nodes on one disk can share them.
 fn link_tree(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {

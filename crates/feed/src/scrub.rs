@@ -20,11 +20,10 @@ pub(crate) async fn run(node: Arc<Node>) {
             sleep(node.epoch_time()).await;
             continue;
         };
-        let (began, mut files) = (Instant::now(), archive.files());
+        let (began, files) = (Instant::now(), archive.files());
         // A node that restarts more often than it finishes still covers everything in time.
-        let first = rand::random_range(0..=files.len());
-        files.rotate_left(first);
-        for id in files {
+        let first = rand::random_range(0..=files.clone().count());
+        for id in files.clone().skip(first).chain(files.take(first)) {
             scrub(&node, &archive, &pace, id).await;
         }
         node.meters.scrubs.add(1);

@@ -1,6 +1,7 @@
 //! Restarts, checkpoints, damaged disks and history from other nodes.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rand::rngs::StdRng;
@@ -92,9 +93,14 @@ fn fill(view: &View, origin: &Archive) {
     }
 }
 
-fn flip(path: &Path, fraction: f64) {
-    let mut bytes = fs::read(path).unwrap();
-    let at = ((bytes.len() - 1) as f64 * fraction) as usize;
+/// Flips a bit of a history file, or with `None` of the checkpoint.
+fn flip(dir: &Path, feed: Feed, id: Option<FileId>, fraction: f64) {
+    let place =
+        |id| Forest::open(dir, feed, Retention::FOR_EVER).unwrap().unwrap().archive().place(id).unwrap();
+    let checkpoint = dir.join("checkpoint");
+    let (path, range) = id.map_or((checkpoint.clone(), 0..checkpoint.metadata().unwrap().len()), place);
+    let mut bytes = fs::read(&path).unwrap();
+    let at = range.start as usize + ((range.end - range.start - 1) as f64 * fraction) as usize;
     bytes[at] ^= 4;
     fs::write(path, bytes).unwrap();
 }
@@ -228,7 +234,7 @@ fn damage_is_never_served_and_is_healed_from_another_node() {
         [Kind::Page, Kind::Trades].into_iter().flat_map(|kind| [0.0, 0.3, 0.9, 1.0].map(|at| (kind, at)))
     {
         let id = FileId { kind, page: 4 };
-        flip(&dir.path().join(id.to_string()), fraction);
+        flip(dir.path(), feed, Some(id), fraction);
         let mut forest = Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap();
         catch_up(&mut forest, &good.forest.view());
         let view = forest.view();
@@ -241,7 +247,7 @@ fn damage_is_never_served_and_is_healed_from_another_node() {
         fill(&view, good.forest.archive());
         assert_eq!(answers(&view).unwrap(), expected);
     }
-    flip(&dir.path().join("checkpoint"), 0.5);
+    flip(dir.path(), feed, None, 0.5);
     assert!(Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().is_none());
 }
 
@@ -251,8 +257,8 @@ fn a_page_that_a_power_cut_tore_does_not_count_as_held() {
     drop(forest);
     // The cut came before any page was synced, and afterwards the node jumps over them.
     let torn = FileId { kind: Kind::Trades, page: 5 };
+    flip(dir.path(), feed, Some(torn), 0.5);
     fs::remove_file(dir.path().join("checkpoint")).unwrap();
-    flip(&dir.path().join(torn.to_string()), 0.5);
     let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
     let view = forest.jump(&good.forest.view().checkpoint().unwrap(), &mut Keyring::new(feed, 0)).unwrap();
     assert_eq!(view.archive().missing(&view), [torn]);
@@ -267,7 +273,13 @@ fn trades_expire_before_summaries() {
     short.flush().unwrap();
     let kept =
         |kind| (0..8).filter(|page| short.archive().export(FileId { kind, page: *page }).is_ok()).count();
-    assert_eq!((kept(Kind::Trades), kept(Kind::Page), fs::read_dir(&dir).unwrap().count()), (2, 5, 8));
+    assert_eq!((kept(Kind::Trades), kept(Kind::Page), short.archive().files().count()), (2, 5, 7));
+    let reopened = Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap();
+    assert_eq!(reopened.archive().files().count(), 7, "they are gone from the disk");
+    let (path, _) = forest.archive().place(FileId { kind: Kind::Trades, page: 0 }).unwrap();
+    let [whole, rest] =
+        [path.clone(), dir.path().join(path.file_name().unwrap())].map(|it| it.metadata().unwrap());
+    assert!(2 * rest.blocks() < whole.blocks(), "and so is their room");
     assert_eq!(answers(&short.view()), Err(Unavailable::Expired));
     assert_eq!(short.archive().missing(&short.view()), []);
 }
@@ -279,4 +291,34 @@ fn a_failed_write_is_reported() {
     drop(dir);
     catch_up(&mut failing, &forest.view());
     assert!(failing.flush().is_err());
+}
+
+/// Adds empty epochs up to the end of `pages` pages.
+fn idle_until(forest: &mut Forest, pages: u64) {
+    let (feed, root) = (*forest.archive().feed(), RootKey::new(&[1; 32]));
+    let delegation = root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    let signer = Signer::new(&[3; 32], delegation).unwrap();
+    while forest.view().end().0 < pages * PAGE_EPOCHS {
+        forest.extend(Body::default(), Vec::new(), &signer).unwrap();
+    }
+    forest.flush().unwrap();
+}
+
+#[test]
+fn many_pages_and_a_restart_make_few_files_which_expire_whole() {
+    let Origin { dir, feed, mut forest } = origin();
+    idle_until(&mut forest, 1030);
+    drop(forest);
+    let mut forest = Forest::open(&dir, feed, Retention::FOR_EVER).unwrap().unwrap();
+    idle_until(&mut forest, 1040);
+    // Of each kind: the first pack, and each run's second. And the checkpoint.
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 7);
+    let (view, archive) = (forest.view(), forest.archive().clone());
+    assert_eq!((archive.files().count(), archive.missing(&view)), (2080, vec![]));
+    assert!(archive.files().all(|id| archive.export(id).is_ok()));
+
+    archive.set_retention(Retention { trades_epochs: 5 * PAGE_EPOCHS, pages_epochs: 100 * PAGE_EPOCHS });
+    idle_until(&mut forest, 1041);
+    assert_eq!((archive.files().count(), fs::read_dir(&dir).unwrap().count()), (105, 6));
+    assert_eq!(archive.missing(&forest.view()), []);
 }

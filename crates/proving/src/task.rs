@@ -64,7 +64,7 @@ impl Task {
         } else {
             (Kind::Trades, "trades")
         };
-        let pages = view.archive().files().into_iter().filter(|file| file.kind == kind).map(|file| file.page);
+        let pages = view.archive().files().filter(|file| file.kind == kind).map(|file| file.page);
         let oldest = Epoch(pages.min().unwrap_or(view.end().0 / PAGE_EPOCHS) * PAGE_EPOCHS);
         let since = Timestamp::UNIX_EPOCH + SignedDuration::from_nanos(view.feed().start_ns(oldest) as i64);
         let reason = format!(

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
 use tickproof_core::FeedFile;
 use tickproof_exchange::{Node, NodeAddresses, NodeFile, NodeId, NodeStatus, Operator, Options, Topology};
+use tickproof_forest::{FileId, Forest, Retention};
 use tickproof_publisher::{Ack, Acks, Publisher, PublisherFile, Start};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
@@ -117,6 +118,17 @@ impl Cluster {
 
     pub fn data_dir(&self, id: NodeId) -> PathBuf {
         self.node_file(id).data_dir
+    }
+
+    /// The history files on a node's disk, with their contents. It may be running.
+    pub fn history(&self, id: NodeId) -> BTreeMap<FileId, Vec<u8>> {
+        let (from, copy) = (self.data_dir(id).join("forest"), TempDir::new().unwrap());
+        for entry in fs::read_dir(from).into_iter().flatten().flatten() {
+            // A draft may be gone by now.
+            fs::copy(entry.path(), copy.path().join(entry.file_name())).ok();
+        }
+        let forest = Forest::create(&copy, self.feed_file().feed, Retention::FOR_EVER).unwrap();
+        forest.archive().files().filter_map(|id| Some((id, forest.archive().export(id).ok()?))).collect()
     }
 
     pub fn feed_file(&self) -> FeedFile {

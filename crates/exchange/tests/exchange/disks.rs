@@ -1,9 +1,11 @@
 //! Disks that are empty, old, damaged or failing, with nobody telling the node.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
 use tickproof_exchange::{Node, NodeId, NodeStatus, Options};
+use tickproof_forest::{FileId, Kind};
 
 use crate::cluster::{Cluster, QUIET, copy_folder, eventually, fresh_addresses};
 use crate::machine::Disk;
@@ -155,25 +157,20 @@ fn a_leader_admits_a_wiped_node_while_another_is_down() {
 #[test]
 fn a_wiped_node_gets_a_snapshot_and_then_all_history() {
     let mut cluster = Cluster::start(3);
-    let [_, b, _] = cluster.roles();
+    let ([_, b, _], mut before) = (cluster.roles(), BTreeMap::new());
     let rows = cluster.stream("a").during(|| {
         cluster.wait_for_compaction();
         cluster.kill(&[b]);
-        copy_folder(&cluster.data_dir(b).join("forest"), &cluster.dir.path().join("before"));
+        before = cluster.history(b);
         cluster.wipe(b);
         cluster.wait_for_compaction();
         cluster.restart(b);
         cluster.wait_until_all_serve();
     });
-    let before = fs::read_dir(cluster.dir.path().join("before")).unwrap().map(Result::unwrap);
-    let history: Vec<_> = before
-        .filter(|file| file.path().extension().is_some_and(|kind| kind == "trades" || kind == "page"))
-        .collect();
-    assert!(history.len() >= 4);
-    for file in history {
-        let refilled = || fs::read(cluster.data_dir(b).join("forest").join(file.file_name())).ok();
-        assert!(eventually("history is filled in", refilled) == fs::read(file.path()).unwrap());
-    }
+    assert!(before.len() >= 4);
+    let is_refilled = |now: &BTreeMap<_, _>| before.keys().all(|id| now.contains_key(id));
+    let refilled = eventually("history is filled in", || Some(cluster.history(b)).filter(is_refilled));
+    assert!(before.iter().all(|(id, contents)| refilled[id] == *contents));
     cluster.finish(rows);
 }
 
@@ -376,7 +373,7 @@ fn a_node_that_cannot_store_history_stops_and_keeps_its_log() {
         cluster.wait_for_compaction();
     });
     assert_eq!(cluster.status(0).missing_files, 0);
-    assert!(forest.join("000000000000.trades").exists());
+    assert!(cluster.history(0).contains_key(&FileId { kind: Kind::Trades, page: 0 }));
     cluster.finish(rows);
 }
 

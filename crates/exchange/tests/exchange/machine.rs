@@ -26,6 +26,15 @@ use crate::platter::{Names, Platter};
 /// What a sync takes. The [`Platter`] says what is durable, so a real one would add only other programs' delays.
 const SYNC_TIME: Duration = Duration::from_millis(1);
 
+/// An ending in a hyphen stands for packs of any number.
+pub fn has_ending(path: &Path, ending: &str) -> bool {
+    path.to_str()
+        .unwrap()
+        .trim_end_matches(".pack")
+        .trim_end_matches(|c: char| c.is_ascii_digit())
+        .ends_with(ending)
+}
+
 /// The links between members, which are named by their addresses.
 #[derive(Default)]
 pub struct Network {
@@ -180,7 +189,7 @@ impl Machine {
             }
             *fuse = fuse.and_then(|left| left.checked_sub(1));
         }
-        let trip = self.trip.lock().take_if(|(name, _)| path.to_str().unwrap().ends_with(*name));
+        let trip = self.trip.lock().take_if(|(name, _)| has_ending(path, name));
         let passes = *disk != Disk::SyncFails && trip.is_none_or(|(_, passes)| passes);
         if trip.is_some() {
             *disk = Disk::SyncFails;

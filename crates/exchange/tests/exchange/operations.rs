@@ -197,6 +197,6 @@ fn a_member_leaves_only_once_its_successor_has_the_history() {
     cluster.stop(0);
     cluster.wipe(0);
     let trades = FileId { kind: Kind::Trades, page: epoch / PAGE_EPOCHS };
-    assert!(cluster.data_dir(1).join("forest").join(trades.to_string()).exists(), "the trades are lost");
+    assert!(cluster.history(1).contains_key(&trades), "the trades are lost");
     cluster.finish(5);
 }

@@ -9,7 +9,7 @@ use tickproof_core::{Digest, Epoch, Feed, Keyring, PublicKey, RootKey, Seq, Sign
 use tickproof_forest::{Batch, FileId, Forest, Kind, Location, PAGE_EPOCHS, Retention};
 
 use crate::cluster::{Cluster, eventually};
-use crate::machine::{Disk, Machine};
+use crate::machine::{Disk, Machine, has_ending};
 use crate::platter::Names;
 
 /// Syncs other than the log's: those of a start, an election and a whole page.
@@ -46,7 +46,7 @@ fn cut_a_lone_node(names: Names) -> BTreeSet<PathBuf> {
             });
         }
         // Several threads sync at once, so counting may pass over a snapshot's, a checkpoint's or a page's.
-        for trip in [("snapshot.new", false), ("snapshot.new", true), (".tmp", true), (".page", false)] {
+        for trip in [("snapshot.new", false), ("snapshot.new", true), (".tmp", true), (".page-", false)] {
             changed.extend(cluster.cut_power(0, names));
             let machine = cluster.machines[&0].clone();
             cluster.launch(0, false);
@@ -71,8 +71,8 @@ fn a_lone_node_keeps_its_trades_its_vote_and_its_history() {
     let runs =
         [Names::Old, Names::New, Names::Mixed].map(|names| thread::spawn(move || cut_a_lone_node(names)));
     let changed = Vec::from_iter(runs.into_iter().flat_map(|run| run.join().unwrap()));
-    for file in ["/vote", "/vote.new", "/snapshot", "/snapshot.new", ".page", ".trades", "/checkpoint"] {
-        assert!(changed.iter().any(|path| path.to_str().unwrap().ends_with(file)), "no cut hit {file}");
+    for file in ["/vote", "/vote.new", "/snapshot", "/snapshot.new", ".page-", ".trades-", "/checkpoint"] {
+        assert!(changed.iter().any(|path| has_ending(path, file)), "no cut hit {file}");
     }
 }
 

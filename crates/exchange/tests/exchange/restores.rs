@@ -65,10 +65,11 @@ fn a_restored_exchange_takes_back_what_a_relay_holds() {
         assert!(resumed.err().unwrap().to_string().contains("cannot know which rows"));
         assert_eq!(cluster.stream("new").publish(5).first_seq, 11);
 
-        let trades = FileId { kind: Kind::Trades, page: lost.epoch / PAGE_EPOCHS }.to_string();
+        let trades = FileId { kind: Kind::Trades, page: lost.epoch / PAGE_EPOCHS };
         for id in ALL {
-            let path = cluster.data_dir(id).join("forest").join(&trades);
-            eventually("the trades are on the exchange's disks again", || path.exists().then_some(()));
+            eventually("the trades are on the exchange's disks again", || {
+                cluster.history(id).remove(&trades)
+            });
         }
         // The relay follows on, and the log that holds the taking back opens again.
         relay.catch_up(&cluster);

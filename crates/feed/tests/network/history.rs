@@ -1,6 +1,7 @@
 //! Checkpoints, filling in behind, and bad disks.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -138,17 +139,27 @@ fn files_that_rot_unread_are_found_and_replaced() {
         config.limits.scrub_every = Duration::from_millis(100);
     });
     comes_to_hold_everything(&relay, &exchange);
-    let file = |kind, page| relay.dir().join(FileId { kind, page }.to_string());
-    let paths = [file(Kind::Page, 0), file(Kind::Trades, 3), file(Kind::Page, 5), file(Kind::Trades, 6)];
-    let good = paths.each_ref().map(|path| fs::read(path).unwrap());
-    let flipped = |bytes: &[u8], at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
-    fs::write(&paths[0], flipped(&good[0], 0)).unwrap();
-    fs::write(&paths[1], flipped(&good[1], good[1].len() - 1)).unwrap();
-    fs::write(&paths[2], &good[2][..good[2].len() / 2]).unwrap();
-    fs::remove_file(&paths[3]).unwrap();
-    for (path, good) in paths.iter().zip(good) {
-        eventually("the file is as it was", || fs::read(path).is_ok_and(|bytes| bytes == good));
+    let archive = relay.view().archive().clone();
+    let ids = [(Kind::Page, 0), (Kind::Trades, 3), (Kind::Page, 5)].map(|(kind, page)| FileId { kind, page });
+    let stored = |id| {
+        let (path, range) = archive.place(id)?;
+        Some(fs::read(path).ok()?.get(range.start as usize..range.end as usize)?.to_vec())
+    };
+    let (good, places) = (ids.map(|id| stored(id).unwrap()), ids.map(|id| archive.place(id).unwrap()));
+    let middle = good[2].len() / 2;
+    let damage = [
+        (0, vec![!good[0][0]]),
+        (good[1].len() - 1, vec![!good[1].last().unwrap()]),
+        (middle, vec![0; middle]),
+    ];
+    for ((path, range), (at, bytes)) in places.iter().zip(damage) {
+        let pack = fs::File::options().write(true).open(path).unwrap();
+        pack.write_all_at(&bytes, range.start + at as u64).unwrap();
     }
+    let are_whole = || ids.iter().zip(&good).all(|(id, good)| stored(*id).as_ref() == Some(good));
+    eventually("the files are as they were", are_whole);
+    fs::remove_file(&places[1].0).unwrap();
+    eventually("a whole pack is replaced", are_whole);
 }
 
 #[test]
@@ -175,13 +186,14 @@ fn an_altered_file_is_not_stored() {
     comes_to_hold_everything(&relay, &exchange);
     exchange.advance(PAGE_EPOCHS);
     relay.passes(&exchange, 0);
+    let id = FileId { kind: Kind::Trades, page: 2 };
+    let (path, _) = relay.view().archive().place(id).unwrap();
     let dir = relay.stop();
-    let path = dir.path().join(FileId { kind: Kind::Trades, page: 2 }.to_string());
     fs::remove_file(&path).unwrap();
     liar.set(Fault::AlterHistory);
     let relay = Relay::in_folder(&exchange, &[&liar.address], dir);
     eventually("the lie was repeated", || relay.metric("lies") >= 2.0);
-    assert!(!path.exists());
+    assert_eq!(relay.view().archive().place(id), None);
     liar.set(Fault::None);
     comes_to_hold_everything(&relay, &exchange);
 }

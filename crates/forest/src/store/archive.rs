@@ -1,6 +1,9 @@
-//! Which history files a node has, and reading them through caches.
+//! A node's history files: storing them, and reading them through caches.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
@@ -10,9 +13,10 @@ use quick_cache::sync::Cache;
 use rustc_hash::FxHashMap;
 use tickproof_core::Feed;
 use tickproof_core::codec::Encoded;
-use tickproof_core::proof::node::PAGE_EPOCHS;
 
 use super::blocks::{self, Blocks};
+use super::pack;
+use super::shelf::{Retention, Shelf};
 use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
 use super::{FileId, Kind, Location, PageFile, TradesFile, damaged};
 use crate::{Checkpoint, Unavailable, View};
@@ -26,59 +30,23 @@ const MAX_LOADED_BYTES: usize = 384 << 20;
 pub const SCRUB_BYTES: usize = 256 << 10;
 const CHECKPOINT: &str = "checkpoint";
 
-/// How much history a node keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Retention {
-    /// Epochs whose trades are kept.
-    pub trades_epochs: u64,
-    /// Epochs whose summaries are kept. Never less than `trades_epochs` in effect.
-    pub pages_epochs: u64,
-}
-
-impl Retention {
-    /// Deletes nothing.
-    pub const FOR_EVER: Self = Self { trades_epochs: u64::MAX, pages_epochs: u64::MAX };
-}
+/// Imported files wait for one sync until they are this many or this large, or until they close a gap.
+const IMPORT_BATCH_FILES: usize = 256;
+const IMPORT_BATCH_BYTES: usize = 4 << 20;
 
 /// A folder of history files.
 pub struct Archive {
     pub(super) location: Location,
     feed: Feed,
     shelf: Mutex<Shelf>,
+    /// The kernel tells only one of two syncs of a failure, so each is noted before the next begins.
+    syncing: Mutex<()>,
+    /// Imported files that are not synced yet, with their sizes.
+    imported: Mutex<Vec<(FileId, usize)>>,
     open_pages: Cache<u64, Arc<Blocks>>,
     open_trades: Cache<u64, Arc<TradesFile>>,
     loaded: RwLock<FxHashMap<u64, Arc<PageFile>>>,
     loaded_bytes: AtomicUsize,
-}
-
-struct Shelf {
-    files: BTreeMap<FileId, Stored>,
-    retention: Retention,
-    /// How many pages the feed has finished.
-    pages: u64,
-    losses: u64,
-}
-
-struct Stored {
-    bytes: u64,
-    /// False once a read has failed. The file stays until a good copy replaces it.
-    sound: bool,
-}
-
-impl Shelf {
-    fn oldest(&self, kind: Kind) -> u64 {
-        let Retention { trades_epochs, pages_epochs } = self.retention;
-        let epochs = if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs };
-        self.pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS))
-    }
-
-    fn has(&self, id: FileId) -> bool {
-        self.files.get(&id).is_some_and(|stored| stored.sound)
-    }
-
-    fn absence(&self, id: FileId) -> Unavailable {
-        if id.page < self.oldest(id.kind) { Unavailable::Expired } else { Unavailable::Missing(id) }
-    }
 }
 
 impl Archive {
@@ -88,20 +56,12 @@ impl Archive {
             fs::create_dir_all(dir)?;
             disk.sync_folder(&dir.join(".."))?;
         }
-        let mut files = BTreeMap::new();
-        for entry in fs::read_dir(dir)? {
-            let entry = entry?;
-            let name = entry.file_name().to_string_lossy().into_owned();
-            if let Some(id) = FileId::from_name(&name) {
-                files.insert(id, Stored { bytes: entry.metadata()?.len(), sound: true });
-            } else if name.starts_with(".tmp") && name.ends_with(".tmp") {
-                fs::remove_file(entry.path())?;
-            }
-        }
         Ok(Arc::new(Self {
+            shelf: Mutex::new(Shelf::read(dir, retention)?),
             location,
             feed,
-            shelf: Mutex::new(Shelf { files, retention, pages: 0, losses: 0 }),
+            syncing: Mutex::default(),
+            imported: Mutex::default(),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),
             open_trades: Cache::new(MAX_OPEN_FILES / 2),
             loaded: RwLock::default(),
@@ -116,14 +76,12 @@ impl Archive {
 
     /// The size of its history files.
     pub fn bytes_on_disk(&self) -> u64 {
-        self.shelf.lock().files.values().map(|stored| stored.bytes).sum()
+        self.usage(Kind::Page).1 + self.usage(Kind::Trades).1
     }
 
     /// How many files of one kind it holds, and their size.
     pub fn usage(&self, kind: Kind) -> (u64, u64) {
-        let shelf = self.shelf.lock();
-        let stored = shelf.files.range(FileId { kind, page: 0 }..=FileId { kind, page: u64::MAX });
-        stored.fold((0, 0), |(files, bytes), (_, stored)| (files + 1, bytes + stored.bytes))
+        self.shelf.lock().usage(kind)
     }
 
     /// Changes how much is kept, from the next page's end on.
@@ -147,11 +105,10 @@ impl Archive {
 
     /// The files within the retention that are absent or known to be damaged, in the order to import them.
     pub fn missing(&self, view: &View) -> Vec<FileId> {
-        let shelf = self.shelf.lock();
-        let pages =
-            (shelf.oldest(Kind::Page)..view.pages()).rev().filter(|page| view.recent_page(*page).is_none());
-        let ids = pages.flat_map(|page| [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page }));
-        ids.filter(|id| !shelf.has(*id) && id.page >= shelf.oldest(id.kind)).collect()
+        let mut ids = self.shelf.lock().lacking(view.pages());
+        ids.retain(|id| view.recent_page(id.page).is_none());
+        ids.sort_unstable_by_key(|id| (std::cmp::Reverse(id.page), id.kind));
+        ids
     }
 
     /// A file's contents, for another node to import. Reading it whole also finds any damage in it.
@@ -161,8 +118,14 @@ impl Archive {
     }
 
     /// The files that it holds.
-    pub fn files(&self) -> Vec<FileId> {
-        self.shelf.lock().files.keys().copied().collect()
+    pub fn files(&self) -> impl Iterator<Item = FileId> + Clone + Send + use<> {
+        self.shelf.lock().files(0)
+    }
+
+    /// Where a file lies on disk, if it is held and not known to be damaged.
+    pub fn place(&self, id: FileId) -> Option<(PathBuf, Range<u64>)> {
+        let (path, _, range) = self.open_place(id).ok()?.ok()?;
+        Some((path, range))
     }
 
     /// Reads the `piece`th [`SCRUB_BYTES`] of a file, and returns how many there were. After any damage that is 0,
@@ -178,22 +141,25 @@ impl Archive {
     /// Stores again the newest files from `page` on, which an earlier run may have left torn, unsynced or only in
     /// the page cache. A node that jumps over those pages would neither make them again nor, perhaps, ever read them.
     pub(crate) fn check_from(&self, page: u64) -> io::Result<()> {
-        let mut ids: Vec<_> = self.shelf.lock().files.keys().copied().filter(|id| id.page >= page).collect();
+        let mut ids = Vec::from_iter(self.shelf.lock().files(page));
         ids.sort_unstable_by_key(|id| std::cmp::Reverse(id.page));
-        let mut bytes = 0;
+        let (mut sound, mut bytes) = (Vec::new(), 0);
         for id in ids.into_iter().take(MAX_UNSYNCED_FILES) {
             // Twice, since the last page that waits for a sync may pass the limit.
-            if bytes <= 2 * MAX_UNSYNCED_BYTES {
-                bytes += self.rewrite(id)?;
+            if bytes <= 2 * MAX_UNSYNCED_BYTES
+                && let Some(length) = self.rewrite(id)?
+            {
+                bytes += length;
+                sound.push(id);
             }
         }
-        if bytes == 0 { Ok(()) } else { self.sync(&[]) }
+        if sound.is_empty() { Ok(()) } else { self.sync(&sound) }
     }
 
-    /// Writes and syncs a file anew, since another sync proves nothing after one has failed. Returns its length,
-    /// or 0 if it has expired or turns out to be [missing](Self::missing).
-    pub(super) fn rewrite(&self, id: FileId) -> io::Result<usize> {
-        self.export(id).map_or(Ok(0), |contents| self.write(id, &contents, true).map(|()| contents.len()))
+    /// Writes a file anew, since another sync proves nothing after one has failed. Returns its length, unless it has
+    /// expired or turns out to be [missing](Self::missing).
+    pub(super) fn rewrite(&self, id: FileId) -> io::Result<Option<usize>> {
+        self.export(id).ok().map(|contents| self.write(id, &contents).map(|()| contents.len())).transpose()
     }
 
     pub(crate) fn page_file(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
@@ -244,12 +210,21 @@ impl Archive {
         })
     }
 
+    fn open_place(&self, id: FileId) -> Result<io::Result<(PathBuf, File, Range<u64>)>, Unavailable> {
+        let pack = {
+            let shelf = self.shelf.lock();
+            shelf.has(id).then(|| shelf.pack_of(id)).ok_or_else(|| shelf.absence(id))?
+        };
+        let path = self.location.dir.join(pack.map_or_else(|| id.to_string(), |pack| pack.to_string()));
+        Ok(File::open(&path).and_then(|file| {
+            let range = if pack.is_some() { pack::find(&file, id.page)? } else { 0..file.metadata()?.len() };
+            Ok((path, file, range))
+        }))
+    }
+
     fn blocks(&self, id: FileId) -> Result<Blocks, Unavailable> {
-        let absence = Some(self.shelf.lock()).filter(|shelf| !shelf.has(id)).map(|shelf| shelf.absence(id));
-        absence.map_or_else(
-            || self.checked(id, Blocks::open(&self.location.dir, &id.to_string(), &self.feed)),
-            Err,
-        )
+        let open = |(_, file, range)| Blocks::open(file, range, &id.to_string(), &self.feed);
+        self.checked(id, self.open_place(id)?.and_then(open))
     }
 
     /// Passes on what was read from a file, or notes that the file needs replacing.
@@ -257,34 +232,68 @@ impl Archive {
         read.map_err(|error| {
             const OUT_OF_DESCRIPTORS: [Option<i32>; 2] = [Some(23), Some(24)];
             let mut shelf = self.shelf.lock();
-            if let Some(stored) = shelf.files.get_mut(&id).filter(|stored| stored.sound) {
+            if shelf.has(id) {
                 tracing::warn!(file = %id, %error, "cannot read a history file");
-                stored.sound = OUT_OF_DESCRIPTORS.contains(&error.raw_os_error());
-                shelf.losses += 1;
+                if !OUT_OF_DESCRIPTORS.contains(&error.raw_os_error()) {
+                    shelf.note_damage(id);
+                }
             }
             shelf.absence(id)
         })
     }
 
-    pub(super) fn write(&self, id: FileId, contents: &[u8], synced: bool) -> io::Result<()> {
-        let bytes = blocks::write(&self.location, &id.to_string(), &self.feed, contents, synced)?;
-        self.shelf.lock().files.insert(id, Stored { bytes, sound: true });
+    /// Stores a file, and leaves it for a [`sync`](Self::sync).
+    pub(super) fn write(&self, id: FileId, contents: &[u8]) -> io::Result<()> {
+        let (dir, bytes) = (&self.location.dir, blocks::disk_bytes(contents.len()));
+        let (pack, range) = self.shelf.lock().reserve(dir, id, bytes)?;
+        let file = File::options().write(true).open(dir.join(pack.to_string()));
+        let file = file.inspect_err(|_| self.shelf.lock().abandon(pack, false))?;
+        blocks::write(&file, range.start, &id.to_string(), &self.feed, contents)?;
+        pack::enter(&file, id.page, range)?;
+        self.shelf.lock().add(pack, id, bytes);
         self.close(id);
         Ok(())
     }
 
-    /// Syncs files that were written unsynced and have not expired since, and then the folder.
+    /// Stores a file from another node. By the time that none is missing, all of them are synced.
+    pub(super) fn write_imported(&self, id: FileId, contents: &[u8]) -> io::Result<()> {
+        let mut imported = self.imported.lock();
+        self.write(id, contents)?;
+        imported.push((id, contents.len()));
+        let closes_gap = {
+            let shelf = self.shelf.lock();
+            id.page <= shelf.oldest(id.kind) || shelf.has(FileId { page: id.page - 1, ..id })
+        };
+        let bytes: usize = imported.iter().map(|(_, bytes)| bytes).sum();
+        if !closes_gap && imported.len() < IMPORT_BATCH_FILES && bytes < IMPORT_BATCH_BYTES {
+            return Ok(());
+        }
+        let ids = Vec::from_iter(imported.drain(..).map(|(id, _)| id));
+        self.sync(&ids).inspect_err(|_| ids.iter().for_each(|id| self.shelf.lock().note_damage(*id)))
+    }
+
+    /// Syncs the imported files that still wait for more.
+    pub fn sync_imported(&self) -> io::Result<()> {
+        self.sync(&Vec::from_iter(self.imported.lock().drain(..).map(|(id, _)| id)))
+    }
+
+    /// Syncs files that were written and have not expired since, and then the folder.
     pub(super) fn sync(&self, ids: &[FileId]) -> io::Result<()> {
-        let Location { dir, disk } = &self.location;
-        for id in ids {
-            let path = dir.join(id.to_string());
-            match fs::File::open(&path) {
-                Err(_) if !self.shelf.lock().files.contains_key(id) => {}
-                file => disk.sync(&path, &file?)?,
+        let (Location { dir, disk }, _alone) = (&self.location, self.syncing.lock());
+        for pack in BTreeSet::from_iter(ids.iter().filter_map(|id| self.shelf.lock().pack_of(*id))) {
+            let path = dir.join(pack.to_string());
+            if self.shelf.lock().has_failed(pack) {
+                return Err(io::Error::other(format!("an earlier sync of {pack} has failed")));
             }
+            match File::open(&path) {
+                Err(_) if ids.iter().all(|id| self.shelf.lock().pack_of(*id) != Some(pack)) => {}
+                file => disk.sync(&path, &file?).inspect_err(|_| self.shelf.lock().abandon(pack, true))?,
+            }
+        }
+        for id in ids {
             // The kernel forgets a failed write when it drops the file from its cache, so only a read shows that.
             (0..).take_while(|piece| self.scrub(*id, *piece) == SCRUB_BYTES).count();
-            if self.shelf.lock().files.get(id).is_some_and(|stored| !stored.sound) {
+            if self.shelf.lock().damaged.contains(id) {
                 return Err(io::Error::other(format!("{id} did not reach the disk")));
             }
         }
@@ -292,13 +301,19 @@ impl Archive {
     }
 
     pub(super) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        blocks::write(&self.location, CHECKPOINT, &self.feed, &checkpoint.to_bytes(), true)?;
-        self.sync(&[])
+        let Location { dir, disk } = &self.location;
+        let draft = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
+        blocks::write(draft.as_file(), 0, CHECKPOINT, &self.feed, &checkpoint.to_bytes())?;
+        disk.sync(draft.path(), draft.as_file())?;
+        draft.persist(dir.join(CHECKPOINT))?;
+        disk.sync_folder(dir)
     }
 
     /// The stored checkpoint, unless it is absent or damaged.
     pub(crate) fn read_checkpoint(&self) -> io::Result<Option<Checkpoint>> {
-        let bytes = Blocks::open(&self.location.dir, CHECKPOINT, &self.feed)
+        let bytes = File::open(self.location.dir.join(CHECKPOINT))
+            .and_then(|file| Ok((0..file.metadata()?.len(), file)))
+            .and_then(|(range, file)| Blocks::open(file, range, CHECKPOINT, &self.feed))
             .and_then(|blocks| blocks.read(0..blocks.len()));
         match bytes.and_then(|bytes| Checkpoint::from_bytes(&bytes).map_err(damaged)) {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
@@ -316,16 +331,23 @@ impl Archive {
         let unwritten =
             |page| !shelf.has(FileId { kind: Kind::Trades, page }) && page >= shelf.oldest(Kind::Trades);
         shelf.losses += u64::from(pages.checked_sub(3).is_some_and(unwritten));
-        let mut expired = Vec::new();
-        for kind in [Kind::Page, Kind::Trades] {
-            let range = FileId { kind, page: 0 }..FileId { kind, page: shelf.oldest(kind) };
-            expired.extend(shelf.files.extract_if(range, |_, _| true).map(|(id, _)| id));
-        }
+        let (expired, [pages, trades]) =
+            (shelf.expire(), [Kind::Page, Kind::Trades].map(|kind| shelf.oldest(kind)));
         drop(shelf);
-        for id in expired {
-            self.close(id);
-            if let Err(error) = fs::remove_file(self.location.dir.join(id.to_string())) {
-                tracing::warn!(file = %id, %error, "cannot delete an expired history file");
+        if expired.names.is_empty() && expired.parts.is_empty() {
+            return;
+        }
+        self.open_pages.retain(|page, _| *page >= pages);
+        self.open_trades.retain(|page, _| *page >= trades);
+        self.loaded.write().retain(|page, _| *page >= pages);
+        let complain = |file: &str, error| tracing::warn!(file, %error, "cannot delete expired history");
+        for name in expired.names {
+            fs::remove_file(self.location.dir.join(&name)).unwrap_or_else(|error| complain(&name, error));
+        }
+        for (pack, pages) in expired.parts {
+            match pack::release(&self.location.dir.join(pack.to_string()), &pages) {
+                Ok(bytes) => self.shelf.lock().shrink(pack, bytes),
+                Err(error) => complain(&pack.to_string(), error),
             }
         }
     }

@@ -4,15 +4,14 @@
 //! the feed, the file's name and the block's number. The contents begin with the format and their length.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use tickproof_core::Feed;
 use tickproof_core::codec::Malformed;
 
-use super::{Location, damaged};
+use super::damaged;
 
 const BLOCK_BYTES: usize = 1024;
 const DATA_BYTES: usize = BLOCK_BYTES - 4;
@@ -32,20 +31,22 @@ fn checksum(seed: u32, block: usize, data: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-/// Writes `contents` as the file `name`, which appears whole or not at all. With `synced`, a power
-/// cut cannot leave it damaged either. Returns its size on disk.
+/// What contents of this length take.
+pub(super) fn disk_bytes(len: usize) -> u64 {
+    (PREFIX_BYTES + len + 4 * (PREFIX_BYTES + len).div_ceil(DATA_BYTES)) as u64
+}
+
+/// Writes `contents` as the file `name`, into `file` from `offset` on.
 pub(super) fn write(
-    Location { dir, disk }: &Location,
+    file: &File,
+    mut offset: u64,
     name: &str,
     feed: &Feed,
     contents: &[u8],
-    synced: bool,
-) -> io::Result<u64> {
-    let len = contents.len();
-    let prefix = [&MAGIC[..], &(len as u64).to_le_bytes()].concat();
-    let mut file = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
-    let (seed, mut blocks, mut buffer) =
-        (seed(feed, name), 0, Vec::with_capacity(BATCH_BLOCKS * BLOCK_BYTES));
+) -> io::Result<()> {
+    let prefix = [&MAGIC[..], &(contents.len() as u64).to_le_bytes()].concat();
+    let capacity = (BATCH_BLOCKS * BLOCK_BYTES).min(disk_bytes(contents.len()) as usize);
+    let (seed, mut blocks, mut buffer) = (seed(feed, name), 0, Vec::with_capacity(capacity));
     let mut close_block = |buffer: &mut Vec<u8>| {
         let sum = checksum(seed, blocks, &buffer[buffer.len() - buffer.len() % BLOCK_BYTES..]);
         buffer.extend_from_slice(&sum);
@@ -60,7 +61,8 @@ pub(super) fn write(
                 close_block(&mut buffer);
             }
             if buffer.len() == BATCH_BLOCKS * BLOCK_BYTES {
-                file.write_all(&buffer)?;
+                file.write_all_at(&buffer, offset)?;
+                offset += buffer.len() as u64;
                 buffer.clear();
             }
         }
@@ -68,29 +70,25 @@ pub(super) fn write(
     if !buffer.len().is_multiple_of(BLOCK_BYTES) {
         close_block(&mut buffer);
     }
-    file.write_all(&buffer)?;
-    if synced {
-        disk.sync(file.path(), file.as_file())?;
-    }
-    file.persist(dir.join(name))?;
-    Ok((PREFIX_BYTES + len + 4 * blocks) as u64)
+    file.write_all_at(&buffer, offset)
 }
 
 /// An open file.
 #[derive(Debug)]
 pub(super) struct Blocks {
     file: File,
+    start: u64,
     seed: u32,
     disk_bytes: usize,
     len: usize,
 }
 
 impl Blocks {
-    pub fn open(dir: &Path, name: &str, feed: &Feed) -> io::Result<Self> {
-        let file = File::open(dir.join(name))?;
-        let disk_bytes = file.metadata()?.len() as usize;
+    /// The file `name`, which lies in `range` of `file`.
+    pub fn open(file: File, range: Range<u64>, name: &str, feed: &Feed) -> io::Result<Self> {
+        let disk_bytes = (range.end - range.start) as usize;
         let len = disk_bytes.saturating_sub(4 * disk_bytes.div_ceil(BLOCK_BYTES) + PREFIX_BYTES);
-        let blocks = Self { file, seed: seed(feed, name), disk_bytes, len };
+        let blocks = Self { file, start: range.start, seed: seed(feed, name), disk_bytes, len };
         let mut prefix = Vec::new();
         blocks.read_blocks(0..1, &mut prefix)?;
         if !prefix.starts_with(&MAGIC) {
@@ -130,7 +128,7 @@ impl Blocks {
     fn read_blocks(&self, blocks: Range<usize>, buffer: &mut Vec<u8>) -> io::Result<()> {
         let start = blocks.start * BLOCK_BYTES;
         buffer.resize((blocks.end * BLOCK_BYTES).min(self.disk_bytes).saturating_sub(start), 0);
-        self.file.read_exact_at(buffer, start as u64)?;
+        self.file.read_exact_at(buffer, self.start.saturating_add(start as u64))?;
         let mut kept = 0;
         for (block, at) in blocks.zip((0..).step_by(BLOCK_BYTES)) {
             match buffer[at..buffer.len().min(at + BLOCK_BYTES)].split_last_chunk() {

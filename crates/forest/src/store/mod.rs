@@ -2,69 +2,23 @@
 
 mod archive;
 mod blocks;
+mod id;
 mod location;
+mod pack;
 mod page_file;
+mod shelf;
 mod trades_file;
 mod transfer;
 mod writer;
 
-use std::fmt;
-
-pub use archive::{Archive, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
+pub use archive::{Archive, MAX_OPEN_FILES, SCRUB_BYTES};
+pub use id::{FileId, Kind};
 pub use location::Location;
 pub(crate) use page_file::{PageFile, PageHeader, PageRecord, Part};
-use tickproof_core::Epoch;
-use tickproof_core::codec::{Encoded, Malformed, Reader};
+pub use shelf::Retention;
+use tickproof_core::codec::Malformed;
 pub(crate) use trades_file::TradesFile;
 pub(crate) use writer::Writer;
-
-/// Which of a page's two files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Kind {
-    /// Its nodes over time, bars and tables: enough for aggregates without a filter.
-    Page,
-    /// Its signed epochs, with every trade.
-    Trades,
-}
-
-/// A history file. It prints as its name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FileId {
-    /// Which of the two.
-    pub kind: Kind,
-    /// The page: its first epoch over [`crate::PAGE_EPOCHS`].
-    pub page: u64,
-}
-
-impl FileId {
-    fn from_name(name: &str) -> Option<Self> {
-        let page = name.split_once('.')?.0.parse().ok()?;
-        [Kind::Page, Kind::Trades]
-            .into_iter()
-            .map(|kind| Self { kind, page })
-            .find(|id| id.to_string() == name)
-    }
-}
-
-impl fmt::Display for FileId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:012}.{}", self.page, ["page", "trades"][self.kind as usize])
-    }
-}
-
-impl Encoded for FileId {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.push(self.kind as u8);
-        Epoch(self.page).encode(out);
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let kind = *[Kind::Page, Kind::Trades]
-            .get(usize::from(reader.byte()?))
-            .ok_or(Malformed("unknown kind of file"))?;
-        Ok(Self { kind, page: Epoch::decode(reader)?.0 })
-    }
-}
 
 /// A checksummed file that does not decode is damaged all the same.
 fn damaged(malformed: Malformed) -> std::io::Error {

@@ -36,7 +36,6 @@ impl Archive {
                 &TradesFile::build(&epochs)
             }
         };
-        self.write(id, contents, true)?;
-        Ok(self.sync(&[])?)
+        Ok(self.write_imported(id, contents)?)
     }
 }

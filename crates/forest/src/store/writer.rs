@@ -152,7 +152,7 @@ impl Shared {
             (recent.finished.file.bytes().expect("it is in memory"), TradesFile::build(&recent.epochs));
         let files =
             [(FileId { kind: Kind::Page, page }, &nodes), (FileId { kind: Kind::Trades, page }, &trades)];
-        files.iter().try_for_each(|(id, contents)| view.archive.write(*id, contents, false))?;
+        files.iter().try_for_each(|(id, contents)| view.archive.write(*id, contents))?;
         let files = files.map(|(id, contents)| (id, contents.len()));
         let mut backlog = self.backlog.lock();
         backlog.files.extend(files);
@@ -171,7 +171,7 @@ impl Shared {
             let mut store = || {
                 view.archive.sync(&ids).inspect_err(|_| doubtful.extend(&ids))?;
                 while let Some(id) = doubtful.last() {
-                    view.archive.rewrite(*id).and_then(|_| view.archive.sync(&[]))?;
+                    view.archive.rewrite(*id)?.map(|_| view.archive.sync(&[*id])).transpose()?;
                     doubtful.pop();
                 }
                 view.archive.write_checkpoint(&checkpoint)

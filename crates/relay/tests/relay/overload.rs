@@ -178,7 +178,7 @@ fn a_damaged_disk_is_never_served_and_is_repaired() {
     }
     let dir = relay.stop();
     let damaged = files(dir.path());
-    assert!(damaged.len() > 8);
+    assert!(damaged.len() >= 3);
     for path in damaged {
         let mut bytes = fs::read(&path).unwrap();
         bytes.iter_mut().skip(500).step_by(997).for_each(|byte| *byte ^= 4);

@@ -1,0 +1,236 @@
+//! Which history files a folder holds, and in which packs. It takes memory and time by the pack, not by the page.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::Path;
+use std::{fs, io};
+
+use tickproof_core::proof::node::PAGE_EPOCHS;
+
+use super::id::{FileId, Kind};
+use super::pack::{self, PACK_PAGES, PackId, TABLE_BYTES};
+use crate::Unavailable;
+
+/// How much history a node keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retention {
+    /// Epochs whose trades are kept.
+    pub trades_epochs: u64,
+    /// Epochs whose summaries are kept. Never less than `trades_epochs` in effect.
+    pub pages_epochs: u64,
+}
+
+impl Retention {
+    /// Deletes nothing.
+    pub const FOR_EVER: Self = Self { trades_epochs: u64::MAX, pages_epochs: u64::MAX };
+}
+
+/// Some of a pack's pages.
+#[derive(Clone, Copy, Default)]
+struct Pages([u64; PACK_PAGES as usize / 64]);
+
+impl Pages {
+    fn has(&self, page: u64) -> bool {
+        self.0[(page % PACK_PAGES / 64) as usize] >> (page % 64) & 1 == 1
+    }
+
+    fn set(&mut self, page: u64, held: bool) {
+        let word = &mut self.0[(page % PACK_PAGES / 64) as usize];
+        *word = *word & !(1 << (page % 64)) | u64::from(held) << (page % 64);
+    }
+
+    fn count(&self) -> u64 {
+        self.0.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+}
+
+#[derive(Default)]
+struct Pack {
+    held: Pages,
+    bytes: u64,
+    /// Where the next file goes, if this run may add to it.
+    end: Option<u64>,
+    sync_failed: bool,
+}
+
+/// What has expired, and is still on disk.
+#[derive(Default)]
+pub(super) struct Expired {
+    /// The names of loose files and whole packs.
+    pub names: Vec<String>,
+    pub parts: Vec<(PackId, Vec<u64>)>,
+}
+
+pub(super) struct Shelf {
+    packs: BTreeMap<PackId, Pack>,
+    /// The sizes of files that lie by themselves, as format version 1 stored all.
+    loose: BTreeMap<FileId, u64>,
+    /// Those that failed a read. Each stays until a good copy replaces it.
+    pub damaged: BTreeSet<FileId>,
+    pub retention: Retention,
+    /// How many pages the feed has finished.
+    pub pages: u64,
+    pub losses: u64,
+}
+
+impl Shelf {
+    /// Also removes the drafts that a crash has left.
+    pub fn read(dir: &Path, retention: Retention) -> io::Result<Self> {
+        let (mut packs, mut loose) = (BTreeMap::new(), BTreeMap::new());
+        for entry in fs::read_dir(dir)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if let Some(id) = PackId::from_name(&name) {
+                let pack: &mut Pack = packs.entry(id).or_default();
+                for (page, bytes) in pack::read_table(&entry.path())? {
+                    pack.held.set(page, true);
+                    pack.bytes += bytes;
+                }
+            } else if let Some(id) = FileId::from_name(&name) {
+                loose.insert(id, entry.metadata()?.len());
+            } else if name.starts_with(".tmp") && name.ends_with(".tmp") {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        Ok(Self { packs, loose, damaged: BTreeSet::new(), retention, pages: 0, losses: 0 })
+    }
+
+    /// The oldest page whose file of this kind is kept.
+    pub fn oldest(&self, kind: Kind) -> u64 {
+        let Retention { trades_epochs, pages_epochs } = self.retention;
+        let epochs = if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs };
+        self.pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS))
+    }
+
+    fn packs_for(&self, id: FileId) -> impl DoubleEndedIterator<Item = (&PackId, &Pack)> {
+        let first = PackId::first_for(id);
+        self.packs.range(first..=PackId { number: u32::MAX, ..first })
+    }
+
+    /// The pack whose copy counts, unless the file is loose or absent.
+    pub fn pack_of(&self, id: FileId) -> Option<PackId> {
+        self.packs_for(id).rfind(|(_, pack)| pack.held.has(id.page)).map(|(pack, _)| *pack)
+    }
+
+    /// Whether it is there, and not known to be damaged.
+    pub fn has(&self, id: FileId) -> bool {
+        (self.pack_of(id).is_some() || self.loose.contains_key(&id)) && !self.damaged.contains(&id)
+    }
+
+    pub fn absence(&self, id: FileId) -> Unavailable {
+        if id.page < self.oldest(id.kind) { Unavailable::Expired } else { Unavailable::Missing(id) }
+    }
+
+    pub fn note_damage(&mut self, id: FileId) {
+        self.losses += u64::from(self.has(id) && self.damaged.insert(id));
+    }
+
+    /// The pages that are held, by the first pack that could hold them.
+    fn held(&self) -> BTreeMap<PackId, Pages> {
+        let mut all = BTreeMap::<_, Pages>::new();
+        for (id, pack) in &self.packs {
+            let pages = all.entry(PackId { number: 0, ..*id }).or_default();
+            pages.0.iter_mut().zip(pack.held.0).for_each(|(word, more)| *word |= more);
+        }
+        self.loose.keys().for_each(|id| all.entry(PackId::first_for(*id)).or_default().set(id.page, true));
+        all
+    }
+
+    /// The files that are held now, each kind's in order, from `first_page` on.
+    pub fn files(&self, first_page: u64) -> impl Iterator<Item = FileId> + Clone + Send + use<> {
+        Vec::from_iter(self.held()).into_iter().flat_map(
+            move |(PackId { kind, first_page: first, .. }, held)| {
+                let pages = first.max(first_page)..first + PACK_PAGES;
+                pages.filter(move |page| held.has(*page)).map(move |page| FileId { kind, page })
+            },
+        )
+    }
+
+    /// The files before page `end` that are within the retention and not held, in no order.
+    pub fn lacking(&self, end: u64) -> Vec<FileId> {
+        let (held, mut lacking) = (self.held(), Vec::from_iter(self.damaged.iter().copied()));
+        for kind in [Kind::Page, Kind::Trades] {
+            let first = PackId::first_for(FileId { kind, page: self.oldest(kind) });
+            for first_page in (first.first_page..end).step_by(PACK_PAGES as usize) {
+                let pages = held.get(&PackId { first_page, ..first }).copied().unwrap_or_default();
+                if pages.count() < PACK_PAGES {
+                    let absent = (first_page..first_page + PACK_PAGES).filter(|page| !pages.has(*page));
+                    lacking.extend(absent.map(|page| FileId { kind, page }));
+                }
+            }
+        }
+        lacking.retain(|id| (self.oldest(id.kind)..end).contains(&id.page));
+        lacking
+    }
+
+    /// How many files of one kind are held, and their size.
+    pub fn usage(&self, kind: Kind) -> (u64, u64) {
+        let packs = self.packs.iter().filter(|(id, _)| id.kind == kind);
+        let loose = self.loose.iter().filter(|(id, _)| id.kind == kind).map(|(_, bytes)| (1, *bytes));
+        let all = packs.map(|(_, pack)| (pack.held.count(), pack.bytes)).chain(loose);
+        all.fold((0, 0), |(files, bytes), more| (files + more.0, bytes + more.1))
+    }
+
+    /// Finds room for a file in this run's pack, which is made under `dir` if need be.
+    pub fn reserve(&mut self, dir: &Path, id: FileId, bytes: u64) -> io::Result<(PackId, Range<u64>)> {
+        let last = self.packs_for(id).next_back().map(|(pack, state)| (*pack, state.end));
+        let (pack, start) = match last {
+            Some((pack, Some(end))) => (pack, end),
+            _ => {
+                let pack =
+                    PackId { number: last.map_or(0, |(pack, _)| pack.number + 1), ..PackId::first_for(id) };
+                fs::File::create_new(dir.join(pack.to_string()))?;
+                (pack, TABLE_BYTES)
+            }
+        };
+        self.packs.entry(pack).or_default().end = Some(start + bytes);
+        Ok((pack, start..start + bytes))
+    }
+
+    /// The file is written where it was given room.
+    pub fn add(&mut self, pack: PackId, id: FileId, bytes: u64) {
+        if let Some(pack) = self.packs.get_mut(&pack) {
+            pack.held.set(id.page, true);
+            pack.bytes += bytes;
+            self.damaged.remove(&id);
+        }
+    }
+
+    /// Adds no more to a pack. After a failed sync, nothing in it that was unsynced ever counts as synced.
+    pub fn abandon(&mut self, pack: PackId, sync_failed: bool) {
+        self.packs
+            .entry(pack)
+            .and_modify(|pack| (pack.end, pack.sync_failed) = (None, pack.sync_failed || sync_failed));
+    }
+
+    pub fn has_failed(&self, pack: PackId) -> bool {
+        self.packs.get(&pack).is_some_and(|pack| pack.sync_failed)
+    }
+
+    /// Forgets what is past the retention.
+    pub fn expire(&mut self) -> Expired {
+        let mut expired = Expired::default();
+        for kind in [Kind::Page, Kind::Trades] {
+            let (first, oldest) = (FileId { kind, page: 0 }, FileId { kind, page: self.oldest(kind) });
+            self.damaged.extract_if(first..oldest, |_| true).for_each(drop);
+            expired
+                .names
+                .extend(self.loose.extract_if(first..oldest, |_, _| true).map(|(id, _)| id.to_string()));
+            let edge = PackId::first_for(oldest);
+            let whole = self.packs.extract_if(PackId::first_for(first)..edge, |_, _| true);
+            expired.names.extend(whole.map(|(id, _)| id.to_string()));
+            for (id, pack) in self.packs.range_mut(edge..=PackId { number: u32::MAX, ..edge }) {
+                let pages =
+                    Vec::from_iter((edge.first_page..oldest.page).filter(|page| pack.held.has(*page)));
+                pages.iter().for_each(|page| pack.held.set(*page, false));
+                expired.parts.extend((!pages.is_empty()).then_some((*id, pages)));
+            }
+        }
+        expired
+    }
+
+    /// Expired files of this size have left the pack.
+    pub fn shrink(&mut self, pack: PackId, bytes: u64) {
+        self.packs.entry(pack).and_modify(|pack| pack.bytes = pack.bytes.saturating_sub(bytes));
+    }
+}
