@@ -47,9 +47,12 @@ pub const FIRST_STEP: Nanos = 160 * MS;
 pub const LONG_SEARCH_RATE: f64 = 0.8;
 /// A shorter list is searched as long as one of this length, which outlasts a brief outage.
 pub const SHORTEST_ROUND: usize = 16;
-/// Between a joiner's first steps, in which a nonce is answered.
-pub const JOIN_STEP: Nanos = 400 * MS;
-/// Between tries that are unlikely to help. A crowd that is turned away must leave room for those who are served.
+/// Between a joiner's first steps: as slow as passes seven bad relays in 5 s, since a crowd meets silence too.
+pub const JOIN_STEP: Nanos = 630 * MS;
+/// Between the steps of a joiner that meets full relays or long silence, for each packet that a refusal costs. A crowd that
+/// is turned away must leave room for those who are served.
+pub const CROWDED: Backoff = Backoff { first: 4 * SECOND, longest: 8 * SECOND };
+/// Between tries that are unlikely to help.
 pub const PATIENT: Backoff = Backoff { first: SECOND, longest: 8 * SECOND };
 /// Between races. It moves about half of an even share to an empty relay in a minute.
 pub const RACE_EVERY: Nanos = 40 * SECOND;
@@ -89,8 +92,13 @@ pub const RECENT_BYTES: usize = 16 << 20;
 
 /// Live updates yield until they have waited this long: just under an epoch. It is a stranger's patience too.
 pub const BUSY_WAIT: Nanos = 90 * MS;
-/// From this wait the relay is full: an epoch's updates no longer leave within an epoch.
-pub const FULL_WAIT: Nanos = 110 * MS;
+/// From this wait a relay is full, if its link is the limit and if its processor is. A link collapses where a
+/// processor merges updates, and its queue hides some of the wait.
+pub const FULL_WAIT: [Nanos; 2] = [100 * MS, 150 * MS];
+/// How long a link that was found full counts as the limit: longer than the rate takes to regain a cut.
+pub const CONGESTION_COUNTS: Nanos = 10 * SECOND;
+/// The most of the rate that refusals take ahead of updates.
+pub const REFUSAL_SHARE: f64 = 0.25;
 /// A live update that has waited this long is late anyway, and becomes a catch-up.
 pub const SHED_WAIT: Nanos = 200 * MS;
 /// Packets in about two seconds from which a lease goes after the small ones, and after everything.
@@ -108,8 +116,16 @@ pub const ROUND: usize = 16;
 pub const ROUND_LOSSES: usize = 3;
 /// It is also full if even the quicker marks of a round queued this long.
 pub const STANDING_QUEUE: Nanos = 8 * MS;
-/// What a cut leaves of the rate.
+/// A queue that changes by less than this in a unit of time is another's: TCP fills one slowly.
+pub const QUEUE_SLOPE: f64 = 0.03;
+/// How far the rate must be above what is sent for the uneven epochs to leave in time.
+pub const HEADROOM: f64 = 1.12;
+/// What a cut leaves of a rate with headroom.
 pub const CUT: f64 = 0.8;
+/// What it leaves of what the link passes otherwise, so that the queue drains within seconds.
+pub const DRAIN: f64 = 0.95;
+/// Less loss than this never takes the rate below the live updates. A subscriber that is shed sends more than it took.
+pub const HEAVY_LOSS: f64 = 0.35;
 /// The rate grows fast once work waits this long for it, so that a burst has room before updates are late.
 pub const GROW_WAIT: Nanos = 60 * MS;
 /// The least and the most that it grows by in a round.

@@ -6,7 +6,7 @@
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -22,12 +22,13 @@ use crate::shared::Shared;
 const BACKLOG: i32 = 65_535;
 /// Unsent bytes that the kernel holds for one connection, so that a slow reader costs little there too.
 const KERNEL_UNSENT_BYTES: u32 = 128 * 1024;
-/// The pause after `accept` fails, which it does while the machine is out of files or memory.
+/// The pause while no worker has time, or after `accept` fails, which it does while the machine is out of files or memory.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
 pub(crate) struct Listener {
     listener: TcpListener,
     poll: Poll,
+    is_open: bool,
 }
 
 impl Listener {
@@ -48,7 +49,16 @@ impl Listener {
         let (mut listener, poll) = (TcpListener::from_std(listener), Poll::new()?);
         poll.registry().register(&mut listener, Token(0), Interest::READABLE)?;
         let waker = Waker::new(poll.registry(), MAIL)?;
-        Ok((Self { listener, poll }, waker))
+        Ok((Self { listener, poll, is_open: true }, waker))
+    }
+
+    /// While no worker has time, the kernel's queue takes nothing more, so that it drops connections before their handshake.
+    fn set_open(&mut self, is_open: bool) {
+        if std::mem::replace(&mut self.is_open, is_open) != is_open
+            && let Err(error) = SockRef::from(&self.listener).listen(if is_open { BACKLOG } else { 0 })
+        {
+            tracing::debug!(%error, "cannot change the queue of connections");
+        }
     }
 
     pub fn run(mut self, shared: &Shared) {
@@ -58,10 +68,18 @@ impl Listener {
         let reason = "this relay has no open files left";
         Reply::Refused { id: None, refusal: Refusal::Congested, reason }.encode(&mut full);
         loop {
-            let pause = match self.listener.accept() {
-                Ok((mut socket, from)) => {
+            let (workers, now) = (shared.mailboxes.len(), Instant::now());
+            let has_time =
+                |worker: &usize| shared.reports[*worker].lock().backed_up_at.is_none_or(|at| now < at);
+            let next = (1..=workers).map(|step| (turn + step) % workers).find(has_time);
+            self.set_open(next.is_some());
+            let accepted = next
+                .ok_or(io::Error::from(ErrorKind::ResourceBusy))
+                .and_then(|next| Ok((next, self.listener.accept()?)));
+            let pause = match accepted {
+                Ok((next, (mut socket, from))) => {
                     if let Some(file) = shared.files.take() {
-                        turn = (turn + 1) % shared.mailboxes.len();
+                        turn = next;
                         shared.mailboxes[turn].post(Mail::Accepted(socket, from.ip(), file));
                     } else {
                         shared.turned_away.fetch_add(1, Relaxed);
@@ -71,6 +89,7 @@ impl Listener {
                     continue;
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => None,
+                Err(_) if next.is_none() => Some(RETRY_AFTER),
                 Err(error) => {
                     tracing::debug!(%error, "cannot accept a connection");
                     Some(RETRY_AFTER)

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tickproof_delivery::relay::{Census, Stats};
@@ -41,6 +42,8 @@ pub(crate) struct Report {
     pub evicted: u64,
     pub delayed: u64,
     pub load: f64,
+    /// From when it has no time for a new connection, unless it gets through its work first.
+    pub backed_up_at: Option<Instant>,
 }
 
 impl Shared {

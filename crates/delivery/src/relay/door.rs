@@ -1,13 +1,13 @@
 //! Who gets a lease. Those already served come first, then those who resume, then joiners, then racers.
 
-use tickproof_core::{Nanos, Refusal};
+use tickproof_core::{Nanos, Refusal, SECOND};
 use tickproof_protocol::{Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want};
 
 use super::lease::{ByDatagram, Route};
 use super::limits::User;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, FULL_WAIT, OPENING};
+use crate::tuning::{BUSY_WAIT, CONGESTION_COUNTS, FULL_WAIT, OPENING};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -26,20 +26,38 @@ type TurnedAway = Option<Declined>;
 
 impl<S: Source> Relay<S> {
     pub(super) fn is_full(&self) -> bool {
-        self.queues.wait() >= FULL_WAIT
+        self.queues.wait() >= FULL_WAIT[usize::from(!self.rate.was_congested(CONGESTION_COUNTS))]
     }
 
-    pub(super) fn queue_stranger(&mut self, path: Path, datagram: &[u8], now: Nanos) {
-        if self.door.len() < MAX_STRANGERS {
-            self.door.push_back(Stranger { since: now, path, datagram: datagram.into() });
+    /// Whether updates may be late without being lost.
+    #[inline]
+    pub(super) fn is_late(&self) -> bool {
+        self.queues.wait() >= FULL_WAIT[0] || self.rate.was_congested(SECOND)
+    }
+
+    /// From when a stranger's turn would not come, unless work is done first. The driver should then have new
+    /// connections ignored before their handshake, since turning one away costs as much as seconds of service.
+    pub fn backed_up_at(&self) -> Option<Nanos> {
+        let waits = [(Queue::Repairs, BUSY_WAIT), (Queue::CatchUps, BUSY_WAIT), (Queue::Live, FULL_WAIT[0])];
+        waits.into_iter().filter_map(|(queue, wait)| Some(self.queues.since(queue)? + wait)).min()
+    }
+
+    /// A full relay tells joiners so at once, since one that hears nothing soon asks again.
+    pub(super) fn queue_stranger(&mut self, path: Path, datagram: &[u8], intent: Intent, now: Nanos) {
+        let stranger = || Stranger { since: now, path, datagram: datagram.into() };
+        let is_unwanted = intent == Intent::Join && self.limits.admission && self.is_full();
+        if is_unwanted && self.rate.allows_refusal(now) {
+            self.unwanted.push(stranger());
+        } else if !is_unwanted && self.door.len() < MAX_STRANGERS {
+            self.door.push_back(stranger());
         } else {
             self.stats.ignored += 1;
         }
     }
 
-    /// Gives the first stranger its turn, and returns how many packets that sent.
-    pub(super) fn answer_stranger(&mut self, wire: &mut impl Wire, now: Nanos) -> usize {
-        let Some(Stranger { since, path, datagram }) = self.door.pop_front() else { return 0 };
+    /// Gives a stranger its turn, and returns how many packets that sent.
+    pub(super) fn answer_stranger(&mut self, stranger: Stranger, wire: &mut impl Wire, now: Nanos) -> usize {
+        let Stranger { since, path, datagram } = stranger;
         let Ok((tag, Request::Want(want))) = Request::from_datagram(&datagram) else { return 0 };
         let slot = self.by_tag.get(&tag).copied();
         if slot.is_some_and(|slot| !self.is_new(slot, &want)) {
@@ -132,7 +150,7 @@ impl<S: Source> Relay<S> {
             Err(joins.then(|| Declined::busy("this relay has not caught up with the feed")))
         } else if end < want.needs || (want.intent == Intent::Race && wait >= BUSY_WAIT) {
             Err(None)
-        } else if joins && wait >= FULL_WAIT {
+        } else if joins && self.limits.admission && self.is_full() {
             Err(Some(congested()))
         } else {
             Ok(())

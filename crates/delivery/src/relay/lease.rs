@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 
 use tickproof_core::{Epoch, NEVER, Nanos, SECOND};
-use tickproof_protocol::{Holes, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag};
+use tickproof_protocol::{Holes, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag, TokenBucket};
 
 use super::limits::User;
 use super::marks::Marks;
@@ -37,8 +37,8 @@ pub(super) struct Lease<T> {
     pub list_serial: Option<u64>,
     /// Whether its next update is a first or a repeated one.
     pub resends: bool,
-    /// The source's end when it last sent a nonce.
-    pub nonce_end: Epoch,
+    /// Limits its nonces to what an honest subscriber sends.
+    pub nonces: TokenBucket,
     pub marks: Marks,
     usage: f32,
     pub sent_at: Nanos,
@@ -109,7 +109,7 @@ impl<T: Place> Lease<T> {
             key_serial: None,
             list_serial: None,
             resends: true,
-            nonce_end: Epoch(0),
+            nonces: TokenBucket::default(),
             marks,
             usage: 0.0,
             sent_at: -NEVER,

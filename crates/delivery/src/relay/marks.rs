@@ -2,8 +2,8 @@
 
 use tickproof_core::{MS, NEVER, Nanos, SECOND};
 
-use super::rate::Outcome;
-use crate::tuning::{MARGIN, SHED_WAIT};
+use super::gauge::Outcome;
+use crate::tuning::MARGIN;
 
 /// A lease's baseline is the least of this many round trips, so it follows a path that changes.
 const SAMPLES: usize = 4;
@@ -44,22 +44,29 @@ impl Marks {
         self.round_trips_ms.into_iter().min().filter(|ms| *ms < u16::MAX).map(|ms| Nanos::from(ms) * MS)
     }
 
-    /// Takes in an echo. A stream hides a loss, and shows it as the time that TCP takes to send again.
+    /// Takes in an echo.
     pub fn echo(&mut self, number: u8, is_stream: bool, now: Nanos) -> Option<Outcome> {
         let (_, rate) = self.awaited.take_if(|(awaited, _)| *awaited == number)?;
         let (baseline, round_trip) = (self.baseline(), now - self.marked_at);
         self.round_trips_ms.rotate_right(1);
         self.round_trips_ms[0] = millis(round_trip);
         let delay = round_trip - baseline?;
-        let was_lost = is_stream && delay >= SHED_WAIT;
         // A longer silence was an outage, which says nothing of the rate.
-        (!was_lost || delay < SECOND).then_some(Outcome { rate, delay: (!was_lost).then_some(delay) })
+        (delay < SECOND).then_some(Outcome { rate, delay: Some(delay), hides_loss: is_stream })
     }
 
-    /// Takes in a request for a repair, which shows that the path is up. So a recent mark that it follows was lost.
-    pub fn repair(&mut self, in_flight: Nanos, now: Nanos) -> Option<Outcome> {
-        let (_, rate) = self.awaited.take_if(|_| now - self.marked_at >= in_flight)?;
-        (!self.is_rested(now)).then_some(Outcome { rate, delay: None })
+    /// Whether a request for a repair, which shows that the path is up, follows a recent mark that has had no echo.
+    pub fn is_in_doubt(&self, in_flight: Nanos, now: Nanos) -> bool {
+        self.awaited.is_some() && now - self.marked_at >= in_flight && !self.is_rested(now)
+    }
+
+    /// Counts a mark from `before` then as lost, if it still has no echo.
+    pub fn give_up(&mut self, before: Nanos) -> Option<Outcome> {
+        self.awaited.take_if(|_| self.marked_at < before).map(|(_, rate)| Outcome {
+            rate,
+            delay: None,
+            hides_loss: false,
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 //! A driver passes in what it reads, and calls [`Relay::work`] between reads, so that neither starves the other.
 
 mod door;
+mod gauge;
 mod lease;
 mod limits;
 mod marks;
@@ -34,7 +35,7 @@ use self::queues::{Filing, Next, Queue, Queues, Rank};
 use self::rate::Rate;
 use self::recent::Recent;
 use crate::secret;
-use crate::tuning::{BEHIND, BUSY_WAIT, OPENING};
+use crate::tuning::{BEHIND, BUSY_WAIT, FULL_WAIT, OPENING};
 
 /// What a [`Relay`] starts from.
 #[derive(Clone, Debug)]
@@ -100,9 +101,13 @@ pub struct Relay<S: Source> {
     by_stream: FxHashMap<StreamId, u32>,
     queues: Queues,
     door: VecDeque<Stranger>,
+    /// Joiners that are about to be told that the relay is full.
+    unwanted: Vec<Stranger>,
     /// Streams to close, each with its last words.
     closing: Vec<(StreamId, Vec<u8>)>,
     rate: Rate,
+    /// Leases whose mark may have been lost: since when, with the slot and birth of each.
+    doubted: VecDeque<(Nanos, u32, u64)>,
     recent: Recent,
     /// Counts leases and jobs.
     numbers: u64,
@@ -133,8 +138,10 @@ impl<S: Source> Relay<S> {
             by_stream: FxHashMap::default(),
             queues: Queues::new(source.end()),
             door: VecDeque::new(),
+            unwanted: Vec::new(),
             closing: Vec::new(),
             rate: Rate::new(&config.limits),
+            doubted: VecDeque::new(),
             recent: Recent::default(),
             numbers: 0,
             is_draining: false,
@@ -206,6 +213,10 @@ impl<S: Source> Relay<S> {
         while self.door.pop_front_if(|stranger| now - stranger.since > BUSY_WAIT).is_some() {
             self.stats.ignored += 1;
         }
+        self.settle_doubts(now);
+        while let Some(joiner) = self.unwanted.pop() {
+            self.answer_stranger(joiner, wire, now);
+        }
         let mut spent = 0;
         let has_more = loop {
             let leases = &self.leases;
@@ -221,11 +232,16 @@ impl<S: Source> Relay<S> {
                 break true;
             }
             let packets = match next {
-                Next::Stranger => self.answer_stranger(wire, now),
+                Next::Stranger => {
+                    self.door.pop_front().map_or(0, |stranger| self.answer_stranger(stranger, wire, now))
+                }
                 Next::Lease(queue) => {
                     self.queues.pop(queue).map_or(0, |ticket| self.serve(ticket.slot, wire, now))
                 }
             };
+            if next == Next::Lease(Queue::Live) {
+                self.rate.count_live(packets);
+            }
             spent += packets.max(1);
         };
         for (stream, last_words) in self.closing.drain(..) {
@@ -241,7 +257,7 @@ impl<S: Source> Relay<S> {
     pub fn poll_timeout(&self) -> Option<Nanos> {
         // Waiting a little beyond the rate's first packet lets several leave together.
         let for_rate = self.waiting_since().map(|since| since.max(self.rate.ready_at() + MS / 2));
-        let for_closing = self.closing.first().map(|_| 0);
+        let for_closing = (!self.closing.is_empty() || !self.unwanted.is_empty()).then_some(0);
         let for_second = (!self.leases.is_empty() || self.queues.wait() > 0).then_some(self.second_ends);
         [for_rate, for_closing, for_second].into_iter().flatten().min()
     }
@@ -264,8 +280,12 @@ impl<S: Source> Relay<S> {
     /// Moves the measures on, and ends leases that have run out. It looks at each within [`OPENING`].
     fn next_second(&mut self, now: Nanos) {
         self.second_ends = now + SECOND;
+        self.rate.next_second(
+            self.stats.leases,
+            self.queues.wait() < FULL_WAIT[0] && self.queues.catch_ups() == 0,
+            now,
+        );
         self.queues.next_second();
-        self.rate.next_second(self.stats.leases);
         let slots = self.leases.capacity();
         for _ in 0..slots.div_ceil((OPENING / SECOND) as usize) {
             self.swept = (self.swept + 1) % slots;

@@ -9,7 +9,7 @@ use super::lease::{Route, Served};
 use super::marks::Marks;
 use super::queues::{Filing, Queue};
 use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId};
-use crate::tuning::{LEASE, MARGIN, OPENING, RENEWAL};
+use crate::tuning::{ANSWER_TIME, LEASE, MARGIN, OPENING, RENEWAL, UNPROMPTED};
 
 /// A query counts once more for each this many bytes of its text, which are mostly symbols.
 const BYTES_PER_WEIGHT: usize = 256;
@@ -29,7 +29,7 @@ impl<S: Source> Relay<S> {
             (Request::Want(want), Some(slot)) if self.is_new(slot, &want) => {
                 self.read_datagram_want(slot, path, &want, now)
             }
-            (Request::Want(_), None) => self.queue_stranger(path, bytes, now),
+            (Request::Want(want), None) => self.queue_stranger(path, bytes, want.intent, now),
             (Request::Echo(number), Some(slot)) => self.read_echo(slot, number, now),
             (Request::Bye, Some(slot)) => {
                 self.close(slot);
@@ -116,7 +116,9 @@ impl<S: Source> Relay<S> {
             if lease.filing.queue(self.queues.end()) == Some(Queue::Live) {
                 lease.filing = Filing::default();
             }
-            lease.marks.repair(in_flight, now).inspect(|lost| self.rate.take_in(*lost, self.stats.leases));
+            if lease.marks.is_in_doubt(in_flight, now) {
+                self.doubted.push_back((now, slot, lease.birth));
+            }
         }
         self.renew(slot, want, now);
         for (entry, lacks) in want.entries.iter().zip(lacking) {
@@ -167,7 +169,7 @@ impl<S: Source> Relay<S> {
 
     /// Takes in all of a Want but its queries.
     fn renew(&mut self, slot: u32, want: &Want<'_>, now: Nanos) {
-        let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
+        let lease = &mut self.leases[slot as usize];
         lease.until = now + LEASE;
         // A stream loses nothing, so what was sent on it counts even if it has not arrived yet.
         if !lease.is_stream() || lease.key_serial.is_none() {
@@ -179,9 +181,9 @@ impl<S: Source> Relay<S> {
         if want.entries.iter().all(|entry| !entry.lacking) {
             lease.marks.lot = self.random.random();
         }
-        // A second nonce in one epoch would prove nothing more.
+
         if let Some(nonce) = want.nonce
-            && std::mem::replace(&mut lease.nonce_end, end) < end
+            && lease.nonces.try_spend(UNPROMPTED, 1.0, now)
         {
             self.source.ask_time(
                 Asker::new(slot, lease.birth, want.entries.is_empty() && lease.queries.is_empty()),
@@ -255,12 +257,22 @@ impl<S: Source> Relay<S> {
         self.tell(slot, &Reply::Refused { id: Some(id), refusal: *refusal, reason });
     }
 
+    /// Counts as lost the marks whose echoes have not come soon after a request for a repair.
+    pub(super) fn settle_doubts(&mut self, now: Nanos) {
+        while let Some((at, slot, birth)) = self.doubted.pop_front_if(|(at, ..)| now - *at >= ANSWER_TIME) {
+            let lease = self.leases.get_mut(slot as usize).filter(|lease| lease.birth == birth);
+            lease
+                .and_then(|lease| lease.marks.give_up(at))
+                .inspect(|lost| self.rate.take_in(*lost, self.stats.leases, now));
+        }
+    }
+
     fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
         let lease = &mut self.leases[slot as usize];
         let is_stream = lease.is_stream();
         lease
             .marks
             .echo(number, is_stream, now)
-            .inspect(|outcome| self.rate.take_in(*outcome, self.stats.leases));
+            .inspect(|outcome| self.rate.take_in(*outcome, self.stats.leases, now));
     }
 }

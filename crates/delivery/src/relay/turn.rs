@@ -62,7 +62,7 @@ impl<S: Source> Relay<S> {
         {
             self.tell_evidence(
                 asker.slot,
-                Advice { resent: true, more: false, full: self.is_full() },
+                Advice { resent: true, more: false, full: self.is_late() },
                 evidence,
             );
             self.file(asker.slot, Queue::Repairs, now);
@@ -166,7 +166,7 @@ impl<S: Source> Relay<S> {
     /// The advice for a lease's next bundle. By datagram, one with `more` after it pauses the lease.
     #[inline]
     fn advise(&mut self, slot: u32, more: bool) -> Advice {
-        let (full, lease) = (self.is_full(), &mut self.leases[slot as usize]);
+        let (full, lease) = (self.is_late(), &mut self.leases[slot as usize]);
         let more = match &mut lease.route {
             Route::Datagrams(route) => {
                 route.is_paused |= more;

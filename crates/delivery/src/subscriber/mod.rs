@@ -54,6 +54,8 @@ pub struct Subscriber {
     datagrams: bool,
     /// When a relay's datagram last came.
     heard_at: Nanos,
+    /// Whether a connection has ever brought anything.
+    has_streamed: bool,
     /// Whether the verifier holds the delegation of its lowest serial.
     has_key: bool,
     /// The relay that the application was last told of, and why it has been left if it has.
@@ -85,6 +87,7 @@ impl Subscriber {
             budget: TokenBucket::default(),
             datagrams,
             heard_at: -NEVER,
+            has_streamed: false,
             has_key: false,
             announced: None,
             left_because: None,

@@ -68,7 +68,9 @@ impl Nonces {
     pub fn note_answered(&mut self, clock: &Clock, made: Nanos, random: u32, now: Nanos) {
         (self.asked_at, self.is_loose) = (None, now - made > clock.span(2) + TIGHT_NONCE);
         if self.is_loose || clock.is_doubtful(now) {
-            self.ask_at = now + Backoff { longest: NONCE_EVERY, ..PATIENT }.pause(self.tries, random);
+            // A far subscriber's answers are all slow, and its bound is good enough all the same.
+            let longest = if clock.is_doubtful(now) { PATIENT.longest } else { NONCE_EVERY };
+            self.ask_at = now + Backoff { longest, ..PATIENT }.pause(self.tries, random);
             self.tries = self.tries.max(1);
         } else {
             (self.ask_at, self.tries) = (now + NONCE_EVERY, 0);

@@ -62,7 +62,7 @@ impl Subscriber {
         self.counts.bytes += bytes.len() as u64;
         contact.bytes += bytes.len() as u64;
         if let Some(link) = contact.link.as_mut().filter(|link| !link.has_spoken) {
-            link.has_spoken = true;
+            (link.has_spoken, self.has_streamed) = (true, true);
             // The handshake and the request took a round trip each, and a nonce half an epoch more. A rival waited for
             // its epoch, and is no further than home if it wins.
             let for_nonce = if contact.has_nonce && contact.asked.is_empty() {
@@ -315,7 +315,9 @@ impl Subscriber {
             refusal,
             reason: reason.to_owned(),
         });
-        if refusal != Refusal::Congested {
+        if refusal == Refusal::Congested {
+            self.search.note_crowded(origin.transport);
+        } else {
             self.search.note_answered();
         }
         let said = format!("it refused: {reason}");

@@ -13,8 +13,8 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    CONNECTION_PACKETS, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, OPENING, PATIENT,
-    PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
+    CONNECTION_PACKETS, CROWDED, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, OPENING,
+    PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
@@ -41,6 +41,10 @@ pub(super) struct Search {
     jitter: u32,
     /// Whether the last relay has said no, so that its answer need not be waited for.
     is_answered: bool,
+    /// Whether a relay has said that its link or processor is full.
+    is_crowded: bool,
+    /// The packets that it took to hear so from the last relay asked, or 0.
+    refusal_cost: u8,
     /// Without a home, when to take one.
     pub not_before: Nanos,
     /// Limits a search that goes on and on.
@@ -76,6 +80,10 @@ impl Search {
         self.is_answered = true;
     }
 
+    pub fn note_crowded(&mut self, transport: Transport) {
+        (self.is_crowded, self.refusal_cost) = (true, cost(transport) as u8);
+    }
+
     pub fn hurry_race(&mut self, at: Nanos) {
         (self.race_at, self.tries) = (at, 0);
     }
@@ -93,11 +101,21 @@ impl Subscriber {
                 survey.overdue_at.max(search.noticed_at.unwrap_or(now) + self.contacts[home].timeout())
             }
         };
+        let is_patient = self.is_patient(survey, now);
         let pause = match () {
-            () if self.is_patient(survey, now) => PATIENT.pause(search.patient_steps, search.jitter),
+            () if is_patient
+                && (search.is_crowded || (search.steps >= FIRST_STEPS && !search.is_answered)) =>
+            {
+                // Three times the usual variation, or a crowd would return in waves.
+                let middle = CROWDED.pause(search.patient_steps, u32::MAX / 2);
+                (3 * CROWDED.pause(search.patient_steps, search.jitter) - 2 * middle)
+                    * search.refusal_cost.max(1) as Nanos
+            }
+            () if is_patient => PATIENT.pause(search.patient_steps, search.jitter),
             () if search.is_answered => 0,
             () if !survey.is_urgent && !survey.is_refused => {
-                Backoff::steady(JOIN_STEP).pause(0, search.jitter)
+                Backoff { first: JOIN_STEP * 3 / 5, longest: JOIN_STEP }
+                    .pause(search.steps.saturating_sub(1), search.jitter)
             }
             () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
         };
@@ -136,7 +154,7 @@ impl Subscriber {
         };
         let (is_patient, search) = (self.is_patient(survey, now), &mut self.search);
         search.noticed_at.get_or_insert(now);
-        search.steps = search.steps.saturating_add(1);
+        (search.steps, search.refusal_cost) = (search.steps.saturating_add(1), 0);
         search.patient_steps = if is_patient { search.patient_steps.saturating_add(1) } else { 0 };
         (search.stepped_at, search.jitter, search.is_answered) = (Some(now), self.random.random(), false);
         if transport == Transport::Stream {
@@ -369,9 +387,8 @@ impl Subscriber {
     /// Whether asking quickly is unlikely to help. A query that has had results is never kept waiting by what a
     /// relay says, until most have refused it.
     fn is_patient(&self, survey: &Survey, now: Nanos) -> bool {
-        // With no word by datagram, every second step is a stream's, and there is no sign of a crowd.
         let first_steps =
-            if self.datagrams && !self.datagrams_work(now) { 2 * FIRST_STEPS } else { FIRST_STEPS };
+            if self.datagrams && self.lacks_datagrams(now) { 2 * FIRST_STEPS } else { FIRST_STEPS };
         let quick_steps = first_steps + if survey.is_refused { 2 * self.relays.count() as u32 } else { 0 };
         let is_receiving = self.contacts.iter().any(|contact| {
             (contact.unread_bytes() > 0 && now - contact.active_at < PIECE_TIME)
@@ -379,7 +396,11 @@ impl Subscriber {
         });
         let was_served = (self.home().is_none() || self.nonces.overdue_at() <= now)
             && self.queries.iter().any(|query| !query.is_joining && query.refused_by.is_empty());
-        !survey.is_urgent && !was_served && (self.search.steps >= quick_steps || is_receiving)
+        !survey.is_urgent
+            && !was_served
+            && (self.search.steps >= quick_steps
+                || is_receiving
+                || (self.search.is_crowded && !survey.is_refused))
     }
 
     /// Whether the purse is nearly empty, and there is still more to it than a loss that a repair mends.
@@ -392,7 +413,13 @@ impl Subscriber {
         now - self.heard_at < LEASE
     }
 
-    /// Where datagrams work, a stream is tried only now and then. Until that is known they take turns.
+    /// Whether a stream has got through where no datagram has.
+    fn lacks_datagrams(&self, now: Nanos) -> bool {
+        self.has_streamed && !self.datagrams_work(now)
+    }
+
+    /// Where only streams are known to work, the two take turns. Otherwise a stream is tried seldom, since silence may
+    /// be a crowd's doing, and connections would keep the relays down.
     fn next_transport(&self, now: Nanos) -> Transport {
         let search = &self.search;
         // A train from another relay would move the cursor from under a first window's large piece, however slow it is.
@@ -403,20 +430,17 @@ impl Subscriber {
                 .all(|query| query.is_joining && query.at_home == AtHome::Asked(Transport::Stream));
         let by_stream = if !self.datagrams || (is_streaming && self.datagrams_work(now)) {
             true
-        } else if self.datagrams_work(now) {
-            let since = search.streamed_at.or(search.noticed_at).unwrap_or(now);
-            let is_silent = now - self.heard_at > PATIENT.first;
-            let pause = PATIENT.pause(if is_silent { search.stream_steps + 1 } else { u32::MAX }, 0);
-            let is_time = search.stepped_at.is_some_and(|stepped_at| stepped_at - since >= pause);
-            // Relays that a user has named may stand behind proxies, so their second round is by stream.
-            let count = self.relays.count() as u32;
-            (is_time && search.steps >= CONNECTION_PACKETS as u32 * search.stream_steps)
-                || (self.relays.choice == Choice::InOrder
-                    && search.steps >= count
-                    && search.stream_steps < count)
+        } else if self.lacks_datagrams(now) {
+            search.steps.is_multiple_of(2)
         } else {
-            // One that has been served without datagrams starts with a stream.
-            search.steps.is_multiple_of(2) == self.announced.is_some()
+            let (began, count) = (search.noticed_at.unwrap_or(now), self.relays.count() as u32);
+            let silence =
+                search.stepped_at.unwrap_or(began) - search.streamed_at.unwrap_or(began).max(self.heard_at);
+            let tries = 2 * search.stream_steps + u32::from(self.datagrams_work(now));
+            silence >= PATIENT.pause(tries, 0) - JOIN_STEP / 2
+                || search.steps >= SHORTEST_ROUND as u32 * (1 + search.stream_steps)
+                // Relays that a user has named may stand behind proxies, so their second round is by stream.
+                || (self.relays.choice == Choice::InOrder && search.steps >= count && search.stream_steps < count)
         };
         if by_stream { Transport::Stream } else { Transport::Datagrams }
     }

@@ -125,7 +125,10 @@ impl Subscriber {
                     },
                 );
                 set(Timer::Repair, repair_at.max(self.repair_paid_at(now)));
-                set(Timer::Renew, self.nonces.ask_at().max(paid_at));
+                // A home that has never answered has its turn in the search.
+                if self.home.has_served || !self.search.is_noticed() {
+                    set(Timer::Renew, self.nonces.ask_at().max(paid_at));
+                }
                 set(Timer::Race, if is_calm { self.race_at(now) } else { NEVER });
             }
             match self.search.is_noticed() || home.is_none() {

@@ -181,6 +181,10 @@ impl<'a> Worker<'a> {
             evicted: connections.evicted,
             delayed: self.machine.source().delayed(),
             load: self.load,
+            backed_up_at: self
+                .machine
+                .backed_up_at()
+                .map(|at| self.started + Duration::from_nanos(at.max(0) as u64)),
         };
     }
 }

@@ -79,6 +79,8 @@ pub struct Line {
     pub bytes: u64,
     /// Its datagrams that had a byte changed, and passed their checksum.
     pub damaged: u64,
+    /// Whether the relay's kernel drops new connections, as it does when its queue for them has no room.
+    pub ignores_connections: bool,
     pub(super) kernel: Kernel,
     pub(super) place: Place,
 }
@@ -146,6 +148,7 @@ impl Line {
             packets: [0; 2],
             bytes: 0,
             damaged: 0,
+            ignores_connections: false,
             kernel: Kernel::Listening,
             place,
         }

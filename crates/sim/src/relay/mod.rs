@@ -25,6 +25,8 @@ use crate::{Exchange, Processor, ms};
 const REBUILD: Duration = ms(10);
 /// The datagrams that wait in the socket of a relay with a whole core, and of the smallest.
 const SOCKET_PACKETS: [f64; 2] = [8192.0, 64.0];
+/// With so much unread at a relay with a whole core, and at the smallest, it takes no new connection.
+const UNREAD_CONNECTIONS: [f64; 2] = [1000.0, 8.0];
 /// What is read or sent before the other gets its turn.
 const READ_BYTES: usize = 64 << 10;
 const TURN_PACKETS: usize = 1;
@@ -191,6 +193,9 @@ impl Relay {
             }
         }
         process.nonces.commit(&self.conduct, exchange, now);
+        let is_backed_up = process.machine.backed_up_at().is_some_and(|at| at < nanos(now));
+        let unread = (UNREAD_CONNECTIONS[0] * self.processor.cores).max(UNREAD_CONNECTIONS[1]) as usize;
+        net.lines[self.number].ignores_connections = is_backed_up || process.socket.len() > unread;
         self.work(net);
     }
 
@@ -231,6 +236,7 @@ impl Relay {
                     }
                 }
             }
+
             let after = process.machine.stats();
             spent += cost::PROOF * (after.bundles - before.bundles) as u32
                 + cost::PROOF_PER_KILOBYTE * (after.bytes - before.bytes) as u32 / 1000
