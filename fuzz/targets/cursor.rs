@@ -2,20 +2,22 @@
 #![no_main]
 
 use tickproof_core::{Cursor, Epoch};
-use tickproof_forest::{Prover, Stream};
+use tickproof_forest::{Packing, Prover, Stream};
 use tickproof_fuzz::{EPOCHS, SCENE};
 
-libfuzzer_sys::fuzz_target!(|input: (u8, [(bool, u8); 2], [u8; 3])| {
-    let ((world, queries), (query, epochs, heads)) = (&*SCENE, input);
+libfuzzer_sys::fuzz_target!(|input: (u8, [(bool, u8); 2], bool, [u8; 3])| {
+    let ((world, queries), (query, epochs, held, heads)) = (&*SCENE, input);
     let [first, known] =
         epochs.map(|(far, epoch)| Epoch(if far { Epoch::MAX.0 - u64::from(epoch) } else { epoch.into() }));
     let plan = world.subscribe(&queries[usize::from(query)], 0).stream.plan().clone();
-    let Ok(mut stream) = Stream::new(plan, Cursor { first, known }) else { return };
+    let Ok(mut stream) = Stream::new(plan, Cursor { first, known, held }) else { return };
     let prover = &mut Prover::default();
     // A relay proves against older heads too, when it does so in the background.
     for view in heads.map(|head| &world.views[usize::from(head) % EPOCHS as usize]) {
         let before = stream.cursor().known;
-        let sent = prover.advance(view, &mut stream, 0, &mut Vec::new()).unwrap();
-        assert_eq!(sent, stream.cursor().known > before);
+        let packing = Packing { budget_bytes: 1000, delegation: false };
+        let packed = prover.bundle(view, [(0, &mut stream)], packing, &mut Vec::new());
+        assert_eq!(packed.failed, []);
+        assert_eq!(packed.updates > 0, stream.cursor().known > before);
     }
 });

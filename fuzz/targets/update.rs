@@ -36,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let source = input.source.map_or_else(|| client.clone(), subscriber);
     let Some(frame) = source.peek(&world.views[head as usize]) else { return };
     let genuine = update(&frame);
-    let methods = [Method::Trees, Method::Totals, Method::Table];
+    let methods = [Method::Trees, Method::Held, Method::Table];
     let lie = Update {
         id: 0,
         method: input.method.map_or(genuine.method, |method| methods[usize::from(method % 3)]),

@@ -1,10 +1,13 @@
 //! What a relay shows a [`Verifier`](crate::Verifier), and a recording keeps.
 //!
 //! Each frame is a varint length, a kind byte and a payload. A *bundle* is frames end to end, in which each update is
-//! proven against the last head before it.
+//! proven against the last [`Anchor`] before it.
+
+use std::sync::Arc;
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Delegation, Epoch, QueryId, SignedHead, TimeProof};
+use crate::merkle::read_paths;
+use crate::{Delegation, Digest, Epoch, Format, QueryId, SignedHead, SignedNode, TimeProof};
 
 /// The longest frame: one epoch of a very busy market, or a page of every symbol.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -34,11 +37,11 @@ pub fn put_frame(out: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) {
 /// How an update proves its epochs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Method {
-    /// By opening the trees over time.
+    /// By the query's lanes.
     Trees,
-    /// By the running totals of the query's lanes.
-    Totals,
-    /// By the table of every symbol's running totals.
+    /// By how the lanes or the tables that the subscriber holds have changed.
+    Held,
+    /// By tables of every symbol's totals.
     Table,
 }
 
@@ -57,13 +60,90 @@ pub struct Update<'a> {
     pub proof: &'a [u8],
 }
 
+/// What updates are proven against.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Anchor {
+    /// A head, to which each update has its own paths.
+    Head(SignedHead),
+    /// A node of the directory, which is nearer to a few lanes than its root.
+    Node(SignedNode),
+    /// A head with the paths of several updates.
+    Shared(Arc<SharedPaths>),
+}
+
+impl Anchor {
+    /// The epoch that it claims to be signed for.
+    pub fn epoch(&self) -> Epoch {
+        match self {
+            Self::Head(signed) => signed.head.epoch,
+            Self::Node(node) => node.epoch,
+            Self::Shared(shared) => shared.signed.head.epoch,
+        }
+    }
+
+    /// Its head, if it has one.
+    pub fn head(&self) -> Option<&SignedHead> {
+        match self {
+            Self::Head(signed) => Some(signed),
+            Self::Node(_) => None,
+            Self::Shared(shared) => Some(&shared.signed),
+        }
+    }
+
+    /// Appends this as a frame.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Head(signed) => put_frame(out, 4, |out| signed.encode(out)),
+            Self::Node(node) => put_frame(out, 11, |out| node.encode(out)),
+            Self::Shared(shared) => SharedPaths::put(&shared.signed, &shared.paths, out),
+        }
+    }
+}
+
+/// Nodes that lead to the root of a head, whose signature is not yet checked.
+#[derive(Debug, PartialEq, Eq)]
+pub struct SharedPaths {
+    signed: SignedHead,
+    paths: Box<[u8]>,
+    /// Sorted.
+    nodes: Vec<[u8; 32]>,
+}
+
+impl SharedPaths {
+    /// Appends the frame of a head and paths in which every node is a digest.
+    pub fn put(signed: &SignedHead, paths: &[u8], out: &mut Vec<u8>) {
+        put_frame(out, 12, |out| {
+            signed.encode(out);
+            out.extend_from_slice(paths);
+        });
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (signed, paths, mut nodes) = (SignedHead::decode(reader)?, reader.rest().into(), Vec::new());
+        let root = read_paths(reader, &[], |shown| nodes.extend(shown.err().map(|digest| digest.0)))?;
+        nodes.sort_unstable();
+        let leads = root == signed.head.directory && signed.head.format == Format::Two;
+        leads
+            .then_some(Self { signed, paths, nodes })
+            .ok_or(Malformed("paths that do not lead to their head"))
+    }
+
+    pub(crate) fn signed(&self) -> &SignedHead {
+        &self.signed
+    }
+
+    pub(crate) fn holds(&self, node: &Digest) -> bool {
+        self.nodes.binary_search(&node.0).is_ok()
+    }
+}
+
 /// One frame.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Evidence<'a> {
     /// Precedes the first head that its key signed.
     Delegation(Delegation),
-    /// The head that the following updates are proven against.
-    Head(SignedHead),
+    /// What the following updates are proven against.
+    Anchor(Anchor),
     /// Advances one query.
     Update(Update<'a>),
     /// Answers a nonce.
@@ -86,7 +166,7 @@ impl<'a> Evidence<'a> {
                 out.extend_from_slice(update.proof);
             }),
             Self::Delegation(delegation) => put_frame(out, 3, |out| delegation.encode(out)),
-            Self::Head(head) => put_frame(out, 4, |out| head.encode(out)),
+            Self::Anchor(anchor) => anchor.encode(out),
             Self::Time { spread, proof } => put_frame(out, 5, |out| {
                 out.push(*spread);
                 proof.encode(out);
@@ -99,13 +179,15 @@ impl<'a> Evidence<'a> {
         let reader = &mut Reader::new(frame);
         let evidence = match reader.byte()? {
             kind @ 0..=2 => {
-                let method = [Method::Trees, Method::Totals, Method::Table][usize::from(kind)];
+                let method = [Method::Trees, Method::Held, Method::Table][usize::from(kind)];
                 let (id, from) = (reader.varint32()?, Epoch::decode(reader)?);
                 let to = Epoch(from.0 + Epoch::decode(reader)?.0);
                 return Ok(Self::Update(Update { id, method, from, to, proof: reader.rest() }));
             }
             3 => Self::Delegation(Delegation::decode(reader)?),
-            4 => Self::Head(SignedHead::decode(reader)?),
+            4 => Self::Anchor(Anchor::Head(SignedHead::decode(reader)?)),
+            11 => Self::Anchor(Anchor::Node(SignedNode::decode(reader)?)),
+            12 => Self::Anchor(Anchor::Shared(Arc::new(SharedPaths::read(reader)?))),
             5 => Self::Time { spread: reader.byte()?, proof: Box::new(TimeProof::decode(reader)?) },
             _ => return Err(Malformed("a frame that is no evidence")),
         };
@@ -121,7 +203,7 @@ pub enum Claim<'a> {
     /// What a run of epochs holds for a query.
     Update {
         /// What it is proven against.
-        head: SignedHead,
+        anchor: Anchor,
         /// The run and its proof.
         update: Update<'a>,
         /// The length of its frame.
@@ -152,8 +234,8 @@ pub struct Place {
 impl Claim<'_> {
     /// Its place, if it is an update.
     pub fn place(&self) -> Option<Place> {
-        let Self::Update { head, update: Update { id, from, to, .. }, .. } = *self else { return None };
-        Some(Place { query: QueryId(id), from, to, head: head.head.epoch })
+        let Self::Update { ref anchor, update: Update { id, from, to, .. }, .. } = *self else { return None };
+        Some(Place { query: QueryId(id), from, to, head: anchor.epoch() })
     }
 }
 
@@ -161,13 +243,13 @@ impl Claim<'_> {
 #[derive(Clone, Debug)]
 pub struct Bundle<'a> {
     rest: &'a [u8],
-    head: Option<SignedHead>,
+    anchor: Option<Anchor>,
 }
 
 impl<'a> Bundle<'a> {
     /// Reads nothing yet.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes, head: None }
+        Self { rest: bytes, anchor: None }
     }
 
     fn read(&mut self) -> Result<Option<Claim<'a>>, Malformed> {
@@ -175,12 +257,12 @@ impl<'a> Bundle<'a> {
             let (frame, bytes) = split_frame(self.rest, MAX_FRAME_BYTES)?.ok_or(Malformed("cut short"))?;
             self.rest = &self.rest[bytes..];
             match Evidence::decode(frame)? {
-                Evidence::Head(head) => self.head = Some(head),
+                Evidence::Anchor(anchor) => self.anchor = Some(anchor),
                 Evidence::Delegation(delegation) => return Ok(Some(Claim::Delegation(delegation))),
                 Evidence::Time { spread, proof } => return Ok(Some(Claim::Time { spread, proof })),
                 Evidence::Update(update) => {
-                    let head = self.head.ok_or(Malformed("an update before any head"))?;
-                    return Ok(Some(Claim::Update { head, update, bytes }));
+                    let anchor = self.anchor.clone().ok_or(Malformed("an update before any head"))?;
+                    return Ok(Some(Claim::Update { anchor, update, bytes }));
                 }
             }
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::{Digest, PublicKey, Tag};
 
-/// The version of everything that is hashed or signed.
+/// The version of the feed file, and of how signed strings start. Each head states its own [`crate::Format`].
 pub const FORMAT_VERSION: u8 = 1;
 
 /// An epoch's number, from 0 at the feed's genesis.

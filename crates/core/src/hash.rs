@@ -36,11 +36,11 @@ pub enum Tag {
     Span = 9,
     /// Tree node: what lies before an epoch, and what from it on.
     Split = 10,
-    /// A leaf of the directory.
+    /// A leaf of the directory, in format 1.
     Lane = 11,
     /// An inner node of a plain Merkle tree.
     Pair = 12,
-    /// Every symbol's running totals.
+    /// Every symbol's running totals, in format 1.
     Table = 13,
     /// A link in the chain of symbol names.
     Name = 14,
@@ -56,6 +56,30 @@ pub enum Tag {
     PageFile = 19,
     /// An operator's list of relays.
     RelayList = 20,
+    /// Tree node: ladders of some trades, and then those trades by time.
+    Ladders = 32,
+    /// Tree node: the lower and the upper part of a ladder.
+    Fork = 33,
+    /// Tree node: some rungs of a ladder.
+    Rungs = 34,
+    /// A leaf of the directory.
+    Leaf = 35,
+    /// A lane's chain of prices and its tree over time.
+    History = 36,
+    /// A link in a lane's chain of prices.
+    Prices = 37,
+    /// A signed node of the directory.
+    Node = 38,
+    /// The signatures of an epoch's cut.
+    Cut = 39,
+    /// A table of the totals of an era's symbols.
+    Era = 40,
+    /// One column of such a table.
+    Values = 41,
+    /// The bars of every symbol that traded in a run of epochs.
+    Tile = 42,
+    /// What a node carries from one page to the next, and no proof shows.
+    Carry = 43,
     /// A subscriber's nonce, from its secret.
     Nonce = 255,
 }

@@ -3,6 +3,16 @@
 use crate::codec::{Encoded, Malformed, Put, Reader};
 use crate::{Digest, Epoch, Feed, Tag};
 
+/// How an epoch's trees are made. A feed changes its format only at the start of a page, and never back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Format {
+    /// That of the first release, which old history and recordings have.
+    One,
+    /// That of every new feed.
+    #[default]
+    Two,
+}
+
 /// Commits to the whole feed up to the end of an epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Head {
@@ -10,9 +20,11 @@ pub struct Head {
     pub epoch: Epoch,
     /// Which signing key signs it.
     pub serial: u32,
+    /// How its trees are made.
+    pub format: Format,
     /// Leaves in the directory: the market, and one for each symbol.
     pub lanes: u32,
-    /// The root of the directory.
+    /// The pair of the directory's root and the root of tables, or in format 1 the former alone.
     pub directory: Digest,
     /// The digest of the [`Details`].
     pub details: Digest,
@@ -27,7 +39,7 @@ pub struct Details {
     pub previous: Digest,
     /// The digest of this epoch's body, so that a relay can pass it on before rebuilding.
     pub body: Digest,
-    /// The digest of the newest page file, or zeros. Each page file names the one before.
+    /// Commits to the newest page file, which names the one before, and to what a checkpoint there holds.
     pub page: Digest,
     /// The root of the tree of every epoch's table of totals.
     pub tables: Digest,
@@ -42,6 +54,40 @@ pub struct SignedHead {
     pub head: Head,
     /// Over [`Head::message`].
     pub signature: [u8; 64],
+}
+
+/// A signature of a node of one epoch's directory, not yet checked. Whoever checks it computes the node's digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SignedNode {
+    /// The epoch, as in a head.
+    pub epoch: Epoch,
+    /// Which signing key signs it.
+    pub serial: u32,
+    /// Over [`Self::message`].
+    pub signature: [u8; 64],
+}
+
+impl SignedNode {
+    /// The bytes that are signed, if the node's digest is `node`.
+    pub fn message(&self, feed: &Feed, node: &Digest) -> Vec<u8> {
+        let mut out = feed.signing_prefix(Tag::Node);
+        self.epoch.encode(&mut out);
+        out.put_varint(self.serial.into());
+        node.encode(&mut out);
+        out
+    }
+}
+
+impl Encoded for SignedNode {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.epoch.encode(out);
+        out.put_varint(self.serial.into());
+        out.extend_from_slice(&self.signature);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self { epoch: Epoch::decode(reader)?, serial: reader.varint32()?, signature: reader.array()? })
+    }
 }
 
 impl Head {
@@ -69,16 +115,24 @@ impl Encoded for Head {
     fn encode(&self, out: &mut Vec<u8>) {
         self.epoch.encode(out);
         out.put_varint(self.serial.into());
+        // No head has no lanes, so a zero in their place marks the later format.
+        out.extend((self.format == Format::Two).then_some(0));
         out.put_varint(self.lanes.into());
         self.directory.encode(out);
         self.details.encode(out);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (epoch, serial) = (Epoch::decode(reader)?, reader.varint32()?);
+        let (format, lanes) = match reader.varint32()? {
+            0 => (Format::Two, reader.varint32()?),
+            lanes => (Format::One, lanes),
+        };
         Ok(Self {
-            epoch: Epoch::decode(reader)?,
-            serial: reader.varint32()?,
-            lanes: reader.varint32()?,
+            epoch,
+            serial,
+            format,
+            lanes,
             directory: Digest::decode(reader)?,
             details: Digest::decode(reader)?,
         })

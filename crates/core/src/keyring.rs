@@ -1,14 +1,14 @@
 //! Checks heads against the pinned root key.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use crate::{Delegation, Epoch, Feed, Head, PublicKey, Rejection, SignedHead};
+use crate::{Delegation, Digest, Epoch, Feed, Head, PublicKey, Rejection, SignedHead, SignedNode};
 
 /// Delegations kept: the one in use and a few announced ahead of their first epoch.
 const MAX_DELEGATIONS: usize = 8;
-/// Signatures that a [`SignatureCache`] remembers: some seconds of heads.
-const CACHED_SIGNATURES: usize = 64;
+/// Signatures that a [`SignatureCache`] remembers at least: a second of heads and their cuts.
+const CACHED_SIGNATURES: usize = 4096;
 
 /// A head that the exchange signed. Only a [`Keyring`] makes one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,18 +36,21 @@ impl VerifiedHead {
 
 /// Lets the subscribers of one process check a byte-identical key, message and signature once.
 #[derive(Debug, Default)]
-pub struct SignatureCache(Mutex<VecDeque<Checked>>);
+pub struct SignatureCache(Mutex<[BTreeSet<Checked>; 2]>);
 
-type Checked = ([u8; 64], PublicKey, Vec<u8>);
+type Checked = ([u8; 64], [u8; 32], Vec<u8>);
 
 impl SignatureCache {
     fn verify(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {
-        let mut valid = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let entry = (signature, key, message);
-        if !valid.contains(&entry) {
+        let (lock, entry) =
+            (|| self.0.lock().unwrap_or_else(PoisonError::into_inner), (signature, key.0, message));
+        if !lock().iter().any(|valid| valid.contains(&entry)) {
             key.verify(&entry.2, &signature)?;
-            valid.truncate(CACHED_SIGNATURES - 1);
-            valid.push_front(entry);
+            let [newer, older] = &mut *lock();
+            if newer.len() == CACHED_SIGNATURES {
+                *older = std::mem::take(newer);
+            }
+            newer.insert(entry);
         }
         Ok(())
     }
@@ -103,20 +106,35 @@ impl Keyring {
     /// Checks a head, and retires every key older than its own.
     pub fn verify(&mut self, signed: &SignedHead) -> Result<VerifiedHead, Rejection> {
         let Head { serial, epoch, .. } = signed.head;
+        let key = self.key(serial, epoch)?;
+        if self.last.as_ref() != Some(signed) {
+            self.check(key, signed.head.message(&self.feed), signed.signature)?;
+            (self.lowest_serial, self.last) = (serial, Some(*signed));
+        }
+        Ok(VerifiedHead { feed: self.feed, head: signed.head })
+    }
+
+    /// Checks that `node` is what was signed, and retires every older key as a head does.
+    pub fn verify_node(&mut self, signed: &SignedNode, node: &Digest) -> Result<(), Rejection> {
+        self.check(
+            self.key(signed.serial, signed.epoch)?,
+            signed.message(&self.feed, node),
+            signed.signature,
+        )?;
+        self.lowest_serial = signed.serial;
+        Ok(())
+    }
+
+    fn key(&self, serial: u32, epoch: Epoch) -> Result<PublicKey, Rejection> {
         if serial < self.lowest_serial {
             return Err(Rejection::RetiredKey(serial));
         }
-        let verified = VerifiedHead { feed: self.feed, head: signed.head };
-        if self.last.as_ref() == Some(signed) {
-            return Ok(verified);
-        }
         let mut grants = self.delegations.iter().filter(|grant| grant.serial == serial).peekable();
         grants.peek().ok_or(Rejection::UnknownKey(serial))?;
-        let grant =
-            grants.find(|grant| grant.covers(epoch)).ok_or(Rejection::KeyOutsideSpan(serial, epoch))?;
-        self.check(grant.key, signed.head.message(&self.feed), signed.signature)?;
-        (self.lowest_serial, self.last) = (serial, Some(*signed));
-        Ok(verified)
+        grants
+            .find(|grant| grant.covers(epoch))
+            .map(|grant| grant.key)
+            .ok_or(Rejection::KeyOutsideSpan(serial, epoch))
     }
 
     fn check(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {

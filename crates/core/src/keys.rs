@@ -3,7 +3,7 @@
 use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Epoch, Feed, Head, Rejection, SignedHead, Tag};
+use crate::{Digest, Epoch, Feed, Head, Rejection, SignedHead, SignedNode, Tag};
 
 /// An Ed25519 public key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
@@ -123,6 +123,12 @@ impl Signer {
     /// What subscribers need to check this key's heads.
     pub fn delegation(&self) -> &Delegation {
         &self.delegation
+    }
+
+    /// Signs a node of the directory of a committed epoch.
+    pub fn sign_node(&self, feed: &Feed, epoch: Epoch, node: &Digest) -> SignedNode {
+        let unsigned = SignedNode { epoch, serial: self.delegation.serial, signature: [0; 64] };
+        SignedNode { signature: self.key.sign(&unsigned.message(feed, node)).to_bytes(), ..unsigned }
     }
 
     /// Signs a head.

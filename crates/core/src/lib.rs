@@ -8,6 +8,7 @@
 pub mod codec;
 pub mod evidence;
 mod feed;
+pub mod format1;
 mod hash;
 mod head;
 mod keyring;
@@ -28,7 +29,7 @@ mod window;
 pub use ethnum::I256;
 pub use feed::{Epoch, FORMAT_VERSION, Feed, FeedFile, FeedFileError};
 pub use hash::{Digest, Hasher, Tag};
-pub use head::{Details, Head, SignedHead};
+pub use head::{Details, Format, Head, SignedHead, SignedNode};
 pub use keyring::{Keyring, SignatureCache, VerifiedHead};
 pub use keys::{Delegation, PublicKey, RootKey, Signer};
 pub use number::{Decimal, NumberError, Price, Qty};
@@ -37,7 +38,8 @@ pub use query::{Column, Query, QueryError};
 pub use rejection::Rejection;
 pub use time_proof::{Nonce, TimeProof};
 pub use trade::{
-    MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol, Trade, TradeError,
+    MAX_EPOCH_SYMBOLS, MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol,
+    Trade, TradeError,
 };
 pub use verifier::{
     Clock, Event, FRESH_FOR, MS, NEVER, Nanos, Outcome, Progress, QueryId, Refusal, SECOND, Start, Stopwatch,

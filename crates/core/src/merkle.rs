@@ -66,6 +66,32 @@ impl Encoded for Path {
     }
 }
 
+/// Reads the paths from some nodes to one above them all, and returns its digest.
+///
+/// They are a count, and then that many nodes from left to right. Each is a byte of twice the number of pairs that
+/// end with it, and then its digest; or that plus 1, and then an index in `leaves`. `each` is passed the index or the
+/// digest. The shape is the sender's word: tags keep a leaf from passing for a pair, so a wrong one leads nowhere.
+pub fn read_paths(
+    reader: &mut Reader<'_>,
+    leaves: &[Digest],
+    mut each: impl FnMut(Result<usize, Digest>),
+) -> Result<Digest, Malformed> {
+    const WRONG: Malformed = Malformed("paths that make no tree");
+    let mut stack = Vec::with_capacity(16);
+    for _ in 0..reader.length()? {
+        let code = reader.byte()?;
+        let shown =
+            if code & 1 == 1 { Ok(reader.varint32()? as usize) } else { Err(Digest::decode(reader)?) };
+        let mut node = shown.map_or_else(Some, |index| leaves.get(index).copied()).ok_or(WRONG)?;
+        each(shown);
+        for _ in 0..code >> 1 {
+            node = pair(&stack.pop().ok_or(WRONG)?, &node);
+        }
+        stack.push(Some(node).filter(|_| stack.len() < MAX_PATH_STEPS).ok_or(WRONG)?);
+    }
+    stack.pop().filter(|_| stack.is_empty()).ok_or(WRONG)
+}
+
 /// A whole tree in memory.
 #[derive(Clone, Debug, Default)]
 pub struct Tree {
@@ -109,10 +135,10 @@ impl Tree {
         self.levels.last().and_then(|top| top.first()).copied().unwrap_or_default()
     }
 
-    /// The node over the leaves from `index << height` on.
+    /// The node over the leaves from `index << height` on. At any height above the root, that is the root.
     #[inline]
     pub fn node(&self, height: u32, index: usize) -> &Digest {
-        &self.levels[height as usize][index]
+        &self.levels[(height as usize).min(self.levels.len() - 1)][index]
     }
 
     /// The path from a leaf to the root.

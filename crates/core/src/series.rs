@@ -1,8 +1,8 @@
 //! A query's results by its [`Timetable`], where that is not one step after another for ever.
 
-use crate::evidence::Update;
+use crate::evidence::{Anchor, Update};
 use crate::query::Timetable;
-use crate::{Answer, Epoch, Feed, Query, QueryError, Rejection, Subscription, VerifiedHead};
+use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription};
 
 /// A subscription, which begins anew where a change of clocks moves its results, and ends after its last.
 #[derive(Debug)]
@@ -30,12 +30,17 @@ impl Series {
         self.subscription.as_ref()
     }
 
-    /// See [`Subscription::apply`].
-    pub fn apply(&mut self, head: &VerifiedHead, update: &Update<'_>) -> Result<Vec<Answer>, Rejection> {
+    /// See [`Subscription::accept`].
+    pub fn accept(
+        &mut self,
+        keyring: &mut Keyring,
+        anchor: &Anchor,
+        update: &Update<'_>,
+    ) -> Result<Vec<Answer>, Rejection> {
         let subscription =
             self.subscription.as_mut().ok_or(Rejection::Shape("it has had its last result"))?;
         let mut due = Some(subscription.due());
-        let mut answers = subscription.apply(head, update)?;
+        let mut answers = subscription.accept(keyring, anchor, update)?;
         if let Some((feed, query, timetable)) = self.irregular.as_deref() {
             let is_due = |answer: &&Answer| {
                 due.take_if(|due| *due == answer.epoch())

@@ -34,6 +34,8 @@ pub(crate) enum Command {
     TakeBack { checkpoint: Option<Bytes>, epochs: Vec<Bytes> },
     /// Halts the feed until a key later than `serial` signs, since a relay holds another history.
     Fork { serial: u32, reason: String },
+    /// Starts format 2 with the next page that has no closed epoch. Earlier epochs are built as they were signed.
+    Upgrade,
 }
 
 /// A publisher's batch with its exchange time.

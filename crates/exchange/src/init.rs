@@ -107,7 +107,7 @@ pub fn init_with_history(
     let mut ledger = Ledger::default();
     ledger.open = OpenEpoch::new(view.end());
     ledger.trades = view.latest().map_or(0, |epoch| epoch.details.trade_count);
-    ledger.key = Some(key);
+    (ledger.key, ledger.upgraded) = (Some(key), true);
     ledger.set_members(operator.members.keys().copied().collect());
     let publisher = operator.write_publisher(&publisher_path)?;
     ledger.streams.add_publisher(FIRST_PUBLISHER.into(), publisher).map_err(anyhow::Error::msg)?;

@@ -32,6 +32,7 @@ mod sealer;
 mod sequencer;
 mod server;
 mod shared;
+mod symbols;
 mod topology;
 mod vault;
 mod warnings;

@@ -9,9 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Delegation, Digest, Epoch, Feed, MAX_SYMBOLS, Nonce, Seq, Signer};
+use tickproof_core::{Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer};
 use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
-use tickproof_publisher::protocol::Rows;
 use tokio::sync::watch;
 
 use crate::agreement::Agreement;
@@ -19,6 +18,7 @@ use crate::command::{Command, Outcome, Stamped};
 use crate::ledger::{Ledger, OpenEpoch};
 use crate::member::NodeId;
 use crate::sealer::{ClosedEpoch, Sealer, SignedPlace};
+use crate::symbols::passed_limit;
 use crate::vault::{Secret, WrappedKey};
 
 /// The first epoch of the page after `epoch`'s.
@@ -59,6 +59,8 @@ pub(crate) struct Replica {
     agreement: Arc<Agreement>,
     sealer: Sealer,
     signer: Option<Arc<Signer>>,
+    /// That of the open epoch.
+    format: Format,
     /// Every symbol that has traded. A snapshot has them in its checkpoint.
     symbols: FxHashSet<Box<str>>,
     /// The open epoch's trades and roots. They are empty at a page end, so no snapshot holds them.
@@ -84,6 +86,7 @@ impl Replica {
             agreement,
             sealer,
             signer: None,
+            format: Format::One,
             symbols: FxHashSet::default(),
             trades,
             nonce_roots: Vec::new(),
@@ -106,6 +109,11 @@ impl Replica {
             Command::Record { epoch, head } => self.record(epoch, Digest(head)).await?,
             Command::TakeBack { checkpoint, epochs } => self.take_back(checkpoint, &epochs).await?,
             Command::Fork { serial, reason } => self.fork(serial, reason),
+            Command::Upgrade => {
+                self.ledger.lock().upgraded = true;
+                self.choose_format();
+                Outcome::Done
+            }
         })
     }
 
@@ -114,9 +122,9 @@ impl Replica {
             return Ok(Outcome::Refused(format!("epoch {epoch} is not open")));
         }
         for batch in batches {
-            let symbols_fit = self.symbols_fit(&batch.rows);
+            let limit = passed_limit(&batch.rows, self.format, &self.symbols, &self.trades);
             // The ledger is unlocked for the slow part, as the sequencer and the publishers' tasks read it.
-            let Some(time_ns) = self.ledger.lock().add(&self.feed, batch, symbols_fit) else { continue };
+            let Some(time_ns) = self.ledger.lock().add(&self.feed, batch, limit) else { continue };
             for trade in batch.rows.submissions() {
                 let (trade, symbols_before) = (trade?, self.trades.symbol_count());
                 self.trades.push(time_ns, &trade);
@@ -131,13 +139,12 @@ impl Replica {
         Ok(Outcome::Done)
     }
 
-    fn symbols_fit(&self, rows: &Rows) -> bool {
-        let new = || {
-            let names = rows.submissions().map_while(Result::ok).map(|trade| trade.symbol);
-            names.filter(|name| !self.symbols.contains(*name)).collect::<FxHashSet<_>>().len()
-        };
-        let room = MAX_SYMBOLS - self.symbols.len();
-        rows.count as usize <= room || new() <= room
+    /// Moves to format 2 if the log has decided so and the open epoch starts a page.
+    fn choose_format(&mut self) {
+        let ledger = self.ledger.lock();
+        if self.format == Format::One && ledger.upgraded && ledger.open.epoch.0.is_multiple_of(PAGE_EPOCHS) {
+            self.format = Format::Two;
+        }
     }
 
     async fn seal(&mut self, until: Epoch) -> Result<Outcome> {
@@ -159,8 +166,11 @@ impl Replica {
                 self.image = Some(PendingImage { ledger, checkpoint });
             }
             let signer = signer.clone();
-            self.sealer.close(ClosedEpoch { epoch, trades, nonce_roots, signer, checkpoint }).await?;
+            self.sealer
+                .close(ClosedEpoch { epoch, format: self.format, trades, nonce_roots, signer, checkpoint })
+                .await?;
         }
+        self.choose_format();
         Ok(Outcome::Done)
     }
 
@@ -194,6 +204,8 @@ impl Replica {
             // That key is lost with the log, and subscribers refuse earlier ones, so the feed waits for a later one.
             ledger.delegation = Some(Delegation { last: latest.epoch(), ..latest.delegation });
         }
+        drop(ledger);
+        self.choose_format();
         Ok(Outcome::Done)
     }
 
@@ -243,11 +255,13 @@ impl Replica {
         self.resume_at(&view);
         (ledger.recorded, self.signer) = (view.end(), Some(Arc::new(signer)));
         *self.ledger.lock() = ledger;
+        self.choose_format();
         Ok(())
     }
 
     /// Opens the epoch after `view`, empty.
     fn resume_at(&mut self, view: &View) {
+        self.format = view.latest().map_or(Format::One, |latest| latest.head.head.format);
         self.symbols = view.symbols().map(Into::into).collect();
         self.trades = Batch::new(Seq(view.latest().map_or(0, |latest| latest.details.trade_count) + 1));
         self.nonce_roots.clear();

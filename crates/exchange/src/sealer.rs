@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use rayon::ThreadPoolBuilder;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Digest, Epoch, Feed, Keyring, Nonce, Signer};
+use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
 use tickproof_forest::{Batch, Checkpoint, Draft, Forest, Location, Retention, SignedEpoch, Tip, View};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -31,6 +31,7 @@ const INDEX_THREADS: usize = 4;
 /// A committed epoch that takes no more trades.
 pub(crate) struct ClosedEpoch {
     pub(crate) epoch: Epoch,
+    pub(crate) format: Format,
     pub(crate) trades: Batch,
     pub(crate) nonce_roots: Vec<Nonce>,
     pub(crate) signer: Arc<Signer>,
@@ -205,9 +206,10 @@ impl<'a> Worker<'a> {
     }
 
     fn build(&mut self, closed: ClosedEpoch) -> Result<()> {
-        let ClosedEpoch { epoch, mut trades, nonce_roots, signer, checkpoint } = closed;
+        let ClosedEpoch { epoch, format, mut trades, nonce_roots, signer, checkpoint } = closed;
         let (feed, closed_ns) = (&self.around.feed, RealHost.wall_ns());
         self.around.host.before_building(epoch, &mut trades);
+        self.tip.format = format;
         let draft = self.tip.draft(trades.index(feed, epoch), nonce_roots, signer.delegation().serial)?;
         let (head, times_ns) = (draft.head().digest(feed), [closed_ns, RealHost.wall_ns()]);
         self.around.agreement.announce(epoch, head);

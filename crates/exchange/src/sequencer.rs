@@ -19,6 +19,7 @@ use crate::consensus::{MAX_LOG_BYTES, Term};
 use crate::ledger::OpenEpoch;
 use crate::replica::page_end;
 use crate::shared::{Door, Shared};
+use crate::symbols::EpochSymbols;
 
 /// Times are rounded up to this grid, on which they pack into few bytes.
 const TIME_GRID_NS: u64 = 100_000;
@@ -90,6 +91,7 @@ struct Tenure<'a> {
     term: Term,
     /// The ledger's open epoch as it will be once everything proposed and drafted is applied.
     open: OpenEpoch,
+    symbols: EpochSymbols,
     draft: Draft,
     in_flight: FuturesUnordered<BoxFuture<'static, (Option<Outcome>, usize)>>,
     in_flight_bytes: usize,
@@ -114,7 +116,12 @@ impl Tenure<'_> {
             .map_err(|_| STUCK)?
             .map_err(|_| OUT_OF_TOUCH)?;
         let (draft, in_flight) = Default::default();
-        let mut tenure = Tenure { shared, term, open: open(), draft, in_flight, in_flight_bytes: 0 };
+        let (open, upgraded) = (open(), shared.ledger.lock().upgraded);
+        let symbols = EpochSymbols::new(open.most_trades());
+        let mut tenure = Tenure { shared, term, open, symbols, draft, in_flight, in_flight_bytes: 0 };
+        if !upgraded {
+            tenure.propose(Command::Upgrade).await;
+        }
 
         let (rows, mut rows_in) = mpsc::channel(QUEUE);
         let (nonce_roots, mut roots_in) = mpsc::channel(QUEUE);
@@ -179,7 +186,7 @@ impl Tenure<'_> {
             self.propose_draft().await;
             let until = target.min(page_end(self.open.epoch));
             self.propose(Command::Seal { until }).await;
-            self.open = OpenEpoch::new(until);
+            (self.open, self.symbols) = (OpenEpoch::new(until), EpochSymbols::default());
         }
     }
 
@@ -192,7 +199,11 @@ impl Tenure<'_> {
         nonce_roots: &mut VecDeque<(u64, Nonce)>,
     ) {
         let log_has_room = || self.shared.consensus.log_bytes() < MAX_LOG_BYTES;
-        if let Some((writer, rows)) = rows.take_if(|(_, rows)| log_has_room() && self.open.admit_rows(rows)) {
+        let fits = |(_, rows): &mut (u64, Rows)| {
+            log_has_room() && self.symbols.has_room(rows) && self.open.admit_rows(rows)
+        };
+        if let Some((writer, rows)) = rows.take_if(fits) {
+            self.symbols.add(&rows);
             self.draft.bytes += rows.trades.len();
             self.draft.batches.push(Stamped { time_ns, writer, rows });
         }

@@ -60,6 +60,11 @@ impl Batch {
         self.symbols.len()
     }
 
+    /// Whether a trade has this symbol.
+    pub fn has_symbol(&self, symbol: &str) -> bool {
+        self.symbols.contains_key(symbol)
+    }
+
     /// Whether there are no trades.
     pub fn is_empty(&self) -> bool {
         self.len() == 0

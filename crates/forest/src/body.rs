@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader, utf8};
-use tickproof_core::proof::leaf::{read_leaf, summarise_leaf};
+use tickproof_core::proof::leaf::{Entry, read_leaf, summarise_leaf};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Epoch, Feed, Symbol, Tag, Trade};
@@ -41,6 +41,7 @@ pub(crate) struct Segment<'a> {
     pub name: &'a str,
     pub place: Place,
     pub digest: Digest,
+    pub bytes: &'a [u8],
     /// Its root as a proof shows it closed: a bare leaf, or a summary and its child's digest.
     pub root: &'a [u8],
 }
@@ -61,6 +62,20 @@ pub(crate) fn summarise(root: &[u8]) -> Result<Summary, Malformed> {
         Tag::Trades => summarise_leaf(label),
         _ => Err(Malformed("a segment has no summary")),
     }
+}
+
+/// Passes `each` every trade of a segment that has been rebuilt.
+#[inline]
+pub(crate) fn read_entries(segment: &[u8], mut each: impl FnMut(&Entry<'_>)) -> Result<(), Malformed> {
+    let reader = &mut Reader::new(segment);
+    while !reader.is_empty() {
+        match Node::read(reader)? {
+            Node { tag: Tag::Sum, .. } => _ = (Digest::decode(reader)?, reader.varint()?),
+            Node { tag: Tag::Trades, label } => _ = read_leaf(label, &mut each)?,
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// Appends a summary node as a body holds it.
@@ -139,7 +154,13 @@ impl<'a> Rebuild<'a> {
         let (offset, bytes) = (self.offset(), self.reader.rest());
         let digest = self.subtree(depth)?;
         let place = Place { offset, len: self.offset() - offset };
-        self.segments.push(Segment { name, place, digest, root: closed_root(bytes)?.0 });
+        self.segments.push(Segment {
+            name,
+            place,
+            digest,
+            bytes: &bytes[..place.len as usize],
+            root: closed_root(bytes)?.0,
+        });
         Ok(digest)
     }
 

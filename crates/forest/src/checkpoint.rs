@@ -1,35 +1,37 @@
 //! The state at a page's end: all that a node needs to follow the feed from there.
 
-use std::sync::Arc;
+use std::fmt;
+use std::sync::{Arc, OnceLock};
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::proof::node::{LaneLabel, PAGE_EPOCHS, Totals};
-use tickproof_core::{Digest, Epoch, Keyring, Rejection};
+use tickproof_core::format1::LaneLabel;
+use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::proof::totals::{Depth, Totals};
+use tickproof_core::{Digest, Epoch, Format, Keyring, Rejection};
 
 use crate::SignedEpoch;
+use crate::directory::Leaf;
+use crate::market::{Market, Table};
+use crate::names::Names;
 use crate::span::Peaks;
-use crate::state::State;
+use crate::state::{Past, State};
 
-/// A page's last epoch, and every lane's label and peaks. Its head proves all of it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// About what an idle lane takes in a checkpoint.
+const LANE_BYTES: usize = 200;
+
+/// A page's last epoch, every lane's leaf and peaks, and what is unfinished. Its head proves all of it.
+///
+/// One that a view gives costs nothing until it is encoded.
+#[derive(Clone)]
 pub struct Checkpoint {
     latest: Arc<SignedEpoch>,
-    trees: Vec<u8>,
+    state: Option<Arc<State>>,
+    trees: OnceLock<Vec<u8>>,
 }
 
 impl Checkpoint {
-    pub(crate) fn new(state: &State, latest: Arc<SignedEpoch>) -> Self {
-        let mut trees = state.tables.peaks.to_bytes();
-        for id in 0..state.lanes() as u32 {
-            let spans = state.peaks(id).spans();
-            trees.put_blob(state.lane(id).1);
-            trees.put_varint(spans.len() as u64);
-            for span in spans {
-                trees.put_blob(span.label);
-                span.child.encode(&mut trees);
-            }
-        }
-        Self { latest, trees }
+    pub(crate) fn new(state: Arc<State>, latest: Arc<SignedEpoch>) -> Self {
+        Self { latest, state: Some(state), trees: OnceLock::new() }
     }
 
     /// The last epoch that it covers.
@@ -37,44 +39,122 @@ impl Checkpoint {
         self.latest.epoch()
     }
 
+    /// The least that it is likely to take encoded. That grows with the symbols listed, whether they trade or not.
+    pub fn least_bytes(&self) -> usize {
+        self.latest.head.head.lanes as usize * LANE_BYTES
+    }
+
+    fn trees(&self) -> &[u8] {
+        self.trees.get_or_init(|| put_trees(self.state.as_ref().expect("it has its bytes or its state")))
+    }
+
     /// The state that it holds, if that is what its head signs.
     pub(crate) fn open(&self, keyring: &mut Keyring) -> Result<(State, Arc<SignedEpoch>), Rejection> {
-        let head = *self.latest.check(keyring)?.head();
-        let (reader, end) = (&mut Reader::new(&self.trees), head.epoch.0 + 1);
-        let table_peaks: Vec<Digest> = Vec::decode(reader)?;
-        let lanes: Vec<_> = (0..head.lanes).map(|_| read_lane(reader)).collect::<Result<_, _>>()?;
-        reader.finish()?;
-
-        let mut state = State::with_lanes(lanes);
-        (state.end, state.page) = (end, self.latest.details.page);
-        state.tables.peaks = table_peaks;
-        state.tables.newest = state.table();
+        let (head, details) = (*self.latest.check(keyring)?.head(), &self.latest.details);
+        let (reader, end) = (&mut Reader::new(self.trees()), head.epoch.0 + 1);
+        let (peaks, mut names) = (Vec::<Digest>::decode(reader)?, Names::default());
+        let state = if head.format == Format::One {
+            let (mut lanes, mut table) = (Vec::new(), Table::default());
+            for lane in 0..head.lanes {
+                let LaneLabel { name, totals, .. } = LaneLabel::read(reader.blob()?)?;
+                if lane > 0 {
+                    let row = table.add(names.add(name).0);
+                    Arc::make_mut(&mut table.rows)[row] = totals;
+                }
+                lanes.push((Leaf { totals, ..Leaf::new(lane, 0) }, Past::new(read_peaks(reader)?, &[])));
+            }
+            let market = Market::with_table(peaks, table, Format::One, &names);
+            State::with_lanes(end, Format::One, names, lanes, market, details.page)
+        } else {
+            (1..head.lanes).try_for_each(|_| reader.text().map(|name| _ = names.add(name)))?;
+            let mut unseen = vec![true; names.len()];
+            let lanes = (0..names.len()).map(|_| read_lane(reader, &mut unseen)).collect::<Result<_, _>>()?;
+            let market = Market::read_carried(end, peaks, &names, reader)?;
+            State::with_lanes(end, Format::Two, names, lanes, market, Digest::decode(reader)?)
+        };
         // Encoding the state again rules out other bytes that happen to lead to the same roots.
         let genuine = end.is_multiple_of(PAGE_EPOCHS)
-            && state.directory.root() == head.directory
-            && state.tables.peaks.len() == (end / PAGE_EPOCHS).count_ones() as usize
-            && state.tables.root() == self.latest.details.tables
-            && Self::new(&state, self.latest.clone()).trees == self.trees;
+            && state.market.open.peaks.len() == (end / PAGE_EPOCHS).count_ones() as usize
+            && state.market.root() == details.tables
+            && state.root(&details.tables) == head.directory
+            && state.carried == details.page
+            && put_trees(&state) == self.trees();
         if genuine { Ok((state, self.latest.clone())) } else { Err(Rejection::WrongRoot) }
     }
 }
 
-fn read_lane<'a>(reader: &mut Reader<'a>) -> Result<(&'a str, Totals, Peaks), Malformed> {
-    let LaneLabel { name, totals, .. } = LaneLabel::read(reader.blob()?)?;
+fn put_trees(state: &State) -> Vec<u8> {
+    let (mut out, lanes) = (state.market.open.peaks.to_bytes(), state.lanes() as u32);
+    if state.format == Format::Two {
+        (1..lanes).for_each(|lane| out.put_blob(state.names.get(lane).as_bytes()));
+    }
+    for place in 0..lanes {
+        let (leaf, past, start) = (state.directory.at(place), state.past(place), out.len());
+        if state.format == Format::One {
+            leaf.put_label(&state.names, &mut out);
+            out.close_blob(start);
+        } else {
+            out.put_varint(leaf.lane.into());
+            leaf.totals.put_change(&Totals::ZERO, Depth::Turnover, &mut out);
+            leaf.chain.encode(&mut out);
+            out.put_blob(past.rungs());
+        }
+        let spans = past.peaks.spans();
+        out.put_varint(spans.len() as u64);
+        for span in spans {
+            out.put_blob(span.label);
+            span.child.encode(&mut out);
+        }
+    }
+    if state.format == Format::Two {
+        state.market.put_carried(&mut out);
+        state.page.encode(&mut out);
+    }
+    out
+}
+
+/// Reads a lane of format 2, whose number must be one of those `unseen`.
+fn read_lane(reader: &mut Reader<'_>, unseen: &mut [bool]) -> Result<(Leaf, Past), Malformed> {
+    let mut leaf = Leaf::new(reader.varint32()?, 0);
+    if !unseen.get_mut(leaf.lane as usize).is_some_and(std::mem::take) {
+        return Err(Malformed("no such lane"));
+    }
+    leaf.totals.read_change(reader.varint()?, Depth::Turnover, reader)?;
+    leaf.chain = Digest::decode(reader)?;
+    let rungs = reader.blob()?;
+    Ok((leaf, Past::new(read_peaks(reader)?, rungs)))
+}
+
+fn read_peaks(reader: &mut Reader<'_>) -> Result<Peaks, Malformed> {
     let mut peaks = Peaks::default();
     for _ in 0..reader.length()?.min(64) {
         peaks = peaks.with(reader.blob()?, Digest::decode(reader)?)?;
     }
-    Ok((name, totals, peaks))
+    Ok(peaks)
 }
 
 impl Encoded for Checkpoint {
     fn encode(&self, out: &mut Vec<u8>) {
-        self.latest.encode(out);
-        out.put_blob(&self.trees);
+        self.latest.put_stored(out);
+        out.put_blob(self.trees());
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { latest: Arc::new(SignedEpoch::read_stored(reader)?), trees: reader.blob()?.to_vec() })
+        let latest = Arc::new(SignedEpoch::read_stored(reader)?);
+        Ok(Self { latest, state: None, trees: reader.blob()?.to_vec().into() })
+    }
+}
+
+impl PartialEq for Checkpoint {
+    fn eq(&self, other: &Self) -> bool {
+        self.to_bytes() == other.to_bytes()
+    }
+}
+
+impl Eq for Checkpoint {}
+
+impl fmt::Debug for Checkpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Checkpoint").field(&self.latest.head.head).finish()
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tickproof_core::merkle::Tree;
-use tickproof_core::{Details, Digest, Epoch, Feed, Head, Nonce};
+use tickproof_core::{Details, Digest, Epoch, Feed, Format, Head, Nonce};
 
 use crate::state::{Finished, State};
 use crate::{Body, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
@@ -14,6 +14,8 @@ pub struct Tip {
     pub(crate) state: Arc<State>,
     /// The digest of the newest head, or zeros.
     pub(crate) head: Digest,
+    /// That of the epochs to come, which is the newest unless set. It can change only at a page's start.
+    pub format: Format,
 }
 
 /// An epoch that lacks only its signature.
@@ -24,6 +26,7 @@ pub struct Draft {
     pub(crate) details: Details,
     pub(crate) nonces: Arc<[Nonce]>,
     pub(crate) body: Body,
+    pub(crate) has_cut: bool,
 }
 
 impl Draft {
@@ -50,17 +53,32 @@ impl Tip {
             return Err(ForestError::OverLimit("too many trades"));
         }
         let body_digest = body.digest();
-        let (state, finished) = self.state.next(&body, body_digest)?;
+        let (state, finished) = self.state.next(&body, body_digest, self.format)?;
         let details = Details {
             trade_count: state.trade_count(),
             previous: self.head,
             body: body_digest,
-            page: state.page,
-            tables: state.tables.root(),
+            page: state.carried,
+            tables: state.market.root(),
             nonces,
         };
-        let (lanes, directory) = (state.lanes() as u32, state.directory.root());
-        let head = Head { epoch: Epoch(self.state.end), serial, lanes, directory, details: details.digest() };
-        Ok(Draft { state: Arc::new(state), finished, head, details, nonces: Arc::default(), body })
+        let (lanes, directory) = (state.lanes() as u32, state.root(&details.tables));
+        let head = Head {
+            epoch: Epoch(self.state.end),
+            serial,
+            format: self.format,
+            lanes,
+            directory,
+            details: details.digest(),
+        };
+        Ok(Draft {
+            state: Arc::new(state),
+            finished,
+            head,
+            details,
+            nonces: Arc::default(),
+            body,
+            has_cut: self.format == Format::Two,
+        })
     }
 }

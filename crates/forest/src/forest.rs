@@ -83,6 +83,12 @@ impl Forest {
         Ok(self.adopt(self.view.extend(body, nonces, signer)?))
     }
 
+    /// The same for an epoch that is long past, and so needs no nonces and no cut.
+    pub fn backfill(&mut self, body: Body, signer: &Signer) -> Result<Arc<View>, ForestError> {
+        let draft = self.view.tip().draft(body, Vec::new(), signer.delegation().serial)?;
+        self.sign(Draft { has_cut: false, ..draft }, signer)
+    }
+
     /// Signs and adds the next epoch, which was built from [`View::tip`].
     pub fn sign(&mut self, draft: Draft, signer: &Signer) -> Result<Arc<View>, ForestError> {
         Ok(self.adopt(self.view.sign(draft, signer)?))

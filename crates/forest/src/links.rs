@@ -6,11 +6,14 @@ use tickproof_core::proof::bars::put_bar;
 use tickproof_core::proof::node::{EpochLabel, Node};
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::query::Bounds;
-use tickproof_core::{Digest, Tag};
+use tickproof_core::{Digest, Price, Tag};
 
-use crate::body::Place;
+use crate::GENUINE;
+use crate::body::{Place, Segment, closed_root};
+use crate::directory::BLOCK_LANES;
+use crate::ladder::{Ladder, Ladders};
 use crate::span::split;
-use crate::state::BLOCK_LANES;
+use tickproof_core::proof::lane::Prices;
 
 /// The digest of no trades.
 pub(crate) static EMPTY: LazyLock<Digest> = LazyLock::new(|| Node::EMPTY.digest(&[]));
@@ -20,6 +23,10 @@ pub(crate) static EMPTY: LazyLock<Digest> = LazyLock::new(|| Node::EMPTY.digest(
 pub(crate) struct Link {
     /// Of all its trades.
     pub bounds: Bounds,
+    open: Price,
+    close: Price,
+    /// Its ladder, and the digest of the node that hangs that beside its summary's child.
+    pub ladder: Option<Box<(Arc<Ladder>, Digest)>>,
     /// The digest of the chain before it.
     pub older: Digest,
     pub segment: Digest,
@@ -28,6 +35,15 @@ pub(crate) struct Link {
     top: Place,
     /// How many of those are its closed root: a bare leaf, or a summary and its child's digest.
     pub root_len: u32,
+}
+
+impl Link {
+    /// Its link in the lane's chain of prices.
+    #[inline]
+    pub fn prices(&self) -> Prices {
+        let Self { bounds: Bounds { price: (low, high), qty: (_, max_qty) }, open, close, .. } = *self;
+        Prices { low, high, open, close, max_qty }
+    }
 }
 
 /// Links in one allocation: one epoch's by lane, or one lane's through a page.
@@ -47,15 +63,33 @@ impl Links {
         &mut self,
         older: Digest,
         epoch: u64,
-        segment: Digest,
-        place: Place,
-        root: &[u8],
+        segment: &Segment<'_>,
         stats: &Stats,
+        ladder: Option<Arc<Ladder>>,
     ) -> Digest {
-        let at = Place { offset: self.tops.len() as u32, len: root.len() as u32 };
-        self.tops.extend_from_slice(root);
-        self.links.push(Link { bounds: stats.bounds(), older, segment, place, top: at, root_len: at.len });
-        EpochLabel::new(epoch).node(Tag::Link).digest(&[older, segment])
+        let (mut digest, top) =
+            (segment.digest, Place { offset: self.tops.len() as u32, len: segment.root.len() as u32 });
+        let ladder = ladder.map(|ladder| {
+            let (_, sum, child) = closed_root(segment.root).expect(GENUINE);
+            let child = Ladders([Some(ladder.digest()), None]).digest(child.unwrap_or_default());
+            digest = sum.digest(&[child]);
+            Box::new((ladder, child))
+        });
+        self.tops.extend_from_slice(segment.root);
+        let (bounds, open, close, place) =
+            (stats.bounds(), stats.open.price, stats.close.price, segment.place);
+        self.links.push(Link {
+            bounds,
+            open,
+            close,
+            ladder,
+            older,
+            segment: digest,
+            place,
+            top,
+            root_len: top.len,
+        });
+        EpochLabel::new(epoch).node(Tag::Link).digest(&[older, digest])
     }
 
     /// Keeps the bytes that follow the last segment's root too.
@@ -79,7 +113,7 @@ impl Links {
 /// One epoch's links and bars in one block of lanes.
 #[derive(Debug)]
 pub(crate) struct Strip {
-    /// For each lane with a segment, which link and bar are its own.
+    /// For each place, which link and bar are its own, or a number past the last.
     positions: [u8; BLOCK_LANES],
     pub links: Links,
     /// Each as the digest of the chain before it, and then its label.
@@ -92,17 +126,17 @@ impl Strip {
     /// With room for `segments`.
     pub fn new(segments: usize) -> Self {
         Self {
-            positions: [0; BLOCK_LANES],
+            positions: [u8::MAX; BLOCK_LANES],
             links: Links::with_capacity(segments),
             bars: Vec::with_capacity(64 * segments),
             bar_places: Vec::with_capacity(segments),
         }
     }
 
-    /// Adds lane `id`'s bar to the chain whose digest is `older`, and returns the chain's new digest. The
+    /// Adds the bar of the lane at `place` to the chain whose digest is `older`, and returns the chain's new digest. The
     /// caller adds the lane's link too.
-    pub fn push_bar(&mut self, id: u32, older: Digest, epoch: u64, scale: Scale, stats: &Stats) -> Digest {
-        self.positions[id as usize % BLOCK_LANES] = self.bar_places.len() as u8;
+    pub fn push_bar(&mut self, place: u32, older: Digest, epoch: u64, scale: Scale, stats: &Stats) -> Digest {
+        self.positions[place as usize % BLOCK_LANES] = self.bar_places.len() as u8;
         let start = self.bars.len();
         self.bars.extend_from_slice(&older.0);
         put_bar(epoch, scale, stats, &mut self.bars);
@@ -111,34 +145,51 @@ impl Strip {
     }
 }
 
-/// One epoch's strip of each block. Ask only for lanes that have a segment in it.
+/// One epoch's strip of each block in which a lane traded.
 #[derive(Clone, Debug)]
-pub(crate) struct Strips(Arc<[Strip]>);
+pub(crate) struct Strips(Arc<[Option<Box<Strip>>]>);
 
-impl From<Vec<Strip>> for Strips {
-    fn from(strips: Vec<Strip>) -> Self {
-        Self(strips.into())
+impl FromIterator<(usize, Strip)> for Strips {
+    /// Takes them with their blocks, in rising order.
+    fn from_iter<T: IntoIterator<Item = (usize, Strip)>>(strips: T) -> Self {
+        let mut blocks = Vec::new();
+        for (block, strip) in strips.into_iter().filter(|(_, strip)| !strip.bars.is_empty()) {
+            blocks.resize_with(block, || None);
+            blocks.push(Some(Box::new(strip)));
+        }
+        Self(blocks.into())
     }
 }
 
 impl Strips {
-    #[inline]
-    fn find(&self, id: u32) -> (&Strip, usize) {
-        let strip = &self.0[id as usize / BLOCK_LANES];
-        (strip, strip.positions[id as usize % BLOCK_LANES].into())
+    /// How many blocks have one.
+    pub fn blocks(&self) -> usize {
+        self.0.iter().flatten().count()
     }
 
-    /// Lane `id`'s link and the first bytes of its segment.
     #[inline]
-    pub fn link(&self, id: u32) -> (&Link, &[u8]) {
-        let (strip, position) = self.find(id);
+    fn find(&self, place: u32) -> Option<(&Strip, usize)> {
+        let strip = self.0.get(place as usize / BLOCK_LANES)?.as_deref()?;
+        Some((strip, strip.positions[place as usize % BLOCK_LANES].into()))
+    }
+
+    /// The link of the lane at `place`, if it has a segment.
+    #[inline]
+    pub fn find_link(&self, place: u32) -> Option<&Link> {
+        self.find(place).and_then(|(strip, position)| strip.links.links.get(position))
+    }
+
+    /// The link of the lane at `place`, which has a segment, and the first bytes of that.
+    #[inline]
+    pub fn link(&self, place: u32) -> (&Link, &[u8]) {
+        let (strip, position) = self.find(place).expect("the lane has a segment");
         strip.links.get(position)
     }
 
-    /// The digest of the chain before lane `id`'s bar, and that bar's label.
+    /// The digest of the chain before that lane's bar, and the bar's label.
     #[inline]
-    pub fn bar(&self, id: u32) -> (&[u8], &[u8]) {
-        let (strip, position) = self.find(id);
+    pub fn bar(&self, place: u32) -> (&[u8], &[u8]) {
+        let (strip, position) = self.find(place).expect("the lane has a segment");
         strip.bars[strip.bar_places[position].range()].split_at(size_of::<Digest>())
     }
 }
@@ -149,7 +200,7 @@ pub(crate) fn chain_base(page_start: u64, spine: Digest) -> Digest {
 }
 
 /// The positions of the bits that are set, lowest first.
-pub(crate) fn offsets(mask: u32) -> impl Iterator<Item = usize> + Clone {
-    let masks = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
+pub(crate) fn offsets(mask: impl Into<u128>) -> impl Iterator<Item = usize> + Clone {
+    let masks = std::iter::successors(Some(mask.into()), |mask| Some(mask & mask.wrapping_sub(1)));
     masks.take_while(|mask| *mask != 0).map(|mask| mask.trailing_zeros() as usize)
 }

@@ -1,43 +1,64 @@
-//! The symbols that a feed has seen.
+//! The symbols that a feed has seen. Lane 0 is the market's, with the empty name, and each symbol gets the next
+//! number at its first trade.
 
-use rustc_hash::FxHashMap;
-use tickproof_core::proof::table::chain_name;
-use tickproof_core::{Digest, Symbol};
+use std::sync::Arc;
 
-/// Lane 0 is the market's, with the empty name. Each symbol gets the next lane at its first trade.
-#[derive(Clone, Debug, Default)]
+use tickproof_core::Symbol;
+
+/// Both lists are cut into runs of about this length, so that a new name copies only one run of each.
+const RUN: usize = 512;
+
+#[derive(Clone, Debug)]
 pub(crate) struct Names {
-    pub ids: FxHashMap<Symbol, u32>,
-    /// For each lane, its name and the name that sorts next.
-    pub lanes: Vec<(Symbol, Symbol)>,
-    /// In the order of names.
-    pub sorted: Vec<(Symbol, u32)>,
-    /// The hash chain of the symbols, in the order of lanes.
-    pub chain: Digest,
+    by_lane: Vec<Arc<Vec<Symbol>>>,
+    /// The lanes in the order of their names.
+    sorted: Vec<Arc<Vec<u32>>>,
+}
+
+impl Default for Names {
+    fn default() -> Self {
+        Self { by_lane: vec![Arc::new(vec![Symbol::default()])], sorted: vec![Arc::new(vec![0])] }
+    }
 }
 
 impl Names {
-    /// Gives a name the next lane. Call [`Self::relink`] after the last.
-    pub fn add(&mut self, name: &str) -> u32 {
-        let (id, name) = (self.lanes.len() as u32, Symbol::from(name));
-        if id > 0 {
-            self.chain = chain_name(&self.chain, &name);
-        }
-        self.ids.insert(name.clone(), id);
-        self.sorted.push((name.clone(), id));
-        self.lanes.push((name, Symbol::default()));
-        id
+    pub fn len(&self) -> usize {
+        (self.by_lane.len() - 1) * RUN + self.by_lane[self.by_lane.len() - 1].len()
     }
 
-    /// Sorts in the new names, and marks each lane that another name now follows.
-    pub fn relink(&mut self, changed: &mut [bool]) {
-        self.sorted.sort();
-        for ((_, id), (name, _)) in self.sorted.iter().zip(&self.sorted[1..]) {
-            let (_, next) = &mut self.lanes[*id as usize];
-            if next != name {
-                *next = name.clone();
-                changed[*id as usize] = true;
-            }
+    #[inline]
+    pub fn get(&self, lane: u32) -> &Symbol {
+        &self.by_lane[lane as usize / RUN][lane as usize % RUN]
+    }
+
+    /// The lane of `name`, or else of the last name before it.
+    pub fn cover(&self, name: &str) -> u32 {
+        let (run, index) = self.find(name);
+        self.sorted[run][index]
+    }
+
+    fn find(&self, name: &str) -> (usize, usize) {
+        let run = self.sorted.partition_point(|run| **self.get(run[0]) <= *name) - 1;
+        (run, self.sorted[run].partition_point(|lane| **self.get(*lane) <= *name) - 1)
+    }
+
+    /// Every lane, in the order of names.
+    pub fn sorted(&self) -> impl Iterator<Item = u32> {
+        self.sorted.iter().flat_map(|run| run.iter().copied())
+    }
+
+    /// Gives a new name the next lane. Returns that, and the lane that covered the name until now.
+    pub fn add(&mut self, name: &str) -> (u32, u32) {
+        let (lane, (run, index)) = (self.len(), self.find(name));
+        self.by_lane.resize_with(lane / RUN + 1, Arc::default);
+        Arc::make_mut(&mut self.by_lane[lane / RUN]).push(name.into());
+        let lanes = Arc::make_mut(&mut self.sorted[run]);
+        let before = lanes[index];
+        lanes.insert(index + 1, lane as u32);
+        if lanes.len() == 2 * RUN {
+            let later = lanes.split_off(RUN);
+            self.sorted.insert(run + 1, Arc::new(later));
         }
+        (lane as u32, before)
     }
 }

@@ -3,7 +3,7 @@
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::{Delegation, Details, Epoch, Keyring, Nonce, Rejection, SignedHead, VerifiedHead};
 
-use crate::Body;
+use crate::{Body, Cut};
 
 /// The most nonce roots in an epoch: many for each of hundreds of relays.
 pub const MAX_NONCE_ROOTS: usize = 4096;
@@ -22,6 +22,8 @@ pub struct SignedEpoch {
     pub details: Details,
     /// Its trades.
     pub body: Body,
+    /// More signatures, which make proofs smaller. An epoch is whole without them, and one from a file has none.
+    pub cut: Option<Cut>,
 }
 
 impl SignedEpoch {
@@ -45,7 +47,8 @@ impl SignedEpoch {
             return Err(Rejection::KeyOutsideSpan(self.delegation.serial, self.epoch()));
         }
         keyring.admit(&self.delegation)?;
-        keyring.verify(&self.head)
+        let head = keyring.verify(&self.head)?;
+        self.cut.as_ref().map_or(Ok(head), |cut| cut.check(head.head(), keyring).map(|()| head))
     }
 
     /// Reads an epoch from a file, where the first release stored a list of nonce roots. That is dropped.
@@ -53,17 +56,8 @@ impl SignedEpoch {
         Self::read(reader, MAX_NONCE_ROOTS)
     }
 
-    fn read(reader: &mut Reader<'_>, most_roots: usize) -> Result<Self, Malformed> {
-        let (delegation, head) = (Delegation::decode(reader)?, SignedHead::decode(reader)?);
-        let details = Details::decode(reader)?;
-        let roots = Some(reader.length()?).filter(|roots| *roots <= most_roots);
-        reader.take(roots.ok_or(Malformed("a list of nonce roots"))? * size_of::<Nonce>())?;
-        Ok(Self { delegation, head, details, body: reader.blob()?.to_vec().into() })
-    }
-}
-
-impl Encoded for SignedEpoch {
-    fn encode(&self, out: &mut Vec<u8>) {
+    /// Appends it as a file holds it, which is without its cut.
+    pub(crate) fn put_stored(&self, out: &mut Vec<u8>) {
         self.delegation.encode(out);
         self.head.encode(out);
         self.details.encode(out);
@@ -71,7 +65,25 @@ impl Encoded for SignedEpoch {
         out.put_blob(self.body.bytes());
     }
 
+    fn read(reader: &mut Reader<'_>, most_roots: usize) -> Result<Self, Malformed> {
+        let (delegation, head) = (Delegation::decode(reader)?, SignedHead::decode(reader)?);
+        let details = Details::decode(reader)?;
+        let roots = Some(reader.length()?).filter(|roots| *roots <= most_roots);
+        reader.take(roots.ok_or(Malformed("a list of nonce roots"))? * size_of::<Nonce>())?;
+        Ok(Self { delegation, head, details, body: reader.blob()?.to_vec().into(), cut: None })
+    }
+}
+
+impl Encoded for SignedEpoch {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.put_stored(out);
+        out.push(self.cut.is_some().into());
+        self.cut.iter().for_each(|cut| cut.encode(out));
+    }
+
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Self::read(reader, 0)
+        let epoch = Self::read(reader, 0)?;
+        let has_cut: bool = reader.byte()?.try_into().map_err(|_| Malformed("neither a cut nor none"))?;
+        Ok(Self { cut: has_cut.then(|| Cut::decode(reader)).transpose()?, ..epoch })
     }
 }

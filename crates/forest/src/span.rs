@@ -77,6 +77,11 @@ impl Peaks {
         self.newest().map_or(*EMPTY, |peak| peak.spine)
     }
 
+    /// How many pages with trades lie beneath them.
+    pub fn pages(&self) -> u64 {
+        self.spans().map(|span| 1 << span.height).sum()
+    }
+
     /// Oldest first.
     pub fn spans(&self) -> impl ExactSizeIterator<Item = Span<'_>> {
         let peaks: SmallVec<[&Peak; 16]> =
@@ -97,17 +102,18 @@ impl Peaks {
     }
 
     /// These and a finished page. Appends the number of merges that this causes, and then the two children of
-    /// each as a blob, lowest first. `label` is scratch space.
+    /// each as a blob, lowest first. `wrap` makes the child of a new span from its height, its summary and its split.
     pub fn with_page(
         &self,
         page: u64,
         mut summary: Summary,
         mut child: Digest,
-        label: &mut Vec<u8>,
+        mut wrap: impl FnMut(u8, &Summary, Digest) -> Digest,
         out: &mut Vec<u8>,
     ) -> Self {
         let (mut epochs, mut older, count_at) =
             (page * PAGE_EPOCHS..(page + 1) * PAGE_EPOCHS, self, out.len());
+        let label = &mut Vec::with_capacity(128);
         out.push(0);
         loop {
             let (height, start) = (out[count_at], out.len());
@@ -127,6 +133,7 @@ impl Peaks {
             out.close_blob(start);
             out[count_at] += 1;
             summary.merge(&Summary::from_bytes(left.summary).expect(GENUINE));
+            child = wrap(out[count_at], &summary, child);
             (epochs.start, older) = (left.epochs.start, &peak.older);
         }
     }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use tickproof_core::merkle::Tree;
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Digest, Epoch, Feed, Keyring, Nonce, Rejection, Signer, TimeProof};
+use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Rejection, Signer, TimeProof};
 
+use crate::moment::Moments;
 use crate::state::{Finished, State};
 use crate::store::PageFile;
-use crate::{Archive, Body, Checkpoint, Draft, ForestError, SignedEpoch, Tip, Unavailable};
+use crate::{Archive, Body, Checkpoint, Cut, Draft, ForestError, SignedEpoch, Tip, Unavailable};
 
 /// A finished page that is still in memory.
 pub(crate) struct RecentPage {
@@ -28,6 +29,8 @@ pub struct View {
     open: Vec<Arc<SignedEpoch>>,
     /// The newest finished page and the one before. Older ones have reached the archive.
     pub(crate) recent: [Option<Arc<RecentPage>>; 2],
+    /// The last few seconds. There are none before format 2.
+    pub(crate) moments: Moments,
     /// The state at the newest page's end.
     page_end: Option<(Arc<State>, Arc<SignedEpoch>)>,
 }
@@ -37,7 +40,12 @@ impl View {
     pub(crate) fn start(archive: Arc<Archive>, state: State, latest: Option<Arc<SignedEpoch>>) -> Self {
         let state = Arc::new(state);
         let page_end = latest.clone().map(|latest| (state.clone(), latest));
+        let mut moments = Moments::default();
+        if let Some(latest) = latest.as_ref().filter(|_| state.format == Format::Two) {
+            moments.push(&state, latest, None);
+        }
         Self {
+            moments,
             archive,
             state,
             latest,
@@ -65,7 +73,7 @@ impl View {
 
     /// Every symbol that has traded.
     pub fn symbols(&self) -> impl Iterator<Item = &str> {
-        self.state.names.lanes[1..].iter().map(|(name, _)| &**name)
+        (1..self.state.lanes() as u32).map(|lane| &**self.state.names.get(lane))
     }
 
     /// The newest epoch, unless this is the genesis.
@@ -82,7 +90,7 @@ impl View {
 
     /// The state at the end of the newest finished page, from which another node can start.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
-        self.page_end.as_ref().map(|(state, latest)| Checkpoint::new(state, latest.clone()))
+        self.page_end.as_ref().map(|(state, latest)| Checkpoint::new(state.clone(), latest.clone()))
     }
 
     /// Any epoch before [`Self::end`], from memory or from disk.
@@ -101,7 +109,7 @@ impl View {
 
     /// What the next epoch is built on.
     pub fn tip(&self) -> Tip {
-        Tip { feed: *self.feed(), state: self.state.clone(), head: self.head() }
+        Tip { feed: *self.feed(), state: self.state.clone(), head: self.head(), format: Format::default() }
     }
 
     /// The view after the exchange signs one more epoch. This changes nothing, on disk either.
@@ -111,7 +119,7 @@ impl View {
 
     /// The same for an epoch that was built on this one.
     pub(crate) fn sign(&self, draft: Draft, signer: &Signer) -> Result<Self, ForestError> {
-        let (Draft { state, finished, head, details, nonces, body }, delegation) =
+        let (Draft { state, finished, head, details, nonces, body, has_cut }, delegation) =
             (draft, *signer.delegation());
         if details.previous != self.head() {
             return Err(ForestError::OutOfOrder { expected: self.end(), got: head.epoch });
@@ -119,7 +127,15 @@ impl View {
         if delegation.serial != head.serial || !delegation.covers(head.epoch) {
             return Err(Rejection::KeyOutsideSpan(delegation.serial, head.epoch).into());
         }
-        let signed = SignedEpoch { delegation, head: signer.sign(self.feed(), head), details, body };
+        let cut =
+            has_cut.then(|| Cut::sign(self.feed(), &head, &state.directory, body.bytes().len(), signer));
+        let signed = SignedEpoch {
+            delegation,
+            head: signer.sign(self.feed(), head),
+            details,
+            body,
+            cut: cut.flatten(),
+        };
         Ok(Self { nonces, ..self.with(state, finished, Arc::new(signed)) })
     }
 
@@ -129,8 +145,8 @@ impl View {
             return Err(ForestError::OutOfOrder { expected: self.end(), got: signed.epoch() });
         }
         let verified = signed.check_head(keyring)?;
-        let draft =
-            self.tip().rebuild(signed.body.clone(), signed.details.nonces, signed.delegation.serial)?;
+        let tip = Tip { format: verified.head().format, ..self.tip() };
+        let draft = tip.rebuild(signed.body.clone(), signed.details.nonces, signed.delegation.serial)?;
         if draft.head != *verified.head() {
             return Err(Rejection::WrongRoot.into());
         }
@@ -148,6 +164,15 @@ impl View {
     fn with(&self, state: Arc<State>, finished: Option<Finished>, signed: Arc<SignedEpoch>) -> Self {
         let mut next = Self { state, latest: Some(signed.clone()), nonces: Arc::default(), ..self.clone() };
         next.open.push(signed.clone());
+        if next.state.format == Format::Two {
+            let strips =
+                finished.as_ref().map_or(&next.state.strips, |finished| &finished.strips).last().cloned();
+            next.moments.push(
+                &next.state,
+                &signed,
+                strips.map(|strips| (strips, self.state.directory.places.clone())),
+            );
+        }
         if let Some(finished) = finished {
             let page = RecentPage { finished, epochs: std::mem::take(&mut next.open) };
             next.recent = [Some(Arc::new(page)), self.recent[0].clone()];

@@ -192,10 +192,11 @@ fn an_epoch_has_one_encoding_and_no_list_of_nonce_roots_is_stored() {
         let epoch = source.epoch(Epoch(7 * PAGE_EPOCHS + index as u64)).unwrap();
         let list_at =
             [epoch.delegation.to_bytes(), epoch.head.to_bytes(), epoch.details.to_bytes()].concat().len();
-        let mut listed = epoch.to_bytes();
+        let mut listed = SignedEpoch { cut: None, ..(*epoch).clone() }.to_bytes();
         listed.splice(list_at..=list_at, vec![epoch.details.nonces].to_bytes());
         assert!(SignedEpoch::from_bytes(&listed).is_err());
-        file.extend(listed);
+        // A file has no byte for a cut.
+        file.extend(&listed[..listed.len() - 1]);
         let edges =
             [file.len() - epoch.body.bytes().len(), file.len()].map(|edge| (edge as u32).to_le_bytes());
         file[8 * index..][..8].copy_from_slice(edges.as_flattened());

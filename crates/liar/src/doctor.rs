@@ -10,9 +10,10 @@ use tickproof_core::evidence::Evidence;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::query::Filter;
 use tickproof_core::{Cursor, Epoch, Feed, PublicKey, Qty, RootKey, Seq, Side, Signer, Symbol, Trade};
-use tickproof_forest::{Batch, Prover, Stream, View};
+use tickproof_forest::{Batch, PAGE_EPOCHS, Packing, Prover, Stream, View};
 
-use super::Mode;
+use crate::Mode;
+use crate::graft::{graft, proof_of};
 
 /// Views kept to fork from, and so the most epochs that a lie reaches back.
 const KEPT_VIEWS: usize = 64;
@@ -68,7 +69,7 @@ impl Doctor {
         }
     }
 
-    /// For each victim, the frames of a lie: a delegation, a head and an update. All share one fork.
+    /// For each victim, the frames of a lie: a delegation and a bundle. All share one fork.
     ///
     /// `None` means that there is no chance, such as no trade to drop.
     pub fn lies(&mut self, victims: &[Victim]) -> Vec<Option<Vec<u8>>> {
@@ -81,22 +82,19 @@ impl Doctor {
         let fork = self.fork(&genuine, &edits);
         let lie = |(victim, edited): (&Victim, bool)| {
             let honest = self.prove(&genuine, victim, &victim.plan)?;
-            let (update, signed_by) = if victim.mode == Mode::Swap {
-                let mut others = other_queries(&victim.plan).into_iter();
-                let other = |plan| self.prove(&genuine, victim, &plan).filter(|lie| *lie != honest);
-                (others.find_map(other)?, &*genuine)
+            let is_false = |lie: &Vec<u8>| proof_of(lie) != proof_of(&honest);
+            let lie = if victim.mode == Mode::Swap {
+                other_queries(&victim.plan)
+                    .iter()
+                    .find_map(|plan| self.prove(&genuine, victim, plan).filter(is_false))?
             } else {
-                let fork = fork.as_ref().filter(|_| edited)?;
-                let update = self.prove(fork, victim, &victim.plan).filter(|lie| *lie != honest)?;
-                // Under the genuine head the root gives it away, and under the fork's own, the signature.
-                let lanes = |view: &View| view.latest().map(|latest| latest.head.head.lanes);
-                let fits_genuine = lanes(fork) == lanes(&genuine);
-                (update, if fits_genuine && self.rng.random_bool(0.75) { &*genuine } else { fork })
+                self.prove(fork.as_ref().filter(|_| edited)?, victim, &victim.plan).filter(is_false)?
             };
+            // Under the genuine signature the root gives it away, and under the fork's own, the key.
             let mut frames = Vec::new();
             Evidence::Delegation(genuine.latest()?.delegation).encode(&mut frames);
-            Evidence::Head(signed_by.latest()?.head).encode(&mut frames);
-            frames.extend(update);
+            let is_grafted = victim.mode == Mode::Swap || self.rng.random_bool(0.75);
+            frames.extend(if is_grafted { graft(&honest, proof_of(&lie)?)? } else { lie });
             Some(frames)
         };
         victims.iter().zip(edited).map(lie).collect()
@@ -105,7 +103,9 @@ impl Doctor {
     /// Decodes the newest epochs, back to `oldest` or as far as is affordable, and returns which those are.
     fn recall(&mut self, view: &View, oldest: Option<Epoch>) -> Range<u64> {
         let end = view.end().0;
-        let oldest = oldest.map_or(end, |oldest| oldest.max(self.views[0].end()).0);
+        // A fork holds its last two finished pages, and reads older ones from the genuine feed's files.
+        let in_memory = (end / PAGE_EPOCHS).saturating_sub(2) * PAGE_EPOCHS;
+        let oldest = oldest.map_or(end, |oldest| oldest.max(self.views[0].end()).0.max(in_memory));
         let (mut start, mut trades) = (end, 0);
         while start > oldest && trades < MAX_REINDEXED_TRADES {
             let Some(recent) = self.recent.remove(&(start - 1)).or_else(|| Recent::read(view, start - 1))
@@ -167,7 +167,9 @@ impl Doctor {
 
     fn prove(&mut self, view: &View, victim: &Victim, plan: &Plan) -> Option<Vec<u8>> {
         let (mut stream, mut frame) = (Stream::new(plan.clone(), victim.cursor).ok()?, Vec::new());
-        self.prover.advance(view, &mut stream, victim.id, &mut frame).ok()?.then_some(frame)
+        let packing = Packing { budget_bytes: 16 << 10, delegation: false };
+        (self.prover.bundle(view, [(victim.id, &mut stream)], packing, &mut frame).updates > 0)
+            .then_some(frame)
     }
 }
 
@@ -210,14 +212,19 @@ fn invention(plan: &Plan, time_ns: u64) -> Option<Trade> {
     })
 }
 
-/// Queries that differ from `plan` in their symbols alone, the likeliest to pass for it first.
-fn other_queries(plan: &Plan) -> [Plan; 3] {
+/// Queries that differ little from `plan`, the likeliest to pass for it first.
+fn other_queries(plan: &Plan) -> Vec<Plan> {
     let with = |symbols: Option<&str>| {
         let mut other = plan.clone();
         other.symbols = symbols.map(|symbol| [Symbol::from(symbol)].into());
         other
     };
-    [Some("COPPER"), Some("~"), None].map(with)
+    // Idle lanes all have one proof, so that of a table may be the only other.
+    let mut table = with(None);
+    (table.filter, table.lists_trades, table.grouped, table.uses_bars) = (Filter::ALL, false, true, true);
+    table.reads_turnover ^= true;
+    let by_symbols = [Some("COPPER"), Some("~"), None].map(with).into_iter().filter(|_| !plan.uses_table());
+    by_symbols.chain([table]).collect()
 }
 
 /// A key that the feed's root never delegated to, which claims a genuine key's serial.

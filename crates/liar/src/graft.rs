@@ -13,9 +13,9 @@ pub(crate) fn proof_of(bundle: &[u8]) -> Option<&[u8]> {
 /// The first update of the bundle `honest` with `proof` in the place of its own, unless the two are the same.
 pub(crate) fn graft(honest: &[u8], proof: &[u8]) -> Option<Vec<u8>> {
     Bundle::new(honest).find_map(|claim| match claim {
-        Ok(Claim::Update { head, update, .. }) => Some((update.proof != proof).then(|| {
+        Ok(Claim::Update { anchor, update, .. }) => Some((update.proof != proof).then(|| {
             let mut out = Vec::new();
-            Evidence::Head(head).encode(&mut out);
+            anchor.encode(&mut out);
             Evidence::Update(Update { proof, ..update }).encode(&mut out);
             out
         })),

@@ -127,7 +127,8 @@ impl Liar {
 
     /// The genuine bundle of the same subscription from the edge `known`.
     fn prove_from(&mut self, id: u32, stream: &Stream, known: u64, end: u64) -> Option<Vec<u8>> {
-        let cursor = stream.plan().schedule(stream.cursor().first).cursor(known);
+        let Cursor { first, held, .. } = stream.cursor();
+        let cursor = stream.plan().schedule(first).cursor(known, held && known > first.0);
         self.prove(id, &mut Stream::new(stream.plan().clone(), cursor).ok()?, end)
     }
 

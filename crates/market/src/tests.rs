@@ -58,7 +58,7 @@ fn copper_is_twentieth_and_crosses_9100() {
 
 #[test]
 fn names_are_distinct() {
-    let symbols = tickproof_core::MAX_SYMBOLS as u32;
+    let symbols = tickproof_core::MAX_EPOCH_SYMBOLS as u32;
     let market = Market::new(&MarketSpec { symbols, ..Default::default() }, 1).unwrap();
     assert_eq!((0..symbols).map(|rank| market.name(rank)).collect::<HashSet<_>>().len(), symbols as usize);
 }

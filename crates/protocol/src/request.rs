@@ -249,7 +249,7 @@ mod tests {
 
     #[test]
     fn requests_round_trip_and_no_prefix_is_read() {
-        let cursor = Cursor::from_bytes(&[5, 9]).unwrap();
+        let cursor = Cursor::from_bytes(&[5, 9, 1]).unwrap();
         let entries = vec![Entry { id: u32::MAX, lacking: true, cursor, text: "SELECT" }];
         for request in [
             Request::Want(Want { entries, ..longest_want() }),
@@ -266,7 +266,7 @@ mod tests {
     #[test]
     fn a_want_is_laid_out_as_the_manual_says() {
         let entries =
-            vec![Entry { id: 2, lacking: true, cursor: Cursor::from_bytes(&[5, 9]).unwrap(), text: "Q" }];
+            vec![Entry { id: 2, lacking: true, cursor: Cursor::from_bytes(&[5, 9, 1]).unwrap(), text: "Q" }];
         let holes = Some(Holes { train: 3, missing: 0x81 });
         let want = Want {
             counter: 7,
@@ -286,7 +286,7 @@ mod tests {
             &[2, 8, 4, 0b11011, 6],
             &[2; 12],
             &[3, 0x81, 1],
-            &[1, 5, 5, 9, 1, b'Q'],
+            &[1, 5, 5, 9, 1, 1, b'Q'],
         ];
         let mut expected = fields.concat();
         expected.resize(LEAST_WANT_BYTES, 0);

@@ -73,7 +73,8 @@ impl Budget {
         let mut sample = plan.clone();
         sample.step = plan.step.min(SAMPLE_EPOCHS);
         let first = end.checked_sub(SAMPLE_EPOCHS / sample.step * sample.step + 1)?;
-        let cursor = sample.schedule(Epoch(first)).cursor(first + 1);
+        let cursor =
+            sample.schedule(Epoch(first)).cursor(first + 1, sample.uses_table() || !sample.is_board());
         let (mut stream, mut out) = (Stream::new(sample, cursor).ok()?, Vec::new());
         let budget_bytes = self.bytes_per_epoch.saturating_mul(SAMPLE_EPOCHS) as usize;
         prover.bundle(view, [(0, &mut stream)], Packing { budget_bytes, delegation: false }, &mut out);

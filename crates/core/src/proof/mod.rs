@@ -4,6 +4,8 @@
 //! Genuine sums cannot wrap: 2<sup>64</sup> trades of the largest price and size need 192 bits.
 
 pub mod bars;
+pub mod ladder;
+pub mod lane;
 pub mod leaf;
 pub mod node;
 pub mod pass;
@@ -12,3 +14,5 @@ pub mod schedule;
 pub mod stats;
 pub mod summary;
 pub mod table;
+pub mod tile;
+pub mod totals;

@@ -4,17 +4,22 @@
 
 use std::ops::Range;
 
-use super::stats::{Scale, Sums};
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Digest, Epoch, Hasher, Price, Tag};
+use crate::{Digest, Epoch, Hasher, Tag};
 
 /// Epochs in a page: the unit of the trees over time, and of storage.
 pub const PAGE_EPOCHS: u64 = 32;
 
 /// Every tag that a node can have, indexed by its code.
-const NODE_TAGS: [Tag; 12] = {
-    use Tag::{Bar, Column, Empty, Lane, Link, List, Page, Span, Split, Sum, Symbol, Trades};
-    [Empty, Trades, Sum, List, Symbol, Link, Bar, Column, Page, Span, Split, Lane]
+const NODE_TAGS: [Option<Tag>; Tag::Rungs as usize + 1] = {
+    use Tag::{Bar, Column, Empty, Fork, Ladders, Link, List, Page, Rungs, Span, Split, Sum, Symbol, Trades};
+    let mut tags = [None; Rungs as usize + 1];
+    let mut all: &[Tag] =
+        &[Empty, Trades, Sum, List, Symbol, Link, Bar, Column, Page, Span, Split, Ladders, Fork, Rungs];
+    while let [tag, rest @ ..] = all {
+        (tags[*tag as usize], all) = (Some(*tag), rest);
+    }
+    tags
 };
 
 /// A node without its children.
@@ -35,7 +40,8 @@ impl<'a> Node<'a> {
     /// Reads a tag and a label.
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let tag = *NODE_TAGS.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown node"))?;
+        let tag =
+            NODE_TAGS.get(usize::from(reader.byte()?)).copied().flatten().ok_or(Malformed("unknown node"))?;
         Ok(Self { tag, label: reader.blob()? })
     }
 
@@ -116,49 +122,5 @@ impl<'a> SpanLabel<'a> {
         out.put_varint(self.epochs.start / PAGE_EPOCHS);
         out.put_varint((self.epochs.end - self.epochs.start) / PAGE_EPOCHS);
         out.extend_from_slice(self.summary);
-    }
-}
-
-/// A lane's sums since the genesis.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Totals {
-    /// The sums.
-    pub sums: Sums,
-    /// Divides every price and quantity so far.
-    pub scale: Scale,
-}
-
-impl Totals {
-    /// Before the first trade.
-    pub const ZERO: Self = Self { sums: super::stats::Stats::EMPTY.sums, scale: Scale::COARSEST };
-}
-
-/// The label of a [`Tag::Lane`].
-#[derive(Clone, Copy, Debug)]
-pub struct LaneLabel<'a> {
-    /// The symbol, or empty for the whole market.
-    pub name: &'a str,
-    /// The symbol that sorts next, or empty if none does. It proves that nothing lies between.
-    pub next: &'a str,
-    /// The running totals.
-    pub totals: Totals,
-}
-
-impl<'a> LaneLabel<'a> {
-    /// Reads a label.
-    pub fn read(label: &'a [u8]) -> Result<Self, Malformed> {
-        let reader = &mut Reader::new(label);
-        let (name, next, scale) = (reader.text()?, reader.text()?, Scale(reader.byte()?));
-        let sums = Sums::read_amounts(reader.varint()?, scale, Price(0), reader)?;
-        reader.finish().map(|()| Self { name, next, totals: Totals { sums, scale } })
-    }
-
-    /// Appends the label.
-    pub fn put(&self, out: &mut Vec<u8>) {
-        out.put_blob(self.name.as_bytes());
-        out.put_blob(self.next.as_bytes());
-        out.push(self.totals.scale.0);
-        out.put_varint(self.totals.sums.count);
-        self.totals.sums.put_amounts(self.totals.scale, Price(0), out);
     }
 }

@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
+use super::ladder::Axis;
 use super::plan::{Plan, Scope};
 use super::schedule::Schedule;
 use super::stats::Stats;
 use super::summary::Summary;
 use crate::codec::Malformed;
-use crate::query::{Filter, Overlap};
+use crate::query::{Bounds, Filter, Overlap};
 
 /// What a summary could be used for, going by its place alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +50,8 @@ pub struct Pass<'a> {
     pub plan: &'a Plan,
     /// The lanes to open.
     pub scope: Scope<'a>,
+    /// How many of a finished page's columns it reads.
+    pub columns: usize,
     schedule: Schedule,
     from: u64,
     to: u64,
@@ -62,6 +65,7 @@ impl<'a> Pass<'a> {
         Self {
             plan,
             scope: plan.scope(from < schedule.first),
+            columns: plan.columns,
             schedule,
             from,
             to,
@@ -76,6 +80,8 @@ impl<'a> Pass<'a> {
         moves.then(|| Self {
             plan,
             scope: plan.scope(true),
+            // The last price is that of the last trade to enter, whatever leaves.
+            columns: if plan.uses_totals() { 1 } else { plan.columns },
             schedule,
             // This is `next`, unless the update's first windows still reach back to the genesis.
             from: schedule.start_of(schedule.next_end(from)),
@@ -87,6 +93,11 @@ impl<'a> Pass<'a> {
     /// The edge at which this walk ends.
     pub fn to(&self) -> u64 {
         self.to
+    }
+
+    /// The epochs that it brings.
+    pub fn epochs(&self) -> Range<u64> {
+        self.from..self.to
     }
 
     /// Ends this walk at `edge`, if that is earlier.
@@ -164,6 +175,20 @@ impl<'a> Pass<'a> {
             Overlap::Inside if usable != Use::Begun => Verdict::Count(matching),
             _ => Verdict::Skip,
         })
+    }
+
+    /// The ladder that may settle a node which the filter cuts, if the query needs only sums and the filter cuts
+    /// the node's `bounds` in one direction alone.
+    pub fn axis(&self, usable: Use, bounds: &Bounds) -> Option<Axis> {
+        let filter = &self.plan.filter;
+        let holds = |bounds: Bounds| filter.overlap(&bounds) == Overlap::Inside;
+        if self.plan.columns > 1 || matches!(usable, Use::Skip | Use::Prune) {
+            None
+        } else if holds(Bounds { qty: filter.qty, ..*bounds }) {
+            Some(Axis::Qty)
+        } else {
+            holds(Bounds { price: filter.price, ..*bounds }).then_some(Axis::Price)
+        }
     }
 
     /// Whether the verdict on a genuine node is to open it.

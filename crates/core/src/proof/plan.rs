@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::bars::COLUMNS;
 use super::schedule::Schedule;
+use super::totals::Depth;
 use crate::query::{Filter, Length};
 use crate::{Column, Epoch, Feed, Query, QueryError, Symbol};
 
@@ -15,6 +17,8 @@ const MAX_WINDOW: Duration = Duration::from_secs(24 * 3600);
 const MAX_RESULTS_PER_UPDATE: u64 = 256;
 /// The most rows in all of them together, which bounds the memory.
 const MAX_ROWS_PER_UPDATE: u64 = 1 << 16;
+/// The most steps of an unfiltered window that a subscriber keeps apart: about a megabyte for each lane.
+const MAX_PIECES: u64 = 4096;
 
 /// The lanes that a proof opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +48,10 @@ pub struct Plan {
     pub uses_bars: bool,
     /// How many of a finished page's columns it reads, if bars are enough.
     pub columns: usize,
+    /// Whether it selects `open`, `high` or `low`.
+    pub reads_range: bool,
+    /// Whether it selects `turnover` or `vwap`.
+    pub reads_turnover: bool,
     /// The symbols allowed, sorted. `None` allows all. Conditions that contradict each other allow none.
     pub symbols: Option<Arc<[Symbol]>>,
     /// For `ALIGNED`, how far the genesis lies past a multiple of the step.
@@ -55,9 +63,9 @@ impl Plan {
     pub fn new(feed: &Feed, query: &Query) -> Result<Self, QueryError> {
         let lists_trades = query.columns.is_empty();
         let uses_bars = !lists_trades && query.filter == Filter::ALL;
-        let selects = |wanted: [Column; 2]| query.columns.iter().any(|column| wanted.contains(column));
-        let reads_ends = selects([Column::Open, Column::Close]);
-        let reads_prices = reads_ends || selects([Column::High, Column::Low]);
+        let selects = |wanted: &[Column]| query.columns.iter().any(|column| wanted.contains(column));
+        let reads_ends = selects(&[Column::Open, Column::Close]);
+        let reads_range = selects(&[Column::Open, Column::High, Column::Low]);
         // Epochs put one lane's trades in order, but not those of several lanes in one row.
         let reads_seqs =
             reads_ends && !query.grouped && query.symbols.as_ref().is_some_and(|all| all.len() > 1);
@@ -95,7 +103,9 @@ impl Plan {
             lists_trades,
             grouped: query.grouped,
             uses_bars,
-            columns: if reads_seqs { 3 } else { 1 + usize::from(reads_prices) },
+            columns: if reads_seqs { 3 } else { 1 + usize::from(reads_ends || reads_range) },
+            reads_range,
+            reads_turnover: selects(&[Column::Turnover, Column::Vwap]),
             symbols: if query.filter.sides == [false; 3] {
                 Some(Arc::default())
             } else {
@@ -123,14 +133,36 @@ impl Plan {
         (MAX_ROWS_PER_UPDATE / rows).clamp(1, MAX_RESULTS_PER_UPDATE)
     }
 
-    /// Whether running totals are enough: bars are, and it selects no single price.
+    /// Whether running totals and the last price are enough.
     pub fn uses_totals(&self) -> bool {
-        self.uses_bars && self.columns == 1
+        self.uses_bars && !self.reads_range && self.columns < COLUMNS
     }
 
-    /// Whether every update is a table of all symbols' totals.
+    /// Whether it has a row for every symbol that trades.
+    pub fn is_board(&self) -> bool {
+        self.grouped && self.symbols.is_none()
+    }
+
+    /// Whether tables answer it.
     pub fn uses_table(&self) -> bool {
-        self.uses_totals() && self.grouped && self.symbols.is_none()
+        self.uses_bars && self.is_board()
+    }
+
+    /// How much it reads of the table at a window's start, and of that at its end.
+    pub fn depths(&self) -> [Depth; 2] {
+        match self.columns {
+            _ if self.reads_turnover => [Depth::Turnover; 2],
+            1 => [Depth::Volume; 2],
+            _ => [Depth::Volume, Depth::Close],
+        }
+    }
+
+    /// The last end of a window before the subscriber must have one proven from nothing, if that is ever so.
+    ///
+    /// With very many steps in a window it keeps only the total of what has entered, and so cannot let any of it leave.
+    pub fn renewal(&self, schedule: &Schedule) -> Option<u64> {
+        let long = self.uses_bars && self.window / self.step > MAX_PIECES;
+        schedule.last_end(schedule.first + self.window).filter(|_| long)
     }
 
     /// The lanes for epochs in the first window, or for later ones.

@@ -6,23 +6,30 @@
 use crate::Epoch;
 use crate::codec::{Encoded, Malformed, Reader};
 
+/// The most steps in a window whose changes are kept: some megabytes for a market of thousands of symbols.
+const MAX_KEPT_CHANGES: u64 = 600;
+
 /// With the query, all that any relay needs to carry on a subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Cursor {
-    /// The epoch of the subscription's first result.
+    /// The epoch of the last result that was proven from nothing: the first, until the window is renewed.
     pub first: Epoch,
     /// The first epoch that the subscriber knows nothing of.
     pub known: Epoch,
+    /// Whether it holds its lanes, or its tables, as they were then. An update need only say how they changed.
+    pub held: bool,
 }
 
 impl Encoded for Cursor {
     fn encode(&self, out: &mut Vec<u8>) {
         self.first.encode(out);
         self.known.encode(out);
+        out.push(self.held.into());
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { first: Epoch::decode(reader)?, known: Epoch::decode(reader)? })
+        let (first, known) = (Epoch::decode(reader)?, Epoch::decode(reader)?);
+        Ok(Self { first, known, held: reader.byte()?.try_into().map_err(|_| Malformed("no such cursor"))? })
     }
 }
 
@@ -68,6 +75,12 @@ impl Schedule {
         self.start_of(self.last_end(edge).unwrap_or(self.first))
     }
 
+    /// Where the first window ends while that still shapes the updates from `edge` on, and otherwise 0.
+    #[inline]
+    pub fn shaping_first(&self, edge: u64) -> u64 {
+        if self.horizon(edge) > self.first { 0 } else { self.first }
+    }
+
     /// The epoch of the next result for a subscriber who knows all before the edge `known`.
     #[inline]
     pub fn due(&self, known: u64) -> Epoch {
@@ -76,8 +89,8 @@ impl Schedule {
 
     /// That subscriber's cursor.
     #[inline]
-    pub fn cursor(&self, known: u64) -> Cursor {
-        Cursor { first: Epoch(self.first - 1), known: Epoch(known) }
+    pub fn cursor(&self, known: u64, held: bool) -> Cursor {
+        Cursor { first: Epoch(self.first - 1), known: Epoch(known), held }
     }
 
     /// Whether later windows start where earlier ones ended.
@@ -85,11 +98,16 @@ impl Schedule {
         self.window.is_multiple_of(self.step)
     }
 
+    /// Whether a subscriber keeps the changes of its tables, to replay them at the window's start.
+    pub fn keeps_changes(&self) -> bool {
+        self.starts_at_ends() && self.window / self.step <= MAX_KEPT_CHANGES
+    }
+
     /// Whether the table at the start of the window that ends at `end` needs a proof: it is neither the
-    /// empty table nor one that the subscriber can replay its way to.
-    pub fn proves_start(&self, end: u64) -> bool {
+    /// empty table nor one that a subscriber who `replays` can make.
+    pub fn proves_start(&self, end: u64, replays: bool) -> bool {
         let start = self.start_of(end);
-        start > 0 && (start <= self.first || !self.starts_at_ends())
+        start > 0 && (start <= self.first || !replays)
     }
 
     /// The ends of windows after `from`, up to and including `to`.

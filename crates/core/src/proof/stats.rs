@@ -59,6 +59,20 @@ impl Scale {
     }
 }
 
+impl Price {
+    /// Appends how many `unit`s it lies above `base`. The unit divides both.
+    #[inline]
+    pub(super) fn put_steps(self, base: Self, unit: i64, out: &mut Vec<u8>) {
+        out.put_signed((self.0 / unit).wrapping_sub(base.0 / unit));
+    }
+
+    /// The price that lies `steps` of `unit` above this one.
+    #[inline]
+    pub(super) fn stepped(self, steps: i64, unit: i64) -> Self {
+        Self(self.0.wrapping_add(steps.wrapping_mul(unit)))
+    }
+}
+
 /// The part of [`Stats`] that can be subtracted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sums {
@@ -91,8 +105,16 @@ impl Sums {
     }
 
     /// Writes the volume, and the turnover beyond that volume at the price `base`. The caller writes the count.
-    pub(super) fn put_amounts(&self, scale: Scale, base: Price, out: &mut Vec<u8>) {
+    pub(crate) fn put_amounts(&self, scale: Scale, base: Price, out: &mut Vec<u8>) {
+        self.put_volume(scale, out);
+        self.put_turnover(scale, base, out);
+    }
+
+    pub(super) fn put_volume(&self, scale: Scale, out: &mut Vec<u8>) {
         out.put_wide(U256::from(self.volume / u128::from(scale.qty_unit())));
+    }
+
+    pub(super) fn put_turnover(&self, scale: Scale, base: Price, out: &mut Vec<u8>) {
         // Rebuilding does this four times for each segment, and the usual sizes are much faster in 128 bits.
         let narrow = || {
             let at_base = i128::from(u64::try_from(self.volume).ok()?) * i128::from(base.0);
@@ -107,20 +129,31 @@ impl Sums {
     }
 
     #[inline(always)]
-    pub(super) fn read_amounts(
+    pub(crate) fn read_amounts(
         count: u64,
         scale: Scale,
         base: Price,
         reader: &mut Reader<'_>,
     ) -> Result<Self, Malformed> {
+        let volume = Self::read_volume(scale, reader)?;
+        Ok(Self { count, volume, turnover: Self::read_turnover(volume, scale, base, reader)? })
+    }
+
+    #[inline(always)]
+    pub(super) fn read_volume(scale: Scale, reader: &mut Reader<'_>) -> Result<u128, Malformed> {
         let volume = u128::try_from(reader.wide()?).map_err(|_| Malformed("volume out of range"))?;
-        let volume = volume.wrapping_mul(scale.qty_unit().into());
+        Ok(volume.wrapping_mul(scale.qty_unit().into()))
+    }
+
+    #[inline(always)]
+    pub(super) fn read_turnover(
+        volume: u128,
+        scale: Scale,
+        base: Price,
+        reader: &mut Reader<'_>,
+    ) -> Result<I256, Malformed> {
         let excess = reader.wide_signed()?.wrapping_mul(scale.turnover_unit());
-        Ok(Self {
-            count,
-            volume,
-            turnover: excess.wrapping_add(I256::from(volume).wrapping_mul(base.0.into())),
-        })
+        Ok(excess.wrapping_add(I256::from(volume).wrapping_mul(base.0.into())))
     }
 }
 

@@ -1,58 +1,71 @@
-//! Every symbol's running totals at one epoch, hashed as one string and sent as differences.
+//! Tables: the totals, from the start of an *era* to some edge, of the symbols that have traded in it.
+//!
+//! A new era starts when most rows have fallen idle, so a table's cost follows the symbols that trade.
 
-use super::node::Totals;
-use super::stats::{Scale, Sums};
+use super::stats::Sums;
+use super::totals::{Depth, Totals};
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Digest, Hasher, MAX_SYMBOLS, Price, Tag};
+use crate::{Digest, Hasher, Tag};
 
-/// Extends the hash chain of symbol names, which starts at zeros.
-pub fn chain_name(chain: &Digest, name: &str) -> Digest {
-    Hasher::new(Tag::Name).put(&chain.0).put(name.as_bytes()).finish()
+/// In place of a row's change: a varint follows, of how many more rows than this one are unchanged.
+const IDLE_RUN: u64 = 1;
+
+/// Extends the hash chain of a table's lane numbers and names, which starts at zeros.
+pub fn chain_name(chain: &Digest, lane: u32, name: &str) -> Digest {
+    Hasher::new(Tag::Name).put(&chain.0).put(&lane.to_le_bytes()).put(name.as_bytes()).finish()
 }
 
-/// The digest of the table of all trades before epoch `end`. Symbols are in the order of their lanes.
-pub fn table_digest(end: u64, names: &Digest, table: &[Totals]) -> Digest {
-    let mut bytes = Vec::with_capacity(table.len() * 57);
-    for Totals { sums, scale } in table {
-        bytes.push(scale.0);
-        bytes.extend_from_slice(&sums.count.to_le_bytes());
-        bytes.extend_from_slice(&sums.volume.to_le_bytes());
-        bytes.extend_from_slice(&sums.turnover.to_le_bytes());
+/// The digest of one column of all the rows.
+pub fn column_digest(rows: &[Totals], column: Depth) -> Digest {
+    let (mut hasher, mut bytes) = (Hasher::new(Tag::Values), Vec::with_capacity(32 * rows.len().min(256)));
+    for rows in rows.chunks(256) {
+        bytes.clear();
+        rows.iter().for_each(|row| row.column(column, |field| bytes.extend_from_slice(field)));
+        hasher.put(&bytes);
     }
-    Hasher::new(Tag::Table).put(&end.to_le_bytes()).put(&names.0).put(&bytes).finish()
+    hasher.finish()
 }
 
-/// Appends what turns the table `old` into the later table `new`.
-pub fn put_difference(old: &[Totals], new: &[Totals], out: &mut Vec<u8>) {
-    out.put_varint(new.len() as u64);
-    for (new, old) in new.iter().zip(old.iter().chain(std::iter::repeat(&Totals::ZERO))) {
-        let added = new.sums.minus(&old.sums);
-        let rescaled = new.scale != old.scale;
-        out.put_varint(added.count << 1 | u64::from(rescaled));
-        if rescaled {
-            out.push(new.scale.0);
-        }
-        if added.count > 0 {
-            added.put_amounts(new.scale, Price(0), out);
+/// The digest of the table of the trades from edge `era` to edge `end`.
+pub fn table_digest(era: u64, end: u64, names: &Digest, columns: &[Digest; 3]) -> Digest {
+    let mut hasher = Hasher::new(Tag::Era);
+    hasher.put(&era.to_le_bytes()).put(&end.to_le_bytes()).put(&names.0);
+    columns.iter().for_each(|column| _ = hasher.put(&column.0));
+    hasher.finish()
+}
+
+/// Appends what turns the rows `old` into the later rows `new`.
+pub fn put_changes(old: &[Totals], new: &[Totals], depth: Depth, out: &mut Vec<u8>) {
+    let mut row = 0;
+    while row < new.len() {
+        let pairs = new[row..].iter().zip(old.get(row..).unwrap_or_default());
+        let idle = pairs.take_while(|(new, old)| new.sums.count == old.sums.count).count();
+        if idle > 2 {
+            out.put_varint(IDLE_RUN);
+            out.put_varint(idle as u64 - 1);
+            row += idle;
+        } else {
+            new[row].put_change(old.get(row).unwrap_or(&Totals::ZERO), depth, out);
+            row += 1;
         }
     }
 }
 
-/// Applies a difference to `table`.
-pub fn apply_difference(table: &mut Vec<Totals>, reader: &mut Reader<'_>) -> Result<(), Malformed> {
-    let symbols = reader.length()?;
-    if !(table.len()..=MAX_SYMBOLS).contains(&symbols) {
-        return Err(Malformed("table of the wrong length"));
-    }
-    table.resize(symbols, Totals::ZERO);
-    for totals in table {
-        let code = reader.varint()?;
-        if code & 1 == 1 {
-            totals.scale = Scale(reader.byte()?);
+/// Applies changes to all the rows, and passes `each` the index of each that gains sums, and those sums.
+pub fn read_changes(
+    rows: &mut [Totals],
+    depth: Depth,
+    reader: &mut Reader<'_>,
+    mut each: impl FnMut(usize, &Sums),
+) -> Result<(), Malformed> {
+    let mut row = 0;
+    while row < rows.len() {
+        match reader.varint()? {
+            0 => {}
+            IDLE_RUN => row += (reader.varint32()? as usize).min(rows.len()),
+            code => each(row, &rows[row].read_change(code, depth, reader)?),
         }
-        if code > 1 {
-            totals.sums = totals.sums.plus(&Sums::read_amounts(code >> 1, totals.scale, Price(0), reader)?);
-        }
+        row += 1;
     }
-    Ok(())
+    if row == rows.len() { Ok(()) } else { Err(Malformed("changes past the last row")) }
 }

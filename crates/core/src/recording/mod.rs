@@ -1,6 +1,6 @@
 //! A file of the evidence for a subscriber's results, which anyone with the feed's public file can check.
 //!
-//! It opens with [`MAGIC`] and the feed's id. Then come frames as on the wire: the delegations, heads and updates
+//! It opens with [`MAGIC`] and the feed's id. Then come frames as on the wire: the delegations, anchors and updates
 //! that verified, a frame that introduces each query, and one for each result that the application took. A
 //! recording proves its results, and neither when they arrived nor that no more followed. Recordings
 //! of one feed may be joined end to end, in any order.
@@ -12,8 +12,8 @@ pub use extents::Extent;
 pub use replay::{Entry, RecordingError, Replay};
 
 use crate::codec::{Encoded, Malformed, Put};
-use crate::evidence::{Evidence, MAX_FRAME_BYTES, Update, put_frame, split_frame};
-use crate::{Delegation, Digest, Epoch, Feed, SignedHead, Tag};
+use crate::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, Update, put_frame, split_frame};
+use crate::{Delegation, Digest, Epoch, Feed, Tag};
 
 /// A recording's first bytes, which end in the format's version.
 pub const MAGIC: [u8; 4] = *b"TPR1";
@@ -46,7 +46,7 @@ pub fn whole_frames(bytes: &[u8]) -> Result<usize, Malformed> {
 pub(crate) struct Recorder {
     out: Vec<u8>,
     delegations: Vec<Delegation>,
-    head: Option<SignedHead>,
+    anchor: Option<Anchor>,
 }
 
 /// Any query may be proven, so an edited one can verify too. This only catches damage.
@@ -56,7 +56,7 @@ fn checksum(id: u32, first: Epoch, text: &str) -> Digest {
 
 impl Recorder {
     pub fn new(feed: &Feed) -> Self {
-        Self { out: header(feed), delegations: Vec::new(), head: None }
+        Self { out: header(feed), delegations: Vec::new(), anchor: None }
     }
 
     pub fn take(&mut self) -> Vec<u8> {
@@ -79,9 +79,9 @@ impl Recorder {
         }
     }
 
-    pub fn update(&mut self, head: &SignedHead, update: Update<'_>) {
-        if self.head.replace(*head) != Some(*head) {
-            Evidence::Head(*head).encode(&mut self.out);
+    pub fn update(&mut self, anchor: &Anchor, update: Update<'_>) {
+        if self.anchor.replace(anchor.clone()).as_ref() != Some(anchor) {
+            anchor.encode(&mut self.out);
         }
         Evidence::Update(update).encode(&mut self.out);
     }

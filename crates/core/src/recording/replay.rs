@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use super::extents::{Extent, Extents};
 use super::{DELIVERED, HEADER_BYTES, MAGIC, QUERY, checksum};
 use crate::codec::{Encoded, Malformed, Reader};
-use crate::evidence::{Evidence, MAX_FRAME_BYTES, split_frame};
+use crate::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
 use crate::series::Series;
-use crate::{Answer, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection, VerifiedHead};
+use crate::{Answer, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection};
 
 /// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
 const MAX_UNDELIVERED: usize = 8192;
@@ -71,7 +71,7 @@ pub struct Replay {
     lowest_serial: u32,
     /// The first retired key that has signed a head. No entry is given from then on.
     retired: Option<u32>,
-    head: Option<VerifiedHead>,
+    anchor: Option<Anchor>,
     heads: BTreeMap<Epoch, Digest>,
     queries: BTreeMap<u32, Replayed>,
     extents: Extents,
@@ -94,7 +94,7 @@ impl Replay {
             keyring: Keyring::new(feed, 0),
             lowest_serial,
             retired: None,
-            head: None,
+            anchor: None,
             heads: BTreeMap::new(),
             queries: BTreeMap::new(),
             extents: Extents::default(),
@@ -137,7 +137,7 @@ impl Replay {
         // No frame starts like a header, since there is no kind `P`.
         if self.checked_bytes == 0 || bytes.starts_with(&MAGIC) {
             self.queries.clear();
-            (self.keyring, self.head) = (Keyring::new(*self.keyring.feed(), 0), None);
+            (self.keyring, self.anchor) = (Keyring::new(*self.keyring.feed(), 0), None);
             let Some(header) = bytes.get(..HEADER_BYTES) else { return Ok(None) };
             let feed = header.strip_prefix(&MAGIC).ok_or(RecordingError::NotRecording)?;
             return if feed == self.keyring.feed().id.0 {
@@ -180,19 +180,23 @@ impl Replay {
     fn read_evidence(&mut self, frame: &[u8]) -> Result<(), RecordingError> {
         match Evidence::decode(frame)? {
             Evidence::Delegation(delegation) => self.keyring.admit(&delegation)?,
-            Evidence::Head(signed) => {
-                let (epoch, digest) = (signed.head.epoch, signed.head.digest(self.keyring.feed()));
-                self.head = Some(self.keyring.verify(&signed)?);
-                if *self.heads.entry(epoch).or_insert(digest) != digest {
-                    return Err(RecordingError::Fork(epoch));
-                } else if signed.head.serial < self.lowest_serial {
-                    self.retired.get_or_insert(signed.head.serial);
+            Evidence::Anchor(anchor) => {
+                if let Some(signed) = anchor.head() {
+                    let (epoch, digest) =
+                        (self.keyring.verify(signed)?.epoch(), signed.head.digest(self.keyring.feed()));
+                    if *self.heads.entry(epoch).or_insert(digest) != digest {
+                        return Err(RecordingError::Fork(epoch));
+                    }
                 }
+                self.anchor = Some(anchor);
             }
             Evidence::Update(update) => {
-                let head = self.head.as_ref().ok_or(Malformed("an update before any head"))?;
+                let anchor = self.anchor.as_ref().ok_or(Malformed("an update before any head"))?;
                 let query = self.queries.get_mut(&update.id).ok_or(Malformed("no such query"))?;
-                query.undelivered.extend(query.series.apply(head, &update)?);
+                query.undelivered.extend(query.series.accept(&mut self.keyring, anchor, &update)?);
+                if self.keyring.lowest_serial() < self.lowest_serial {
+                    self.retired.get_or_insert(self.keyring.lowest_serial());
+                }
                 if query.undelivered.len() > MAX_UNDELIVERED {
                     return Err(Malformed("too many results that were never delivered").into());
                 }

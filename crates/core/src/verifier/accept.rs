@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::Verifier;
 use super::clock::{Nanos, SECOND};
 use super::event::{Event, QueryId};
-use crate::evidence::{Claim, Update};
-use crate::{Delegation, Epoch, Rejection, SignedHead, TimeProof, VerifiedHead};
+use crate::evidence::{Anchor, Claim, Update};
+use crate::{Delegation, Epoch, Format, Rejection, TimeProof};
 
 /// What came of a claim that was not found to be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,7 +17,7 @@ pub enum Outcome {
         /// How many results it completed. A piece of a first window completes none.
         results: usize,
     },
-    /// An update does not start at its query's cursor, and was not checked.
+    /// An update does not start at its query's cursor, or builds on more than that holds, and was not checked.
     OutOfPlace {
         /// The first epoch that the query lacks.
         known: Epoch,
@@ -41,23 +41,20 @@ impl Verifier {
         let now = self.clock.advance(now);
         match claim {
             Claim::Delegation(delegation) => self.accept_delegation(delegation).map(|()| Outcome::Ignored),
-            Claim::Update { head, update, bytes } => self.accept_update(head, update, *bytes, relay, now),
+            Claim::Update { anchor, update, bytes } => self.accept_update(anchor, update, *bytes, relay, now),
             Claim::Time { spread, proof } => self.accept_time(*spread, proof, now),
         }
     }
 
-    /// Checks a head, and learns from it how late it is. The same head again costs no signature.
-    pub fn verify_head(&mut self, signed: &SignedHead, now: Nanos) -> Result<VerifiedHead, Rejection> {
-        let now = self.clock.advance(now);
-        let head = self.keyring.verify(signed)?;
+    /// Learns how late it is from an epoch whose signature has verified.
+    fn saw_signed(&mut self, epoch: Epoch, now: Nanos) {
         let bound = self.clock.bound();
-        self.clock.saw_head(head.epoch());
+        self.clock.saw_head(epoch);
         if self.clock.has_stood_still() {
             self.handle_clock_jump(now);
         } else if self.clock.bound() != bound {
             self.set_timers(now);
         }
-        Ok(head)
     }
 
     fn accept_delegation(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
@@ -72,7 +69,7 @@ impl Verifier {
 
     fn accept_update(
         &mut self,
-        signed: &SignedHead,
+        anchor: &Anchor,
         update: &Update<'_>,
         bytes: usize,
         relay: &Arc<str>,
@@ -80,8 +77,11 @@ impl Verifier {
     ) -> Result<Outcome, Rejection> {
         let query = QueryId(update.id);
         // A head from beyond the bound shows that the local clock has stood still, whatever becomes of its update.
-        if self.clock.age(signed.head.epoch, now).is_some_and(|age| age < 0) {
-            self.verify_head(signed, now)?;
+        if let Some(signed) =
+            anchor.head().filter(|_| self.clock.age(anchor.epoch(), now).is_some_and(|age| age < 0))
+        {
+            self.keyring.verify(signed)?;
+            self.saw_signed(anchor.epoch(), now);
         }
         let Some(known) = self.progress(query).map(|progress| progress.cursor.known) else {
             return Ok(Outcome::Ignored);
@@ -90,13 +90,18 @@ impl Verifier {
             return Ok(Outcome::OutOfPlace { known });
         } else if self.queue.is_full() {
             return Ok(Outcome::Full);
+        } else if anchor.head().is_some_and(|signed| signed.head.format == Format::One) {
+            return Err(Rejection::Shape("its head is from before the feed's upgrade"));
         }
-        let head = self.verify_head(signed, now)?;
         let slot = self.queries.get_mut(query).expect("it has progress");
-        let answers = slot.series.as_mut().expect("it has progress").apply(&head, update)?;
+        let answers =
+            match slot.series.as_mut().expect("it has progress").accept(&mut self.keyring, anchor, update) {
+                Err(Rejection::OutOfPlace { .. }) => return Ok(Outcome::OutOfPlace { known }),
+                answers => answers?,
+            };
 
         if let Some(recorder) = &mut self.recorder {
-            recorder.update(signed, *update);
+            recorder.update(anchor, *update);
         }
         let results = answers.len();
         slot.bytes = slot.bytes.saturating_add(bytes as u32);
@@ -107,6 +112,7 @@ impl Verifier {
         if slot.progress().is_none() {
             self.queries.remove(query);
         }
+        self.saw_signed(anchor.epoch(), now);
         self.queries.set_timer(query, &self.clock, now);
         Ok(Outcome::Advanced { results })
     }

@@ -1,9 +1,10 @@
-//! Checks proofs against a verified head. Nothing here keeps state.
+//! Checks proofs against what the exchange signed. Nothing here keeps state.
 
-mod directory;
-mod table;
+mod ladder;
+mod lanes;
+mod root;
 mod tree;
 
-pub(crate) use directory::open_lanes;
-pub(crate) use table::{Ledger, tables_root};
+pub(crate) use lanes::{Lane, open_lanes};
+pub(crate) use root::Root;
 pub(crate) use tree::{Finding, Found, Walk};

@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
+use super::ladder::climb;
 use crate::codec::{Encoded, Reader, utf8};
 use crate::proof::bars::{COLUMNS, read_bar};
+use crate::proof::ladder::Axis;
 use crate::proof::node::{EpochLabel, Node, SpanLabel};
 use crate::proof::pass::{Pass, Use, Verdict};
-use crate::proof::stats::Stats;
+use crate::proof::stats::{Stats, Sums};
+use crate::proof::summary::Summary;
 use crate::{Digest, Rejection, Tag};
 
 /// Deeper than any genuine tree: the spine and a span of 2^48 epochs, a page, a market and a segment.
@@ -41,6 +44,10 @@ pub(crate) struct Walk<'a, 'r> {
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
     room: usize,
+    /// The summary that was opened last, for the ladders beneath it.
+    above: Option<(Use, &'a [u8])>,
+    /// The sums of its matching trades, if a ladder has settled them.
+    climbed: Option<Sums>,
 }
 
 impl<'a, 'r> Walk<'a, 'r> {
@@ -49,20 +56,27 @@ impl<'a, 'r> Walk<'a, 'r> {
     pub fn proven<T>(
         pass: Pass<'a>,
         reader: &'r mut Reader<'a>,
-        check: impl Fn(&mut Self) -> Result<T, Rejection>,
+        mut check: impl FnMut(&mut Self) -> Result<T, Rejection>,
     ) -> Result<(T, Vec<Finding<'a>>), Rejection> {
         let start = reader.clone();
-        let mut walk = Self { pass, reader, findings: Vec::new(), room: MAX_UNPROVEN_FINDINGS };
+        let mut walk = Self {
+            pass,
+            reader,
+            findings: Vec::new(),
+            room: MAX_UNPROVEN_FINDINGS,
+            above: None,
+            climbed: None,
+        };
         let mut checked = check(&mut walk)?;
         if walk.findings.len() == walk.room {
-            (*walk.reader, walk.room) = (start, usize::MAX);
+            (*walk.reader, walk.room, walk.above) = (start, usize::MAX, None);
             walk.findings.clear();
             checked = check(&mut walk)?;
         }
         Ok((checked, walk.findings))
     }
 
-    fn note(&mut self, finding: Finding<'a>) {
+    pub fn note(&mut self, finding: Finding<'a>) {
         if self.findings.len() < self.room {
             self.findings.push(finding);
         }
@@ -112,6 +126,26 @@ impl<'a, 'r> Walk<'a, 'r> {
                 child(self.closed()?);
                 child(self.subtree(symbol, epochs, depth)?);
             }
+            Tag::Ladders => {
+                let (present, above) = (Reader::new(node.label).byte()?, self.above.take());
+                let above = above.map(|(usable, label)| Summary::from_bytes(label).map(|all| (usable, all)));
+                let above = above.transpose()?;
+                let wanted = above.and_then(|(usable, all)| self.pass.axis(usable, &all.total().bounds()));
+                for axis in Axis::ALL.into_iter().filter(|axis| present >> *axis as u8 & 1 == 1) {
+                    let Some((_, all)) = above.as_ref().filter(|_| wanted == Some(axis)) else {
+                        child(self.closed()?);
+                        continue;
+                    };
+                    let digest;
+                    (digest, self.climbed) = climb(self.reader, axis, all, &self.pass.plan.filter)?;
+                    child(digest);
+                }
+                child(if self.climbed.is_some() {
+                    self.closed()?
+                } else {
+                    self.subtree(symbol, epochs, depth)?
+                });
+            }
             Tag::Bar => {
                 let (at, stats) = read_bar(node.label)?;
                 child(self.subtree(symbol, epochs.start..at, depth)?);
@@ -121,7 +155,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             }
             Tag::Column => {
                 let mut labels = [node.label, &[], &[]];
-                let further = &mut labels[1..self.pass.plan.columns];
+                let further = &mut labels[1..self.pass.columns];
                 for label in &mut *further {
                     *label = self.reader.blob()?;
                 }
@@ -145,18 +179,23 @@ impl<'a, 'r> Walk<'a, 'r> {
         symbol: &'a str,
         epochs: Range<u64>,
         usable: Use,
-        summary: &[u8],
+        summary: &'a [u8],
         depth: u32,
     ) -> Result<Digest, Rejection> {
-        match self.pass.verdict(usable, summary)? {
-            Verdict::Open => self.subtree(symbol, epochs, depth),
-            Verdict::Skip => self.closed(),
-            Verdict::Count(stats) => {
-                let digest = self.closed()?;
-                let found = Found::Stats(stats, (usable == Use::Hold).then_some(digest));
-                self.note(Finding { symbol, epochs, found });
-                Ok(digest)
+        let (digest, counted) = match self.pass.verdict(usable, summary)? {
+            Verdict::Skip => (self.closed()?, None),
+            Verdict::Count(stats) => (self.closed()?, Some(stats)),
+            Verdict::Open => {
+                self.above = Some((usable, summary));
+                let digest = self.subtree(symbol, epochs.clone(), depth)?;
+                let climbed = self.climbed.take().filter(|_| usable != Use::Begun);
+                (digest, climbed.map(|sums| Stats { sums, ..Stats::EMPTY }))
             }
+        };
+        if let Some(stats) = counted {
+            let found = Found::Stats(stats, (usable == Use::Hold).then_some(digest));
+            self.note(Finding { symbol, epochs, found });
         }
+        Ok(digest)
     }
 }

@@ -7,63 +7,44 @@ use super::Advance;
 use super::answer::Group;
 use super::pieces::{Piece, Pieces, append};
 use crate::codec::Reader;
-use crate::evidence::Method;
 use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;
-use crate::proof::pass::{Pass, Use};
-use crate::proof::plan::Scope;
-use crate::proof::stats::{Stats, Sums};
-use crate::verify::{Finding, Found, Walk, open_lanes};
-use crate::{Rejection, Seq, Symbol};
+use crate::proof::pass::Pass;
+use crate::proof::plan::{Plan, Scope};
+use crate::proof::stats::Stats;
+use crate::verify::{Finding, Found, Walk};
+use crate::{Format, Price, Rejection, Seq, Symbol};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AggregateWindow {
     /// By symbol. The market's lane has the empty name.
-    lanes: BTreeMap<Symbol, Lane>,
-    /// The edge at which the lanes' running totals are known.
-    totals_at: Option<u64>,
+    lanes: BTreeMap<Symbol, Share>,
 }
 
 #[derive(Clone, Debug, Default)]
-struct Lane {
+struct Share {
     pieces: Pieces,
-    totals: Sums,
+    /// The price of the last trade that entered.
+    close: Price,
 }
 
 /// A held node and its verified parts.
 type Split = (Symbol, Range<u64>, Vec<Piece>);
 
 impl AggregateWindow {
-    /// Returns the rows of each result.
-    pub fn apply(&mut self, advance: &Advance<'_>) -> Result<Vec<Vec<Group>>, Rejection> {
-        let (pass, by_trees) = (advance.entering(), advance.method == Method::Trees);
-        let (epochs, reaches_head) = (advance.from..advance.to, advance.to == advance.head.epoch.0 + 1);
-        let by_totals =
-            || self.totals_at == Some(advance.from) && reaches_head && pass.span_use(&epochs) == Use::Take;
-        if !(by_trees || by_totals()) {
-            return Err(Rejection::Shape("running totals do not cover these epochs"));
-        }
-        let mut reader = advance.reader();
-        let (totals, findings) =
-            Walk::proven(pass, &mut reader, |walk| open_lanes(walk, advance.head, by_trees))?;
+    /// Takes what the lanes have shown, and `reader` at the leaving edge. Returns the rows of each result.
+    pub fn apply<'a>(
+        &mut self,
+        advance: &Advance<'a>,
+        findings: Vec<Finding<'a>>,
+        mut reader: Reader<'a>,
+    ) -> Result<Vec<Vec<Group>>, Rejection> {
         let mut entered = Vec::new();
-        read_pieces(&pass, findings, |name, piece| entered.push((name, piece)))?;
+        read_pieces(&advance.entering(), findings, |name, piece| entered.push((name, piece)))?;
         let splits = self.verified_splits(advance, &mut reader)?;
         reader.finish()?;
 
         // All is verified, and nothing below fails.
-        if advance.plan.uses_totals() && reaches_head {
-            self.totals_at = Some(advance.to);
-            for (name, totals) in totals {
-                let sums = totals.minus(&std::mem::replace(&mut self.lane(name).totals, totals));
-                if !by_trees && sums.count > 0 {
-                    entered.push((
-                        name,
-                        Piece { epochs: epochs.clone(), stats: Stats { sums, ..Stats::EMPTY }, held: None },
-                    ));
-                }
-            }
-        }
         for (name, epochs, parts) in splits {
             self.lane(&name).pieces.split(&epochs, parts);
         }
@@ -78,7 +59,10 @@ impl AggregateWindow {
     ) -> Result<Vec<Split>, Rejection> {
         let Advance { plan, schedule, from, to, .. } = *advance;
         let mut splits = Vec::new();
-        let Some(pass) = Pass::leaving(plan, schedule, from, to) else { return Ok(splits) };
+        let Some(mut pass) = Pass::leaving(plan, schedule, from, to) else { return Ok(splits) };
+        if advance.format == Format::One {
+            pass.columns = plan.columns;
+        }
         // No held node is longer than a window.
         let reach = schedule.horizon(to) + pass.lead(schedule.window);
         for (name, lane) in &self.lanes {
@@ -105,14 +89,18 @@ impl AggregateWindow {
 
     /// Adds the pieces in the order of time, stopping at each end of a window to take its rows.
     fn slide(&mut self, advance: &Advance<'_>, mut entered: Vec<(&str, Piece)>) -> Vec<Vec<Group>> {
-        let schedule = advance.schedule;
+        let (schedule, renews) = (advance.schedule, advance.renewal().is_some());
         if schedule.next_end(advance.from) < advance.to {
             entered.sort_by_key(|(_, piece)| piece.epochs.start);
         }
         let mut entered = entered.into_iter().peekable();
         let mut add_before = |window: &mut Self, edge: u64| {
             while let Some((name, piece)) = entered.next_if(|(_, piece)| piece.epochs.start < edge) {
-                window.lane(name).pieces.push(piece, |edge| schedule.next_start(edge));
+                let lane = window.lane(name);
+                lane.close = piece.stats.close.price;
+                lane.pieces.push(piece, |edge| {
+                    if renews && edge >= schedule.first { u64::MAX } else { schedule.next_start(edge) }
+                });
             }
         };
         let mut results = Vec::new();
@@ -121,15 +109,21 @@ impl AggregateWindow {
             if end == schedule.first {
                 self.lanes.values_mut().for_each(|lane| lane.pieces.turn_over());
             }
-            results.push(self.rows(advance.plan.grouped, schedule.start_of(end)));
+            results.push(self.rows(advance.plan, schedule.start_of(end)));
         }
         add_before(self, u64::MAX);
         results
     }
 
-    fn rows(&mut self, grouped: bool, start: u64) -> Vec<Group> {
-        let lanes = self.lanes.iter_mut().map(|(name, lane)| (name, lane.pieces.slide(start)));
-        if grouped {
+    fn rows(&mut self, plan: &Plan, start: u64) -> Vec<Group> {
+        let lanes = self.lanes.iter_mut().map(|(name, lane)| {
+            let mut stats = lane.pieces.slide(start);
+            if plan.uses_totals() {
+                stats.close.price = lane.close;
+            }
+            (name, stats)
+        });
+        if plan.grouped {
             return lanes
                 .filter(|(_, stats)| !stats.is_empty())
                 .map(|(name, stats)| (Some(name.clone()), stats))
@@ -140,9 +134,9 @@ impl AggregateWindow {
         vec![(None, total)]
     }
 
-    fn lane(&mut self, name: &str) -> &mut Lane {
+    fn lane(&mut self, name: &str) -> &mut Share {
         if !self.lanes.contains_key(name) {
-            self.lanes.insert(name.into(), Lane::default());
+            self.lanes.insert(name.into(), Share::default());
         }
         self.lanes.get_mut(name).expect("just inserted")
     }

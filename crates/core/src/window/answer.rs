@@ -9,15 +9,15 @@ use crate::proof::stats::{Stats, Sums};
 use crate::{Column, Decimal, Epoch, Feed, Price, Symbol, Trade};
 
 /// A group's symbol, if the query has groups, and its stats.
-pub(super) type Group = (Option<Symbol>, Stats);
+pub(crate) type Group = (Option<Symbol>, Stats);
 
 /// The rows of one result.
 #[derive(Clone)]
-pub(super) enum Groups {
+pub(crate) enum Groups {
     /// Exact only in what the query selects, since running totals carry no single prices.
     Listed(Vec<Group>),
     /// Each row has its symbol's place in `names`, so that a thousand rows share one count of references.
-    Table { names: Arc<Vec<Symbol>>, rows: Vec<(usize, Sums)> },
+    Table { names: Arc<Vec<Symbol>>, rows: Vec<(usize, Sums, [Price; 4])> },
 }
 
 /// One result of one query. Only the verifier makes one.
@@ -90,8 +90,8 @@ pub struct Row<'a> {
     columns: &'a [Column],
     symbol: Option<&'a Symbol>,
     sums: &'a Sums,
-    /// For the single prices.
-    stats: &'a Stats,
+    /// Open, high, low and close.
+    prices: [Price; 4],
 }
 
 /// One cell.
@@ -124,11 +124,14 @@ impl Rows {
             Groups::Table { rows, .. } => rows.len(),
         };
         (0..count).map(|index| {
-            let (symbol, sums, stats) = match &self.groups {
-                Groups::Listed(groups) => (groups[index].0.as_ref(), &groups[index].1.sums, &groups[index].1),
-                Groups::Table { names, rows } => (Some(&names[rows[index].0]), &rows[index].1, &Stats::EMPTY),
+            let (symbol, sums, prices) = match &self.groups {
+                Groups::Listed(groups) => {
+                    let (symbol, Stats { sums, open, high, low, close, .. }) = &groups[index];
+                    (symbol.as_ref(), sums, [open.price, *high, *low, close.price])
+                }
+                Groups::Table { names, rows } => (Some(&names[rows[index].0]), &rows[index].1, rows[index].2),
             };
-            Row { columns: &self.columns, symbol, sums, stats }
+            Row { columns: &self.columns, symbol, sums, prices }
         })
     }
 }
@@ -145,19 +148,19 @@ impl<'a> Row<'a> {
     }
 
     fn value(self, column: Column) -> Value<'a> {
-        let Self { symbol, sums, stats, .. } = self;
+        let Self { symbol, sums, prices: [open, high, low, close], .. } = self;
         let decimal = |units: I256, decimals: u8| Value::Decimal(Decimal { units, decimals });
-        let price = |price: Price| if stats.is_empty() { Value::Null } else { Value::Decimal(price.into()) };
+        let price = |price: Price| if sums.count == 0 { Value::Null } else { Value::Decimal(price.into()) };
         match column {
             Column::Symbol => symbol.map_or(Value::Null, |symbol| Value::Symbol(symbol)),
             Column::Count => Value::Count(sums.count),
             Column::Volume => decimal(sums.volume.into(), DECIMALS),
             Column::Turnover => decimal(sums.turnover, 2 * DECIMALS),
             Column::Vwap => vwap(sums).map_or(Value::Null, |units| decimal(units, DECIMALS)),
-            Column::Open => price(stats.open.price),
-            Column::High => price(stats.high),
-            Column::Low => price(stats.low),
-            Column::Close => price(stats.close.price),
+            Column::Open => price(open),
+            Column::High => price(high),
+            Column::Low => price(low),
+            Column::Close => price(close),
         }
     }
 }

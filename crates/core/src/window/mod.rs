@@ -12,13 +12,16 @@ use std::sync::Arc;
 
 pub use answer::{Answer, Change, Content, Row, Rows, Value};
 
-use self::answer::Groups;
+pub(crate) use self::answer::Groups;
 use crate::codec::Reader;
-use crate::evidence::{Method, Update};
+use crate::evidence::{Anchor, Method, Update};
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
-use crate::{Column, Cursor, Epoch, Feed, Head, Query, QueryError, Rejection, VerifiedHead};
+use crate::verify::{Lane, Root, Walk, open_lanes};
+use crate::{
+    Column, Cursor, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, VerifiedHead, format1,
+};
 
 /// One query's verified state.
 #[derive(Clone, Debug)]
@@ -29,6 +32,10 @@ pub struct Subscription {
     schedule: Schedule,
     /// Everything before this edge has been verified.
     known: u64,
+    /// That of the first update, which all later ones must have.
+    format: Option<Format>,
+    /// The lanes as they were at `known`, if the last update was signed for just that edge.
+    held: Option<Vec<Lane>>,
     window: Window,
 }
 
@@ -37,22 +44,23 @@ enum Window {
     Trades(trades::TradeWindow),
     Aggregate(aggregate::AggregateWindow),
     Table(Box<table::TableWindow>),
+    Format1Table(Box<format1::TableWindow>),
 }
 
 /// An update whose place has been checked, and whose proof has not.
-struct Advance<'a> {
+#[derive(Clone, Copy)]
+pub(crate) struct Advance<'a> {
     feed: &'a Feed,
     plan: &'a Plan,
-    schedule: Schedule,
-    head: &'a Head,
-    method: Method,
-    from: u64,
-    to: u64,
+    format: Format,
+    pub schedule: Schedule,
+    pub from: u64,
+    pub to: u64,
     proof: &'a [u8],
 }
 
 impl<'a> Advance<'a> {
-    fn reader(&self) -> Reader<'a> {
+    pub fn reader(&self) -> Reader<'a> {
         Reader::new(self.proof)
     }
 
@@ -64,6 +72,19 @@ impl<'a> Advance<'a> {
     fn ends(&self) -> impl Iterator<Item = u64> + use<> {
         self.schedule.ends(self.from, self.to)
     }
+
+    fn renewal(&self) -> Option<u64> {
+        self.plan.renewal(&self.schedule).filter(|_| self.format == Format::Two)
+    }
+
+    /// The same update as the first and whole window of a subscription, if it ends at the next result.
+    fn renewed(self) -> Result<Self, Rejection> {
+        if self.to != self.schedule.next_end(self.from) {
+            return Err(Rejection::Shape("a whole window must end at the next result"));
+        }
+        let schedule = Schedule { first: self.to, ..self.schedule };
+        Ok(Self { schedule, from: schedule.start_of(self.to), ..self })
+    }
 }
 
 impl Subscription {
@@ -73,13 +94,11 @@ impl Subscription {
         let schedule = plan.schedule(plan.align(first.min(Epoch::MAX)));
         let window = if plan.lists_trades {
             Window::Trades(Default::default())
-        } else if plan.uses_table() {
-            Window::Table(Default::default())
         } else {
             Window::Aggregate(Default::default())
         };
         let (columns, known) = (query.columns.as_slice().into(), schedule.start_of(schedule.first));
-        Ok(Self { feed: *feed, plan, columns, schedule, known, window })
+        Ok(Self { feed: *feed, plan, columns, schedule, known, format: None, held: None, window })
     }
 
     /// The query on the feed's grid.
@@ -89,7 +108,7 @@ impl Subscription {
 
     /// What a relay needs to carry on from here.
     pub fn cursor(&self) -> Cursor {
-        self.schedule.cursor(self.known)
+        self.schedule.cursor(self.known, self.held.is_some() || matches!(self.window, Window::Table(_)))
     }
 
     /// The epoch of the next result.
@@ -99,43 +118,122 @@ impl Subscription {
 
     /// Verifies the next update against `head`, and returns the results that it completes, in order.
     pub fn apply(&mut self, head: &VerifiedHead, update: &Update<'_>) -> Result<Vec<Answer>, Rejection> {
-        self.check_place(head, update)?;
-        let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
-        let Self { feed, plan, schedule, columns, .. } = self;
-        let advance = Advance { feed, plan, schedule: *schedule, head: head.head(), method, from, to, proof };
-        let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
-        let contents: Vec<Content> = match (&mut self.window, method) {
-            (Window::Trades(window), Method::Trees) => {
-                window.apply(&advance)?.into_iter().map(Content::Trades).collect()
-            }
-            (Window::Aggregate(window), Method::Trees | Method::Totals) => {
-                window.apply(&advance)?.into_iter().map(Groups::Listed).map(rows).collect()
-            }
-            (Window::Table(window), Method::Table) => vec![rows(window.apply(&advance)?)],
-            _ => return Err(Rejection::Shape("the method is another query's")),
-        };
-        self.known = to;
-        Ok(advance
-            .ends()
-            .zip(contents)
-            .map(|(end, content)| Answer::new(feed, Epoch(end - 1), content))
-            .collect())
+        self.advance(*head.feed(), &mut Root::Head(head.head()), update)
     }
 
-    fn check_place(&self, head: &VerifiedHead, update: &Update<'_>) -> Result<(), Rejection> {
+    /// The same against any anchor, whose signature `keyring` checks.
+    pub fn accept(
+        &mut self,
+        keyring: &mut Keyring,
+        anchor: &Anchor,
+        update: &Update<'_>,
+    ) -> Result<Vec<Answer>, Rejection> {
+        match anchor {
+            Anchor::Head(signed) => self.apply(&keyring.verify(signed)?, update),
+            Anchor::Shared(shared) => {
+                self.advance(*keyring.verify(shared.signed())?.feed(), &mut Root::Shared(shared), update)
+            }
+            Anchor::Node(node) => self.advance(*keyring.feed(), &mut Root::Node(node, keyring), update),
+        }
+    }
+
+    fn advance(
+        &mut self,
+        signed_for: Feed,
+        root: &mut Root<'_>,
+        update: &Update<'_>,
+    ) -> Result<Vec<Answer>, Rejection> {
+        let format = root.head().map_or(Format::Two, |head| head.format);
+        if signed_for != self.feed {
+            return Err(Rejection::BadSignature);
+        } else if self.format.is_some_and(|ours| ours != format) {
+            return Err(Rejection::Shape("its head has another format"));
+        }
+        self.check_place(root, update)?;
+        if update.method == Method::Held && !self.cursor().held && format == Format::Two {
+            // Its relay expected an update of its own to bring the subscriber here, and another's did.
+            return Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from });
+        }
+        let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
+        let Self { feed, plan, schedule, columns, held, window, .. } = self;
+        let mut advance = Advance { feed, plan, format, schedule: *schedule, from, to, proof };
+        let old_head = root.head().filter(|_| format == Format::One);
+        let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
+
+        let contents = match (&mut *window, method, old_head) {
+            (Window::Aggregate(_) | Window::Format1Table(_), Method::Table, Some(head))
+                if plan.uses_table() && plan.columns == 1 =>
+            {
+                let mut table =
+                    if let Window::Format1Table(table) = window { table.clone() } else { Box::default() };
+                let groups = table.apply(head, &advance)?;
+                *window = Window::Format1Table(table);
+                vec![rows(groups)]
+            }
+            // A window that began on lanes, as one does that starts before an upgrade, is renewed by tables.
+            (Window::Aggregate(_), Method::Table, None) if plan.uses_table() => {
+                advance = advance.renewed()?;
+                let (table, groups) =
+                    table::TableWindow::new(to > schedule.first).advanced(&advance, root)?;
+                *window = Window::Table(Box::new(table));
+                vec![rows(groups)]
+            }
+            (Window::Table(table), Method::Held, None) => {
+                let groups;
+                (**table, groups) = table.advanced(&advance, root)?;
+                vec![rows(groups)]
+            }
+            (Window::Trades(_) | Window::Aggregate(_), Method::Trees | Method::Held, _)
+                if !(old_head.is_some() && plan.uses_table() && plan.columns == 1) =>
+            {
+                let renews = advance.renewal().is_some_and(|last| to > last);
+                if renews {
+                    advance = advance.renewed()?;
+                }
+                let (mut reader, before) =
+                    (advance.reader(), held.as_deref().filter(|_| method == Method::Held && !renews));
+                let (lanes, findings) =
+                    Walk::proven(advance.entering(), &mut reader, |walk| match old_head {
+                        Some(head) => format1::open_lanes(walk, head, method, before),
+                        None => open_lanes(walk, root, before),
+                    })?;
+                let contents = if let Window::Trades(window) = window {
+                    reader.finish()?;
+                    window.apply(&advance, findings)?.into_iter().map(Content::Trades).collect()
+                } else {
+                    let mut renewed = aggregate::AggregateWindow::default();
+                    let aggregate = match window {
+                        Window::Aggregate(aggregate) if !renews => aggregate,
+                        _ => &mut renewed,
+                    };
+                    let results = aggregate.apply(&advance, findings, reader)?;
+                    if renews {
+                        *window = Window::Aggregate(renewed);
+                    }
+                    results.into_iter().map(Groups::Listed).map(rows).collect()
+                };
+                *held = Some(lanes).filter(|_| to == root.epoch().0 + 1 && !plan.is_board());
+                contents
+            }
+            _ => return Err(Rejection::Shape("the method is another query's")),
+        };
+        let answer = |(end, content)| Answer::new(feed, Epoch(end - 1), content);
+        let answers = advance.ends().zip(contents).map(answer).collect();
+        (self.schedule, self.known, self.format) = (advance.schedule, to, Some(format));
+        Ok(answers)
+    }
+
+    fn check_place(&self, root: &Root<'_>, update: &Update<'_>) -> Result<(), Rejection> {
         let (from, to, Schedule { first, step, .. }) = (update.from.0, update.to.0, self.schedule);
-        if *head.feed() != self.feed {
-            Err(Rejection::BadSignature)
-        } else if from != self.known {
+        let results = self.plan.max_results(root.head().map_or(u32::MAX, |head| head.lanes));
+        if from != self.known {
             Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from })
         } else if to <= from {
             Err(Rejection::Shape("it covers no epoch"))
-        } else if to.max(first) > head.epoch().0 + 1 {
+        } else if to.max(first) > root.epoch().0 + 1 {
             // Also for a piece of the first window: a head from before its end may lack nodes that are to be held.
             Err(Rejection::Shape("its head is too old"))
-        } else if to
-            > if from < first { first } else { from + step * self.plan.max_results(head.head().lanes) }
-        {
+        } else if to > if from < first { first } else { from + step * results } {
             Err(Rejection::Shape("it covers too many epochs"))
         } else {
             Ok(())

@@ -1,66 +1,225 @@
-//! The window of sums for every symbol: the table at its end less the table at its start.
+//! The window of a row for every symbol: what the tables have gained up to its end, less what they had up to its
+//! start, with prices from the tiles that make it up.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
-use super::Advance;
-use super::answer::Groups;
-use crate::Rejection;
-use crate::proof::node::Totals;
-use crate::verify::{Ledger, tables_root};
+use super::{Advance, Groups};
+use crate::codec::{Encoded, Reader};
+use crate::proof::table::{chain_name, column_digest, read_changes, table_digest};
+use crate::proof::tile::{Bar, read_bars, tile_digest, tiling};
+use crate::proof::totals::{Depth, Totals};
+use crate::verify::Root;
+use crate::{Digest, Epoch, Price, Rejection, Symbol, format1};
+
+/// The most symbols that one window may meet, which bounds the memory that a false update takes.
+const MAX_SLOTS: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TableWindow {
-    start: Ledger,
-    end: Ledger,
-    /// The verified changes that moved `end` and will move `start`, oldest first.
-    changes: VecDeque<Box<[u8]>>,
-    /// Positions in the table, in the order of their symbols.
+    start: Table,
+    end: Table,
+    symbols: Symbols,
+    tiles: Vec<(Range<u64>, Arc<[Bar]>)>,
+    /// The verified moves of `end` that will move `start`, oldest first.
+    moves: VecDeque<Arc<[u8]>>,
+    /// The slots in the order of their names.
     sorted: Vec<usize>,
+    began_on_lanes: bool,
+}
+
+/// Each symbol that has been met has a *slot* in these lists.
+#[derive(Clone, Debug, Default)]
+struct Symbols {
+    /// By the number of its lane.
+    slots: Arc<BTreeMap<u32, usize>>,
+    names: Arc<Vec<Symbol>>,
+    /// Its sums in the window, and its scale and last price at the end.
+    window: Vec<Totals>,
+}
+
+/// The table at one edge.
+#[derive(Clone, Debug, Default)]
+struct Table {
+    edge: u64,
+    /// `None` before the first is read.
+    era: Option<u64>,
+    names: Digest,
+    rows: Vec<Totals>,
+    /// Each row's.
+    slots: Vec<usize>,
+}
+
+/// Moves one of the two tables, and notes the digests that must be signed for that to be true.
+struct Mover<'m, 'a> {
+    reader: &'m mut Reader<'a>,
+    symbols: &'m mut Symbols,
+    /// `None` for a move that was verified before.
+    leaves: Option<&'m mut Vec<Digest>>,
+    depth: Depth,
+    is_end: bool,
+    reads_prices: bool,
 }
 
 impl TableWindow {
-    /// Returns the rows of the update's one result.
-    pub fn apply(&mut self, advance: &Advance<'_>) -> Result<Groups, Rejection> {
-        let Advance { schedule, from, to, .. } = *advance;
+    pub fn new(began_on_lanes: bool) -> Self {
+        Self { began_on_lanes, ..Self::default() }
+    }
+
+    /// Returns the window after the update, and the rows of its one result.
+    pub fn advanced(&self, advance: &Advance<'_>, root: &mut Root<'_>) -> Result<(Self, Groups), Rejection> {
+        let Advance { plan, schedule, from, to, .. } = *advance;
         if to != schedule.next_end(from) {
             return Err(Rejection::Shape("a table must end at the next result"));
         }
-        let mut reader = advance.reader();
-        let root = tables_root(&mut reader, advance.head)?;
-        let (end, change) = self.end.advanced(to, root, &mut reader)?;
-        let start = schedule.start_of(to);
-        let proven = if schedule.proves_start(to) {
-            Some(self.start.advanced(start, root, &mut reader)?.0)
-        } else {
-            None
+        let (mut next, mut leaves, reader) = (self.clone(), Vec::new(), &mut advance.reader());
+        if to > schedule.first && reader.varint()? != schedule.shaping_first(from) {
+            // An honest relay need not know at which result another has moved the window from lanes to tables.
+            let place = Rejection::OutOfPlace { expected: Epoch(from), got: Epoch(from) };
+            return Err(if self.began_on_lanes {
+                place
+            } else {
+                Rejection::Shape("its window began elsewhere")
+            });
+        }
+        let (Self { start, end, symbols, tiles, moves, .. }, starts_at) = (&mut next, schedule.start_of(to));
+        let ([start_depth, depth], reads_prices) = (plan.depths(), plan.columns > 1);
+        let mut mover =
+            Mover { reader, symbols, leaves: Some(&mut leaves), depth, is_end: true, reads_prices };
+        if to == schedule.first {
+            end.edge = starts_at;
+            if mover.reader.clone().varint()? == 0 {
+                mover.hop(end, true)?;
+            }
+            *start = end.clone();
+        }
+        let unread = mover.reader.rest();
+        mover.move_to(end, to)?;
+        if schedule.keeps_changes() && to > schedule.first {
+            moves.push_back(unread[..unread.len() - mover.reader.rest().len()].into());
+        }
+        mover.is_end = false;
+        if schedule.proves_start(to, schedule.keeps_changes()) {
+            Mover { depth: start_depth, ..mover }.move_to(start, starts_at)?;
+        } else if starts_at > 0 {
+            let kept = moves.pop_front().expect("a move was kept for each end");
+            Mover { reader: &mut Reader::new(&kept), leaves: None, ..mover }.move_to(start, starts_at)?;
+        }
+        let mut tile = |epochs: Range<u64>| -> Result<_, Rejection> {
+            if let Some(held) = self.tiles.iter().find(|(held, _)| *held == epochs) {
+                return Ok(held.clone());
+            }
+            let bars = read_bars(reader, |lane| symbols.slots.get(&lane).map(|slot| &symbols.window[*slot]))?;
+            leaves.push(tile_digest(&epochs, &bars));
+            Ok((epochs, bars.into()))
         };
+        if plan.reads_range {
+            *tiles = tiling(starts_at..to).map(&mut tile).collect::<Result<_, _>>()?;
+        }
+        root.prove(&leaves, reader)?;
         reader.finish()?;
-
-        // All is verified, and nothing below fails.
-        self.end = end;
-        if schedule.starts_at_ends() && to > schedule.first {
-            self.changes.push_back(change.into());
-        }
-        if let Some(proven) = proven {
-            self.start = proven;
-        } else if start > 0 {
-            let change = self.changes.pop_front().expect("a change was kept for each end");
-            self.start.apply(&change).expect("the change applied to the same table before");
-        }
-        Ok(self.rows())
+        let rows = next.rows();
+        Ok((next, rows))
     }
 
     fn rows(&mut self) -> Groups {
-        let Ledger { names, totals, .. } = &self.end;
+        let Symbols { slots, names, window } = &self.symbols;
         if self.sorted.len() < names.len() {
             self.sorted.extend(self.sorted.len()..names.len());
-            self.sorted.sort_by_key(|index| &names[*index]);
+            self.sorted.sort_by_key(|slot| &names[*slot]);
+        }
+        let mut ranges = vec![[Price(0), Price(i64::MIN), Price(i64::MAX)]; names.len()];
+        for bar in self.tiles.iter().rev().flat_map(|(_, bars)| bars.iter()) {
+            let [open, high, low] = &mut ranges[slots[&bar.lane]];
+            (*open, *high, *low) = (bar.open, bar.high.max(*high), bar.low.min(*low));
         }
         let mut rows = Vec::with_capacity(names.len());
-        rows.extend(self.sorted.iter().filter_map(|&index| {
-            let sums = totals[index].sums.minus(&self.start.totals.get(index).unwrap_or(&Totals::ZERO).sums);
-            (sums.count > 0).then_some((index, sums))
+        rows.extend(self.sorted.iter().filter(|slot| window[**slot].sums.count > 0).map(|&slot| {
+            let [open, high, low] = ranges[slot];
+            (slot, window[slot].sums, [open, high, low, window[slot].close])
         }));
         Groups::Table { names: names.clone(), rows }
+    }
+}
+
+impl Mover<'_, '_> {
+    /// Reads the tables that lead to edge `to`: the last of each era on the way, and then that at `to`.
+    fn move_to(&mut self, table: &mut Table, to: u64) -> Result<(), Rejection> {
+        let from = table.edge;
+        while table.edge < to {
+            let edge = table.edge;
+            self.hop(table, false)?;
+            if table.edge == edge || table.edge > to || (edge > from && table.era != Some(edge)) {
+                return Err(Rejection::Shape("a table is out of place"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a later table of the same era, or one of an era that starts here. What it adds has entered or left
+    /// the window, unless it is the table that the first window `starts` with.
+    fn hop(&mut self, table: &mut Table, starts: bool) -> Result<(), Rejection> {
+        let Self { reader, symbols: Symbols { slots, names, window }, is_end, .. } = self;
+        let (edge, code) = (table.edge.saturating_add(reader.varint()?), reader.varint()?);
+        // A table of format 1 has no columns and no prices, and its era starts at the genesis.
+        let (is_old, era) = (code == 0, if code == 0 { 0 } else { edge.wrapping_sub(code) });
+        if is_old && self.reads_prices {
+            return Err(Rejection::Shape("a table has no prices"));
+        } else if starts || era == table.edge {
+            *table = Table::default();
+        } else if table.era != Some(era) {
+            return Err(Rejection::Shape("a table is of another era"));
+        }
+        (table.edge, table.era) = (edge, Some(era));
+
+        for _ in 0..reader.length()? {
+            let lane = if is_old { table.rows.len() as u32 + 1 } else { reader.varint32()? };
+            let name = reader.text()?;
+            table.names = if is_old {
+                format1::chain_name(&table.names, name)
+            } else {
+                chain_name(&table.names, lane, name)
+            };
+            if names.len().max(table.rows.len()) == MAX_SLOTS {
+                return Err(Rejection::Shape("too many symbols"));
+            } else if !slots.contains_key(&lane) {
+                Arc::make_mut(slots).insert(lane, names.len());
+                Arc::make_mut(names).push(name.into());
+                window.push(Totals::ZERO);
+            }
+            table.slots.push(slots[&lane]);
+            table.rows.push(Totals::ZERO);
+        }
+        let depth = if is_old { Depth::Turnover } else { self.depth };
+        read_changes(&mut table.rows, depth, reader, |row, added| {
+            let sums = &mut window[table.slots[row]].sums;
+            if !starts {
+                *sums = if *is_end { sums.plus(added) } else { sums.minus(added) };
+            }
+        })?;
+        for (row, slot) in table.rows.iter().zip(&table.slots).filter(|_| *is_end) {
+            (window[*slot].scale, window[*slot].close) = (row.scale, row.close);
+        }
+
+        let Some(leaves) = &mut self.leaves else {
+            return Ok(reader
+                .take(size_of::<Digest>() * (Depth::Turnover as usize - depth as usize))
+                .map(drop)?);
+        };
+        let mut column = |column| {
+            if column <= depth { Ok(column_digest(&table.rows, column)) } else { Digest::decode(reader) }
+        };
+        leaves.push(if is_old {
+            format1::table_digest(edge, &table.names, &table.rows)
+        } else {
+            table_digest(
+                era,
+                edge,
+                &table.names,
+                &[column(Depth::Volume)?, column(Depth::Close)?, column(Depth::Turnover)?],
+            )
+        });
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::{Advance, Change};
 use crate::proof::leaf::read_leaf;
-use crate::verify::{Finding, Found, Walk, open_lanes};
+use crate::verify::{Finding, Found};
 use crate::{Epoch, Rejection, Symbol, Trade};
 
 #[derive(Clone, Debug, Default)]
@@ -17,8 +17,13 @@ pub(super) struct TradeWindow {
 }
 
 impl TradeWindow {
-    pub fn apply(&mut self, advance: &Advance<'_>) -> Result<Vec<Change>, Rejection> {
-        let mut entered = verified_trades(advance)?;
+    /// Takes what the lanes have shown.
+    pub fn apply(
+        &mut self,
+        advance: &Advance<'_>,
+        findings: Vec<Finding<'_>>,
+    ) -> Result<Vec<Change>, Rejection> {
+        let mut entered = read_trades(advance, findings)?;
         if self.pending.is_empty() {
             self.pending = entered;
         } else {
@@ -50,12 +55,7 @@ impl TradeWindow {
     }
 }
 
-fn verified_trades(advance: &Advance<'_>) -> Result<Vec<Trade>, Rejection> {
-    let mut reader = advance.reader();
-    let (_, findings) =
-        Walk::proven(advance.entering(), &mut reader, |walk| open_lanes(walk, advance.head, true))?;
-    reader.finish()?;
-
+fn read_trades(advance: &Advance<'_>, findings: Vec<Finding<'_>>) -> Result<Vec<Trade>, Rejection> {
     let mut trades = Vec::new();
     let mut last_symbol: Option<Symbol> = None;
     for Finding { symbol, epochs, found } in findings {

@@ -1,9 +1,10 @@
 //! Damaged and monstrous messages give an error or the right result, and cost little.
 
-use tickproof_core::codec::Put;
+use tickproof_core::codec::{Put, Reader};
 use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, Method, Update, split_frame};
 use tickproof_core::proof::node::Node;
-use tickproof_core::{Content, Epoch, Rejection, Tag};
+use tickproof_core::proof::totals::{Depth, Totals};
+use tickproof_core::{Content, Digest, Epoch, Rejection, Tag};
 
 use crate::history::{EPOCHS, FIRST, MOMENTS, QUERIES, history, trades};
 use crate::lies::Trial;
@@ -32,7 +33,11 @@ fn every_byte_of_an_update_is_checked() {
             if let Ok(Evidence::Update(changed)) = Evidence::decode(&payload) {
                 // Another id is the driver's business, and another end may be proven by the same bytes.
                 let accepted = trial.offer(&changed).is_ok();
-                assert!(!accepted || changed.proof == update(&frame).proof, "{query} at {moment:?}");
+                assert!(
+                    !accepted || changed.proof == update(&frame).proof,
+                    "{query} at {moment:?}, byte {:?}",
+                    changed.proof.iter().zip(update(&frame).proof).position(|(a, b)| a != b)
+                );
             }
         }
         trial.finish();
@@ -42,8 +47,11 @@ fn every_byte_of_an_update_is_checked() {
 /// The start of a proof for the market's lane, up to its tree.
 fn lane_label(world: &World, query: &str) -> Vec<u8> {
     let frame = world.subscribe(query, FIRST).peek(&world.views[FIRST as usize]).unwrap();
-    let proof = update(&frame).proof;
-    proof[..1 + usize::from(proof[0])].to_vec()
+    let (proof, mut totals) = (update(&frame).proof, Totals::ZERO);
+    let reader = &mut Reader::new(&proof[1..]);
+    let _names = [reader.text().unwrap(), reader.text().unwrap()];
+    totals.read_change(reader.varint().unwrap(), Depth::Turnover, reader).unwrap();
+    proof[..proof.len() - reader.rest().len() + size_of::<Digest>()].to_vec()
 }
 
 /// Offers `tree` as the market's first window, and returns the rejection and the most memory in use.
@@ -77,7 +85,8 @@ fn millions_of_false_leaves_take_little_memory() {
 fn a_false_leaf_of_a_million_trades_is_never_decoded() {
     let mut tree = vec![Tag::Trades as u8];
     tree.put_blob(&vec![0; 2 + 4_000_000]);
-    tree.extend([0; 64]);
+    // Paths of the one leaf.
+    tree.extend([1, 1, 0]);
     let (rejection, memory) = offer_tree("SELECT * FROM trades WINDOW 10s", &tree);
     assert_eq!(rejection, Rejection::WrongRoot);
     assert!(memory < 10_000, "{memory}");
@@ -101,7 +110,8 @@ fn a_frame_that_would_never_end_is_refused_by_its_length() {
 fn a_genuine_update_with_very_many_leaves_still_verifies() {
     let lines = Vec::from_iter((0..90_000).map(|index| format!("{} S{} 1 1", index / 3000, index % 3000)));
     let world = World::new(&trades(&lines), 30);
-    let mut client = world.subscribe("SELECT symbol, high FROM trades GROUP BY symbol WINDOW 3s", 29);
+    let mut client =
+        world.subscribe("SELECT symbol, high FROM trades WHERE qty > 0 GROUP BY symbol WINDOW 3s", 29);
     client.catch_up(29).assert_exact();
     assert_eq!(client.updates.len(), 1);
 }

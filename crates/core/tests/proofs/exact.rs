@@ -228,7 +228,7 @@ fn a_contradiction_opens_no_symbol() {
     let client =
         world.subscribe("SELECT symbol, vwap FROM trades WHERE qty < 0 GROUP BY symbol WINDOW 1s", 3);
     let frame = client.peek(world.views.last().unwrap()).unwrap();
-    assert_eq!(update(&frame).proof.len(), 33, "a count of no lanes, and the directory's digest");
+    assert_eq!(update(&frame).proof.len(), 1 + 2 * 33, "paths of only the two digests under the root");
 }
 
 #[test]

@@ -10,7 +10,7 @@ pub const EPOCHS: u64 = 200;
 pub const FIRST: u64 = 149;
 
 /// One of each kind of window, method, scope and set of columns. Each wants [`TARGET`]'s trades.
-pub const QUERIES: [&str; 10] = [
+pub const QUERIES: [&str; 14] = [
     "SELECT * FROM trades WHERE symbol = 'B' AND price > 101 WINDOW 10s",
     "SELECT * FROM trades WHERE qty >= 7 WINDOW 10s EVERY 300ms",
     "SELECT count, vwap FROM trades WHERE symbol IN ('AA', 'B') WINDOW 10s",
@@ -21,6 +21,10 @@ pub const QUERIES: [&str; 10] = [
     "SELECT symbol, count, vwap FROM trades GROUP BY symbol WINDOW 10s EVERY 500ms",
     "SELECT symbol, high, volume FROM trades GROUP BY symbol WINDOW 10s EVERY 300ms",
     "SELECT symbol, count, vwap FROM trades WHERE qty >= 7 GROUP BY symbol WINDOW 10s",
+    "SELECT symbol, close, vwap FROM trades WHERE symbol IN ('A', 'B', 'BB') GROUP BY symbol WINDOW 10s",
+    "SELECT symbol, close, volume FROM trades GROUP BY symbol WINDOW 10s",
+    "SELECT count, vwap FROM trades WHERE symbol = 'B' AND qty >= 7 WINDOW 10s",
+    "SELECT symbol, count FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 10s EVERY 500ms",
 ];
 pub const TARGET: &str = "B";
 
@@ -58,6 +62,21 @@ pub fn history() -> Vec<Trade> {
         }
     }
     trades(&lines)
+}
+
+/// The same with a busy fourth symbol, and more of the target's trades at each moment. So epochs have a cut, and
+/// segments, pages and the market have ladders.
+pub fn busy_history() -> Vec<Trade> {
+    let busy = (0..EPOCHS).flat_map(|epoch| {
+        (0..1000).map(move |n| format!("{epoch}+{} D {} {} sell", 200 + n, 50 + n % 7, 1 + n % 5))
+    });
+    let more = MOMENTS.iter().flat_map(|Moment { epoch, .. }| {
+        (0..20).map(move |n| format!("{epoch}+150 {TARGET} 101 {} buy", 1 + n % 9))
+    });
+    let mut all = [history(), trades(&Vec::from_iter(busy.chain(more)))].concat();
+    all.sort_by_key(|trade| trade.time_ns);
+    (1..).zip(&mut all).for_each(|(seq, trade)| trade.seq = Seq(seq));
+    all
 }
 
 /// Trades from lines of `EPOCH[+NANOSECONDS] SYMBOL PRICE QTY [SIDE]`.

@@ -244,7 +244,7 @@ fn nothing_matched_needs_a_proof_like_any_other_answer() {
         // No bytes, no lanes, and the signed root with nothing opened.
         let root = world.head(moment.head).head().directory.to_bytes();
         for proof in [&[][..], &[0], &root, &[&[0], &root[..]].concat()] {
-            for method in [Method::Trees, Method::Totals, Method::Table] {
+            for method in [Method::Trees, Method::Held, Method::Table] {
                 assert!(trial.offer(&Update { method, proof, ..update(&honest) }).is_err(), "{query}");
             }
         }

@@ -1,5 +1,6 @@
 //! Forest, prover and verifier together, without sockets: honest proofs give exact results, and no lie verifies.
 
+mod bundles;
 mod damage;
 mod exact;
 mod freshness;
@@ -15,6 +16,7 @@ mod rig;
 mod sizes;
 mod stored;
 mod timetables;
+mod upgrade;
 mod vectors;
 mod verifier;
 mod world;

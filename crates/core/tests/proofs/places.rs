@@ -25,8 +25,10 @@ fn running_totals_are_refused_unless_the_last_update_brought_their_base() {
     // It gets the next epoch by the trees of a later head, so its totals stay an epoch old.
     assert!(behind.take_one(&world.views[FIRST as usize + 9], Some(Epoch(FIRST + 3))));
     let frame = live.follow(FIRST + 2).peek(&world.views[FIRST as usize + 3]).unwrap();
-    assert_eq!(update(&frame).method, Method::Totals);
-    assert!(matches!(behind.offer(FIRST + 3, &update(&frame)), Err(Rejection::Shape(_))));
+    assert_eq!(update(&frame).method, Method::Held);
+    assert!(matches!(behind.offer(FIRST + 3, &update(&frame)), Err(Rejection::OutOfPlace { .. })));
+    let relabelled = Update { method: Method::Trees, ..update(&frame) };
+    assert!(matches!(behind.offer(FIRST + 3, &relabelled), Err(Rejection::Shape(_))));
     behind.follow(EPOCHS - 1).assert_exact();
 }
 

@@ -14,7 +14,7 @@ use crate::world::{Client, World};
 const QUERIES_PER_MARKET: usize = 30;
 
 /// Names the seed of a test that fails.
-struct Seed(u64);
+pub struct Seed(pub u64);
 
 impl Drop for Seed {
     fn drop(&mut self) {
@@ -24,7 +24,7 @@ impl Drop for Seed {
     }
 }
 
-fn for_markets(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String])) {
+pub fn for_markets(count: u64, mut test: impl FnMut(&mut StdRng, &World, &[String])) {
     for seed in random::seeds(count).map(Seed) {
         let rng = &mut StdRng::seed_from_u64(seed.0);
         let epochs = *[70, 200, 300, 600].choose(rng).unwrap();
@@ -59,9 +59,9 @@ fn live_results_are_exact_by_every_method_and_scope() {
         });
         used.extend(client.updates.iter().map(|(method, _)| (*method, scopes)));
     });
-    // Trees: named, market, every lane, and every lane and then the market. Totals: named and market.
+    // Trees: named, market, every lane, and every lane and then the market. Held: named, market and tables.
     let scopes_of = |wanted: Method| used.iter().filter(|(method, _)| *method == wanted).count();
-    assert_eq!([Method::Trees, Method::Totals, Method::Table].map(scopes_of), [4, 2, 1]);
+    assert_eq!([Method::Trees, Method::Held, Method::Table].map(scopes_of), [4, 3, 1]);
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn any_relay_at_any_head_resumes_from_the_cursor() {
 #[test]
 fn an_honest_relay_carries_on_wherever_another_cut_its_updates() {
     for_subscribers(40, |rng, client| {
-        let (first, last) = (client.subscription.cursor().first.0, client.world.last());
+        let (first, last) = (client.first.0, client.world.last());
         while client.subscription.due().0 <= last {
             let mut cut =
                 client.subscription.cursor().known.0 + *[1, 1, 2, 5, 17, 32, 75].choose(rng).unwrap();

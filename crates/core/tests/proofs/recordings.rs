@@ -116,7 +116,7 @@ fn any_damage_yields_an_error_after_a_sound_beginning() {
 
 #[test]
 fn the_stored_recording_gives_the_results_that_its_release_printed() {
-    let read = |name| fs::read(stored("recording", |_| {}).join(name)).unwrap();
+    let read = |name| fs::read(stored("v1/recording", |_| {}).join(name)).unwrap();
     let file: FeedFile = String::from_utf8(read("feed.toml")).unwrap().parse().unwrap();
     let (entries, extents) = replay(file.feed, file.lowest_serial, &read("proofs"));
     let mut printed = Vec::new();

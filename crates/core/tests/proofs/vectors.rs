@@ -1,15 +1,15 @@
-//! The stored test vectors, which every version that reads format 1 must go on passing.
+//! The stored test vectors, which every version that reads their formats must go on passing.
 
 use std::fs;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, Update, split_frame};
+use tickproof_core::evidence::{Bundle, Claim, Evidence};
 use tickproof_core::{Answer, Epoch, Feed, Keyring, Rejection, Subscription};
 
-use crate::history::{EPOCHS, FIRST, QUERIES, history};
+use crate::history::{EPOCHS, FIRST, QUERIES, busy_history};
 use crate::stored::stored;
-use crate::world::{World, update};
+use crate::world::{World, bundle, take_bundles};
 
 #[derive(Serialize, Deserialize)]
 struct Case {
@@ -21,7 +21,7 @@ struct Case {
 
 #[derive(Serialize, Deserialize)]
 struct Step {
-    /// A delegation, a head and an update, as a relay sends them.
+    /// A delegation and a bundle, as a relay sends them.
     #[serde(with = "hex")]
     frames: Vec<u8>,
     /// `None` if the frames must be rejected.
@@ -41,38 +41,21 @@ fn json(answers: &[Answer]) -> Vec<Value> {
 
 /// A first window, two live steps, a lie, and two catch-ups, one of which opens a held node.
 fn case(world: &World, query: &str) -> Case {
-    let (mut client, mut steps) = (world.subscribe(query, FIRST), Vec::new());
+    let (mut clients, mut steps) = ([world.subscribe(query, FIRST)], Vec::new());
     let step = world.oracle.step(query).unwrap();
     for head in [FIRST, FIRST + step, FIRST + 2 * step, FIRST + 16, FIRST + 36] {
-        let view = &world.views[head as usize];
-        while let Some(frame) = client.peek(view) {
-            let frames = |update| {
-                let (mut frames, latest) = (Vec::new(), view.latest().unwrap());
-                for reply in [
-                    Evidence::Delegation(latest.delegation),
-                    Evidence::Head(latest.head),
-                    Evidence::Update(update),
-                ] {
-                    reply.encode(&mut frames);
-                }
-                frames
-            };
-            let mut damaged = update(&frame).proof.to_vec();
-            if head == FIRST + 2 * step {
-                *damaged.last_mut().unwrap() ^= 1;
-                steps.push(Step {
-                    frames: frames(Update { proof: &damaged, ..update(&frame) }),
-                    results: None,
-                });
-            }
-            let before = client.answers.len();
-            client.take_one(view, None);
-            steps.push(Step {
-                frames: frames(update(&frame)),
-                results: Some(json(&client.answers[before..])),
-            });
+        let (view, before, mut frames) = (&world.views[head as usize], clients[0].answers.len(), Vec::new());
+        Evidence::Delegation(view.latest().unwrap().delegation).encode(&mut frames);
+        frames.extend(bundle(view, &mut clients.clone(), usize::MAX));
+        if head == FIRST + 2 * step {
+            let mut frames = frames.clone();
+            *frames.last_mut().unwrap() ^= 1;
+            steps.push(Step { frames, results: None });
         }
+        take_bundles(view, &mut clients, usize::MAX);
+        steps.push(Step { frames, results: Some(json(&clients[0].answers[before..])) });
     }
+    let [client] = clients;
     client.assert_exact();
     Case { feed: world.feed, query: query.to_owned(), first: Epoch(FIRST), steps }
 }
@@ -80,26 +63,30 @@ fn case(world: &World, query: &str) -> Case {
 fn receive(
     subscription: &mut Subscription,
     keyring: &mut Keyring,
-    mut frames: &[u8],
+    frames: &[u8],
 ) -> Result<Vec<Answer>, Rejection> {
-    let mut next = || {
-        let (frame, used) = split_frame(frames, MAX_FRAME_BYTES)?.expect("a whole frame");
-        frames = &frames[used..];
-        Evidence::decode(frame)
-    };
-    let (Evidence::Delegation(delegation), Evidence::Head(head), Evidence::Update(update)) =
-        (next()?, next()?, next()?)
-    else {
-        panic!("a step is a delegation, a head and an update")
-    };
-    keyring.admit(&delegation)?;
-    subscription.apply(&keyring.verify(&head)?, &update)
+    let mut answers = Vec::new();
+    for claim in Bundle::new(frames) {
+        match claim? {
+            Claim::Delegation(delegation) => keyring.admit(&delegation)?,
+            Claim::Update { anchor, update, .. } => {
+                answers.extend(subscription.accept(keyring, &anchor, &update)?)
+            }
+            Claim::Time { .. } => panic!("a step has no proof of time"),
+        }
+    }
+    Ok(answers)
 }
 
 #[test]
 fn stored_updates_verify_to_the_stored_results() {
-    let path = stored("updates.jsonl", |path| {
-        let world = World::new(&history(), EPOCHS);
+    ["v1/updates.jsonl", "v2/updates.jsonl"].into_iter().for_each(verify_stored);
+}
+
+fn verify_stored(name: &str) {
+    let path = stored(name, |path| {
+        // Busy enough for a cut and for ladders.
+        let world = World::new(&busy_history(), EPOCHS);
         fs::write(
             path,
             QUERIES.map(|query| serde_json::to_string(&case(&world, query)).unwrap() + "\n").concat(),

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, Method, Update, split_frame};
+use tickproof_core::evidence::{Bundle, Claim, Evidence, MAX_FRAME_BYTES, Method, Update, split_frame};
 use tickproof_core::{
-    Answer, Epoch, Feed, Keyring, PublicKey, Rejection, RootKey, Seq, Signer, Subscription, Trade,
+    Answer, Epoch, Feed, Format, Keyring, PublicKey, Rejection, RootKey, Seq, Signer, Subscription, Trade,
     VerifiedHead,
 };
-use tickproof_forest::{Batch, Forest, Prover, Retention, Stream, View};
+use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
 use tickproof_oracle::Oracle;
 
 use crate::random::{self, ROOT_SECRET};
@@ -36,6 +36,11 @@ impl World {
     }
 
     pub fn on(feed: Feed, trades: &[Trade], epochs: u64) -> Self {
+        Self::upgraded(feed, trades, epochs, 0)
+    }
+
+    /// A feed whose epochs before `upgrade` have format 1.
+    pub fn upgraded(feed: Feed, trades: &[Trade], epochs: u64, upgrade: u64) -> Self {
         let (dir, signer) = (tempfile::tempdir().unwrap(), signer(&feed, 1, Epoch(0), Epoch::MAX));
         let mut forest = Forest::create(dir.path(), feed, Retention::FOR_EVER).unwrap();
         let mut rest = trades;
@@ -46,7 +51,9 @@ impl World {
                 .unwrap()
                 .iter()
                 .for_each(|trade| batch.push(trade.time_ns, &trade.submission()));
-            forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap()
+            let mut tip = forest.view().tip();
+            tip.format = if epoch.0 < upgrade { Format::One } else { Format::Two };
+            forest.sign(tip.draft(batch.index(&feed, epoch), Vec::new(), 1).unwrap(), &signer).unwrap()
         };
         let views: Vec<Arc<View>> = (0..epochs).map(Epoch).map(&mut extend).collect();
         forest.flush().unwrap();
@@ -55,6 +62,13 @@ impl World {
         let oracle = Oracle::new(&feed);
         oracle.record_trades(trades);
         Self { feed, oracle, views, heads, _dir: dir }
+    }
+
+    /// A keyring that knows its key.
+    pub fn keyring(&self) -> Keyring {
+        let mut keyring = Keyring::new(self.feed, 0);
+        keyring.admit(&self.views[0].latest().unwrap().delegation).unwrap();
+        keyring
     }
 
     pub fn last(&self) -> u64 {
@@ -70,7 +84,8 @@ impl World {
         let parsed = query.parse().unwrap_or_else(|error| panic!("{error}"));
         let subscription = Subscription::new(&self.feed, &parsed, Epoch(first)).unwrap();
         let stream = Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap();
-        Client { world: self, query, subscription, stream, answers: Vec::new(), updates: Vec::new() }
+        let first = subscription.due();
+        Client { world: self, query, first, subscription, stream, answers: Vec::new(), updates: Vec::new() }
     }
 }
 
@@ -79,6 +94,8 @@ impl World {
 pub struct Client<'a> {
     pub world: &'a World,
     pub query: &'a str,
+    /// The epoch of its first result.
+    pub first: Epoch,
     pub subscription: Subscription,
     pub stream: Stream,
     pub answers: Vec<Answer>,
@@ -91,6 +108,51 @@ pub fn update(frame: &[u8]) -> Update<'_> {
     let (payload, _) = split_frame(frame, MAX_FRAME_BYTES).unwrap().unwrap();
     let Ok(Evidence::Update(update)) = Evidence::decode(payload) else { panic!("no update") };
     update
+}
+
+/// The bundle that a relay sends to a subscriber with these queries, numbered from 0. Their streams move on.
+pub fn bundle(view: &View, clients: &mut [Client<'_>], budget_bytes: usize) -> Vec<u8> {
+    let (streams, mut out) = ((0..).zip(clients.iter_mut().map(|client| &mut client.stream)), Vec::new());
+    let packed =
+        Prover::default().bundle(view, streams, Packing { budget_bytes, delegation: false }, &mut out);
+    assert_eq!(packed.failed, []);
+    out
+}
+
+/// Tries each update of a bundle, until one is rejected.
+pub fn offer_bundle(
+    bundle: &[u8],
+    clients: &mut [Client<'_>],
+    keyring: &mut Keyring,
+) -> Result<(), Rejection> {
+    for claim in Bundle::new(bundle) {
+        let Claim::Update { anchor, update, .. } = claim? else { continue };
+        let client = clients.get_mut(update.id as usize).ok_or(Rejection::Shape("no such query"))?;
+        client.answers.extend(client.subscription.accept(keyring, &anchor, &update)?);
+        client.updates.push((update.method, update.proof.len()));
+    }
+    Ok(())
+}
+
+/// Takes honest bundles from `view` until nothing is due, and returns their bytes.
+#[track_caller]
+pub fn take_bundles(view: &View, clients: &mut [Client<'_>], budget_bytes: usize) -> usize {
+    let (keyring, mut bytes) = (&mut clients[0].world.keyring(), 0);
+    while clients.iter().any(|client| client.subscription.due() < view.end()) {
+        let bundle = bundle(view, clients, budget_bytes);
+        let outcome = offer_bundle(&bundle, clients, keyring);
+        for Client { stream, subscription, query, .. } in &*clients {
+            assert_eq!(
+                stream.cursor(),
+                subscription.cursor(),
+                "{outcome:?} before epoch {}: {query}",
+                view.end()
+            );
+        }
+        assert!(outcome.is_ok() && !bundle.is_empty());
+        bytes += bundle.len();
+    }
+    bytes
 }
 
 impl Client<'_> {
@@ -128,7 +190,7 @@ impl Client<'_> {
                     "{rejection}: honest {method:?} of {from}..{to} at head {head}, first {first}: {query}"
                 );
             }
-            assert_eq!(self.stream.cursor(), self.subscription.cursor());
+            assert_eq!(self.stream.cursor(), self.subscription.cursor(), "{}", self.query);
         }
         !frame.is_empty()
     }
@@ -160,7 +222,7 @@ impl Client<'_> {
     #[track_caller]
     pub fn assert_exact(&self) {
         self.world.oracle.assert_exact(self.query, &self.answers);
-        let (first, step) = (self.subscription.cursor().first, self.world.oracle.step(self.query).unwrap());
+        let (first, step) = (self.first, self.world.oracle.step(self.query).unwrap());
         assert!(self.answers.first().is_none_or(|answer| answer.epoch() == first));
         assert_eq!(self.subscription.due().0, first.0 + step * self.answers.len() as u64);
     }

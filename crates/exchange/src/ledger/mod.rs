@@ -5,7 +5,7 @@ mod streams;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Delegation, Epoch, Feed, MAX_SYMBOLS};
+use tickproof_core::{Delegation, Epoch, Feed, MAX_EPOCH_SYMBOLS};
 use tickproof_forest::{MAX_BODY_BYTES, MAX_NONCE_ROOTS};
 use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::Rows;
@@ -21,7 +21,7 @@ const BODY_BYTES_PER_TRADE: usize = 20;
 
 /// What an epoch's trades may take of its body. The rest is for each symbol's summary, of up to 365 bytes,
 /// and its share of the tree above. A body past its limit could not be signed, and would stop every node.
-const BODY_BUDGET: usize = MAX_BODY_BYTES - 448 * MAX_SYMBOLS;
+const BODY_BUDGET: usize = MAX_BODY_BYTES - 448 * MAX_EPOCH_SYMBOLS;
 
 /// The epoch that takes trades, and how full it is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -40,6 +40,11 @@ impl OpenEpoch {
     pub(crate) fn admit_rows(&mut self, rows: &Rows) -> bool {
         let bytes = self.body_bytes + rows.trades.len() + rows.count as usize * BODY_BYTES_PER_TRADE;
         (bytes <= BODY_BUDGET).then(|| self.body_bytes = bytes).is_some()
+    }
+
+    /// The most trades that it can have.
+    pub(crate) fn most_trades(&self) -> usize {
+        self.body_bytes / BODY_BYTES_PER_TRADE
     }
 
     /// Makes room for one more root, if there is any.
@@ -66,6 +71,9 @@ pub(crate) struct Ledger {
     /// meanwhile, so no snapshot holds it.
     #[serde(skip)]
     pub(crate) fork: Option<(u32, String)>,
+    /// Whether each page that starts from now on has format 2.
+    #[serde(skip)]
+    pub(crate) upgraded: bool,
 
     last_time_ns: u64,
     members: BTreeSet<NodeId>,
@@ -76,27 +84,26 @@ pub(crate) struct Ledger {
 impl Ledger {
     /// The fields of version 1, and then those added since.
     pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
-        postcard::to_stdvec(&(self, &self.streams.hints))
+        postcard::to_stdvec(&(self, &self.streams.hints, self.upgraded))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
         let (mut ledger, added): (Self, _) = postcard::take_from_bytes(bytes)?;
         if !added.is_empty() {
-            ledger.streams.hints = postcard::from_bytes(added)?;
+            (ledger.streams.hints, ledger.upgraded) = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }
 
-    /// Gives a batch the next sequence numbers and returns its time, unless its stream does not take it.
-    pub(crate) fn add(&mut self, feed: &Feed, batch: &Stamped, symbols_fit: bool) -> Option<u64> {
+    /// Gives a batch the next sequence numbers and returns its time, unless its stream does not take it or it
+    /// would pass a `limit` on symbols.
+    pub(crate) fn add(&mut self, feed: &Feed, batch: &Stamped, limit: Option<String>) -> Option<u64> {
         let Stamped { time_ns, writer, rows } = batch;
         // Even an ignored batch counts, as it did for the leader that made room for it.
         let admitted = self.open.admit_rows(rows);
         let stream = self.streams.expecting(*writer, rows.first_row)?;
         let (epoch, first_row, count) = (self.open.epoch, rows.first_row, u64::from(rows.count));
-        if !admitted || !symbols_fit {
-            let limit =
-                if admitted { format!("its {MAX_SYMBOLS} symbols") } else { "an epoch's size".into() };
+        if let Some(limit) = if admitted { limit } else { Some("an epoch's size".into()) } {
             stream.refusal = Some(format!("the batch at row {first_row} would take the feed past {limit}"));
             return None;
         }
@@ -164,7 +171,7 @@ mod tests {
     #[test]
     fn a_full_epoch_of_the_widest_numbers_in_every_symbol_fits_its_body() {
         let mut random = StdRng::seed_from_u64(1);
-        assert_fits(|index| (index % MAX_SYMBOLS, random.random(), random.random()));
+        assert_fits(|index| (index % MAX_EPOCH_SYMBOLS, random.random(), random.random()));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tickproof_core::{MAX_SYMBOLS, Price, Qty, Side, Submission};
+use tickproof_core::{MAX_EPOCH_SYMBOLS, Price, Qty, Side, Submission};
 use tickproof_publisher::link::connect_tcp;
 use tickproof_publisher::protocol::{Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
@@ -147,22 +147,26 @@ fn a_bad_trade_stops_the_stream_after_the_rows_before_it() {
 }
 
 #[test]
-fn a_symbol_past_the_limit_is_refused_and_the_feed_goes_on() {
+fn more_symbols_than_an_epoch_holds_are_listed_at_once_and_wait_their_turn() {
     let cluster = Cluster::start(1);
-    let mut known = cluster.stream("a");
-    known.publish(3);
-    let names: Vec<_> = (3..=MAX_SYMBOLS).map(|number| number.to_string()).collect();
+    let names: Vec<_> = (0..3 * MAX_EPOCH_SYMBOLS).map(|number| number.to_string()).collect();
     let (mut publisher, mut acks) =
         cluster.runtime.block_on(Publisher::open(&cluster.publisher_file(), "b", Start::New)).unwrap();
-    cluster.runtime.block_on(async {
-        for names in names[1..].chunks(5000) {
+    let mut by_epoch = std::collections::BTreeMap::<u64, u64>::new();
+    let send = async {
+        for names in names.chunks(5000) {
             publisher.send(trades_in(names.iter().map(String::as_str))).await.unwrap();
-            acks.next().await.unwrap();
         }
-        publisher.send(trades_in([names[0].as_str()])).await.unwrap();
-        assert!(acks.next().await.unwrap_err().to_string().contains("symbols"));
-    });
-    assert_eq!(known.publish(3).first_seq, MAX_SYMBOLS as u64 + 1);
+    };
+    let count = async {
+        for _ in names.chunks(5000) {
+            let ack = acks.next().await.unwrap().unwrap();
+            *by_epoch.entry(ack.epoch).or_default() += ack.count;
+        }
+    };
+    cluster.runtime.block_on(async { tokio::join!(send, count) });
+    assert!(by_epoch.values().all(|count| *count <= MAX_EPOCH_SYMBOLS as u64), "{by_epoch:?}");
+    assert_eq!(cluster.stream("a").publish(3).first_seq, names.len() as u64 + 1);
 }
 
 #[test]

@@ -1,15 +1,22 @@
 //! Bundles: all that a subscriber needs to verify the next updates of some of its queries.
 
-use tickproof_core::evidence::Evidence;
+use tickproof_core::Epoch;
+use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::evidence::{Anchor, Evidence, SharedPaths, put_frame};
 
-use super::{Prover, Stream, TARGET_BYTES};
+use super::{Proven, Prover, Stream, TARGET_BYTES};
+use crate::directory::Paths;
+use crate::moment::Moment;
 use crate::{Unavailable, View};
+
+/// About what an update's anchor and framing take, and each leaf's share of the paths.
+const OVERHEAD_BYTES: (usize, usize) = (40, 80);
 
 /// What a bundle may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Packing {
-    /// The bundle ends once it has this many bytes, and a first window or a catch-up is cut near them. It always
-    /// has one update, so an epoch that takes more passes the budget.
+    /// The bundle ends once it has about this many bytes, and a first window or a catch-up is cut near them. It always
+    /// has one update, so an epoch or a list of symbols that takes more passes the budget.
     pub budget_bytes: usize,
     /// Whether it starts with the delegation of the view's signing key, which the subscriber may lack.
     pub delegation: bool,
@@ -18,9 +25,9 @@ pub struct Packing {
 /// What went into a bundle.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Packed {
-    /// How many updates it has. With none, nothing was written.
+    /// How many updates it has. With none, nothing was written. A view from before a feed's upgrade gives none.
     pub updates: u32,
-    /// The streams whose history cannot be read. They have not moved, and the bundle is good without them.
+    /// The streams whose history cannot be read. The bundle is good without the updates that needed it.
     pub failed: Vec<(u32, Unavailable)>,
 }
 
@@ -34,29 +41,169 @@ impl Prover {
         packing: Packing,
         out: &mut Vec<u8>,
     ) -> Packed {
-        let (start, mut packed) = (out.len(), Packed::default());
-        let Some(latest) = view.latest() else { return packed };
-        if packing.delegation {
-            Evidence::Delegation(latest.delegation).encode(out);
-        }
-        Evidence::Head(latest.head).encode(out);
-        self.target_bytes = packing.budget_bytes.min(TARGET_BYTES);
+        let mut failed = Vec::new();
+        self.clear();
         'streams: for (id, stream) in streams {
             while stream.due() < view.end() {
-                if packed.updates > 0 && out.len() - start >= packing.budget_bytes {
+                let bytes = self.proofs.len()
+                    + OVERHEAD_BYTES.0 * self.updates.len()
+                    + OVERHEAD_BYTES.1 * self.places.len();
+                if !self.updates.is_empty() && bytes >= packing.budget_bytes {
                     break 'streams;
                 }
-                if let Err(unavailable) = self.advance(view, stream, id, out) {
-                    packed.failed.push((id, unavailable));
-                    break;
+                match self.next(view, stream, id, packing.budget_bytes.min(TARGET_BYTES)) {
+                    Ok(true) => continue,
+                    Ok(false) => {}
+                    Err(unavailable) => failed.push((id, unavailable)),
                 }
-                packed.updates += 1;
+                break;
             }
         }
-        self.target_bytes = TARGET_BYTES;
-        if packed.updates == 0 {
-            out.truncate(start);
+        if let Some(latest) = view.latest().filter(|_| packing.delegation && !self.updates.is_empty()) {
+            Evidence::Delegation(latest.delegation).encode(out);
         }
-        packed
+        let mut updates = std::mem::take(&mut self.updates);
+        // One query's updates stay in order: their moments rise, and one that is alone stays so.
+        updates.sort_by_key(|update| (update.edge, update.is_alone));
+        for group in updates.chunk_by(|a, b| (a.edge, a.is_alone) == (b.edge, b.is_alone)) {
+            self.put_group(view.moments.at(group[0].edge).expect("it was proven at that moment"), group, out);
+        }
+        self.updates = updates;
+        Packed { updates: self.updates.len() as u32, failed }
     }
+
+    /// Appends the stream's next update as a frame with its own paths to the view's head, and advances the stream.
+    /// Returns false if nothing is due. On an error, `out` and `stream` are as they were.
+    pub fn advance(
+        &mut self,
+        view: &View,
+        stream: &mut Stream,
+        id: u32,
+        out: &mut Vec<u8>,
+    ) -> Result<bool, Unavailable> {
+        match stream.schedule.last_end(view.state.end).filter(|_| stream.due() < view.end()) {
+            Some(last_result) => self.advance_to(view, stream, id, Epoch(last_result), out),
+            None => Ok(false),
+        }
+    }
+
+    /// Like [`Self::advance`], but ends the update before the epoch `limit`, even between two results.
+    /// The protocol lets a relay cut anywhere, except that a table or a renewed window runs to its next result.
+    pub fn advance_to(
+        &mut self,
+        view: &View,
+        stream: &mut Stream,
+        id: u32,
+        limit: Epoch,
+        out: &mut Vec<u8>,
+    ) -> Result<bool, Unavailable> {
+        self.clear();
+        let proven = self.prove(view, stream, id, limit.0, TARGET_BYTES)?;
+        if let Some((update, newest)) = self.updates.pop().zip(view.moments.newest()) {
+            self.put_alone(newest, &update, out);
+        }
+        Ok(proven)
+    }
+
+    fn clear(&mut self) {
+        self.updates.clear();
+        self.proofs.clear();
+        self.places.clear();
+    }
+
+    fn next(
+        &mut self,
+        view: &View,
+        stream: &mut Stream,
+        id: u32,
+        target_bytes: usize,
+    ) -> Result<bool, Unavailable> {
+        // An update that runs to the head leaves the subscriber holding its lanes, which makes the next one small.
+        let last_result = stream.schedule.last_end(view.state.end).expect("a result is due");
+        let limit = if stream.plan.is_board() { last_result } else { view.state.end };
+        Ok(self.replay(view, stream, id)? || self.prove(view, stream, id, limit, target_bytes)?)
+    }
+
+    /// Writes updates that are proven at one moment, under the anchor that costs their subscriber least.
+    fn put_group(&mut self, at: &Moment, group: &[Proven], out: &mut Vec<u8>) {
+        if let ([update @ Proven { is_alone: false, .. }], Some(cut)) = (group, &at.cut)
+            && let places @ [first, ..] = &self.places[update.places.clone().unwrap_or_default()]
+            && let (height, node) = cut.above(&at.signed.head, *first)
+            && places.iter().all(|place| place >> height == first >> height)
+        {
+            let index = first >> height;
+            Anchor::Node(node).encode(out);
+            self.want_leaves(update);
+            self.put_update(update, out, |paths| {
+                at.directory.put_paths_under(height, index, &self.wanted, paths)
+            });
+        } else if group.len() == 1 || group[0].is_alone {
+            Anchor::Head(at.signed).encode(out);
+            group.iter().for_each(|update| self.put_alone(at, update, out));
+        } else {
+            self.wanted.clear();
+            let places =
+                group.iter().flat_map(|update| &self.places[update.places.clone().unwrap_or_default()]);
+            self.wanted.extend(places.map(|place| (*place, None)));
+            self.wanted.sort_unstable();
+            self.wanted.dedup();
+            self.buffer.clear();
+            let mut paths = Paths::new(&mut self.buffer);
+            put_to_root(at, &self.wanted, &mut paths);
+            paths.finish();
+            SharedPaths::put(&at.signed, &self.buffer, out);
+            group.iter().for_each(|update| self.put_frame(update, out, |_| {}));
+        }
+    }
+
+    /// Writes an update with its own paths to the head.
+    fn put_alone(&mut self, at: &Moment, update: &Proven, out: &mut Vec<u8>) {
+        if update.places.is_none() {
+            return self.put_frame(update, out, |_| {});
+        }
+        self.want_leaves(update);
+        self.put_update(update, out, |paths| put_to_root(at, &self.wanted, paths));
+    }
+
+    fn want_leaves(&mut self, update: &Proven) {
+        self.wanted.clear();
+        self.wanted.extend(
+            self.places[update.places.clone().unwrap_or_default()]
+                .iter()
+                .zip(0..)
+                .map(|(place, leaf)| (*place, Some(leaf))),
+        );
+        self.wanted.sort_unstable();
+    }
+
+    fn put_update(&self, update: &Proven, out: &mut Vec<u8>, put_paths: impl FnOnce(&mut Paths<'_>)) {
+        self.put_frame(update, out, |out| {
+            let mut paths = Paths::new(out);
+            put_paths(&mut paths);
+            paths.finish();
+        });
+    }
+
+    /// Writes an update's frame, with what `fill` writes in the place of its paths.
+    fn put_frame(
+        &self,
+        Proven { id, method, epochs, proof, .. }: &Proven,
+        out: &mut Vec<u8>,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) {
+        put_frame(out, *method as u8, |out| {
+            out.put_varint((*id).into());
+            Epoch(epochs.start).encode(out);
+            out.put_varint(epochs.end - epochs.start);
+            out.extend_from_slice(&self.proofs[proof[0].clone()]);
+            fill(out);
+            out.extend_from_slice(&self.proofs[proof[1].clone()]);
+        });
+    }
+}
+
+fn put_to_root(at: &Moment, wanted: &[crate::directory::Wanted], paths: &mut Paths<'_>) {
+    at.directory.put_paths(wanted, paths);
+    paths.digest(&at.tables);
+    paths.pair();
 }

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use tickproof_core::query::Overlap;
 
-use super::directory::Lanes;
+use super::lanes::Lanes;
 use super::tree::{Walk, Walked};
-use crate::GENUINE;
 use crate::span::{Span, last_page};
+use crate::{GENUINE, Unavailable};
+use tickproof_core::proof::pass::Use;
 
 /// The most spans that a stream remembers: 32 KB, or about a hundred lanes. Longer lists are found anew.
 const MAX_REMEMBERED: usize = 1024;
@@ -17,7 +18,7 @@ const MAX_REMEMBERED: usize = 1024;
 struct Pending {
     lane: u32,
     height: u8,
-    /// If not, the filter cuts it, and the subscriber holds only spans beneath it.
+    /// If not, the filter cuts it and any ladder of it, and the subscriber holds only spans beneath it.
     settled: bool,
     epochs: Range<u64>,
     /// The horizon that cuts it.
@@ -48,9 +49,12 @@ impl Held {
         let mut search = Search { walk, first, horizons, left };
         match known {
             Some(spans) => spans.into_iter().try_for_each(|span| search.visit(span, false))?,
-            None => lanes.by_name(&view.state, scope, |lane| {
-                view.state.peaks(lane).spans().try_for_each(|span| search.judge(lane, &span, false))
-            })?,
+            None => {
+                lanes.each(&view.state, scope).filter(|(_, wanted)| *wanted).try_for_each(|(lane, _)| {
+                    let peaks = &view.state.past(view.state.directory.places.of(lane)).peaks;
+                    peaks.spans().try_for_each(|span| search.judge(lane, &span, false))
+                })?
+            }
         }
         self.next_cut = search.left.iter().map(|span| span.cut_at).min().unwrap_or(u64::MAX);
         self.spans = Some(search.left).filter(|spans| spans.len() <= MAX_REMEMBERED);
@@ -74,12 +78,20 @@ impl Search<'_, '_> {
         };
         let settled = match pass.overlap(span.summary).expect(GENUINE) {
             Overlap::Outside => return Ok(()),
-            overlap => overlap == Overlap::Inside,
+            overlap => overlap == Overlap::Inside || self.ladder_settles(lane, span)?,
         };
         self.visit(
             Pending { lane, height: span.height, settled, epochs: span.epochs.clone(), cut_at },
             proven,
         )
+    }
+
+    fn ladder_settles(&mut self, lane: u32, span: &Span<'_>) -> Result<bool, Unavailable> {
+        let Some(axis) = self.walk.axis(Use::Hold, span) else { return Ok(false) };
+        let file = self.walk.view.page(last_page(&span.epochs))?;
+        self.walk.lane = lane;
+        let ladder = self.walk.ladder(&file, span.height, Some(axis))?;
+        Ok(ladder.is_some_and(|ladder| ladder.settles(&self.walk.pass.plan.filter)))
     }
 
     #[inline]
@@ -99,8 +111,8 @@ impl Search<'_, '_> {
         }
         let file = view.page(last_page(&span.epochs))?;
         if proves {
-            self.walk.id = span.lane;
-            self.walk.under_span(span.height, &span.epochs, Some(&file))?;
+            self.walk.lane = span.lane;
+            self.walk.under_span(span.height, &span.epochs, None, Some(&file))?;
         }
         let Some(height) = span.height.checked_sub(1) else { return Ok(()) };
         let children = file.record(&view.archive, span.lane)?.children(height);

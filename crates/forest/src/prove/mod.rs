@@ -1,123 +1,183 @@
 //! Makes the updates that `tickproof_core::Subscription` checks.
 
 mod bundle;
-mod directory;
 mod held;
+mod lanes;
 mod segment;
 mod stream;
 mod table;
 mod tree;
 
+use std::ops::Range;
+
 pub use bundle::{Packed, Packing};
 pub use stream::{Estimate, Stream, StreamKey};
-use tickproof_core::Epoch;
-use tickproof_core::evidence::{Evidence, Method, Update};
-use tickproof_core::proof::pass::{Pass, Use};
+use tickproof_core::evidence::Method;
+use tickproof_core::proof::pass::Pass;
+use tickproof_core::proof::schedule::Schedule;
 
+use self::held::Held;
 use self::tree::Walk;
+use crate::directory::Wanted;
+use crate::moment::Moment;
 use crate::{Unavailable, View};
 
 /// What an update of one lane aims to stay under, so that a failover or a live result waits for little.
 const TARGET_BYTES: usize = 256 << 10;
+/// Each piece of a first window opens every lane again, which takes up to some kilobytes. So each of several lanes
+/// may write this much, whatever the budget, as long as all of them together stay under the second number.
+const LANE_BYTES: (usize, usize) = (32 << 10, 24 << 20);
 /// The most results times lanes in one update, which bounds what its leaving edges take.
 const MAX_LANE_RESULTS: u64 = 1024;
+/// Missed updates with a step of at least this many epochs are proven one by one, as they would have been sent.
+/// With a shorter step, one walk of the trees is smaller.
+const REPLAYED_STEP: u64 = 5;
 
 /// Scratch space and shared proofs. Keep one for each thread.
+#[derive(Default)]
 pub struct Prover {
-    target_bytes: usize,
-    proof: Vec<u8>,
+    /// The updates of the bundle in the making, and their proofs and leaves end to end.
+    updates: Vec<Proven>,
+    proofs: Vec<u8>,
+    places: Vec<u32>,
+    wanted: Vec<Wanted>,
     /// Holds what is read from disk.
     buffer: Vec<u8>,
     tables: table::Memo,
 }
 
-impl Default for Prover {
-    fn default() -> Self {
-        Self {
-            target_bytes: TARGET_BYTES,
-            proof: Vec::new(),
-            buffer: Vec::new(),
-            tables: table::Memo::default(),
-        }
-    }
+/// An update that lacks only its paths through the directory.
+#[derive(Clone)]
+struct Proven {
+    id: u32,
+    method: Method,
+    epochs: Range<u64>,
+    /// The edge of the moment that it is proven against.
+    edge: u64,
+    /// Whether it has too many leaves to share its paths, or none in the directory.
+    is_alone: bool,
+    /// What of its proof goes before the paths, and what after.
+    proof: [Range<usize>; 2],
+    /// Where its leaves are in the directory. A table has none there, and has its paths already.
+    places: Option<Range<usize>>,
 }
 
 impl Prover {
-    /// Appends the stream's next update as a frame, proven against the view's head, and advances the stream.
-    /// Returns false if nothing is due. On an error, `out` and `stream` are as they were.
-    pub fn advance(
-        &mut self,
-        view: &View,
-        stream: &mut Stream,
-        id: u32,
-        out: &mut Vec<u8>,
-    ) -> Result<bool, Unavailable> {
-        if stream.due() >= view.end() {
+    /// Proves the stream's next update by following its lanes to a remembered moment, if that is possible and smallest.
+    fn replay(&mut self, view: &View, stream: &mut Stream, id: u32) -> Result<bool, Unavailable> {
+        let Stream { ref plan, schedule, known: from, .. } = *stream;
+        let last = schedule.last_end(view.state.end).expect("a result is due");
+        // Totals cannot be divided, so they are followed from each start or end of a window to the next.
+        let to = if plan.uses_bars {
+            schedule.next_end(from).min(schedule.next_start(from))
+        } else {
+            last.min(stream.furthest(view))
+        };
+        let is_worth = !plan.uses_bars || schedule.step >= REPLAYED_STEP || last == schedule.next_end(from);
+        if !stream.holds || plan.is_board() || to >= view.state.end || !is_worth || stream.renews() {
             return Ok(false);
         }
-        let last_result = stream.schedule.last_end(view.state.end).expect("a result is due");
-        self.advance_to(view, stream, id, Epoch(last_result), out)
+        // A subscriber that has met a newer key refuses the old.
+        let serial = view.latest().map(|latest| latest.head.head.serial);
+        match view.moments.at(to).filter(|moment| Some(moment.signed.head.serial) == serial) {
+            Some(moment) => self.prove_lanes(view, moment, stream, id, to, usize::MAX),
+            None => Ok(false),
+        }
     }
 
-    /// Like [`Self::advance`], but ends the update before the epoch `limit`, even between two results.
-    /// The protocol lets a relay cut anywhere, except that a table runs to its next result.
-    pub fn advance_to(
+    /// Proves the stream's next update against the newest head, up to edge `limit` and near `target_bytes`.
+    /// Returns false if the view has nothing for it.
+    fn prove(
         &mut self,
         view: &View,
         stream: &mut Stream,
         id: u32,
-        limit: Epoch,
-        out: &mut Vec<u8>,
+        limit: u64,
+        target_bytes: usize,
     ) -> Result<bool, Unavailable> {
-        let (from, end, uses_table) = (stream.known, view.state.end, stream.plan.uses_table());
-        let limit = if uses_table { stream.schedule.next_end(from) } else { limit.0.min(end) };
-        if limit <= from || limit.max(stream.schedule.first) > end {
-            return Ok(false);
+        let (from, schedule, end) = (stream.known, stream.schedule, view.state.end);
+        let (next, start) = (schedule.next_end(from), self.proofs.len());
+        // Tables from before an upgrade have no prices.
+        let has_tables = stream.plan.columns == 1 || schedule.start_of(next) >= view.state.market.upgraded;
+        let by_table = stream.plan.uses_table() && has_tables;
+        if stream.holds && stream.plan.is_board() && !by_table {
+            return Err(Unavailable::Expired);
         }
-        self.proof.clear();
-        let (method, to) = if uses_table {
-            self.tables.prove(view, &stream.schedule, limit, &mut self.proof)?;
-            (Method::Table, limit)
-        } else {
-            self.prove_lanes(view, stream, limit)?
+        let to = if by_table || stream.renews() { next } else { limit.min(end).min(stream.furthest(view)) };
+        let Some(newest) = view.moments.newest().filter(|_| from < to && to.max(schedule.first) <= end)
+        else {
+            return Ok(false);
         };
-        Evidence::Update(Update { id, method, from: Epoch(from), to: Epoch(to), proof: &self.proof })
-            .encode(out);
-        stream.known = to;
-        stream.has_totals = stream.plan.uses_totals() && to == end;
+        if !by_table {
+            return self.prove_lanes(view, newest, stream, id, to, target_bytes);
+        }
+        let schedule = if stream.holds { schedule } else { Schedule { first: to, ..schedule } };
+        self.tables.prove(view, &stream.plan, &schedule, to, &mut self.proofs)?;
+        let proof = [start..self.proofs.len(), 0..0];
+        let method = if stream.holds { Method::Held } else { Method::Table };
+        self.updates.push(Proven {
+            id,
+            method,
+            epochs: from..to,
+            edge: end,
+            is_alone: true,
+            proof,
+            places: None,
+        });
+        (stream.schedule, stream.known, stream.holds, stream.held) = (schedule, to, true, Held::default());
         Ok(true)
     }
 
+    /// Proves an update by lanes as they are `at` a moment, which ends at edge `to` unless it runs out of room.
     fn prove_lanes(
         &mut self,
         view: &View,
+        at: &Moment,
         stream: &mut Stream,
-        limit: u64,
-    ) -> Result<(Method, u64), Unavailable> {
-        let Stream { plan, schedule, known: from, has_totals, lanes, held } = stream;
-        let (schedule, from, end) = (*schedule, *from, view.state.end);
+        id: u32,
+        to: u64,
+        target_bytes: usize,
+    ) -> Result<bool, Unavailable> {
+        let renews = stream.renews();
+        let Stream { plan, schedule, known, holds, lanes, held } = stream;
+        let (own, from) = if renews {
+            (Schedule { first: to, ..*schedule }, schedule.start_of(to))
+        } else {
+            (*schedule, *known)
+        };
         lanes.resolve(&view.state, plan);
-        let count = lanes.count(&view.state, plan.scope(from < schedule.first)).max(1);
-        let results = (MAX_LANE_RESULTS / count as u64).clamp(1, plan.max_results(view.state.lanes() as u32));
-        let to =
-            limit.min(schedule.last_end(from).map_or(schedule.first, |last| last + results * schedule.step));
+        let (pass, start, places) =
+            (Pass::entering(plan, own, from, to), self.proofs.len(), self.places.len());
+        let (count, is_held) =
+            (lanes.count(&view.state, pass.scope).max(1), *holds && !renews && !plan.is_board());
 
-        let pass = Pass::entering(plan, schedule, from, to);
-        let by_totals = *has_totals && to == end && pass.span_use(&(from..to)) == Use::Take;
-        let mut walk = Walk::new(view, pass, &mut self.proof, &mut self.buffer);
-        walk.lane_bytes = self.target_bytes / count.isqrt();
-        lanes.open(&mut walk, !by_totals)?;
-        if walk.pass.to() < to && count > 1 {
+        let mut walk = Walk::new(view, pass, &mut self.proofs, &mut self.buffer);
+        let least = if count > 1 { LANE_BYTES.0.min(LANE_BYTES.1 / count) } else { 0 };
+        walk.lane_bytes = if renews { usize::MAX } else { (target_bytes / count.isqrt()).max(least) };
+        let opened = lanes.open(&mut walk, at, is_held, &mut self.places)?;
+        if !opened || (walk.pass.to() < to && count > 1) {
+            walk.out.truncate(start);
+            self.places.truncate(places);
+            if !opened {
+                return Ok(false);
+            }
             // A lane that ran out of room ended the update early, after others had been proven to the old end.
-            walk.out.clear();
             walk.lane_bytes = usize::MAX;
-            lanes.open(&mut walk, true)?;
+            lanes.open(&mut walk, at, is_held, &mut self.places)?;
         }
-        let to = walk.pass.to();
-        if let Some(pass) = Pass::leaving(plan, schedule, from, to) {
-            let mut walk = Walk::new(view, pass, &mut self.proof, &mut self.buffer);
-            held.split(&mut walk, lanes, schedule.first, schedule.horizon(from)..schedule.horizon(to))?;
+        let (to, paths_at) = (walk.pass.to(), self.proofs.len());
+        if renews {
+            *held = Held::default();
+        } else if let Some(pass) = Pass::leaving(plan, own, from, to) {
+            let mut walk = Walk::new(view, pass, &mut self.proofs, &mut self.buffer);
+            held.split(&mut walk, lanes, own.first, own.horizon(from)..own.horizon(to))?;
         }
-        Ok((if by_totals { Method::Totals } else { Method::Trees }, to))
+        let (proof, places) =
+            ([start..paths_at, paths_at..self.proofs.len()], Some(places..self.places.len()));
+        let (epochs, edge, is_alone) = (*known..to, at.end(), plan.is_board());
+        let method = if is_held { Method::Held } else { Method::Trees };
+        self.updates.push(Proven { id, method, epochs, edge, is_alone, proof, places });
+        (*schedule, *known, *holds) = (own, to, to == edge && !plan.is_board());
+        Ok(true)
     }
 }

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
-use crate::body::{Place, closed_root, summarise};
-use crate::links::{Links, chain_base, offsets};
-use crate::store::{PageRecord, TradesFile};
+use crate::body::{Place, Segment, closed_root, summarise};
+use crate::ladder::{Ladders, Of, SEGMENT_TRADES};
+use crate::links::{Link, Links, chain_base, offsets};
+use crate::store::{PageFile, PageRecord, TradesFile};
 use crate::{GENUINE, Unavailable, View};
 
 /// Covers a node's tag and length, or a summary's digest and the length of its child.
@@ -28,10 +30,12 @@ type Child = (Digest, usize);
 /// Makes the links of a finished page's chain from the roots of its segments.
 pub(super) fn read_links(
     view: &View,
-    page_start: u64,
+    file: &PageFile,
+    lane: u32,
     record: &PageRecord<'_>,
     buffer: &mut Vec<u8>,
 ) -> Result<Links, Unavailable> {
+    let page_start = file.header.page * PAGE_EPOCHS;
     let (mut links, mut chain) =
         (Links::with_capacity(record.mask.count_ones() as usize), chain_base(page_start, record.spine));
     for (offset, place) in offsets(record.mask).zip(record.places()) {
@@ -42,7 +46,10 @@ pub(super) fn read_links(
         let bytes = disk.node(place.offset as usize, buffer)?;
         let (root, node, child) = closed_root(bytes).expect(GENUINE);
         let stats = summarise(root).expect(GENUINE).total();
-        chain = links.push(chain, epoch, node.digest(child.as_slice()), place, root, &stats);
+        let segment = Segment { name: "", place, digest: node.digest(child.as_slice()), bytes, root };
+        let ladder = (stats.sums.count > SEGMENT_TRADES)
+            .then(|| file.ladder(&view.archive, lane, Of::Segment(offset as u8)));
+        chain = links.push(chain, epoch, &segment, &stats, ladder.transpose()?.flatten().cloned());
         links.extend_top(&bytes[root.len()..kept.max(root.len())]);
     }
     Ok(links)
@@ -140,7 +147,29 @@ impl<'a> Source<'a> {
         Ok((node, child))
     }
 
-    /// Writes the whole segment opened, which takes no judging.
+    /// Writes the root of a segment that has a ladder, and that too if the root is opened. Says whether the root's
+    /// child is still to be written.
+    pub fn prove_ladder(
+        &mut self,
+        link: &Link,
+        pass: &Pass<'_>,
+        one_symbol: bool,
+        out: &mut Vec<u8>,
+    ) -> Result<bool, Unavailable> {
+        let Some((ladder, digest)) = link.ladder.as_deref() else { return Ok(true) };
+        let ((sum, child), usable) = (self.next()?, pass.sum_use(one_symbol));
+        sum.put(out);
+        if !pass.opens(usable, sum.label).expect(GENUINE) {
+            digest.encode(out);
+            return Ok(false);
+        }
+        let climbed = (pass.axis(usable, &link.bounds) == Some(Axis::Qty)).then_some(&**ladder);
+        let settled = Ladders([Some(ladder.digest()), None]).prove(climbed, &pass.plan.filter, out);
+        child.iter().filter(|_| settled).for_each(|(child, _)| child.encode(out));
+        Ok(!settled)
+    }
+
+    /// Writes the rest of the segment opened, which takes no judging.
     pub fn prove_all(&mut self, out: &mut Vec<u8>) -> Result<(), Unavailable> {
         while self.at < self.place.len as usize {
             self.next()?.0.put(out);

@@ -5,8 +5,9 @@ use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::{Cursor, Epoch};
 
-use super::directory::Lanes;
+use super::MAX_LANE_RESULTS;
 use super::held::Held;
+use super::lanes::Lanes;
 use crate::{PAGE_EPOCHS, View};
 
 /// Streams with equal keys get the same bytes from one view, if they are bundled alike and under the same id.
@@ -16,7 +17,7 @@ pub struct StreamKey {
     /// The end of the first window while that still shapes proofs, and otherwise the next window's.
     first: (bool, u64),
     known: u64,
-    has_totals: bool,
+    holds: bool,
 }
 
 /// A guess at what it takes to bring a stream up to date, made without proving anything.
@@ -37,8 +38,8 @@ pub struct Stream {
     pub(super) plan: Plan,
     pub(super) schedule: Schedule,
     pub(super) known: u64,
-    /// Whether the subscriber is sure to hold its lanes' running totals at `known`.
-    pub(super) has_totals: bool,
+    /// See [`Cursor::held`].
+    pub(super) holds: bool,
     pub(super) lanes: Lanes,
     pub(super) held: Held,
 }
@@ -47,12 +48,12 @@ impl Stream {
     /// Fails for a cursor that no subscription to this plan can reach.
     pub fn new(plan: Plan, cursor: Cursor) -> Result<Self, Malformed> {
         let (schedule, known) = (plan.schedule(cursor.first), cursor.known.0);
-        let origin = schedule.start_of(schedule.first);
-        if known < origin || (plan.uses_table() && known != origin && schedule.last_end(known) != Some(known))
-        {
+        let at_result = schedule.last_end(known) == Some(known);
+        let may_hold = if plan.is_board() { plan.uses_table() && at_result } else { known >= schedule.first };
+        if known < schedule.start_of(schedule.first) || (cursor.held && !may_hold) {
             return Err(Malformed("the cursor does not fit the query"));
         }
-        Ok(Self { plan, schedule, known, has_totals: false, lanes: Lanes::default(), held: Held::default() })
+        Ok(Self { plan, schedule, known, holds: cursor.held, lanes: Lanes::default(), held: Held::default() })
     }
 
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
@@ -65,16 +66,19 @@ impl Stream {
 
     /// What its next bundle depends on.
     pub fn key(&self) -> StreamKey {
-        let Self { schedule, known, has_totals, .. } = *self;
-        let passed =
-            known >= schedule.first && (self.plan.lists_trades || schedule.horizon(known) > schedule.first);
+        let Self { schedule, known, holds, .. } = *self;
+        let is_past = self.plan.lists_trades || schedule.shaping_first(known) == 0;
+        let passed = known >= schedule.first && is_past;
         let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
-        StreamKey { plan: self.plan.clone(), first, known, has_totals }
+        StreamKey { plan: self.plan.clone(), first, known, holds }
     }
 
     /// Moves as `proven` has, which had the same [key](Self::key) before the bundle that both subscribers get.
     pub fn share(&mut self, proven: &Self) {
-        (self.known, self.has_totals, self.held) = (proven.known, proven.has_totals, Held::default());
+        if proven.schedule.first > self.known {
+            self.schedule = proven.schedule;
+        }
+        (self.known, self.holds, self.held) = (proven.known, proven.holds, Held::default());
     }
 
     /// What bringing it up to the view will take.
@@ -100,6 +104,31 @@ impl Stream {
             + self.held.heap_bytes()
     }
 
+    /// Whether its next update must prove a long window anew.
+    pub(super) fn renews(&self) -> bool {
+        self.renewal().is_some_and(|last| self.known >= last)
+    }
+
+    fn renewal(&self) -> Option<u64> {
+        self.plan.renewal(&self.schedule).filter(|_| !(self.plan.is_board() && self.holds))
+    }
+
+    /// The edge that its next update by lanes may not pass.
+    pub(super) fn furthest(&self, view: &View) -> u64 {
+        let Self { plan, schedule, known, .. } = self;
+        let every = if plan.grouped { view.state.lanes() } else { 1 };
+        let lanes = plan
+            .symbols
+            .as_ref()
+            .map_or(if plan.filter.has_bounds() { 1 } else { every }, |symbols| symbols.len());
+        // Only a head says how many lanes there are, and it is the anchor of every query that this bounds.
+        let results =
+            (MAX_LANE_RESULTS / lanes.max(1) as u64).clamp(1, plan.max_results(view.state.lanes() as u32));
+        let furthest =
+            schedule.last_end(*known).map_or(schedule.first, |last| last + results * schedule.step);
+        furthest.min(self.renewal().unwrap_or(u64::MAX))
+    }
+
     /// The query.
     pub fn plan(&self) -> &Plan {
         &self.plan
@@ -117,6 +146,6 @@ impl Stream {
 
     /// Where the subscriber will be once it has all that was sent.
     pub fn cursor(&self) -> Cursor {
-        self.schedule.cursor(self.known)
+        self.schedule.cursor(self.known, self.holds)
     }
 }

@@ -1,101 +1,257 @@
-//! Proves tables of totals. Each change is built once for a head, however many subscribers need it.
+//! Proves tables and tiles. Each piece is built once, however many subscribers need it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tickproof_core::Digest;
 use tickproof_core::codec::{Encoded, Put, Reader};
-use tickproof_core::proof::node::{PAGE_EPOCHS, Totals};
+use tickproof_core::merkle::Step;
+use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
-use tickproof_core::proof::table::{apply_difference, put_difference};
+use tickproof_core::proof::table::{column_digest, put_changes};
+use tickproof_core::proof::tile::{Bar, put_bars, read_bars, tiling};
+use tickproof_core::proof::totals::Depth;
+use tickproof_core::{Digest, Format};
 
+use crate::directory::Paths;
+use crate::market::{Item, Table, tiles_before};
 use crate::{GENUINE, Unavailable, View};
 
-/// Memory for changes: some hundreds for a thousand symbols.
-const MAX_CHANGE_BYTES: usize = 8 << 20;
+/// Memory for pieces of proofs: some hundreds for a few thousand symbols.
+const MAX_PIECE_BYTES: usize = 16 << 20;
 /// Memory for tables: some hundreds of a thousand symbols. Each edge in use needs a step's worth.
-const MAX_TABLE_BYTES: usize = 24 << 20;
+const MAX_TABLE_BYTES: usize = 32 << 20;
+
+/// A piece of a proof. It is remembered with the digest of a later epoch's leaf, which tells one history from another.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Piece {
+    /// From the table at one edge, or with `None` from nothing, to that of the leaf.
+    Hop(Option<u64>, Depth),
+    /// The tile of this height that ends at this edge, against the table of the leaf.
+    Tile(u64, u32),
+}
 
 #[derive(Default)]
 pub(super) struct Memo {
-    /// The root of tables that the changes lead to.
-    root: Digest,
-    /// Each change with its path, by the edges that it runs between.
-    changes: FxHashMap<(u64, u64), Vec<u8>>,
-    change_bytes: usize,
-    tables: FxHashMap<Digest, Arc<[Totals]>>,
-    /// The digests in `tables`, oldest first.
-    table_order: VecDeque<Digest>,
+    pieces: FxHashMap<(Digest, Piece), Vec<u8>>,
+    piece_bytes: usize,
+    /// By the digests of their leaves.
+    tables: FxHashMap<Digest, Table>,
+    /// The digests in `tables` with their sizes, oldest first.
+    table_order: VecDeque<(Digest, usize)>,
+    table_bytes: usize,
+}
+
+/// One update in the making.
+struct Update<'a> {
+    memo: &'a mut Memo,
+    view: &'a View,
+    out: &'a mut Vec<u8>,
+    /// The path from the root to each leaf that the verifier will have computed, in that order.
+    paths: Vec<Vec<Step>>,
 }
 
 impl Memo {
-    /// Writes the proof of the window that ends at edge `end`.
+    /// Writes the proof of the window that ends at edge `end`, against the view's head.
     pub fn prove(
         &mut self,
         view: &View,
+        plan: &Plan,
         schedule: &Schedule,
         end: u64,
         out: &mut Vec<u8>,
     ) -> Result<(), Unavailable> {
-        let details = &view.latest().expect("a result is due").details;
-        if self.root != details.tables || self.change_bytes > MAX_CHANGE_BYTES {
-            self.changes.clear();
-            (self.root, self.change_bytes) = (details.tables, 0);
+        if self.piece_bytes > MAX_PIECE_BYTES {
+            (self.pieces, self.piece_bytes) = Default::default();
         }
-        details.encode(out);
-        let before = if end == schedule.first { 0 } else { end - schedule.step };
-        out.extend_from_slice(self.change(view, before, end)?);
-        if schedule.proves_start(end) {
-            out.extend_from_slice(self.change(view, schedule.start_of(before), schedule.start_of(end))?);
+        let (mut update, [start_depth, depth]) =
+            (Update { memo: self, view, out, paths: Vec::new() }, plan.depths());
+        let (start, before) =
+            (schedule.start_of(end), end.checked_sub(schedule.step).filter(|_| end > schedule.first));
+        match before {
+            None => {
+                if update.edges(start, end)?.1 < start {
+                    update.hop(None, start, depth)?;
+                }
+                update.move_table(start, end, depth)?;
+            }
+            Some(before) => {
+                update.out.put_varint(schedule.shaping_first(before));
+                update.move_table(before, end, depth)?;
+                if schedule.proves_start(end, schedule.keeps_changes()) {
+                    update.move_table(schedule.start_of(before), start, start_depth)?;
+                }
+            }
         }
+        if plan.reads_range {
+            let held = Vec::from_iter(
+                before.into_iter().flat_map(|before| tiling(schedule.start_of(before)..before)),
+            );
+            tiling(start..end)
+                .filter(|tile| !held.contains(tile))
+                .try_for_each(|tile| update.tile(tile, end))?;
+        }
+
+        let (steps, mut paths) =
+            (Vec::from_iter(update.paths.iter().map(Vec::as_slice).zip(0..)), Paths::new(update.out));
+        paths.digest(&view.state.directory.root());
+        put_paths(steps, &mut paths);
+        paths.pair();
+        paths.finish();
         Ok(())
     }
 
-    fn change(&mut self, view: &View, from: u64, to: u64) -> Result<&[u8], Unavailable> {
-        if !self.changes.contains_key(&(from, to)) {
-            let (old, new, mut change) = (self.table(view, from)?, self.table(view, to)?, Vec::new());
-            put_difference(&old, &new, &mut change);
-            view.state.names.lanes[1..][old.len()..new.len()]
-                .iter()
-                .for_each(|(name, _)| change.put_blob(name.as_bytes()));
-            change.close_blob(0);
-            view.table_path(to)?.encode(&mut change);
-            self.change_bytes += change.len();
-            self.changes.insert((from, to), change);
+    /// The table at edge `end`, made from the nearest earlier one at hand.
+    fn table(&mut self, view: &View, end: u64) -> Result<Table, Unavailable> {
+        let (page, count, market) =
+            ((end - 1) / PAGE_EPOCHS, ((end - 1) % PAGE_EPOCHS) as usize + 1, &view.state.market);
+        if end == view.state.end && market.open.era < end {
+            return Ok(market.newest.clone());
         }
-        Ok(&self.changes[&(from, to)])
-    }
-
-    /// The table of all trades before edge `end`, made from the nearest earlier one at hand in its page.
-    fn table(&mut self, view: &View, end: u64) -> Result<Arc<[Totals]>, Unavailable> {
-        let Some(epoch) = end.checked_sub(1) else { return Ok(Arc::default()) };
-        let (page, count, tables) =
-            (epoch / PAGE_EPOCHS, (epoch % PAGE_EPOCHS) as usize + 1, &view.state.tables);
         let file = (page < view.pages()).then(|| view.page(page)).transpose()?;
-        let digests = &file.as_ref().map_or(&tables.digests, |file| &file.header.tables)[..count];
-        let at_hand = |(index, digest)| Some((index + 2, self.tables.get(digest)?.clone()));
-        let newest = (end == view.state.end).then(|| (count + 1, tables.newest.clone()));
-        let (first_row, mut table) =
-            newest.or_else(|| digests.iter().enumerate().rev().find_map(at_hand)).unwrap_or_default();
-        if first_row <= count {
-            let mut totals = table.to_vec();
-            for row in first_row..=count {
-                let bytes = file.as_ref().map_or_else(
-                    || Ok(tables.rows[row].to_vec()),
-                    |file| file.table_row(&view.archive, row),
-                )?;
-                apply_difference(&mut totals, &mut Reader::new(&bytes)).expect(GENUINE);
-            }
-            table = totals.into();
+        let (tables, format) = file
+            .as_ref()
+            .map_or((&market.open, Format::Two), |file| (&file.header.tables, file.header.format()));
+        let at_hand = |(index, leaf)| Some((index + 2, self.tables.get(leaf)?.clone()));
+        let (first_entry, mut table) = match tables.leaves[..count].iter().enumerate().rev().find_map(at_hand)
+        {
+            Some(found) => found,
+            None if file.is_none() => (1, market.first.clone()),
+            None if format == Format::Two && tables.base < page => (1, self.table(view, page * PAGE_EPOCHS)?),
+            None => (0, Table::default()),
+        };
+        for entry in first_entry..=count {
+            let change = match &file {
+                Some(file) => file.table_change(&view.archive, entry)?,
+                None => market.changes[entry - 1].to_vec(),
+            };
+            table.apply(&change, format).expect(GENUINE);
         }
-        if self.tables.insert(digests[count - 1], table.clone()).is_none() {
-            self.table_order.push_back(digests[count - 1]);
-            let room = MAX_TABLE_BYTES / (size_of_val(&*tables.newest) + 1024);
-            for oldest in self.table_order.drain(..self.table_order.len().saturating_sub(room)) {
+        if self.tables.insert(tables.leaves[count - 1], table.clone()).is_none() {
+            let bytes = size_of_val(table.rows.as_slice()) + 1024;
+            self.table_order.push_back((tables.leaves[count - 1], bytes));
+            self.table_bytes += bytes;
+            while let Some((oldest, bytes)) =
+                self.table_order.pop_front_if(|_| self.table_bytes > MAX_TABLE_BYTES)
+            {
                 self.tables.remove(&oldest);
+                self.table_bytes -= bytes;
             }
         }
         Ok(table)
     }
+}
+
+impl Update<'_> {
+    /// The edges of the tables that lead from edge `from` to `to`, the last first, and the era of the first.
+    fn edges(&self, from: u64, to: u64) -> Result<(Vec<u64>, u64), Unavailable> {
+        let mut edges = vec![to];
+        loop {
+            match self.view.with_tables(edges[edges.len() - 1], |tables| tables.era)? {
+                era if era > from => edges.push(era),
+                era => return Ok((edges, era)),
+            }
+        }
+    }
+
+    fn move_table(&mut self, mut from: u64, to: u64, depth: Depth) -> Result<(), Unavailable> {
+        if from < to {
+            for edge in self.edges(from, to)?.0.into_iter().rev() {
+                self.hop(Some(std::mem::replace(&mut from, edge)), edge, depth)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes a piece that ends in `item` at edge `end`, and notes its path.
+    fn put(
+        &mut self,
+        (end, item): (u64, Item),
+        (edge, piece): (u64, Piece),
+        build: impl FnOnce(&mut Memo, &mut Vec<u8>) -> Result<(), Unavailable>,
+    ) -> Result<(), Unavailable> {
+        let key = (
+            self.view.with_tables(edge, |tables| tables.leaves[((edge - 1) % PAGE_EPOCHS) as usize])?,
+            piece,
+        );
+        if !self.memo.pieces.contains_key(&key) {
+            let mut bytes = Vec::new();
+            build(self.memo, &mut bytes)?;
+            self.memo.piece_bytes += bytes.len() + 128;
+            self.memo.pieces.insert(key, bytes);
+        }
+        self.out.extend_from_slice(&self.memo.pieces[&key]);
+        self.paths.push(self.view.market_path(end, item)?.0.into_iter().rev().collect());
+        Ok(())
+    }
+
+    fn hop(&mut self, from: Option<u64>, to: u64, depth: Depth) -> Result<(), Unavailable> {
+        let view = self.view;
+        self.put((to, Item::Table), (to, Piece::Hop(from, depth)), |memo, out| {
+            let (era, is_old) = view.with_tables(to, |tables| (tables.era, tables.items.is_empty()))?;
+            let old = from
+                .filter(|from| *from > era)
+                .map(|from| memo.table(view, from))
+                .transpose()?
+                .unwrap_or_default();
+            let (new, depth) = (memo.table(view, to)?, if is_old { Depth::Turnover } else { depth });
+            out.put_varint(to - from.unwrap_or(to));
+            out.put_varint(if is_old { 0 } else { to - era });
+            out.put_varint((new.rows.len() - old.rows.len()) as u64);
+            for lane in &new.lanes()[old.rows.len()..] {
+                if !is_old {
+                    out.put_varint((*lane).into());
+                }
+                out.put_blob(view.state.names.get(*lane).as_bytes());
+            }
+            put_changes(&old.rows, &new.rows, depth, out);
+            let unread = Depth::ALL.into_iter().filter(|column| *column > depth);
+            unread.for_each(|column| column_digest(&new.rows, column).encode(out));
+            Ok(())
+        })
+    }
+
+    /// Writes a tile against the table at edge `end`.
+    fn tile(&mut self, epochs: Range<u64>, end: u64) -> Result<(), Unavailable> {
+        let (view, height) = (self.view, (epochs.end - epochs.start).ilog2());
+        self.put((epochs.end, Item::Tile(height)), (end, Piece::Tile(epochs.end, height)), |memo, out| {
+            let (bars, table) = (read_tile(memo, view, epochs.end, height)?, memo.table(view, end)?);
+            put_bars(&bars, |lane| table.get(lane), out);
+            Ok(())
+        })
+    }
+}
+
+fn read_tile(memo: &mut Memo, view: &View, end: u64, height: u32) -> Result<Vec<Bar>, Unavailable> {
+    let (page, index) =
+        ((end - 1) / PAGE_EPOCHS, tiles_before(((end - 1) % PAGE_EPOCHS) as usize) + height as usize);
+    let stored: Arc<[u8]> = if page < view.pages() {
+        view.page(page)?.tile(&view.archive, index)?.into()
+    } else {
+        view.state.market.tiles[index].clone()
+    };
+    let table = memo.table(view, end)?;
+    Ok(read_bars(&mut Reader::new(&stored), |lane| table.get(lane)).expect(GENUINE))
+}
+
+/// Writes the subtree that some leaves lie in, given their steps down from its root and their indices.
+fn put_paths(leaves: Vec<(&[Step], u32)>, paths: &mut Paths<'_>) {
+    let Some((Step::Left(sibling) | Step::Right(sibling), _)) = leaves[0].0.split_first() else {
+        return paths.leaf(leaves[0].1);
+    };
+    let (right, left): (Vec<_>, Vec<_>) =
+        leaves.iter().partition(|(steps, _)| matches!(steps[0], Step::Left(_)));
+    for side in [left, right] {
+        if side.is_empty() {
+            paths.digest(sibling);
+        } else {
+            put_paths(
+                side.into_iter().map(|&(steps, index): &(&[Step], u32)| (&steps[1..], index)).collect(),
+                paths,
+            );
+        }
+    }
+    paths.pair();
 }

@@ -9,10 +9,13 @@ use tickproof_core::query::Overlap;
 use tickproof_core::{Digest, Tag};
 
 use super::segment::{Source, read_links};
+use crate::ladder::{Ladder, Of, SPAN_HEIGHT};
 use crate::links::{EMPTY, Link, Links, Strips};
-use crate::span::{Peak, Span, last_page};
-use crate::store::PageFile;
+use crate::span::{Peak, Span, last_page, split};
+use crate::store::{PageFile, Record};
 use crate::{GENUINE, Unavailable, View};
+use tickproof_core::proof::ladder::Axis;
+use tickproof_core::proof::summary::Summary;
 
 pub(super) type Walked = Result<(), Unavailable>;
 
@@ -25,14 +28,14 @@ pub(super) struct Walk<'a> {
     pub lane_bytes: usize,
     lane_start: usize,
     /// The lane that it is in.
-    pub id: u32,
+    pub lane: u32,
 }
 
 /// Where the links of a page's chain are.
 #[derive(Clone, Copy)]
 enum Stored<'a> {
-    /// By epoch, for the newest pages.
-    Strips(&'a [Strips]),
+    /// By epoch, for the newest pages, and the lane's place in them.
+    Strips(&'a [Strips], u32),
     /// The lane's own, in order.
     Links(&'a Links),
 }
@@ -47,37 +50,37 @@ struct Chain<'a> {
 
 impl<'a> Walk<'a> {
     pub fn new(view: &'a View, pass: Pass<'a>, out: &'a mut Vec<u8>, buffer: &'a mut Vec<u8>) -> Self {
-        Self { view, pass, out, buffer, lane_bytes: usize::MAX, lane_start: 0, id: 0 }
+        Self { view, pass, out, buffer, lane_bytes: usize::MAX, lane_start: 0, lane: 0 }
     }
 
-    /// Proves the tree of lane `id`.
-    pub fn lane(&mut self, id: u32) -> Walked {
+    /// Proves the tree of the lane at `place`.
+    pub fn tree(&mut self, place: u32) -> Walked {
         let state = &*self.view.state;
-        let (lane, epochs) = (state.lane(id).0, 0..state.end);
-        (self.id, self.lane_start) = (id, self.out.len());
+        let (leaf, lane, epochs) = (state.directory.at(place), state.lane(place), 0..state.end);
+        (self.lane, self.lane_start) = (leaf.lane, self.out.len());
         if lane.mask == 0 {
             return self.finished_pages(&lane.spine, epochs);
-        } else if self.closes(&epochs, &lane.root) {
+        } else if self.closes(&epochs, &leaf.tree) {
             return Ok(());
         }
         let ([bars, links], page_start) = (&lane.chains, state.page_start());
         Node::PAGE.put(self.out);
         if self.pass.plan.uses_bars {
-            self.bars(lane.mask, &lane.spine)?;
+            self.bars(place, lane.mask, &lane.spine)?;
             links.encode(self.out);
             return Ok(());
         }
         bars.encode(self.out);
-        let chain = Chain { stored: Stored::Strips(&state.strips), page_start, spine: &lane.spine };
+        let chain = Chain { stored: Stored::Strips(&state.strips, place), page_start, spine: &lane.spine };
         self.chain(&chain, lane.mask, epochs, links)
     }
 
     /// Proves the open page's chain of bars, of which there is at least one in `mask`.
-    fn bars(&mut self, mut mask: u32, spine: &Digest) -> Walked {
+    fn bars(&mut self, place: u32, mut mask: u32, spine: &Digest) -> Walked {
         let state = &*self.view.state;
         loop {
             let offset = mask.ilog2();
-            let (older, label) = state.strips[offset as usize].bar(self.id);
+            let (older, label) = state.strips[offset as usize].bar(place);
             let epochs = 0..state.page_start() + u64::from(offset);
             Node { tag: Tag::Bar, label }.put(self.out);
             mask ^= 1 << offset;
@@ -107,7 +110,8 @@ impl<'a> Walk<'a> {
     /// Proves all the lane's finished pages, whose digest is `spine`.
     fn finished_pages(&mut self, spine: &Digest, epochs: Range<u64>) -> Walked {
         if !self.closes(&epochs, spine) {
-            match self.view.state.peaks(self.id).newest() {
+            let state = &self.view.state;
+            match state.past(state.directory.places.of(self.lane)).peaks.newest() {
                 None => Node::EMPTY.put(self.out),
                 Some(peak) => self.spine(peak, epochs)?,
             }
@@ -155,42 +159,85 @@ impl<'a> Walk<'a> {
             return Ok(());
         }
         Node { tag: Tag::Span, label: span.label }.put(self.out);
-        if self.pass.opens(self.pass.span_use(&span.epochs), span.summary).expect(GENUINE) {
-            return self.under_span(span.height, &span.epochs, file);
+        let usable = self.pass.span_use(&span.epochs);
+        if self.pass.opens(usable, span.summary).expect(GENUINE) {
+            return self.under_span(span.height, &span.epochs, self.axis(usable, span), file);
         }
         span.child.encode(self.out);
         Ok(())
     }
 
+    /// The ladder that a verifier will climb under an opened span, if the span has it.
+    pub fn axis(&self, usable: Use, span: &Span<'_>) -> Option<Axis> {
+        let bounds = || Summary::from_bytes(span.summary).expect(GENUINE).total().bounds();
+        let may_have = self.pass.plan.filter.has_bounds() && span.height.is_multiple_of(SPAN_HEIGHT);
+        may_have.then(|| self.pass.axis(usable, &bounds())).flatten()
+    }
+
+    /// The lane's ladder on `axis` under the span of `height` that ends with the page of `file`, if it has one.
+    pub fn ladder<'f>(
+        &self,
+        file: &'f PageFile,
+        height: u8,
+        axis: Option<Axis>,
+    ) -> Result<Option<&'f Ladder>, Unavailable> {
+        let Some(axis) = axis else { return Ok(None) };
+        Ok(file.ladder(&self.view.archive, self.lane, Of::Span(height, axis))?.map(|ladder| &**ladder))
+    }
+
     /// Proves the child of the span of `height` over `epochs`.
-    pub fn under_span(&mut self, height: u8, epochs: &Range<u64>, file: Option<&PageFile>) -> Walked {
+    pub fn under_span(
+        &mut self,
+        height: u8,
+        epochs: &Range<u64>,
+        axis: Option<Axis>,
+        file: Option<&PageFile>,
+    ) -> Walked {
         let Some(file) = file else {
-            return self.under_span(height, epochs, Some(&*self.view.page(last_page(epochs))?));
+            return self.under_span(height, epochs, axis, Some(&*self.view.page(last_page(epochs))?));
         };
-        let Some(height) = height.checked_sub(1) else { return self.page(file, epochs) };
-        let [left, right] = file.record(&self.view.archive, self.id)?.children(height);
+        let (record, climbed) =
+            (file.record(&self.view.archive, self.lane)?, self.ladder(file, height, axis)?);
+        if height == 0 {
+            return self.page(file, record, epochs, climbed);
+        }
+        let [left, right] = record.children(height - 1);
+        if record.ladders(height).prove(climbed, &self.pass.plan.filter, self.out) {
+            split(right.epochs.start, left.digest, right.digest).encode(self.out);
+            return Ok(());
+        }
         self.put_epoch(Tag::Split, right.epochs.start);
         self.span(&left, epochs.start..right.epochs.start, None)?;
         self.span(&right, right.epochs.start..epochs.end, Some(file))
     }
 
-    fn page(&mut self, file: &PageFile, epochs: &Range<u64>) -> Walked {
-        let (view, record) = (self.view, file.record(&self.view.archive, self.id)?.page());
+    fn page(
+        &mut self,
+        file: &PageFile,
+        record: Record<'_>,
+        epochs: &Range<u64>,
+        climbed: Option<&Ladder>,
+    ) -> Walked {
+        let (view, lane, ladders, record) = (self.view, self.lane, record.ladders(0), record.page());
         Node::PAGE.put(self.out);
         if self.pass.plan.uses_bars {
-            let opened = self.pass.plan.columns;
+            let opened = self.pass.columns;
             self.out.push(Tag::Column as u8);
             record.columns[..opened].iter().for_each(|label| self.out.put_blob(label));
             record.digests.get(opened).unwrap_or(&EMPTY).encode(self.out);
-            record.chain.encode(self.out);
+            ladders.digest(record.chain).encode(self.out);
             self.check_room(epochs.end);
             return Ok(());
         }
         record.digests[0].encode(self.out);
+        if ladders.prove(climbed, &self.pass.plan.filter, self.out) {
+            record.chain.encode(self.out);
+            return Ok(());
+        }
         let stored = match view.recent_page(file.header.page) {
-            Some(recent) => Stored::Strips(&recent.finished.strips),
+            Some(recent) => Stored::Strips(&recent.finished.strips, recent.finished.places.of(lane)),
             None => Stored::Links(
-                file.links(&view.archive, self.id, || read_links(view, epochs.start, &record, self.buffer))?,
+                file.links(&view.archive, lane, || read_links(view, file, lane, &record, self.buffer))?,
             ),
         };
         let chain = Chain { stored, page_start: epochs.start, spine: &record.spine };
@@ -206,7 +253,7 @@ impl<'a> Walk<'a> {
         let Some(offset) = mask.checked_ilog2() else { return self.chain_base(page_start, spine, epochs) };
         let (epoch, older) = (page_start + u64::from(offset), mask ^ (1 << offset));
         let (link, top) = match stored {
-            Stored::Strips(strips) => strips[offset as usize].link(self.id),
+            Stored::Strips(strips, place) => strips[offset as usize].link(place),
             Stored::Links(links) => links.get(older.count_ones() as usize),
         };
         self.put_epoch(Tag::Link, epoch);
@@ -221,15 +268,20 @@ impl<'a> Walk<'a> {
     /// Proves a segment that starts with `top`. Its bounds mostly tell how, without reading its summary.
     #[inline]
     fn segment(&mut self, epoch: u64, link: &Link, top: &[u8]) -> Walked {
-        let (plan, one_symbol, root) = (self.pass.plan, self.id != 0, &top[..link.root_len as usize]);
+        let (plan, one_symbol, root) = (self.pass.plan, self.lane != 0, &top[..link.root_len as usize]);
         let overlap = plan.filter.overlap(&link.bounds);
         let taken = overlap == Overlap::Inside && self.pass.sum_use(one_symbol) == Use::Take;
         if taken || overlap == Overlap::Outside || link.root_len == link.place.len {
             self.out.extend_from_slice(root);
+            if let Some((_, child)) = link.ladder.as_deref() {
+                self.out.last_chunk_mut().into_iter().for_each(|digest| *digest = child.0);
+            }
             return Ok(());
         }
         let mut source = Source::new(self.view, epoch, link.place, top, self.buffer);
-        if overlap == Overlap::Inside && plan.lists_trades && plan.filter.sides == [true; 3] {
+        if !source.prove_ladder(link, &self.pass, one_symbol, self.out)? {
+            Ok(())
+        } else if overlap == Overlap::Inside && plan.lists_trades && plan.filter.sides == [true; 3] {
             source.prove_all(self.out)
         } else {
             source.prove(&self.pass, one_symbol, self.out)

@@ -3,71 +3,113 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tickproof_core::codec::Put;
+use rustc_hash::FxHashMap;
+use tickproof_core::codec::{Malformed, Put};
 use tickproof_core::proof::bars::Columns;
+use tickproof_core::proof::ladder::{Axis, Coding};
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::proof::summary::Summary;
+use tickproof_core::{Format, Symbol};
 
 use super::State;
 use crate::GENUINE;
-use crate::body::{Place, summarise};
-use crate::links::offsets;
+use crate::body::{Segment, read_entries, summarise};
+use crate::directory::BLOCK_LANES;
+use crate::ladder::{Ladder, Of, Rungs, SEGMENT_TRADES};
 
 /// One lane's.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(super) struct Gathered {
     pub summary: Summary,
     pub columns: Columns,
     /// Where its segments are, as a page's record holds that.
     pub places: Vec<u8>,
-}
-
-impl Default for Gathered {
-    fn default() -> Self {
-        Self { summary: Summary::EMPTY, columns: Columns::default(), places: Vec::new() }
-    }
+    /// By axis. The market's prices are of many symbols, and get none.
+    pub rungs: [Option<Rungs>; 2],
+    /// Its segments' ladders, as the page's file holds them.
+    pub ladders: Vec<u8>,
 }
 
 impl Gathered {
-    /// Adds the lane's segment of the epoch at `offset` in the page. `stats` are the summary's total.
-    pub fn add(&mut self, offset: u8, summary: &Summary, stats: &Stats, place: Place) {
-        self.summary.merge(summary);
-        self.columns.push(offset, summary.scale, stats);
-        self.places.put_varint(place.offset.into());
-        self.places.put_varint(place.len.into());
+    pub fn new(is_market: bool, format: Format) -> Box<Self> {
+        let has = |axis| format == Format::Two && !(is_market && axis == Axis::Price);
+        let rungs = Axis::ALL.map(|axis| has(axis).then(|| Rungs::new(axis)));
+        let (summary, columns) = (Summary::EMPTY, Columns::default());
+        Box::new(Self { summary, columns, places: Vec::new(), rungs, ladders: Vec::new() })
     }
 
-    /// Starts the next page in the same memory.
-    pub fn clear(&mut self) {
-        self.summary = Summary::EMPTY;
-        self.columns.clear();
-        self.places.clear();
+    /// Adds the lane's segment of the epoch at `offset` in the page, and returns its ladder if it has one.
+    /// `stats` are the summary's total.
+    pub fn add(
+        &mut self,
+        offset: u8,
+        segment: &Segment<'_>,
+        summary: &Summary,
+        stats: &Stats,
+    ) -> Result<Option<Ladder>, Malformed> {
+        self.summary.merge(summary);
+        self.columns.push(offset, summary.scale, stats);
+        self.places.put_varint(segment.place.offset.into());
+        self.places.put_varint(segment.place.len.into());
+        let [Some(page), by_price] = &mut self.rungs else { return Ok(None) };
+        let mut own = (stats.sums.count > SEGMENT_TRADES).then(|| Rungs::new(Axis::Qty));
+        let by_qty = own.as_mut().unwrap_or(page);
+        read_entries(segment.bytes, |trade| {
+            let sums = trade.stats().sums;
+            by_qty.add(trade, &sums);
+            by_price.iter_mut().for_each(|rungs| rungs.add(trade, &sums));
+        })?;
+        Ok(own.map(|own| {
+            page.merge(&own);
+            Of::Segment(offset).build(&own, &Coding::new(Axis::Qty, summary), &mut self.ladders)
+        }))
     }
 }
 
-/// Every lane's, which a state hands on to its successor: a copy for each epoch was a third of the rebuilding.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Handover(Arc<Mutex<Option<Vec<Gathered>>>>);
+/// A block's, by place. It is empty until one of its lanes trades.
+pub(super) type GatheredBlock = Vec<Option<Box<Gathered>>>;
 
-impl From<Vec<Gathered>> for Handover {
-    fn from(gathered: Vec<Gathered>) -> Self {
-        Self(Arc::new(Mutex::new(Some(gathered))))
+/// What only the newest state needs.
+#[derive(Debug, Default)]
+pub(super) struct Scratch {
+    pub blocks: Vec<GatheredBlock>,
+    /// The lanes of symbols that have traded lately, which spares a search of all names.
+    pub lanes: FxHashMap<Symbol, u32>,
+}
+
+/// A state hands its scratch on to its successor: a copy for each epoch was a third of the rebuilding.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Handover(Arc<Mutex<Option<Scratch>>>);
+
+impl From<Scratch> for Handover {
+    fn from(scratch: Scratch) -> Self {
+        Self(Arc::new(Mutex::new(Some(scratch))))
     }
 }
 
 impl State {
-    /// By lane. It is worked out again if an earlier successor, even a failed one, has taken it.
-    pub(super) fn take_gathered(&self) -> Vec<Gathered> {
-        let gather = |id: u32| {
-            let mut gathered = Gathered::default();
-            for offset in offsets(self.lane(id).0.mask) {
-                let (link, root) = self.strips[offset].link(id);
-                let summary = summarise(root).expect(GENUINE);
-                gathered.add(offset as u8, &summary, &summary.total(), link.place);
+    /// It is worked out again if an earlier successor, even a failed one, has taken it.
+    pub(super) fn take_scratch(&self) -> Scratch {
+        let handed = self.scratch.0.lock().take();
+        handed.unwrap_or_else(|| self.gather().expect(GENUINE))
+    }
+
+    fn gather(&self) -> Result<Scratch, Malformed> {
+        let mut scratch = Scratch::default();
+        scratch.blocks.resize_with(self.blocks.len(), Vec::new);
+        for (offset, (_, body)) in (0..).zip(&self.bodies) {
+            for segment in body.rebuild()? {
+                let (place, summary) = (
+                    self.directory.places.of(self.names.cover(segment.name)) as usize,
+                    summarise(segment.root)?,
+                );
+                let block = &mut scratch.blocks[place / BLOCK_LANES];
+                block.resize_with(BLOCK_LANES, || None);
+                let gathered = block[place % BLOCK_LANES]
+                    .get_or_insert_with(|| Gathered::new(segment.name.is_empty(), self.format));
+                gathered.add(offset, &segment, &summary, &summary.total())?;
             }
-            gathered
-        };
-        let handed = self.gathered.0.lock().take();
-        handed.unwrap_or_else(|| (0..self.lanes() as u32).map(gather).collect())
+        }
+        Ok(scratch)
     }
 }

@@ -1,25 +1,31 @@
-//! A page's file of nodes: its header's length, its header, its rows of tables, and a record for each lane.
+//! A page's file of nodes: its header's length, its header, and then *entries*: the table at the page's start, each
+//! epoch's change to it, the tiles, and each lane's record and ladders.
 
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::merkle::Tree;
 use tickproof_core::proof::bars::COLUMNS;
+use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Digest, MAX_SYMBOLS, Tag};
+use tickproof_core::{Digest, Format, MAX_SYMBOLS, Tag};
 
 use super::blocks::Blocks;
+use super::record::Record;
 use super::{Archive, FileId, Kind, damaged};
-use crate::body::Place;
+use crate::directory::BLOCK_LANES;
+use crate::ladder::{Ladder, Of, Rungs};
 use crate::links::Links;
-use crate::span::Span;
-use crate::state::BLOCK_LANES;
+use crate::market::{Tables, tiles_before, tiles_ending};
 use crate::{GENUINE, Unavailable};
 
-/// One row for the table at the page's start, and one for each epoch.
-const TABLE_ROWS: usize = PAGE_EPOCHS as usize + 1;
+/// One entry for the table at the page's start, and one for each epoch.
+const TABLE_ENTRIES: usize = PAGE_EPOCHS as usize + 1;
+/// Added to the header's length in format 2.
+const FORMAT_2: u32 = 1 << 31;
 
 #[derive(Debug)]
 pub(crate) struct PageHeader {
@@ -28,32 +34,49 @@ pub(crate) struct PageHeader {
     pub previous: Digest,
     /// The digest of each epoch's body.
     pub bodies: Vec<Digest>,
-    /// The digest of each epoch's table.
-    pub tables: Vec<Digest>,
-    /// The peaks of the tree of tables at the page's start.
-    pub peaks: Vec<Digest>,
-    /// The nodes of that tree that end with this page, lowest first.
-    pub finished: Vec<Digest>,
+    pub tables: Tables,
 }
 
-/// A page's rows, or the records of one block of lanes. Each is hashed by the thread that made it.
+impl PageHeader {
+    pub fn format(&self) -> Format {
+        if self.tables.items.is_empty() { Format::One } else { Format::Two }
+    }
+
+    /// How many entries come before those of lanes.
+    fn market_entries(&self) -> usize {
+        let tiles = tiles_before(PAGE_EPOCHS as usize - 1)
+            + tiles_ending(self.page.wrapping_add(1).wrapping_mul(PAGE_EPOCHS));
+        TABLE_ENTRIES + if self.format() == Format::Two { tiles } else { 0 }
+    }
+}
+
+/// The market's entries, or those of one block of lanes. Each part is hashed by the thread that made it.
 #[derive(Debug, Default)]
 pub(crate) struct Part {
     bytes: Vec<u8>,
     lengths: Vec<u32>,
+    /// In format 2, the lanes that have entries.
+    lanes: Vec<u32>,
     digest: Digest,
 }
 
 impl Part {
     /// With room for about `bytes` of records.
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), lengths: Vec::with_capacity(BLOCK_LANES), ..Self::default() }
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
     }
 
-    /// The rows of tables, which come first.
-    pub fn rows(rows: &[Arc<[u8]>]) -> Self {
-        let lengths = rows.iter().map(|row| row.len() as u32).collect();
-        Self { bytes: rows.concat(), lengths, ..Self::default() }.hashed()
+    /// The market's, which comes first.
+    pub fn entries<'a>(entries: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut part = Self::default();
+        entries.for_each(|entry| part.put(|out| out.extend_from_slice(entry)));
+        part.hashed()
+    }
+
+    fn put(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        fill(&mut self.bytes);
+        self.lengths.push((self.bytes.len() - start) as u32);
     }
 
     /// Call this after the last record.
@@ -61,244 +84,294 @@ impl Part {
         Self { digest: Digest::of(Tag::PageFile, &self.bytes), ..self }
     }
 
-    /// Adds the empty record of a lane that has no trades in the page.
-    pub fn skip_lane(&mut self) {
-        self.lengths.push(0);
+    /// Passes over a lane that has no trades in the page. Format 1 gives it an empty record.
+    pub fn skip_lane(&mut self, format: Format) {
+        self.lengths.extend((format == Format::One).then_some(0));
     }
 
-    /// Adds the next lane's record: see [`Record`]. `put_merges` writes its start.
+    /// Adds the next lane's [`Record`]. In format 2 it has `ladders`: the lane's number, the digests of its spans'
+    /// ladders, and all its ladders' rungs.
     pub fn put_lane(
         &mut self,
-        put_merges: impl FnOnce(&mut Vec<u8>),
+        ladders: Option<(u32, &[u8], &[u8])>,
+        merges: &[u8],
         mask: u32,
         digests: [Digest; COLUMNS + 2],
         columns: &[Vec<u8>; COLUMNS],
         places: &[u8],
     ) {
-        let (start, out) = (self.bytes.len(), &mut self.bytes);
-        put_merges(out);
-        out.extend_from_slice(&mask.to_le_bytes());
-        digests.iter().for_each(|digest| digest.encode(out));
-        columns.iter().for_each(|label| out.put_blob(label));
-        out.extend_from_slice(places);
-        self.lengths.push((out.len() - start) as u32);
+        self.put(|out| {
+            ladders.inspect(|(_, listed, _)| out.put_blob(listed));
+            out.extend_from_slice(merges);
+            out.extend_from_slice(&mask.to_le_bytes());
+            digests.iter().for_each(|digest| digest.encode(out));
+            columns.iter().for_each(|label| out.put_blob(label));
+            out.extend_from_slice(places);
+        });
+        if let Some((lane, _, rungs)) = ladders {
+            self.lanes.push(lane);
+            self.put(|out| out.extend_from_slice(rungs));
+        }
     }
+}
+
+/// All that precedes the entries.
+struct Front {
+    header: PageHeader,
+    /// In format 2, the lanes of each part after the market's.
+    lanes: Vec<Vec<u32>>,
+    /// Where each entry ends, counted from the first one's start. Stored as lengths.
+    ends: Vec<u32>,
 }
 
 #[derive(Debug)]
 pub(crate) struct PageFile {
     pub header: PageHeader,
-    /// Where the rows start.
+    /// Where the entries start.
     base: usize,
-    /// Where each row and then each record ends, counted from `base`. Stored as lengths.
     ends: Vec<u32>,
-    contents: Contents,
+    /// Each lane's index in `loaded`, in format 2. In format 1 that is its number.
+    indices: FxHashMap<u32, u32>,
+    loaded: Vec<Loaded>,
+    /// For a page that has just been finished: all before the entries, and then each part, with where it starts.
+    memory: Vec<(usize, Vec<u8>)>,
 }
 
-#[derive(Debug)]
-enum Contents {
-    /// All before the rows, then the rows, then each block's records.
-    Memory(Vec<Vec<u8>>),
-    /// What has been read so far, by lane.
-    Disk(Vec<Loaded>),
-}
-
+/// What has been read or made so far for one lane.
 #[derive(Debug, Default)]
 struct Loaded {
     record: OnceLock<Box<[u8]>>,
     links: OnceLock<Box<Links>>,
+    ladders: OnceLock<Box<[StoredLadder]>>,
+}
+
+#[derive(Debug)]
+struct StoredLadder {
+    key: u8,
+    rungs: Box<[u8]>,
+    built: OnceLock<Arc<Ladder>>,
 }
 
 impl PageFile {
     /// The file and its digest.
-    pub fn build(header: PageHeader, parts: Vec<Part>) -> (Self, Digest) {
-        let (mut front, mut ends) = (vec![0; 4], Vec::new());
-        header.encode(&mut front);
-        for &length in parts.iter().flat_map(|part| &part.lengths) {
-            front.put_varint(length.into());
-            ends.push(length + ends.last().unwrap_or(&0));
-        }
-        let base = front.len();
-        front[..4].copy_from_slice(&(base as u32 - 4).to_le_bytes());
+    pub fn build(header: PageHeader, mut parts: Vec<Part>) -> (Self, Digest) {
+        parts.retain(|part| !part.lengths.is_empty());
+        let lanes = parts[1..].iter_mut().map(|part| std::mem::take(&mut part.lanes)).collect();
+        let mut end = 0;
+        let ends = parts.iter().flat_map(|part| &part.lengths).map(|length| (end += length, end).1).collect();
+        let front = Front { header, lanes, ends };
+        let bytes = front.to_bytes();
         let digests =
-            [Digest::of(Tag::PageFile, &front)].into_iter().chain(parts.iter().map(|part| part.digest));
-        let digest = Tree::new(digests).root();
-        let contents =
-            Contents::Memory([front].into_iter().chain(parts.into_iter().map(|part| part.bytes)).collect());
-        (Self { header, base, ends, contents }, digest)
+            [Digest::of(Tag::PageFile, &bytes)].into_iter().chain(parts.iter().map(|part| part.digest));
+        let (digest, mut file, mut start) = (Tree::new(digests).root(), Self::new(front, bytes.len()), 0);
+        for part in [bytes].into_iter().chain(parts.into_iter().map(|part| part.bytes)) {
+            let end = start + part.len();
+            file.memory.push((std::mem::replace(&mut start, end), part));
+        }
+        (file, digest)
+    }
+
+    fn new(Front { header, lanes, ends }: Front, base: usize) -> Self {
+        let indices: FxHashMap<u32, u32> = lanes.into_iter().flatten().zip(0..).collect();
+        let count = if header.format() == Format::One { ends.len() - TABLE_ENTRIES } else { indices.len() };
+        Self {
+            header,
+            base,
+            ends,
+            indices,
+            loaded: (0..count).map(|_| Loaded::default()).collect(),
+            memory: Vec::new(),
+        }
     }
 
     /// The digest that [`Self::build`] gave, from a file's untrusted contents.
     pub(super) fn digest(bytes: &[u8]) -> Result<Digest, Malformed> {
         let reader = &mut Reader::new(bytes);
-        let header_len = u32::from_le_bytes(reader.array()?) as usize;
-        let (_, ends) = read_header(reader.take(header_len)?)?;
-        let (mut parts, mut start) = (vec![&bytes[..4 + header_len]], 0);
-        let (rows, records) = ends.split_at_checked(TABLE_ROWS).ok_or(Malformed("too few rows"))?;
-        for ends in [rows].into_iter().chain(records.chunks(BLOCK_LANES)) {
-            let end = ends[ends.len() - 1];
+        let Front { header, lanes, ends } = Front::decode(reader)?;
+        let (mut parts, mut start) = (vec![&bytes[..bytes.len() - reader.rest().len()]], 0);
+        let (market, mut records) = ends.split_at(header.market_entries());
+        let blocks: Vec<&[u32]> = match header.format() {
+            Format::One => records.chunks(BLOCK_LANES).collect(),
+            Format::Two => lanes.iter().filter_map(|lanes| records.split_off(..2 * lanes.len())).collect(),
+        };
+        for end in [market].into_iter().chain(blocks).filter_map(|ends| ends.last().copied()) {
             parts.push(reader.take((end - std::mem::replace(&mut start, end)) as usize)?);
         }
         reader.finish().map(|()| Tree::new(parts.iter().map(|part| Digest::of(Tag::PageFile, part))).root())
     }
 
     pub(super) fn open(blocks: &Blocks) -> io::Result<Self> {
-        let base =
-            4 + u32::from_le_bytes(Reader::new(&blocks.read(0..4)?).array().map_err(damaged)?) as usize;
-        let (header, ends) = read_header(&blocks.read(4..base)?).map_err(damaged)?;
-        let lanes = (TABLE_ROWS..ends.len()).map(|_| Loaded::default()).collect();
-        Ok(Self { header, base, ends, contents: Contents::Disk(lanes) })
+        let length = u32::from_le_bytes(Reader::new(&blocks.read(0..4)?).array().map_err(damaged)?);
+        let base = 4 + (length & !FORMAT_2) as usize;
+        Ok(Self::new(Front::from_bytes(&blocks.read(0..base)?).map_err(damaged)?, base))
     }
 
     /// What it takes in memory before any record is read.
     pub(super) fn memory_bytes(&self) -> usize {
-        self.base + self.ends.len() * (4 + size_of::<Loaded>())
+        self.base + 4 * self.ends.len() + self.loaded.len() * (12 + size_of::<Loaded>())
     }
 
     /// The whole file, for a page that has just been finished.
     pub(super) fn bytes(&self) -> Option<Vec<u8>> {
-        if let Contents::Memory(parts) = &self.contents { Some(parts.concat()) } else { None }
+        (!self.memory.is_empty())
+            .then(|| Vec::from_iter(self.memory.iter().map(|(_, part)| &part[..])).concat())
     }
 
-    /// Row 0 makes the table at the page's start from nothing. Each later row adds an epoch.
-    pub fn table_row(&self, archive: &Archive, row: usize) -> Result<Vec<u8>, Unavailable> {
-        match &self.contents {
-            Contents::Memory(parts) => Ok(parts[1][self.range(row, 0)].to_vec()),
-            Contents::Disk(_) => self.read(archive, row),
-        }
+    /// Entry 0 makes the table at the page's start from nothing, in a base page. Each later one adds an epoch.
+    pub fn table_change(&self, archive: &Archive, entry: usize) -> Result<Vec<u8>, Unavailable> {
+        self.read(archive, entry)
     }
 
-    /// The nodes of lane `id` that end with this page. It must have trades in it.
+    /// The page's `index`th tile.
+    pub fn tile(&self, archive: &Archive, index: usize) -> Result<Vec<u8>, Unavailable> {
+        self.read(archive, TABLE_ENTRIES + index)
+    }
+
+    fn id(&self) -> FileId {
+        FileId { kind: Kind::Page, page: self.header.page }
+    }
+
+    /// The entry of a lane's record, and what is loaded of it. Only a lane with trades in the page has any.
     #[inline]
-    pub fn record(&self, archive: &Archive, id: u32) -> Result<Record<'_>, Unavailable> {
-        let entry = TABLE_ROWS + id as usize;
-        Ok(Record(match &self.contents {
-            Contents::Memory(parts) => {
-                &parts[2 + id as usize / BLOCK_LANES][self.range(entry, entry - id as usize % BLOCK_LANES)]
-            }
-            Contents::Disk(lanes) => {
-                let read = || self.read(archive, entry).map(|bytes| (bytes.len(), bytes.as_slice().into()));
-                archive.keep(&lanes[id as usize].record, read)?
-            }
-        }))
+    fn find(&self, lane: u32) -> Result<(usize, &Loaded), Unavailable> {
+        let found = match self.header.format() {
+            Format::One => Some((lane as usize, 1)),
+            Format::Two => self.indices.get(&lane).map(|index| (*index as usize, 2)),
+        };
+        let found = found.and_then(|(index, each)| {
+            Some((self.header.market_entries() + each * index, self.loaded.get(index)?))
+        });
+        found.filter(|(entry, _)| !self.range(*entry).is_empty()).ok_or(Unavailable::Missing(self.id()))
     }
 
-    /// The links of lane `id`, which `build` makes from the page's bodies the first time.
+    /// The nodes of a lane that end with this page.
+    #[inline]
+    pub fn record(&self, archive: &Archive, lane: u32) -> Result<Record<'_>, Unavailable> {
+        let (entry, loaded) = self.find(lane)?;
+        let read = || self.read(archive, entry).map(|bytes| (bytes.len(), bytes.as_slice().into()));
+        let bytes = match self.in_memory(entry) {
+            Some(bytes) => bytes,
+            None => archive.keep(&loaded.record, read)?,
+        };
+        Ok(Record::new(bytes, self.header.format()))
+    }
+
+    /// One of a lane's ladders, if it has that.
+    pub fn ladder(&self, archive: &Archive, lane: u32, of: Of) -> Result<Option<&Arc<Ladder>>, Unavailable> {
+        if self.header.format() == Format::One {
+            return Ok(None);
+        }
+        let (entry, loaded) = self.find(lane)?;
+        let all = archive.keep(&loaded.ladders, || {
+            let bytes = self.read(archive, entry + 1)?;
+            let mut reader = Reader::new(&bytes);
+            let next = || {
+                Some(StoredLadder {
+                    key: reader.byte().ok()?,
+                    rungs: reader.blob().expect(GENUINE).into(),
+                    built: OnceLock::new(),
+                })
+            };
+            Ok((2 * bytes.len(), std::iter::from_fn(next).collect()))
+        })?;
+        let Some(stored) = all.iter().find(|stored| stored.key == of.key()) else { return Ok(None) };
+        let build = || {
+            let (rungs, coding) =
+                Rungs::read(Axis::ALL[usize::from(stored.key & 1)], &stored.rungs).expect(GENUINE);
+            let ladder = Ladder::new(&rungs, &coding);
+            Ok((ladder.memory_bytes(), Arc::new(ladder)))
+        };
+        archive.keep(&stored.built, build).map(Some)
+    }
+
+    /// The links of a lane, which `build` makes from the page's bodies the first time.
     pub fn links(
         &self,
         archive: &Archive,
-        id: u32,
+        lane: u32,
         build: impl FnOnce() -> Result<Links, Unavailable>,
     ) -> Result<&Links, Unavailable> {
-        let Contents::Disk(lanes) = &self.contents else {
-            unreachable!("a page in memory still has its strips")
-        };
-        Ok(archive.keep(&lanes[id as usize].links, || {
+        Ok(archive.keep(&self.find(lane)?.1.links, || {
             build().map(|links| (links.memory_bytes(), Box::new(links)))
         })?)
     }
 
-    /// Where a row or record is, counted from the start of the one at `origin`.
-    fn range(&self, entry: usize, origin: usize) -> Range<usize> {
-        let start = |entry: usize| entry.checked_sub(1).map_or(0, |before| self.ends[before] as usize);
-        start(entry) - start(origin)..start(entry + 1) - start(origin)
+    /// Where an entry is in the file.
+    #[inline]
+    fn range(&self, entry: usize) -> Range<usize> {
+        let start = entry.checked_sub(1).map_or(0, |before| self.ends[before] as usize);
+        self.base + start..self.base + self.ends[entry] as usize
+    }
+
+    #[inline]
+    fn in_memory(&self, entry: usize) -> Option<&[u8]> {
+        let range = self.range(entry);
+        let (start, part) =
+            self.memory[..self.memory.partition_point(|(start, _)| *start <= range.start)].last()?;
+        Some(&part[range.start - start..range.end - start])
     }
 
     fn read(&self, archive: &Archive, entry: usize) -> Result<Vec<u8>, Unavailable> {
-        let (id, Range { start, end }) =
-            (FileId { kind: Kind::Page, page: self.header.page }, self.range(entry, 0));
-        archive.checked(id, archive.page_blocks(id.page)?.read(self.base + start..self.base + end))
-    }
-}
-
-/// A header, and where each row and record after it ends.
-fn read_header(bytes: &[u8]) -> Result<(PageHeader, Vec<u32>), Malformed> {
-    let reader = &mut Reader::new(bytes);
-    let (header, mut ends) = (PageHeader::decode(reader)?, Vec::<u32>::new());
-    while !reader.is_empty() {
-        let end = reader.varint32()?.checked_add(ends.last().copied().unwrap_or(0));
-        ends.push(
-            end.filter(|_| ends.len() <= TABLE_ROWS + MAX_SYMBOLS)
-                .ok_or(Malformed("a page file is too large"))?,
-        );
-    }
-    Ok((header, ends))
-}
-
-/// One lane's part of a page file, read in place: the number of merges, each merge's two children as a
-/// blob, and then a [`PageRecord`].
-#[derive(Clone, Copy)]
-pub(crate) struct Record<'a>(&'a [u8]);
-
-/// What lies under a span of one page.
-pub(crate) struct PageRecord<'a> {
-    /// A bit for each epoch with a segment.
-    pub mask: u32,
-    /// The digest of each column, which covers the columns after it.
-    pub digests: [Digest; COLUMNS],
-    /// The digest of its chain of links.
-    pub chain: Digest,
-    /// The digest over the lane's earlier pages, which that chain begins with.
-    pub spine: Digest,
-    pub columns: [&'a [u8]; COLUMNS],
-    places: Reader<'a>,
-}
-
-impl<'a> Record<'a> {
-    /// The children of the span of `height` + 1 that ends with this page. The left one is a copy, since its
-    /// own file may have expired.
-    #[inline]
-    pub fn children(self, height: u8) -> [Span<'a>; 2] {
-        let reader = &mut self.after(height);
-        reader.varint().and_then(|_| Ok([Span::read(reader)?, Span::read(reader)?])).expect(GENUINE)
-    }
-
-    #[inline]
-    pub fn page(self) -> PageRecord<'a> {
-        let read = |reader: &mut Reader<'a>| -> Result<_, Malformed> {
-            let mask = u32::from_le_bytes(reader.array()?);
-            let mut digest = || Digest::decode(reader);
-            let (digests, chain, spine) = ([digest()?, digest()?, digest()?], digest()?, digest()?);
-            let columns = [reader.blob()?, reader.blob()?, reader.blob()?];
-            Ok(PageRecord { mask, digests, chain, spine, columns, places: reader.clone() })
-        };
-        read(&mut self.after(self.0[0])).expect(GENUINE)
-    }
-
-    fn after(self, merges: u8) -> Reader<'a> {
-        let mut reader = Reader::new(&self.0[1..]);
-        (0..merges).for_each(|_| _ = reader.blob().expect(GENUINE));
-        reader
-    }
-}
-
-impl PageRecord<'_> {
-    /// Where each segment lies in its body, oldest first.
-    pub fn places(&self) -> impl Iterator<Item = Place> {
-        let mut reader = self.places.clone();
-        std::iter::from_fn(move || {
-            Some(Place { offset: reader.varint32().ok()?, len: reader.varint32().ok()? })
-        })
-    }
-}
-
-impl Encoded for PageHeader {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.put_varint(self.page);
-        self.previous.encode(out);
-        for digests in [&self.bodies, &self.tables, &self.peaks, &self.finished] {
-            digests.encode(out);
+        match self.in_memory(entry) {
+            Some(bytes) => Ok(bytes.to_vec()),
+            None if self.range(entry).is_empty() => Ok(Vec::new()),
+            None => {
+                archive.checked(self.id(), archive.page_blocks(self.header.page)?.read(self.range(entry)))
+            }
         }
+    }
+}
+
+impl Encoded for Front {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let (Self { header: PageHeader { page, previous, bodies, tables }, lanes, ends }, start) =
+            (self, out.len());
+        out.extend([0; 4]);
+        out.put_varint(*page);
+        previous.encode(out);
+        [bodies, &tables.leaves, &tables.peaks, &tables.finished]
+            .into_iter()
+            .for_each(|digests| digests.encode(out));
+        let mark = if self.header.format() == Format::Two { FORMAT_2 } else { 0 };
+        if mark != 0 {
+            tables.items.encode(out);
+            [tables.era, tables.base, lanes.len() as u64]
+                .into_iter()
+                .for_each(|number| out.put_varint(number));
+            for lanes in lanes {
+                out.put_varint(lanes.len() as u64);
+                lanes.iter().for_each(|lane| out.put_varint((*lane).into()));
+            }
+        }
+        ends.iter().fold(0, |start, end| (out.put_varint((end - start).into()), *end).1);
+        let length = (out.len() - start - 4) as u32 | mark;
+        out[start..start + 4].copy_from_slice(&length.to_le_bytes());
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self {
-            page: reader.varint()?,
-            previous: Digest::decode(reader)?,
-            bodies: Vec::decode(reader)?,
-            tables: Vec::decode(reader)?,
-            peaks: Vec::decode(reader)?,
-            finished: Vec::decode(reader)?,
-        })
+        let length = u32::from_le_bytes(reader.array()?);
+        let reader = &mut Reader::new(reader.take((length & !FORMAT_2) as usize)?);
+        let (page, previous, bodies) = (reader.varint()?, Digest::decode(reader)?, Vec::decode(reader)?);
+        let (leaves, peaks, finished) = (Vec::decode(reader)?, Vec::decode(reader)?, Vec::decode(reader)?);
+        let (mut tables, mut lanes, mut ends) =
+            (Tables { leaves, peaks, finished, ..Tables::default() }, Vec::new(), Vec::<u32>::new());
+        if length & FORMAT_2 != 0 {
+            (tables.items, tables.era, tables.base) =
+                (Vec::decode(reader)?, reader.varint()?, reader.varint()?);
+            for _ in 0..reader.length()?.min(MAX_SYMBOLS) {
+                lanes
+                    .push((0..reader.length()?).map(|_| reader.varint32()).collect::<Result<Vec<u32>, _>>()?);
+            }
+        }
+        while !reader.is_empty() {
+            let end = reader.varint32()?.checked_add(ends.last().copied().unwrap_or(0));
+            ends.push(
+                end.filter(|_| ends.len() <= 3 * MAX_SYMBOLS).ok_or(Malformed("a page file is too large"))?,
+            );
+        }
+        let header = PageHeader { page, previous, bodies, tables };
+        let listed = header.market_entries() + 2 * lanes.iter().map(Vec::len).sum::<usize>();
+        let fits = if header.format() == Format::One { ends.len() >= listed } else { ends.len() == listed };
+        fits.then_some(Self { header, lanes, ends }).ok_or(Malformed("a page file has the wrong entries"))
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_core::codec::{Malformed, Reader};
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
 use super::blocks::Blocks;
@@ -26,7 +26,7 @@ impl TradesFile {
         let mut out = Vec::with_capacity(epochs.iter().map(|epoch| epoch.body.bytes().len() + 1024).sum());
         out.resize(INDEX_BYTES, 0);
         for (index, epoch) in epochs.iter().enumerate() {
-            epoch.encode(&mut out);
+            epoch.put_stored(&mut out);
             let edges = index_entry(epoch, out.len());
             out[8 * index..][..8].copy_from_slice(edges.as_flattened());
         }

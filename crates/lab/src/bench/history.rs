@@ -31,8 +31,7 @@ pub fn write(market: &Market, feed: &Feed, forest: &mut Forest, signer: &Signer)
     let (mut pages, mut bodies) = (0, index(0));
     while pages < past_pages().min(most_pages) {
         pages += 1;
-        let extend =
-            || bodies.into_iter().try_for_each(|body| forest.extend(body, Vec::new(), signer).map(drop));
+        let extend = || bodies.into_iter().try_for_each(|body| forest.backfill(body, signer).map(drop));
         let (extended, next) = rayon::join(extend, || index(pages));
         extended?;
         bodies = next;

@@ -112,7 +112,8 @@ async fn reopen(dir: &Path) {
     let mut file = NodeFile::load(&dir.join("node.toml")).unwrap();
     (file.addresses.listen, file.addresses.feed_listen) =
         (Some("127.0.0.1:0".into()), Some("127.0.0.1:0".into()));
-    let resumed = Epoch(acknowledged.last().unwrap().epoch.0 + 10);
+    // Past the start of the next page, where a feed of format 1 is upgraded.
+    let resumed = Epoch(acknowledged.last().unwrap().epoch.0 + 2 * PAGE_EPOCHS);
     let mut running =
         Running::start(file, SetBack(RealHost.wall_ns().saturating_sub(feed.start_ns(resumed)))).await;
     let view = running.view_of(resumed).await;
@@ -143,7 +144,9 @@ async fn reopen(dir: &Path) {
 
 #[test]
 fn a_stored_exchange_node_starts_with_every_acknowledged_trade_under_the_same_heads() {
-    let (runtime, dir) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
-    copy_folder(&stored("exchange", |to| runtime.block_on(write(to))), dir.path());
-    runtime.block_on(reopen(dir.path()));
+    for name in ["v1/exchange", "v2/exchange"] {
+        let (runtime, dir) = (tokio::runtime::Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+        copy_folder(&stored(name, |to| runtime.block_on(write(to))), dir.path());
+        runtime.block_on(reopen(dir.path()));
+    }
 }

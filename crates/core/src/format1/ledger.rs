@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use super::table::{apply_difference, chain_name, table_digest};
 use crate::codec::{Encoded, Reader};
 use crate::merkle::Path;
-use crate::proof::node::Totals;
-use crate::proof::table::{apply_difference, chain_name, table_digest};
+use crate::proof::totals::Totals;
 use crate::{Details, Digest, Head, Rejection, Symbol};
 
 /// Reads a head's details, and returns the root of its tree of tables.

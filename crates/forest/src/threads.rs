@@ -18,9 +18,9 @@ static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
 
 /// Does jobs on several threads, or on the caller's.
 #[derive(Clone, Copy)]
-pub(super) struct Crew(Option<&'static ThreadPool>);
+pub(crate) struct Threads(Option<&'static ThreadPool>);
 
-impl Crew {
+impl Threads {
     /// Waking threads costs more CPU than it saves time, unless the work is `large`.
     pub fn new(large: bool) -> Self {
         Self(large.then(|| POOL.as_ref()).flatten())
@@ -28,7 +28,7 @@ impl Crew {
 
     pub fn map<T: Send, R: Send>(self, jobs: Vec<T>, work: impl Fn(T) -> R + Send + Sync) -> Vec<R> {
         match self.0 {
-            // One at a time, since the oldest lanes are the busiest.
+            // One at a time, since the first lanes are the busiest.
             Some(pool) => pool.install(|| jobs.into_par_iter().with_max_len(1).map(work).collect()),
             None => jobs.into_iter().map(work).collect(),
         }

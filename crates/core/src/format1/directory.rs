@@ -1,18 +1,43 @@
 //! Opens a query's lanes under the signed directory, and proves the absence of symbols that have none.
 
-use super::Walk;
-use crate::proof::node::{LaneLabel, Node};
+use super::LaneLabel;
+use super::table::MAX_SYMBOLS;
+use crate::evidence::Method;
+use crate::proof::node::Node;
+use crate::proof::pass::Use;
 use crate::proof::plan::Scope;
-use crate::proof::stats::Sums;
-use crate::{Digest, Head, MAX_SYMBOLS, Rejection, Tag, merkle};
+use crate::proof::stats::Stats;
+use crate::proof::totals::Totals;
+use crate::verify::{Finding, Found, Lane, Walk};
+use crate::{Digest, Head, Rejection, Tag, merkle};
 
-/// Checks the lanes of the walk's scope against `head`, walking their trees if `trees` says so.
-/// Returns each lane's name and running totals.
-pub(crate) fn open_lanes<'a>(
-    walk: &mut Walk<'a, '_>,
+/// Checks the lanes of the walk's scope against `head`, and returns those of the symbols that have traded.
+/// `held` are the same lanes at the start of the walk, if the update before ended with its head's epoch.
+pub(crate) fn open_lanes(
+    walk: &mut Walk<'_, '_>,
     head: &Head,
-    trees: bool,
-) -> Result<Vec<(&'a str, Sums)>, Rejection> {
+    method: Method,
+    held: Option<&[Lane]>,
+) -> Result<Vec<Lane>, Rejection> {
+    let (pass, trees) = (walk.pass, method == Method::Trees);
+    let lanes = open(walk, head, trees)?;
+    if !trees {
+        let covers = pass.plan.uses_bars && pass.plan.columns == 1 && pass.to() == head.epoch.0 + 1;
+        let held = held.filter(|_| covers && pass.span_use(&pass.epochs()) == Use::Take);
+        let held = held.ok_or(Rejection::Shape("running totals do not cover these epochs"))?;
+        for (symbol, totals) in &lanes {
+            let before =
+                held.iter().find(|lane| *lane.name == **symbol).map_or(Totals::ZERO, |lane| lane.totals);
+            let stats = Stats { sums: totals.sums.minus(&before.sums), ..Stats::EMPTY };
+            if !stats.is_empty() {
+                walk.note(Finding { symbol, epochs: pass.epochs(), found: Found::Stats(stats, None) });
+            }
+        }
+    }
+    Ok(lanes.into_iter().map(|(name, totals)| Lane { totals, ..Lane::new(name, "") }).collect())
+}
+
+fn open<'a>(walk: &mut Walk<'a, '_>, head: &Head, trees: bool) -> Result<Vec<(&'a str, Totals)>, Rejection> {
     let (ids, unproven) = match walk.pass.scope {
         Scope::Market => (vec![0], 0),
         Scope::Every => ((1..head.lanes.min(MAX_SYMBOLS as u32 + 1)).collect(), 0),
@@ -49,7 +74,7 @@ struct Opening<'a, 'r, 'w> {
     trees: bool,
     /// Named symbols that no opened lane has shown present or absent yet.
     unproven: usize,
-    totals: Vec<(&'a str, Sums)>,
+    totals: Vec<(&'a str, Totals)>,
 }
 
 impl Opening<'_, '_, '_> {
@@ -81,7 +106,7 @@ impl Opening<'_, '_, '_> {
             wanted = *names[0] == *name;
         }
         if wanted {
-            self.totals.push((name, totals.sums));
+            self.totals.push((name, totals));
         }
         let all = 0..self.head.epoch.0 + 1;
         let root =

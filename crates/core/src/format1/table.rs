@@ -1,0 +1,61 @@
+//! Every symbol's running totals at one epoch, hashed as one string and sent as differences.
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::proof::stats::{Scale, Sums};
+use crate::proof::totals::Totals;
+use crate::{Digest, Hasher, Price, Tag};
+
+/// The most symbols in a feed of this format.
+pub(super) const MAX_SYMBOLS: usize = 50_000;
+
+/// Extends the hash chain of symbol names, which starts at zeros.
+pub fn chain_name(chain: &Digest, name: &str) -> Digest {
+    Hasher::new(Tag::Name).put(&chain.0).put(name.as_bytes()).finish()
+}
+
+/// The digest of the table of all trades before epoch `end`. Symbols are in the order of their lanes.
+pub fn table_digest(end: u64, names: &Digest, table: &[Totals]) -> Digest {
+    let mut bytes = Vec::with_capacity(table.len() * 57);
+    for Totals { sums, scale, .. } in table {
+        bytes.push(scale.0);
+        bytes.extend_from_slice(&sums.count.to_le_bytes());
+        bytes.extend_from_slice(&sums.volume.to_le_bytes());
+        bytes.extend_from_slice(&sums.turnover.to_le_bytes());
+    }
+    Hasher::new(Tag::Table).put(&end.to_le_bytes()).put(&names.0).put(&bytes).finish()
+}
+
+/// Appends what turns the table `old` into the later table `new`.
+pub fn put_difference(old: &[Totals], new: &[Totals], out: &mut Vec<u8>) {
+    out.put_varint(new.len() as u64);
+    for (new, old) in new.iter().zip(old.iter().chain(std::iter::repeat(&Totals::ZERO))) {
+        let added = new.sums.minus(&old.sums);
+        let rescaled = new.scale != old.scale;
+        out.put_varint(added.count << 1 | u64::from(rescaled));
+        if rescaled {
+            out.push(new.scale.0);
+        }
+        if added.count > 0 {
+            added.put_amounts(new.scale, Price(0), out);
+        }
+    }
+}
+
+/// Applies a difference to `table`.
+pub fn apply_difference(table: &mut Vec<Totals>, reader: &mut Reader<'_>) -> Result<(), Malformed> {
+    let symbols = reader.length()?;
+    if !(table.len()..=MAX_SYMBOLS).contains(&symbols) {
+        return Err(Malformed("table of the wrong length"));
+    }
+    table.resize(symbols, Totals::ZERO);
+    for totals in table {
+        let code = reader.varint()?;
+        if code & 1 == 1 {
+            totals.scale = Scale(reader.byte()?);
+        }
+        if code > 1 {
+            totals.sums = totals.sums.plus(&Sums::read_amounts(code >> 1, totals.scale, Price(0), reader)?);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! Ladders: the sums of a summary's trades for each side, in rungs by quantity or by price.
+
+use std::ops::RangeInclusive;
+
+use ethnum::U256;
+
+use super::stats::{Scale, Sums};
+use super::summary::Summary;
+use crate::codec::{Malformed, Put, Reader};
+use crate::query::{Filter, Overlap};
+use crate::{Price, Qty};
+
+/// What a ladder divides trades by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Axis {
+    /// Their quantities.
+    Qty,
+    /// Their prices.
+    Price,
+}
+
+/// Added to a price, which makes it an unsigned value in the same order.
+const PRICE_SHIFT: u64 = 1 << 63;
+
+impl Axis {
+    /// In the order of a node's children.
+    pub const ALL: [Self; 2] = [Self::Qty, Self::Price];
+
+    /// A trade's place on the axis.
+    #[inline]
+    pub fn value(self, price: Price, qty: Qty) -> u64 {
+        if self == Self::Qty { qty.0 } else { price.0.cast_unsigned() ^ PRICE_SHIFT }
+    }
+
+    /// Judges the trades with `values` by the filter's condition on this axis.
+    #[inline]
+    pub fn overlap(self, filter: &Filter, values: RangeInclusive<u64>) -> Overlap {
+        let wanted = self.value(filter.price.0, filter.qty.0)..=self.value(filter.price.1, filter.qty.1);
+        if values.end() < wanted.start() || values.start() > wanted.end() {
+            Overlap::Outside
+        } else if wanted.contains(values.start()) && wanted.contains(values.end()) {
+            Overlap::Inside
+        } else {
+            Overlap::Cut
+        }
+    }
+}
+
+/// All of a ladder's trades with values from `low` to `high`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rung {
+    /// The least value of any of them.
+    pub low: u64,
+    /// No value is greater.
+    pub high: u64,
+    /// In the order of [`crate::Side::ALL`].
+    pub sides: [Sums; 3],
+}
+
+impl Rung {
+    /// All the trades of a summary.
+    pub fn whole(axis: Axis, summary: &Summary) -> Self {
+        let all = summary.total();
+        let (low, high) = (axis.value(all.low, all.min_qty), axis.value(all.high, all.max_qty));
+        Self { low, high, sides: summary.sides.map(|stats| stats.sums) }
+    }
+
+    /// What lies beneath its part `upper`.
+    pub fn below(&self, upper: &Self) -> Self {
+        let sides = [0, 1, 2].map(|side| self.sides[side].minus(&upper.sides[side]));
+        Self { low: self.low, high: upper.low.wrapping_sub(1), sides }
+    }
+}
+
+/// How one ladder's rungs are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Coding {
+    /// What they are divided by.
+    pub axis: Axis,
+    /// Divides every price and quantity.
+    pub scale: Scale,
+    /// What turnovers are written against, unless rungs are by price.
+    pub base: Price,
+    /// Which sides have trades.
+    pub sides: [bool; 3],
+}
+
+impl Coding {
+    /// That of the ladders under a summary.
+    pub fn new(axis: Axis, summary: &Summary) -> Self {
+        Self {
+            axis,
+            scale: summary.scale,
+            base: summary.total().low,
+            sides: summary.sides.map(|stats| !stats.is_empty()),
+        }
+    }
+
+    fn unit(&self) -> u64 {
+        if self.axis == Axis::Qty { self.scale.qty_unit() } else { self.scale.price_unit().cast_unsigned() }
+    }
+
+    fn base(&self, low: u64) -> Price {
+        if self.axis == Axis::Qty { self.base } else { Price((low ^ PRICE_SHIFT).cast_signed()) }
+    }
+
+    /// Appends a rung whose values are at least `floor`, which is a multiple of the unit too.
+    pub fn put(&self, rung: &Rung, floor: u64, out: &mut Vec<u8>) {
+        let (rise, width) = ((rung.low - floor) / self.unit(), (rung.high - rung.low) / self.unit());
+        out.put_wide(U256::from(rise) << 1u32 | U256::from(width > 0));
+        if width > 0 {
+            out.put_varint(width);
+        }
+        for (sums, _) in rung.sides.iter().zip(self.sides).filter(|(_, present)| *present) {
+            out.put_varint(sums.count);
+            // One quantity gives the volume, and one price the turnover.
+            if sums.count > 0 && (width > 0 || self.axis == Axis::Price) {
+                sums.put_volume(self.scale, out);
+            }
+            if sums.count > 0 && (width > 0 || self.axis == Axis::Qty) {
+                sums.put_turnover(self.scale, self.base(rung.low), out);
+            }
+        }
+    }
+
+    /// Reads what [`Self::put`] wrote.
+    pub fn read(&self, floor: u64, reader: &mut Reader<'_>) -> Result<Rung, Malformed> {
+        let code = reader.wide()?;
+        let (low, wide) =
+            (floor.wrapping_add((code >> 1u32).as_u64().wrapping_mul(self.unit())), code & 1 == 1);
+        let high = if wide { low.wrapping_add(reader.varint()?.wrapping_mul(self.unit())) } else { low };
+        let (mut sides, base) = ([Sums::default(); 3], self.base(low));
+        for (sums, _) in sides.iter_mut().zip(self.sides).filter(|(_, present)| *present) {
+            let count @ 1.. = reader.varint()? else { continue };
+            let volume = match self.axis {
+                Axis::Qty if !wide => u128::from(count) * u128::from(low),
+                _ => Sums::read_volume(self.scale, reader)?,
+            };
+            let turnover = match self.axis {
+                Axis::Price if !wide => crate::I256::from(volume) * crate::I256::from(base.0),
+                _ => Sums::read_turnover(volume, self.scale, base, reader)?,
+            };
+            *sums = Sums { count, volume, turnover };
+        }
+        Ok(Rung { low, high, sides })
+    }
+}

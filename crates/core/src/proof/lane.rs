@@ -1,0 +1,101 @@
+//! A leaf of the directory, and the chain of prices by which a subscriber follows a lane without opening its tree.
+
+use super::stats::Stats;
+use super::totals::{Depth, Totals};
+use crate::codec::{Malformed, Put, Reader};
+use crate::query::Bounds;
+use crate::{Digest, Hasher, Price, Qty, Tag};
+
+/// A lane's form has this bit if it states its names, and its totals as a change from none.
+pub const NAMED: u8 = 1;
+/// It has this bit if its tree is opened.
+pub const WALKED: u8 = 2;
+/// It is this, with nothing more, if the lane is just as the subscriber holds it.
+pub const SAME: u8 = 4;
+
+/// The widest spread, in ticks, that fits one byte together with the open and the close.
+const NARROW_TICKS: u64 = 5;
+/// That byte, if three varints follow in its place.
+const WIDE: u8 = u8::MAX;
+
+/// The digest of a leaf. The lane covers the names from `name` up to `next`, which is empty for the last.
+#[inline]
+pub fn leaf_digest(name: &str, next: &str, totals: &Totals, history: &Digest) -> Digest {
+    let mut hasher = Hasher::new(Tag::Leaf);
+    for text in [name, next] {
+        hasher.put(&(text.len() as u32).to_le_bytes()).put(text.as_bytes());
+    }
+    Depth::ALL.into_iter().for_each(|column| totals.column(column, |bytes| _ = hasher.put(bytes)));
+    hasher.put(&history.0).finish()
+}
+
+/// What a leaf holds of its lane's chain of prices and its tree over time.
+#[inline]
+pub fn history_digest(chain: &Digest, tree: &Digest) -> Digest {
+    Hasher::new(Tag::History).put(&chain.0).put(&tree.0).finish()
+}
+
+/// A link of the chain: one epoch in which the lane traded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Prices {
+    /// The lowest price.
+    pub low: Price,
+    /// The highest.
+    pub high: Price,
+    /// The first.
+    pub open: Price,
+    /// The last.
+    pub close: Price,
+    /// The largest quantity.
+    pub max_qty: Qty,
+}
+
+impl Prices {
+    /// Those of some trades.
+    pub fn of(stats: &Stats) -> Self {
+        let Stats { low, high, open, close, max_qty, .. } = *stats;
+        Self { low, high, open: open.price, close: close.price, max_qty }
+    }
+
+    /// What a filter judges its trades by.
+    pub fn bounds(&self) -> Bounds {
+        Bounds { price: (self.low, self.high), qty: (Qty(0), self.max_qty) }
+    }
+
+    /// The chain that ends with this link.
+    #[inline]
+    pub fn chained(&self, chain: &Digest) -> Digest {
+        let prices = [self.low, self.high, self.open, self.close].map(|price| price.0.to_le_bytes());
+        let mut hasher = Hasher::new(Tag::Prices);
+        hasher.put(&chain.0).put(prices.as_flattened()).put(&self.max_qty.0.to_le_bytes()).finish()
+    }
+
+    /// Appends it after a link that closed at `last`. `tick` divides every price, and `lot` the quantity.
+    #[inline]
+    pub fn put(&self, last: Price, tick: i64, lot: u64, out: &mut Vec<u8>) {
+        self.low.put_steps(last, tick, out);
+        let above = [self.high, self.open, self.close]
+            .map(|price| price.0.abs_diff(self.low.0) / tick.cast_unsigned());
+        if above[0] <= NARROW_TICKS {
+            out.push(above.iter().fold(0, |code, ticks| code * (NARROW_TICKS + 1) + ticks) as u8);
+        } else {
+            out.push(WIDE);
+            above.into_iter().for_each(|ticks| out.put_varint(ticks));
+        }
+        out.put_varint(self.max_qty.0 / lot);
+    }
+
+    /// Reads what [`Self::put`] wrote.
+    #[inline]
+    pub fn read(last: Price, tick: i64, lot: u64, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let (low, radix) = (last.stepped(reader.signed()?, tick), NARROW_TICKS + 1);
+        let above = match reader.byte()? {
+            WIDE => [reader.varint()?, reader.varint()?, reader.varint()?],
+            code => {
+                [u64::from(code) / radix / radix, u64::from(code) / radix % radix, u64::from(code) % radix]
+            }
+        };
+        let [high, open, close] = above.map(|ticks| low.stepped(ticks.cast_signed(), tick));
+        Ok(Self { low, high, open, close, max_qty: Qty(reader.varint()?.wrapping_mul(lot)) })
+    }
+}

@@ -1,0 +1,90 @@
+//! Tiles: the open, high and low of every symbol that traded in an aligned run of 2<sup>n</sup> epochs.
+
+use std::ops::Range;
+
+use super::totals::Totals;
+use crate::codec::{Malformed, Put, Reader};
+use crate::{Digest, Hasher, Price, Tag};
+
+/// The longest tile has 2 to this power of epochs: about an hour.
+pub const MAX_TILE_HEIGHT: u32 = 15;
+
+/// One symbol's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bar {
+    /// The number of its lane.
+    pub lane: u32,
+    /// Its first price.
+    pub open: Price,
+    /// Its highest.
+    pub high: Price,
+    /// Its lowest.
+    pub low: Price,
+}
+
+/// The fewest tiles that make up `epochs`, oldest first.
+pub fn tiling(epochs: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let tile = move |start: u64| {
+        let height = (epochs.end - start).checked_ilog2()?.min(start.trailing_zeros()).min(MAX_TILE_HEIGHT);
+        Some(start..start + (1 << height))
+    };
+    std::iter::successors(tile(epochs.start), move |before| tile(before.end))
+}
+
+/// The digest of the tile over `epochs`, whose bars are in the order of their lanes.
+pub fn tile_digest(epochs: &Range<u64>, bars: &[Bar]) -> Digest {
+    let mut bytes = Vec::with_capacity(28 * bars.len());
+    for Bar { lane, open, high, low } in bars {
+        bytes.extend_from_slice(&lane.to_le_bytes());
+        bytes.extend_from_slice([open, high, low].map(|price| price.0.to_le_bytes()).as_flattened());
+    }
+    Hasher::new(Tag::Tile)
+        .put(&epochs.start.to_le_bytes())
+        .put(&epochs.end.to_le_bytes())
+        .put(&bytes)
+        .finish()
+}
+
+/// Appends bars, each against its lane's last price and scale in `table` if they serve.
+pub fn put_bars<'a>(bars: &[Bar], table: impl Fn(u32) -> Option<&'a Totals>, out: &mut Vec<u8>) {
+    out.put_varint(bars.len() as u64);
+    let mut next = 0;
+    for &Bar { lane, open, high, low } in bars {
+        let base = table(lane).map(|row| (row.close, row.scale.price_unit()));
+        let base = base.filter(|(_, unit)| [open, high, low].iter().all(|price| price.0 % unit == 0));
+        let (close, unit) = base.unwrap_or((Price(0), 1));
+        let shape = [high == low, open == low, open == high].iter().position(|fits| *fits).unwrap_or(3);
+        out.put_varint(u64::from(lane - next) << 3 | u64::from(base.is_none()) << 2 | shape as u64);
+        low.put_steps(close, unit, out);
+        for price in &[high, open][..shape.div_ceil(2)] {
+            out.put_varint(price.0.abs_diff(low.0) / unit.cast_unsigned());
+        }
+        next = lane + 1;
+    }
+}
+
+/// Reads what [`put_bars`] wrote.
+pub fn read_bars<'a>(
+    reader: &mut Reader<'_>,
+    table: impl Fn(u32) -> Option<&'a Totals>,
+) -> Result<Vec<Bar>, Malformed> {
+    let mut next = 0u32;
+    let count = reader.length()?;
+    let read = |_| {
+        let code = reader.varint()?;
+        let lane = next.wrapping_add((code >> 3) as u32);
+        let (close, unit) = match code & 4 {
+            0 => {
+                table(lane).map(|row| (row.close, row.scale.price_unit())).ok_or(Malformed("no such lane"))?
+            }
+            _ => (Price(0), 1),
+        };
+        let low = close.stepped(reader.signed()?, unit);
+        let mut above = || reader.varint().map(|steps| low.stepped(steps.cast_signed(), unit));
+        let high = if code & 3 == 0 { low } else { above()? };
+        let open = if code & 3 == 3 { above()? } else { [low, low, high][code as usize & 3] };
+        next = lane.wrapping_add(1);
+        Ok(Bar { lane, open, high, low })
+    };
+    (0..count).map(read).collect()
+}

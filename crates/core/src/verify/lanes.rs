@@ -1,0 +1,148 @@
+//! Reads a query's lanes in the order of their names, which also proves the absence of symbols that have none.
+//!
+//! Each lane's tree is either walked, or the lane is *followed* from the state that the subscriber holds.
+
+use super::{Finding, Found, Root, Walk};
+use crate::proof::bars::COLUMNS;
+use crate::proof::lane::{NAMED, Prices, SAME, WALKED, history_digest, leaf_digest};
+use crate::proof::pass::Use;
+use crate::proof::plan::Scope;
+use crate::proof::stats::Stats;
+use crate::proof::totals::{Depth, Totals};
+use crate::query::Overlap;
+use crate::{Digest, MAX_SYMBOL_BYTES, Rejection, Symbol};
+
+/// A leaf of the directory.
+#[derive(Clone, Debug)]
+pub(crate) struct Lane {
+    pub name: Symbol,
+    /// The symbol that sorts next, or empty if none does. It proves that nothing lies between.
+    pub next: Symbol,
+    pub totals: Totals,
+    /// Its chain of prices, if the query follows that.
+    pub chain: Digest,
+    pub digest: Digest,
+}
+
+impl Lane {
+    /// Before its first trade.
+    pub fn new(name: &str, next: &str) -> Self {
+        let zeros = Digest::default();
+        Self { name: name.into(), next: next.into(), totals: Totals::ZERO, chain: zeros, digest: zeros }
+    }
+}
+
+/// Checks the lanes of the walk's scope against `root`, and returns them.
+/// `held` are the lanes that covered the same names where the walk starts.
+pub(crate) fn open_lanes<'a>(
+    walk: &mut Walk<'a, '_>,
+    root: &mut Root<'_>,
+    held: Option<&'a [Lane]>,
+) -> Result<Vec<Lane>, Rejection> {
+    let (scope, end, mut lanes) = (walk.pass.scope, root.epoch().0 + 1, Vec::<Lane>::new());
+    loop {
+        let last = lanes.last().map(|lane| &*lane.next);
+        // The first name that no lane has covered yet. The market's is the empty one.
+        let asked: &str = match (scope, last) {
+            (_, Some("")) | (Scope::Market, Some(_)) => break,
+            (Scope::Named(names), _) => {
+                let covered = names.partition_point(|name| **name < *last.unwrap_or_default());
+                let Some(name) = names.get(covered) else { break };
+                name
+            }
+            _ => last.unwrap_or_default(),
+        };
+        let lane = read_lane(walk, asked, held, end)?;
+        if *lane.name > *asked || (!lane.next.is_empty() && *lane.next <= *asked) {
+            return Err(Rejection::Shape("a lane is another symbol's"));
+        }
+        lanes.push(lane);
+    }
+    root.prove(&lanes.iter().map(|lane| lane.digest).collect::<Vec<_>>(), walk.reader)?;
+    Ok(lanes)
+}
+
+/// Reads the lane that is said to cover `asked`, under a signature of the epochs before `end`.
+fn read_lane<'a>(
+    walk: &mut Walk<'a, '_>,
+    asked: &str,
+    held: Option<&'a [Lane]>,
+    end: u64,
+) -> Result<Lane, Rejection> {
+    const UNHELD: Rejection = Rejection::Shape("it builds on a lane that is not held");
+    let form = walk.reader.byte()?;
+    let before = held.and_then(|held| held[..held.partition_point(|lane| *lane.name <= *asked)].last());
+    let (name, mut lane) = match form {
+        SAME => return before.cloned().ok_or(UNHELD),
+        0 | WALKED => before.map(|lane| (&*lane.name, lane.clone())).ok_or(UNHELD)?,
+        _ if form & !WALKED == NAMED => {
+            let (name, next) = (walk.reader.text()?, walk.reader.text()?);
+            if name.len().max(next.len()) > MAX_SYMBOL_BYTES {
+                return Err(Rejection::Shape("a name is too long"));
+            }
+            (name, Lane::new(name, next))
+        }
+        _ => return Err(Rejection::Shape("a lane has no such form")),
+    };
+    lane.totals.read_change(walk.reader.varint()?, Depth::Turnover, walk.reader)?;
+
+    let wanted = name == asked && !(name.is_empty() && walk.pass.scope == Scope::Every);
+    let history = if !wanted && form & WALKED == WALKED {
+        return Err(Rejection::Shape("a lane is another symbol's"));
+    } else if !wanted {
+        walk.closed()?
+    } else if form & WALKED == WALKED {
+        lane.chain = walk.closed()?;
+        history_digest(&lane.chain, &walk.subtree(name, 0..end, 0)?)
+    } else {
+        // If another lane covered this name, it had never traded.
+        let before = before.filter(|_| walk.pass.to() == end).ok_or(UNHELD)?;
+        let (totals, chain) = if *before.name == *name {
+            (before.totals, before.chain)
+        } else {
+            (Totals::ZERO, Digest::default())
+        };
+        lane.chain = chain;
+        follow(walk, name, &totals, &mut lane)?
+    };
+    lane.digest = leaf_digest(name, &lane.next, &lane.totals, &history);
+    Ok(lane)
+}
+
+/// Notes what has entered a lane since it had the totals `before`, and extends its chain. Returns its history's digest.
+fn follow<'a>(
+    walk: &mut Walk<'a, '_>,
+    symbol: &'a str,
+    before: &Totals,
+    lane: &mut Lane,
+) -> Result<Digest, Rejection> {
+    let (plan, epochs) = (walk.pass.plan, walk.pass.epochs());
+    let mut stats = Stats { sums: lane.totals.sums.minus(&before.sums), ..Stats::EMPTY };
+    stats.close.price = lane.totals.close;
+    let history = if plan.uses_totals() {
+        walk.closed()?
+    } else {
+        let (links, scale, mut last) = (walk.reader.length()?, lane.totals.scale, before.close);
+        let tick = if links > 0 { walk.reader.signed()?.wrapping_mul(scale.price_unit()) } else { 0 };
+        for link in 0..links {
+            let prices = Prices::read(last, tick, scale.qty_unit(), walk.reader)?;
+            if !plan.uses_bars && plan.filter.overlap(&prices.bounds()) != Overlap::Outside {
+                return Err(Rejection::Shape("prices stand in for trades that may match"));
+            } else if link == 0 {
+                stats.open.price = prices.open;
+            }
+            (stats.low, stats.high) = (stats.low.min(prices.low), stats.high.max(prices.high));
+            (lane.chain, last) = (prices.chained(&lane.chain), prices.close);
+        }
+        history_digest(&lane.chain, &walk.closed()?)
+    };
+    match walk.pass.span_use(&epochs) {
+        _ if !plan.uses_bars || stats.is_empty() => {}
+        Use::Skip => {}
+        Use::Take if plan.columns < COLUMNS => {
+            walk.note(Finding { symbol, epochs, found: Found::Stats(stats, None) })
+        }
+        _ => return Err(Rejection::Shape("running totals do not cover these epochs")),
+    }
+    Ok(history)
+}

@@ -1,0 +1,54 @@
+//! Ties the leaves that an update has computed to something that the exchange signed.
+
+use crate::codec::Reader;
+use crate::evidence::SharedPaths;
+use crate::merkle::read_paths;
+use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode};
+
+/// What an update rests on. A head's signature has been checked, and a node's is checked here.
+pub(crate) enum Root<'a> {
+    Head(&'a Head),
+    Shared(&'a SharedPaths),
+    Node(&'a SignedNode, &'a mut Keyring),
+}
+
+impl<'a> Root<'a> {
+    /// The head, unless only a node is signed.
+    pub fn head(&self) -> Option<&'a Head> {
+        match *self {
+            Self::Head(head) => Some(head),
+            Self::Shared(shared) => Some(&shared.signed().head),
+            Self::Node(..) => None,
+        }
+    }
+
+    /// The epoch that is signed.
+    pub fn epoch(&self) -> Epoch {
+        match self {
+            Self::Head(head) => head.epoch,
+            Self::Shared(shared) => shared.signed().head.epoch,
+            Self::Node(node, _) => node.epoch,
+        }
+    }
+
+    /// Fails unless every one of `leaves` lies beneath it. Reads their paths, unless those are shared.
+    pub fn prove(&mut self, leaves: &[Digest], reader: &mut Reader<'_>) -> Result<(), Rejection> {
+        let mut top = || {
+            let mut used = Vec::with_capacity(leaves.len());
+            let top =
+                read_paths(reader, leaves, |shown| used.extend(shown.ok().map(|index| leaves[index].0)))?;
+            used.sort_unstable();
+            let all = leaves.iter().all(|leaf| used.binary_search(&leaf.0).is_ok());
+            if all { Ok(top) } else { Err(Rejection::Shape("a leaf has no path")) }
+        };
+        match self {
+            Self::Head(head) if top()? == head.directory => Ok(()),
+            Self::Shared(shared) if leaves.iter().all(|leaf| shared.holds(leaf)) => Ok(()),
+            // The signature cannot tell which of the two is false.
+            Self::Node(node, keyring) => keyring.verify_node(node, &top()?).map_err(|rejection| {
+                if rejection == Rejection::BadSignature { Rejection::WrongRoot } else { rejection }
+            }),
+            _ => Err(Rejection::WrongRoot),
+        }
+    }
+}

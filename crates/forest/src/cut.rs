@@ -1,0 +1,100 @@
+//! An epoch's *cut*: signatures of nodes that lie across the directory, so that a proof of one lane needs little
+//! path or none. The first lanes are signed one by one, and each later octave of places in as many nodes as the last.
+//!
+//! A cut is never stored, and no verifier knows its shape.
+
+use bytes::Bytes;
+use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::{Digest, Feed, Hasher, Head, Keyring, Rejection, SignedNode, Signer, Tag};
+
+use crate::directory::Directory;
+use crate::threads::Threads;
+
+const SIGNATURE_BYTES: usize = 64;
+/// An octave has at most 2 to this power of nodes, which makes 448 signatures for 4,096 lanes.
+const MAX_FINENESS: u8 = 6;
+/// A cut takes at most this part of its epoch's body, or it would double a quiet feed.
+const BODY_PART: usize = 10;
+/// Signatures that one thread makes at a time: about a third of a millisecond.
+const JOB_SIGNATURES: usize = 24;
+
+/// The signatures, and one more that makes them safe to pass on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cut {
+    fineness: u8,
+    signatures: Bytes,
+    seal: [u8; SIGNATURE_BYTES],
+}
+
+/// The height of the signed node above `place`, and which of the cut's nodes it is.
+fn node_above(fineness: u8, place: u32) -> (u32, usize) {
+    let height = place.checked_ilog2().unwrap_or(0).saturating_sub(fineness.into());
+    (height, ((height << fineness) + (place >> height)) as usize)
+}
+
+impl Cut {
+    /// The finest cut that a body of `body_bytes` pays for, if any.
+    pub(crate) fn sign(
+        feed: &Feed,
+        head: &Head,
+        directory: &Directory,
+        body_bytes: usize,
+        signer: &Signer,
+    ) -> Option<Self> {
+        let count = |fineness| node_above(fineness, head.lanes - 1).1 + 1;
+        let fits = |fineness: &u8| (count(*fineness) + 1) * SIGNATURE_BYTES <= body_bytes / BODY_PART;
+        let fineness = (0..=MAX_FINENESS).rev().find(fits)?;
+        let (mut nodes, mut place) = (Vec::with_capacity(count(fineness)), 0);
+        while place < head.lanes {
+            let (height, _) = node_above(fineness, place);
+            nodes.push(directory.node(height, place >> height));
+            place += 1 << height;
+        }
+        let sign = |node: &Digest| signer.sign_node(feed, head.epoch, node).signature;
+        let jobs: Vec<_> = nodes.chunks(JOB_SIGNATURES).collect();
+        let signed = Threads::new(jobs.len() > 2)
+            .map(jobs, |nodes| Vec::from_iter(nodes.iter().map(|node| sign(node))));
+        let cut = Self {
+            fineness,
+            signatures: signed.concat().into_flattened().into(),
+            seal: [0; SIGNATURE_BYTES],
+        };
+        Some(Self { seal: sign(&cut.digest()), ..cut })
+    }
+
+    fn digest(&self) -> Digest {
+        Hasher::new(Tag::Cut).put(&[self.fineness]).put(&self.signatures).finish()
+    }
+
+    /// Checks that the exchange made it for the epoch of `head`.
+    pub(crate) fn check(&self, head: &Head, keyring: &mut Keyring) -> Result<(), Rejection> {
+        keyring.verify_node(
+            &SignedNode { epoch: head.epoch, serial: head.serial, signature: self.seal },
+            &self.digest(),
+        )
+    }
+
+    /// The height of the signed node above `place`, and its signature.
+    #[inline]
+    pub(crate) fn above(&self, head: &Head, place: u32) -> (u32, SignedNode) {
+        let (height, index) = node_above(self.fineness, place);
+        let signature = self.signatures.as_chunks().0[index];
+        (height, SignedNode { epoch: head.epoch, serial: head.serial, signature })
+    }
+}
+
+impl Encoded for Cut {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.fineness);
+        out.put_blob(&self.signatures);
+        out.extend_from_slice(&self.seal);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self {
+            fineness: reader.byte()?,
+            signatures: reader.blob()?.to_vec().into(),
+            seal: reader.array()?,
+        })
+    }
+}

@@ -1,0 +1,234 @@
+//! The directory as of one epoch: a plain tree with a leaf for each lane.
+//!
+//! A lane keeps its number for ever, and its *place* in the tree only for a page. Busy lanes come first, so they share
+//! their paths, and an epoch copies and hashes few blocks however many symbols lie idle.
+
+use std::sync::Arc;
+
+use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::format1::LaneLabel;
+use tickproof_core::merkle::{self, Tree};
+use tickproof_core::proof::lane::{history_digest, leaf_digest};
+use tickproof_core::proof::node::Node;
+use tickproof_core::proof::totals::Totals;
+use tickproof_core::{Digest, Format, Tag};
+
+use crate::links::{EMPTY, offsets};
+use crate::names::Names;
+
+const BLOCK_HEIGHT: u32 = 7;
+/// Places in a block, which is what an epoch copies and a thread works on. Page files are hashed block by block.
+pub(crate) const BLOCK_LANES: usize = 1 << BLOCK_HEIGHT;
+
+/// All that a proof needs of a lane, unless it opens the tree.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Leaf {
+    pub totals: Totals,
+    pub lane: u32,
+    /// The lane whose name sorts next, or 0.
+    pub next: u32,
+    /// Divides every price in the chain since this node loaded the lane. It is not signed.
+    pub tick: u64,
+    pub history: Digest,
+    pub chain: Digest,
+    pub tree: Digest,
+}
+
+impl Leaf {
+    /// A lane with no trades.
+    pub fn new(lane: u32, next: u32) -> Self {
+        let zeros = Digest::default();
+        Self { totals: Totals::ZERO, lane, next, tick: 0, history: zeros, chain: zeros, tree: *EMPTY }
+    }
+
+    /// Its label in format 1.
+    pub fn put_label(&self, names: &Names, out: &mut Vec<u8>) {
+        LaneLabel { name: names.get(self.lane), next: names.get(self.next), totals: self.totals }.put(out);
+    }
+}
+
+/// One block's leaves.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Leaves {
+    pub leaves: Vec<Leaf>,
+    tree: Tree,
+}
+
+impl Leaves {
+    /// Hashes the leaves that have a bit in `changed`, and their ancestors.
+    pub fn rehash(&mut self, changed: u128, names: &Names, format: Format) {
+        let mut label = Vec::new();
+        let digest = |index: usize| {
+            let leaf = &mut self.leaves[index];
+            if format == Format::One {
+                label.clear();
+                leaf.put_label(names, &mut label);
+                return (index, Node { tag: Tag::Lane, label: &label }.digest(&[leaf.tree]));
+            }
+            leaf.history = history_digest(&leaf.chain, &leaf.tree);
+            (index, leaf_digest(names.get(leaf.lane), names.get(leaf.next), &leaf.totals, &leaf.history))
+        };
+        self.tree.update(offsets(changed).map(digest));
+    }
+}
+
+/// Each lane's place. A lane that is newer than the list has the place of its number.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Places(pub Arc<Vec<u32>>);
+
+impl Places {
+    #[inline]
+    pub fn of(&self, lane: u32) -> u32 {
+        self.0.get(lane as usize).copied().unwrap_or(lane)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Directory {
+    pub blocks: Vec<Arc<Leaves>>,
+    pub places: Places,
+    /// Over the blocks' roots.
+    top: Tree,
+}
+
+/// A leaf to prove: its place, and its index among its update's leaves unless its digest is to be shown.
+pub(crate) type Wanted = (u32, Option<u32>);
+
+impl Directory {
+    pub fn len(&self) -> usize {
+        self.blocks.last().map_or(0, |last| (self.blocks.len() - 1) * BLOCK_LANES + last.leaves.len())
+    }
+
+    pub fn root(&self) -> Digest {
+        self.top.root()
+    }
+
+    #[inline]
+    pub fn at(&self, place: u32) -> &Leaf {
+        &self.blocks[place as usize / BLOCK_LANES].leaves[place as usize % BLOCK_LANES]
+    }
+
+    /// Call [`Leaves::rehash`] and [`Self::rehash_top`] after the last change.
+    pub fn at_mut(&mut self, place: u32) -> &mut Leaf {
+        &mut Arc::make_mut(&mut self.blocks[place as usize / BLOCK_LANES]).leaves
+            [place as usize % BLOCK_LANES]
+    }
+
+    /// A lane's place and leaf, if it exists yet.
+    #[inline]
+    pub fn find(&self, lane: u32) -> Option<(u32, &Leaf)> {
+        let place = self.places.of(lane);
+        Some((
+            place,
+            self.blocks.get(place as usize / BLOCK_LANES)?.leaves.get(place as usize % BLOCK_LANES)?,
+        ))
+    }
+
+    /// Takes in the roots of these blocks, which are in rising order.
+    pub fn rehash_top(&mut self, blocks: impl Iterator<Item = usize>) {
+        self.top.update(blocks.map(|block| (block, self.blocks[block].tree.root())));
+    }
+
+    /// The node over the places from `index << height` on.
+    #[inline]
+    pub fn node(&self, height: u32, index: u32) -> &Digest {
+        match BLOCK_HEIGHT.checked_sub(height) {
+            Some(rise) => {
+                self.blocks[(index >> rise) as usize].tree.node(height, (index & ((1 << rise) - 1)) as usize)
+            }
+            None => self.top.node(height - BLOCK_HEIGHT, index as usize),
+        }
+    }
+
+    /// Writes the paths from some leaves, in rising order, to the root.
+    pub fn put_paths(&self, wanted: &[Wanted], paths: &mut Paths<'_>) {
+        self.put_paths_under(merkle::height(self.len() as u32), 0, wanted, paths);
+    }
+
+    /// The same to the node at `height` and `index`.
+    pub fn put_paths_under(&self, height: u32, index: u32, wanted: &[Wanted], paths: &mut Paths<'_>) {
+        let lanes = self.len() as u32;
+        match *wanted {
+            [] => paths.digest(self.node(height, index)),
+            // Most of an opening is the path to one lane, whose turns a recursion would mispredict.
+            [(place, leaf)] => {
+                let sibling = |height: u32| self.node(height, (place >> height) ^ 1);
+                let mut lefts = place & ((1 << height) - 1);
+                while let Some(height) = lefts.checked_ilog2() {
+                    paths.digest(sibling(height));
+                    lefts ^= 1 << height;
+                }
+                match leaf {
+                    Some(leaf) => paths.leaf(leaf),
+                    None => paths.digest(self.node(0, place)),
+                }
+                for height in 0..height {
+                    if place >> height & 1 == 1 {
+                        paths.pair();
+                    } else if ((place >> height) + 1) << height < lanes {
+                        paths.digest(sibling(height));
+                        paths.pair();
+                    }
+                }
+            }
+            _ => {
+                let middle = (2 * index + 1) << (height - 1);
+                let (left, right) = wanted.split_at(wanted.partition_point(|(place, _)| *place < middle));
+                self.put_paths_under(height - 1, 2 * index, left, paths);
+                if middle < lanes {
+                    self.put_paths_under(height - 1, 2 * index + 1, right, paths);
+                    paths.pair();
+                }
+            }
+        }
+    }
+}
+
+/// Writes what [`merkle::read_paths`] reads: nodes from left to right, each followed by the pairs that it ends.
+pub(crate) struct Paths<'a> {
+    out: &'a mut Vec<u8>,
+    start: usize,
+    nodes: u64,
+    /// Where the last node's code is.
+    code: usize,
+}
+
+impl<'a> Paths<'a> {
+    pub fn new(out: &'a mut Vec<u8>) -> Self {
+        out.push(0);
+        Self { start: out.len() - 1, out, nodes: 0, code: 0 }
+    }
+
+    #[inline]
+    fn node(&mut self, code: u8) {
+        (self.code, self.nodes) = (self.out.len(), self.nodes + 1);
+        self.out.push(code);
+    }
+
+    #[inline]
+    pub fn digest(&mut self, digest: &Digest) {
+        self.node(0);
+        digest.encode(self.out);
+    }
+
+    pub fn leaf(&mut self, index: u32) {
+        self.node(1);
+        self.out.put_varint(index.into());
+    }
+
+    /// Joins the last two subtrees.
+    #[inline]
+    pub fn pair(&mut self) {
+        self.out[self.code] += 2;
+    }
+
+    pub fn finish(self) {
+        if self.nodes < 0x80 {
+            self.out[self.start] = self.nodes as u8;
+        } else {
+            let mut count = Vec::new();
+            count.put_varint(self.nodes);
+            self.out.splice(self.start..=self.start, count);
+        }
+    }
+}

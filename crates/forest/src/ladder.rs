@@ -1,0 +1,306 @@
+//! Builds ladders from trades, and proves from them.
+//!
+//! Which summaries have ladders, and their rungs and shape, are part of the format that relays rebuild. A verifier
+//! takes any.
+
+use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::proof::ladder::{Axis, Coding, Rung};
+use tickproof_core::proof::leaf::Entry;
+use tickproof_core::proof::node::Node;
+use tickproof_core::proof::stats::{Scale, Sums};
+use tickproof_core::query::{Filter, Overlap};
+use tickproof_core::{Digest, Price, Tag};
+
+use crate::body::Place;
+
+/// A segment of more trades than this has a ladder by quantity. A smaller one is a single leaf.
+pub(crate) const SEGMENT_TRADES: u64 = 48;
+/// A lane's page of at least this many trades has both ladders.
+pub(crate) const PAGE_TRADES: u64 = 32;
+/// So has a span of this height or of twice it, if all its pages have.
+pub(crate) const SPAN_HEIGHT: u8 = 3;
+/// The most rungs by price, of which publishers could make one for each trade. With more there is no such ladder.
+const MAX_PRICE_RUNGS: usize = 1024;
+const LEAF_RUNGS: usize = 6;
+/// Past this depth forks halve by position, so that no choice of trades makes a ladder deep.
+const MAX_WEIGHED_DEPTH: u32 = 24;
+/// A quantity of 1.
+const LOT: u64 = 1_000_000_000;
+
+/// Names the rung of a quantity. Numbers of two significant digits, and whole ones under 1,000, have a rung each, as
+/// has all that lies between two of them. So no bound at such a number cuts a rung, whether it is strict or not.
+#[inline]
+fn qty_key(qty: u64) -> u64 {
+    if qty < 1000 * LOT && qty.is_multiple_of(LOT) {
+        return qty;
+    }
+    let unit =
+        if (100 * LOT..1000 * LOT).contains(&qty) { LOT } else { 10u64.pow(qty.ilog10().saturating_sub(1)) };
+    qty - qty % unit + u64::from(!qty.is_multiple_of(unit))
+}
+
+/// A ladder in the making.
+#[derive(Clone, Debug)]
+pub(crate) struct Rungs {
+    axis: Axis,
+    /// Rising, and one for each rung.
+    keys: Vec<u64>,
+    rungs: Vec<Rung>,
+    /// Whether it has passed its limit, and stays empty.
+    overflowed: bool,
+}
+
+impl Rungs {
+    pub fn new(axis: Axis) -> Self {
+        Self { axis, keys: Vec::new(), rungs: Vec::new(), overflowed: false }
+    }
+
+    /// This, unless it has too many rungs.
+    pub fn whole(self) -> Option<Self> {
+        (!self.overflowed).then_some(self)
+    }
+
+    /// The rung for the values from `low` to `high`, which have one key.
+    #[inline]
+    fn rung(&mut self, low: u64, high: u64) -> Option<&mut Rung> {
+        let key = if self.axis == Axis::Qty { qty_key(low) } else { low };
+        let index = match self.keys.binary_search(&key) {
+            Ok(index) => index,
+            Err(_) if self.overflowed || (self.axis == Axis::Price && self.keys.len() == MAX_PRICE_RUNGS) => {
+                *self = Self { overflowed: true, ..Self::new(self.axis) };
+                return None;
+            }
+            Err(index) => {
+                self.keys.insert(index, key);
+                self.rungs.insert(index, Rung { low, high, sides: Default::default() });
+                index
+            }
+        };
+        let rung = &mut self.rungs[index];
+        (rung.low, rung.high) = (rung.low.min(low), rung.high.max(high));
+        Some(rung)
+    }
+
+    #[inline]
+    pub fn add(&mut self, trade: &Entry<'_>, sums: &Sums) {
+        let value = self.axis.value(trade.price, trade.qty);
+        if let Some(rung) = self.rung(value, value) {
+            rung.sides[trade.side as usize] = rung.sides[trade.side as usize].plus(sums);
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for other in &other.rungs {
+            if let Some(rung) = self.rung(other.low, other.high) {
+                add_sides(rung, other);
+            }
+        }
+    }
+
+    /// Appends it as it is stored: its coding, and then its rungs.
+    pub fn put(&self, coding: &Coding, out: &mut Vec<u8>) {
+        out.extend([coding.scale.0, coding.sides.iter().rfold(0, |mask, side| mask << 1 | u8::from(*side))]);
+        out.put_signed(coding.base.0 / coding.scale.price_unit());
+        out.put_varint(self.rungs[0].low);
+        put_rungs(&self.rungs, coding, self.rungs[0].low, out);
+    }
+
+    /// Reads what [`Self::put`] wrote.
+    pub fn read(axis: Axis, bytes: &[u8]) -> Result<(Self, Coding), Malformed> {
+        let (reader, mut read) = (&mut Reader::new(bytes), Self::new(axis));
+        let (scale, mask) = (Scale(reader.byte()?), reader.byte()?);
+        let (base, mut floor) = (Price(reader.signed()? * scale.price_unit()), reader.varint()?);
+        let coding = Coding { axis, scale, base, sides: [0, 1, 2].map(|side| mask >> side & 1 == 1) };
+        while !reader.is_empty() {
+            let rung = coding.read(floor, reader)?;
+            read.keys.push(if axis == Axis::Qty { qty_key(rung.low) } else { rung.low });
+            read.rungs.push(rung);
+            floor = rung.high;
+        }
+        Ok((read, coding))
+    }
+}
+
+fn add_sides(rung: &mut Rung, other: &Rung) {
+    rung.sides.iter_mut().zip(&other.sides).for_each(|(ours, theirs)| *ours = ours.plus(theirs));
+}
+
+fn put_rungs(rungs: &[Rung], coding: &Coding, mut floor: u64, out: &mut Vec<u8>) {
+    for rung in rungs {
+        coding.put(rung, floor, out);
+        floor = rung.high;
+    }
+}
+
+/// A ladder as a tree.
+#[derive(Debug)]
+pub(crate) struct Ladder {
+    axis: Axis,
+    /// In pre-order.
+    parts: Vec<Part>,
+    nodes: Vec<u8>,
+    /// The values of each rung that has several.
+    wide: Vec<(u64, u64)>,
+}
+
+#[derive(Debug)]
+struct Part {
+    /// Its values, as a verifier knows them.
+    values: (u64, u64),
+    digest: Digest,
+    /// Where its tag and label are.
+    node: Place,
+    /// Which part is its upper child, or 0 in a leaf.
+    upper: u32,
+}
+
+impl Ladder {
+    pub fn new(Rungs { rungs, .. }: &Rungs, coding: &Coding) -> Self {
+        let wide =
+            rungs.iter().filter(|rung| rung.low < rung.high).map(|rung| (rung.low, rung.high)).collect();
+        let (parts, nodes) = (Vec::with_capacity(rungs.len() / 3 + 1), Vec::with_capacity(16 * rungs.len()));
+        let mut ladder = Self { axis: coding.axis, parts, nodes, wide };
+        ladder.build(rungs, coding, (rungs[0].low, rungs[rungs.len() - 1].high), 0);
+        ladder
+    }
+
+    /// Adds the subtree of some rungs. A fork divides them near their median trade, since that is where most bounds fall.
+    fn build(&mut self, rungs: &[Rung], coding: &Coding, values: (u64, u64), depth: u32) -> Digest {
+        let count = |rung: &Rung| rung.sides.iter().map(|sums| sums.count).sum::<u64>();
+        let (start, index, is_leaf) = (self.nodes.len(), self.parts.len(), rungs.len() <= LEAF_RUNGS);
+        let mut half = rungs.iter().map(count).sum::<u64>() / 2;
+        let median =
+            rungs.iter().position(|rung| half.checked_sub(count(rung)).map(|left| half = left).is_none());
+        let median = median.filter(|_| depth < MAX_WEIGHED_DEPTH).unwrap_or(rungs.len() / 2);
+        let (lower, upper) = rungs.split_at(
+            (median + 1).next_multiple_of(LEAF_RUNGS).min((rungs.len() - 1) / LEAF_RUNGS * LEAF_RUNGS),
+        );
+        let mut stated = Rung { high: rungs[rungs.len() - 1].high, ..upper[0] };
+        upper[1..].iter().for_each(|rung| add_sides(&mut stated, rung));
+
+        let tag = if is_leaf { Tag::Rungs } else { Tag::Fork };
+        self.nodes.push(tag as u8);
+        put_rungs(
+            if is_leaf { rungs } else { std::slice::from_ref(&stated) },
+            coding,
+            values.0,
+            &mut self.nodes,
+        );
+        let mut hasher = Node { tag, label: &self.nodes[start + 1..] }.hasher();
+        self.nodes.close_blob(start + 1);
+        let node = Place { offset: start as u32, len: (self.nodes.len() - start) as u32 };
+        self.parts.push(Part { values, digest: Digest::default(), node, upper: 0 });
+        if !is_leaf {
+            hasher.put(&self.build(lower, coding, (values.0, stated.low - 1), depth + 1).0);
+            self.parts[index].upper = self.parts.len() as u32;
+            hasher.put(&self.build(upper, coding, (stated.low, stated.high), depth + 1).0);
+        }
+        self.parts[index].digest = hasher.finish();
+        self.parts[index].digest
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.parts[0].digest
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.parts.capacity() * size_of::<Part>() + self.nodes.capacity() + 16 * self.wide.capacity()
+    }
+
+    /// Whether the filter cuts no rung.
+    pub fn settles(&self, filter: &Filter) -> bool {
+        self.wide.iter().all(|(low, high)| self.axis.overlap(filter, *low..=*high) != Overlap::Cut)
+    }
+
+    fn prove(&self, index: usize, filter: &Filter, out: &mut Vec<u8>) {
+        let Part { values: (low, high), digest, node, upper } = &self.parts[index];
+        if self.axis.overlap(filter, *low..=*high) != Overlap::Cut {
+            return digest.encode(out);
+        }
+        out.extend_from_slice(&self.nodes[node.range()]);
+        if *upper > 0 {
+            self.prove(index + 1, filter, out);
+            self.prove(*upper as usize, filter, out);
+        }
+    }
+}
+
+/// The digests of the ladders under one summary, by axis.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Ladders(pub [Option<Digest>; 2]);
+
+impl Ladders {
+    pub fn is_empty(&self) -> bool {
+        self.0 == [None; 2]
+    }
+
+    fn label(&self) -> [u8; 1] {
+        [u8::from(self.0[0].is_some()) | u8::from(self.0[1].is_some()) << 1]
+    }
+
+    /// The digest of their node, beside the subtree `by_time`. Without any there is no such node.
+    pub fn digest(&self, by_time: Digest) -> Digest {
+        if self.is_empty() {
+            return by_time;
+        }
+        let mut hasher = Node { tag: Tag::Ladders, label: &self.label() }.hasher();
+        self.0.iter().flatten().for_each(|ladder| _ = hasher.put(&ladder.0));
+        hasher.put(&by_time.0).finish()
+    }
+
+    /// Writes their node up to its last child, climbing one of them if given. Says whether that settles the filter.
+    pub fn prove(&self, climbed: Option<&Ladder>, filter: &Filter, out: &mut Vec<u8>) -> bool {
+        if !self.is_empty() {
+            Node { tag: Tag::Ladders, label: &self.label() }.put(out);
+        }
+        for (axis, digest) in Axis::ALL.into_iter().zip(&self.0) {
+            match climbed.filter(|ladder| ladder.axis == axis) {
+                Some(ladder) => ladder.prove(0, filter, out),
+                None => digest.iter().for_each(|digest| digest.encode(out)),
+            }
+        }
+        climbed.is_some_and(|ladder| ladder.settles(filter))
+    }
+}
+
+impl Encoded for Ladders {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend(self.label());
+        self.0.iter().flatten().for_each(|digest| digest.encode(out));
+    }
+
+    #[inline]
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let mask = reader.byte()?;
+        let mut read = |axis: u8| (mask >> axis & 1 == 1).then(|| Digest::decode(reader)).transpose();
+        Ok(Self([read(0)?, read(1)?]))
+    }
+}
+
+/// Which of a lane's ladders in one page's file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Of {
+    /// That of the segment at this offset in the page.
+    Segment(u8),
+    /// One of the span of this height that ends with the page.
+    Span(u8, Axis),
+}
+
+impl Of {
+    /// What it is stored under.
+    pub fn key(self) -> u8 {
+        match self {
+            Self::Segment(offset) => 2 * offset,
+            Self::Span(height, axis) => 2 * (crate::PAGE_EPOCHS as u8 + height) + axis as u8,
+        }
+    }
+
+    /// Makes the ladder, and appends it to its lane's list in the page's file.
+    pub fn build(self, rungs: &Rungs, coding: &Coding, stored: &mut Vec<u8>) -> Ladder {
+        stored.push(self.key());
+        let start = stored.len();
+        rungs.put(coding, stored);
+        stored.close_blob(start);
+        Ladder::new(rungs, coding)
+    }
+}

@@ -1,0 +1,78 @@
+//! One table: the totals, since its era began, of each symbol that has traded in the era.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tickproof_core::codec::{Malformed, Put, Reader};
+use tickproof_core::proof::table::{put_changes, read_changes};
+use tickproof_core::proof::totals::{Depth, Totals};
+use tickproof_core::{Format, format1};
+
+#[derive(Clone, Debug, Default)]
+struct Lanes {
+    /// Each row's.
+    by_row: Vec<u32>,
+    rows: FxHashMap<u32, u32>,
+}
+
+/// Rows are in the order in which their symbols first traded. In format 1 there is one era, and no last price.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Table {
+    lanes: Arc<Lanes>,
+    pub rows: Arc<Vec<Totals>>,
+}
+
+impl Table {
+    /// Each row's lane.
+    pub fn lanes(&self) -> &[u32] {
+        &self.lanes.by_row
+    }
+
+    /// Which row is a lane's.
+    #[inline]
+    pub fn find(&self, lane: u32) -> Option<usize> {
+        self.lanes.rows.get(&lane).map(|row| *row as usize)
+    }
+
+    #[inline]
+    pub fn get(&self, lane: u32) -> Option<&Totals> {
+        self.find(lane).map(|row| &self.rows[row])
+    }
+
+    /// Gives a lane the next row, and returns that.
+    pub fn add(&mut self, lane: u32) -> usize {
+        let (lanes, row) = (Arc::make_mut(&mut self.lanes), self.rows.len());
+        lanes.by_row.push(lane);
+        lanes.rows.insert(lane, row as u32);
+        Arc::make_mut(&mut self.rows).push(Totals::ZERO);
+        row
+    }
+
+    /// What a file holds to turn the earlier table `old` into this one. In format 2 it is empty if they are the same.
+    pub fn stored_change(&self, old: &Self, format: Format) -> Vec<u8> {
+        let mut out = Vec::new();
+        if format == Format::One {
+            format1::put_difference(&old.rows, &self.rows, &mut out);
+        } else if !self.rows.is_empty() && !Arc::ptr_eq(&self.rows, &old.rows) {
+            out.put_varint((self.rows.len() - old.rows.len()) as u64);
+            self.lanes()[old.rows.len()..].iter().for_each(|lane| out.put_varint((*lane).into()));
+            put_changes(&old.rows, &self.rows, Depth::Turnover, &mut out);
+        }
+        out
+    }
+
+    /// Applies a [`Self::stored_change`].
+    pub fn apply(&mut self, change: &[u8], format: Format) -> Result<(), Malformed> {
+        let reader = &mut Reader::new(change);
+        if format == Format::One {
+            (self.rows.len()..reader.clone().length()?).for_each(|row| _ = self.add(row as u32 + 1));
+            format1::apply_difference(Arc::make_mut(&mut self.rows), reader)?;
+        } else if !change.is_empty() {
+            for _ in 0..reader.length()? {
+                self.add(reader.varint32()?);
+            }
+            read_changes(Arc::make_mut(&mut self.rows).as_mut_slice(), Depth::Turnover, reader, |_, _| {})?;
+        }
+        reader.finish()
+    }
+}

@@ -1,0 +1,85 @@
+//! What a view remembers of its last few seconds, so that a subscriber who has missed some updates gets the very ones
+//! that it missed. Proving them from the newest head would take its lanes' trees, and twice the bytes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tickproof_core::proof::lane::Prices;
+use tickproof_core::{Digest, SignedHead};
+
+use crate::directory::{BLOCK_LANES, Directory, Places};
+use crate::links::Strips;
+use crate::state::State;
+use crate::{Cut, SignedEpoch};
+
+/// The most epochs remembered: a catch-up of ten seconds, and the step before it.
+const MAX_MOMENTS: usize = 112;
+/// About the most memory for them, which is enough for all of them if 4,000 symbols trade.
+const MAX_BYTES: usize = 192 << 20;
+/// What a lane takes in a block that has changed, and in a strip.
+const LANE_BYTES: usize = 400;
+
+/// The directory at the end of one epoch.
+pub(crate) struct Moment {
+    pub signed: SignedHead,
+    pub cut: Option<Cut>,
+    pub directory: Arc<Directory>,
+    /// The root of tables.
+    pub tables: Digest,
+    /// The epoch's segments, and the places that lanes had during it.
+    strips: Option<(Strips, Places)>,
+}
+
+impl Moment {
+    /// The edge that it is at.
+    #[inline]
+    pub fn end(&self) -> u64 {
+        self.signed.head.epoch.0 + 1
+    }
+
+    /// The link that its epoch added to a lane's chain, if any.
+    #[inline]
+    pub fn prices(&self, lane: u32) -> Option<Prices> {
+        let (strips, places) = self.strips.as_ref()?;
+        strips.find_link(places.of(lane)).map(|link| link.prices())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let changed = self.strips.as_ref().map_or(0, |(strips, _)| strips.blocks());
+        changed * BLOCK_LANES * LANE_BYTES + if changed > 0 { 80 * self.directory.blocks.len() } else { 0 }
+    }
+}
+
+/// Consecutive moments, of which the last is the view's own.
+#[derive(Clone, Default)]
+pub(crate) struct Moments {
+    /// Each with its size.
+    moments: VecDeque<(Arc<Moment>, usize)>,
+    bytes: usize,
+}
+
+impl Moments {
+    /// Adds that of `state`. Only the first may lack its `strips`.
+    pub fn push(&mut self, state: &State, signed: &SignedEpoch, strips: Option<(Strips, Places)>) {
+        let (directory, tables) = (state.directory.clone(), signed.details.tables);
+        let moment = Moment { signed: signed.head, cut: signed.cut.clone(), directory, tables, strips };
+        let bytes = moment.memory_bytes();
+        self.bytes += bytes;
+        self.moments.push_back((Arc::new(moment), bytes));
+        while self.moments.len() > MAX_MOMENTS || (self.bytes > MAX_BYTES && self.moments.len() > 2) {
+            self.bytes -= self.moments.pop_front().map_or(0, |(_, bytes)| bytes);
+        }
+    }
+
+    #[inline]
+    pub fn newest(&self) -> Option<&Moment> {
+        self.moments.back().map(|(moment, _)| &**moment)
+    }
+
+    /// The one at `edge`, if it is remembered.
+    #[inline]
+    pub fn at(&self, edge: u64) -> Option<&Moment> {
+        let age = usize::try_from(self.newest()?.end().checked_sub(edge)?).ok()?;
+        Some(&self.moments[(self.moments.len() - 1).checked_sub(age)?].0)
+    }
+}

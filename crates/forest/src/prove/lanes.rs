@@ -1,0 +1,141 @@
+//! Finds a query's lanes, and writes each in the shortest form that its subscriber can check.
+
+use smallvec::SmallVec;
+use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::proof::bars::COLUMNS;
+use tickproof_core::proof::lane::{NAMED, Prices, SAME, WALKED};
+use tickproof_core::proof::pass::Use;
+use tickproof_core::proof::plan::{Plan, Scope};
+use tickproof_core::proof::totals::{Depth, Totals};
+use tickproof_core::query::Overlap;
+
+use super::tree::Walk;
+use crate::Unavailable;
+use crate::directory::Leaf;
+use crate::moment::Moment;
+use crate::state::State;
+
+/// A lane to open, and whether the query wants its trades or only the absence that it proves.
+type Opened = (u32, bool);
+
+/// Which lanes cover a query's named symbols. That changes only when the feed gains a symbol.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lanes {
+    /// How many lanes the feed had when these were looked up.
+    resolved_at: u32,
+    /// In the order of names.
+    opened: SmallVec<[Opened; 2]>,
+}
+
+impl Lanes {
+    pub fn resolve(&mut self, state: &State, plan: &Plan) {
+        let Some(symbols) = plan.symbols.as_ref().filter(|_| self.resolved_at != state.lanes() as u32) else {
+            return;
+        };
+        let covers = symbols.iter().map(|symbol| (state.names.cover(symbol), symbol));
+        self.opened = covers.map(|(lane, symbol)| (lane, state.names.get(lane) == symbol)).collect();
+        // A symbol comes before the absent ones that its lane also covers, so it is the one that stays.
+        self.opened.dedup_by_key(|(lane, _)| *lane);
+        self.resolved_at = state.lanes() as u32;
+    }
+
+    /// The first lane that the query names, as far as that is known.
+    pub fn first(&self) -> u32 {
+        self.opened.first().map_or(0, |(lane, _)| *lane)
+    }
+
+    pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
+        match scope {
+            Scope::Named(_) => self.opened.len(),
+            Scope::Market => 1,
+            Scope::Every => state.lanes(),
+        }
+    }
+
+    /// The lanes of `scope`, in the order of names.
+    #[inline]
+    pub fn each<'a>(&'a self, state: &'a State, scope: Scope<'_>) -> impl Iterator<Item = Opened> + use<'a> {
+        let listed: &[Opened] = match scope {
+            Scope::Named(_) => &self.opened,
+            Scope::Market => &[(0, true)],
+            Scope::Every => &[],
+        };
+        let every = (scope == Scope::Every).then(|| state.names.sorted().map(|lane| (lane, lane > 0)));
+        listed.iter().copied().chain(every.into_iter().flatten())
+    }
+
+    /// Writes the walk's lanes as they are `at` a moment, and appends their places. `held` says that the subscriber
+    /// has them as they were where the walk starts. Returns false if that takes a tree, which only the newest has.
+    pub fn open(
+        &self,
+        walk: &mut Walk<'_>,
+        at: &Moment,
+        held: bool,
+        places: &mut Vec<u32>,
+    ) -> Result<bool, Unavailable> {
+        let (view, epochs) = (walk.view, walk.pass.epochs());
+        let before = view.moments.at(epochs.start).filter(|_| held);
+        for (lane, wanted) in self.each(&view.state, walk.pass.scope) {
+            let Some((place, leaf)) = at.directory.find(lane) else { return Ok(false) };
+            places.push(place);
+            let old = before.and_then(|before| before.directory.find(lane)).map(|(_, old)| old);
+            let (old, form) = (old.filter(|old| old.next == leaf.next), walk.out.len());
+            if old.is_some_and(|old| old.history == leaf.history) {
+                walk.out.push(SAME);
+                continue;
+            }
+            walk.out.push(if old.is_some() { 0 } else { NAMED });
+            for lane in [lane, leaf.next].into_iter().filter(|_| old.is_none()) {
+                walk.out.put_blob(view.state.names.get(lane).as_bytes());
+            }
+            leaf.totals.put_change(old.map_or(&Totals::ZERO, |old| &old.totals), Depth::Turnover, walk.out);
+            if !wanted {
+                leaf.history.encode(walk.out);
+            } else if held && walk.pass.to() == at.end() && follow(walk, leaf, old) {
+            } else if at.end() == view.state.end {
+                walk.out[form] |= WALKED;
+                leaf.chain.encode(walk.out);
+                walk.tree(place)?;
+            } else {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Writes what leads from a held lane, which was `old` if that is known, to `leaf` without its tree, if anything does.
+#[inline]
+fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
+    let (plan, epochs) = (walk.pass.plan, walk.pass.epochs());
+    let is_idle = old.is_some_and(|old| old.totals.sums.count == leaf.totals.sums.count);
+    let is_one_piece =
+        || plan.columns < COLUMNS && matches!(walk.pass.span_use(&epochs), Use::Take | Use::Skip);
+    if plan.uses_bars && !is_idle && !is_one_piece() {
+        return false;
+    } else if plan.uses_totals() {
+        leaf.history.encode(walk.out);
+        return true;
+    }
+    let (Some(old), mut links) = (old, SmallVec::<[Prices; 16]>::new()) else { return false };
+    for edge in (epochs.start + 1..=epochs.end).filter(|_| !is_idle) {
+        let Some(prices) = walk.view.moments.at(edge).and_then(|moment| moment.prices(leaf.lane)) else {
+            continue;
+        };
+        if !plan.uses_bars && plan.filter.overlap(&prices.bounds()) != Overlap::Outside {
+            return false;
+        }
+        links.push(prices);
+    }
+    let (scale, mut last) = (leaf.totals.scale, old.totals.close);
+    let tick = i64::try_from(leaf.tick).ok().filter(|tick| *tick > 0).unwrap_or(scale.price_unit());
+    walk.out.put_varint(links.len() as u64);
+    if !links.is_empty() {
+        walk.out.put_signed(tick / scale.price_unit());
+    }
+    for prices in links {
+        prices.put(std::mem::replace(&mut last, prices.close), tick, scale.qty_unit(), walk.out);
+    }
+    leaf.tree.encode(walk.out);
+    true
+}

@@ -1,0 +1,34 @@
+//! What proofs cost without sockets.
+//!
+//! `cargo run --release --example proofs -- WORKLOAD [SUBSCRIBERS] [SECONDS] [SEED]` indexes, follows, proves and
+//! verifies a workload. `-- sweep SYMBOLS` ranks the shapes of the query language by their proofs' bytes over their
+//! answers'. `-- idle SYMBOLS EPOCHS` times epochs without trades.
+
+mod idle;
+mod mix;
+mod seat;
+mod sweep;
+mod tape;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use tickproof_lab::workload::Workload;
+
+/// The program's own, since a page's end is much allocation.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> Result<()> {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    let number = |index: usize, default: u64| args.get(index).map_or(Ok(default), |text| text.parse());
+    match args.first().context("name a workload file, or sweep, or idle")?.as_str() {
+        "sweep" => sweep::run(number(1, 1000)? as u32),
+        "idle" => idle::run(number(1, 10_000)? as u32, number(2, 9000)?),
+        path => {
+            let mut workload = Workload::load(Path::new(path))?;
+            workload.seed = number(3, workload.seed)?;
+            mix::run(workload, number(1, 2000)?, number(2, 60)?)
+        }
+    }
+}
