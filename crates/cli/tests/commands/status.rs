@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 use tickproof_lab::cluster::Node;
+use tickproof_lab::liar::Mode;
 
 use crate::support::{Network, wait_until};
 
@@ -56,4 +57,25 @@ fn a_changed_relay_list_reaches_those_with_the_old_feed_file() {
     network.kill(Node::Exchange(1)).unwrap();
     assert!(relays("remove", &first).ends_with(1).stderr().contains("nothing was changed"));
     assert_eq!(listed(), [second.as_str(), &first]);
+}
+
+#[test]
+fn a_real_query_names_the_relays_that_lie_lag_or_cannot_serve() {
+    let modes = [Mode::Garbage, Mode::Lag, Mode::Refuse];
+    let network = Network::with(|spec| {
+        spec.relays = 4;
+        spec.liars = (0..modes.len()).map(|relay| (relay, None)).collect();
+    });
+    (0..).zip(modes).for_each(|(relay, mode)| network.lie(relay, Some(mode)).unwrap());
+    wait_until("status names each of the three, and not the fourth", || {
+        let mut run = network.run(&["status", "--feed", "feed.toml", "--json"]);
+        run.exit_code();
+        let nodes = run.events().remove(0)["nodes"].as_array().unwrap().clone();
+        let problems: Vec<_> =
+            nodes[3..].iter().map(|node| node["problem"].as_str().unwrap_or("none").to_string()).collect();
+        problems
+            .iter()
+            .zip(["it lies", "it lags", "it cannot serve", "none"])
+            .all(|(found, due)| found.starts_with(due))
+    });
 }
