@@ -29,7 +29,8 @@ pub struct Args {
     /// How many relays [default: 4]
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
-    /// Make relay I, counted from 0, lie: drop, forge, alter, replay, swap, skip, lag, stall, garbage or any
+    /// Make relay I, counted from 0, lie: drop, forge, alter, replay, swap, skip, lag, stall, garbage or any.
+    /// The page on testing has more modes
     #[arg(long, value_name = "I=MODE", value_parser = parse_lie)]
     lie: Vec<(usize, Mode)>,
     /// Use consecutive ports from P, one for each relay and then two for each exchange node [default: free ports]
