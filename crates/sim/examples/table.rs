@@ -33,6 +33,12 @@ struct Args {
     /// How many trade
     #[arg(long, default_value_t = 1000)]
     symbols: u32,
+    /// The share of capacity that they take
+    #[arg(long, default_value_t = 0.5)]
+    load: f64,
+    /// Puts a near network, as on loopback, in the place of the far one
+    #[arg(long)]
+    near: bool,
     /// How many seeds to run
     #[arg(long, default_value_t = 1)]
     seeds: u64,
@@ -42,6 +48,12 @@ struct Args {
     /// Prints each run
     #[arg(long)]
     verbose: bool,
+}
+
+impl Args {
+    fn uniform(&self) -> Paths {
+        if self.near { Paths::Near } else { Paths::Far }
+    }
 }
 
 /// A name, the limits under which it runs, and its figure. A higher one is worse, unless the name ends in `%`.
@@ -130,8 +142,9 @@ fn cell(name: &str, mut figures: Vec<f64>) -> String {
 }
 
 fn row(args: &Args, (name, limits, run): &Case) -> String {
-    let Args { subscribers, relays, symbols, .. } = *args;
-    let settings = [(Paths::Far, true), (Paths::Far, false), (Paths::Mixed, true), (Paths::Mixed, false)];
+    let Args { subscribers, relays, symbols, load, .. } = *args;
+    let settings =
+        [(args.uniform(), true), (args.uniform(), false), (Paths::Mixed, true), (Paths::Mixed, false)];
     let describe = |Setup { paths, datagrams, limit, .. }: Setup| {
         format!("{paths:?} {} {limit:?}", if datagrams { "datagram" } else { "stream" })
     };
@@ -143,7 +156,7 @@ fn row(args: &Args, (name, limits, run): &Case) -> String {
             limit,
             relays,
             subscribers,
-            load: 0.5,
+            load,
             symbols,
             seed,
         })
@@ -164,7 +177,10 @@ fn main() {
     let args = Args::parse();
     let is_wanted =
         |case: &&Case| args.cases.is_empty() || args.cases.iter().any(|part| case.0.contains(part));
-    println!("| Case | Far, by datagram | Far, by stream | Mixed, by datagram | Mixed, by stream |");
+    println!(
+        "| Case | {0:?}, by datagram | {0:?}, by stream | Mixed, by datagram | Mixed, by stream |",
+        args.uniform()
+    );
     println!("|---|---|---|---|---|");
     cases().iter().filter(is_wanted).for_each(|case| println!("{}", row(&args, case)));
 }
