@@ -18,6 +18,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use branches::prefetch_read_data;
 pub use limits::{Census, Held, Limits};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -236,6 +237,7 @@ impl<S: Source> Relay<S> {
                     self.door.pop_front().map_or(0, |stranger| self.answer_stranger(stranger, wire, now))
                 }
                 Next::Lease(queue) => {
+                    self.fetch_ahead();
                     self.queues.pop(queue).map_or(0, |ticket| self.serve(ticket.slot, wire, now))
                 }
             };
@@ -271,6 +273,22 @@ impl<S: Source> Relay<S> {
             packets_per_second: self.rate.per_second(),
             ..self.stats
         }
+    }
+
+    /// Has the processor fetch the next leases together. Each was last read an epoch or more ago, and one after
+    /// another their cache misses would cost as much as their proofs.
+    #[inline]
+    fn fetch_ahead(&self) {
+        const LEASES: usize = 16;
+        fn fetch<T>(value: &T) {
+            let start = std::ptr::from_ref(value).cast::<u8>();
+            (0..size_of::<T>() + 63)
+                .step_by(64)
+                .for_each(|at| prefetch_read_data::<_, 0>(start.wrapping_add(at)));
+        }
+        let leases = self.queues.coming(LEASES).filter_map(|slot| self.leases.get(slot as usize));
+        leases.clone().for_each(fetch);
+        leases.filter_map(|lease| lease.queries.first()).for_each(fetch);
     }
 
     fn waiting_since(&self) -> Option<Nanos> {

@@ -207,6 +207,14 @@ impl Queues {
         }
     }
 
+    /// The slots of the next live updates, once in so many `turns`.
+    #[inline]
+    pub fn coming(&self, turns: usize) -> impl Iterator<Item = u32> + Clone {
+        let live = &self.lines[Queue::Live as usize];
+        let count = if live.len().is_multiple_of(turns) { turns } else { 0 };
+        live.iter().take(count).map(|(_, ticket)| ticket.slot)
+    }
+
     /// Since when the first of a queue has waited.
     #[inline]
     pub fn since(&self, queue: Queue) -> Option<Nanos> {
