@@ -2,7 +2,7 @@
 
 use crate::evidence::{Anchor, Update};
 use crate::query::Timetable;
-use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription};
+use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription, Symbol};
 
 /// A subscription, which begins anew where a change of clocks moves its results, and ends after its last.
 #[derive(Debug)]
@@ -30,17 +30,18 @@ impl Series {
         self.subscription.as_ref()
     }
 
-    /// See [`Subscription::accept`].
+    /// See [`Subscription::accept`]. With a first result come the symbols that have never traded.
     pub fn accept(
         &mut self,
         keyring: &mut Keyring,
         anchor: &Anchor,
         update: &Update<'_>,
-    ) -> Result<Vec<Answer>, Rejection> {
+    ) -> Result<(Vec<Answer>, Vec<Symbol>), Rejection> {
         let subscription =
             self.subscription.as_mut().ok_or(Rejection::Shape("it has had its last result"))?;
         let mut due = Some(subscription.due());
         let mut answers = subscription.accept(keyring, anchor, update)?;
+        let never_traded = subscription.take_never_traded();
         if let Some((feed, query, timetable)) = self.irregular.as_deref() {
             let is_due = |answer: &&Answer| {
                 due.take_if(|due| *due == answer.epoch())
@@ -53,6 +54,6 @@ impl Series {
                     due.map(|due| Subscription::new(feed, query, due).expect("its plan was made before"));
             }
         }
-        Ok(answers)
+        Ok((answers, never_traded))
     }
 }

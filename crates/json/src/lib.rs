@@ -18,6 +18,7 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
         }
         Event::Started { .. } => "started",
         Event::CaughtUp { .. } => "caught_up",
+        Event::NeverTraded { .. } => "never_traded",
         Event::Stale { .. } => "stale",
         Event::Ended { .. } => "ended",
         Event::Rejected { .. } => "rejected",
@@ -34,6 +35,10 @@ pub fn write_event(out: &mut Vec<u8>, event: &Event) {
     match event {
         Event::Result { .. } | Event::CaughtUp { .. } | Event::Stale { .. } => {}
         Event::Started { first, .. } => integer_field(out, "epoch", first.0),
+        Event::NeverTraded { symbols, .. } => {
+            write_name(out, b',', "symbols");
+            write_list(out, symbols.iter(), |out, symbol| write_string(out, symbol));
+        }
         Event::Ended { reason, .. } => field("reason", reason),
         Event::Rejected { relay, rejection } => {
             field("relay", relay);
@@ -209,6 +214,10 @@ mod tests {
         let refusal = Refusal::OverLimit;
         for (event, fields) in [
             (Event::Started { query, first: Epoch(7) }, r#""started","query":3,"epoch":7"#),
+            (
+                Event::NeverTraded { query, symbols: vec!["a".into(), "\"".into()] },
+                r#""never_traded","query":3,"symbols":["a","\""]"#,
+            ),
             (Event::Stale { query }, r#""stale","query":3"#),
             (Event::Ended { query, reason: reason() }, r#""ended","query":3,"reason":"\"why\"""#),
             (

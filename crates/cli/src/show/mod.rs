@@ -26,6 +26,13 @@ pub fn harmless(text: &str) -> Cow<'_, str> {
 pub fn notice(event: &Event) -> Option<String> {
     let text = match event {
         Event::Started { .. } | Event::Result { .. } => return None,
+        Event::NeverTraded { query, symbols } => {
+            format!(
+                "never traded: query {}: '{}'; symbols match exactly, in letter case too",
+                query.0,
+                symbols.join("', '")
+            )
+        }
         Event::CaughtUp { query } => format!("caught up: query {} has reached the present", query.0),
         Event::Stale { query } => format!("stale: query {} has no fresh result", query.0),
         Event::Ended { query, reason } => format!("ended: query {}: {reason}", query.0),

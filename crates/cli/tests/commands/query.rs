@@ -72,3 +72,10 @@ fn a_replay_has_caught_up_when_no_result_is_due_although_its_last_is_old() {
         ["result", "caught_up"]
     );
 }
+
+#[test]
+fn a_symbol_that_has_never_traded_is_named_beside_its_empty_result() {
+    let (network, text) = (Network::start(1), "SELECT count FROM trades WHERE symbol = 'copper' WINDOW 1s");
+    let run = network.run(&["query", "--feed", "feed.toml", text]).succeeds();
+    assert!(run.stdout().contains("count=0") && run.stderr().contains("never traded: query 0: 'copper'"));
+}

@@ -193,7 +193,7 @@ impl Replay {
             Evidence::Update(update) => {
                 let anchor = self.anchor.as_ref().ok_or(Malformed("an update before any head"))?;
                 let query = self.queries.get_mut(&update.id).ok_or(Malformed("no such query"))?;
-                query.undelivered.extend(query.series.accept(&mut self.keyring, anchor, &update)?);
+                query.undelivered.extend(query.series.accept(&mut self.keyring, anchor, &update)?.0);
                 if self.keyring.lowest_serial() < self.lowest_serial {
                     self.retired.get_or_insert(self.keyring.lowest_serial());
                 }

@@ -94,14 +94,17 @@ impl Verifier {
             return Err(Rejection::Shape("its head is from before the feed's upgrade"));
         }
         let slot = self.queries.get_mut(query).expect("it has progress");
-        let answers =
+        let (answers, symbols) =
             match slot.series.as_mut().expect("it has progress").accept(&mut self.keyring, anchor, update) {
                 Err(Rejection::OutOfPlace { .. }) => return Ok(Outcome::OutOfPlace { known }),
-                answers => answers?,
+                accepted => accepted?,
             };
 
         if let Some(recorder) = &mut self.recorder {
             recorder.update(anchor, *update);
+        }
+        if !symbols.is_empty() {
+            self.queue.push(Event::NeverTraded { query, symbols });
         }
         let results = answers.len();
         slot.bytes = slot.bytes.saturating_add(bytes as u32);

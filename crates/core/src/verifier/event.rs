@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Answer, Epoch, Rejection};
+use crate::{Answer, Epoch, Rejection, Symbol};
 
 /// Names a query. A subscriber counts its queries from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +36,13 @@ pub enum Event {
     CaughtUp {
         /// The query.
         query: QueryId,
+    },
+    /// Some of the symbols that a query names have provably never traded. Its first result follows.
+    NeverTraded {
+        /// The query.
+        query: QueryId,
+        /// Those symbols, sorted.
+        symbols: Vec<Symbol>,
     },
     /// A query's last result has grown too old. It is fresh again with its next fresh result.
     Stale {
@@ -109,6 +116,7 @@ impl Event {
             Self::Started { query, .. }
             | Self::Result { query, .. }
             | Self::CaughtUp { query }
+            | Self::NeverTraded { query, .. }
             | Self::Stale { query }
             | Self::Ended { query, .. } => Some(*query),
             Self::Refused { query, .. } => *query,

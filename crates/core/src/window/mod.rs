@@ -8,6 +8,7 @@ mod pieces;
 mod table;
 mod trades;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use answer::{Answer, Change, Content, Row, Rows, Value};
@@ -20,7 +21,7 @@ use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::verify::{Lane, Root, Walk, open_lanes};
 use crate::{
-    Column, Cursor, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, VerifiedHead, format1,
+    Column, Cursor, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, Symbol, VerifiedHead, format1,
 };
 
 /// One query's verified state.
@@ -36,6 +37,7 @@ pub struct Subscription {
     format: Option<Format>,
     /// The lanes as they were at `known`, if the last update was signed for just that edge.
     held: Option<Vec<Lane>>,
+    never_traded: Box<[Symbol]>,
     window: Window,
 }
 
@@ -98,7 +100,17 @@ impl Subscription {
             Window::Aggregate(Default::default())
         };
         let (columns, known) = (query.columns.as_slice().into(), schedule.start_of(schedule.first));
-        Ok(Self { feed: *feed, plan, columns, schedule, known, format: None, held: None, window })
+        Ok(Self {
+            feed: *feed,
+            plan,
+            columns,
+            schedule,
+            known,
+            format: None,
+            held: None,
+            never_traded: [].into(),
+            window,
+        })
     }
 
     /// The query on the feed's grid.
@@ -114,6 +126,11 @@ impl Subscription {
     /// The epoch of the next result.
     pub fn due(&self) -> Epoch {
         self.schedule.due(self.known)
+    }
+
+    /// Once, after the first result: the query's symbols that its proof showed never to have traded.
+    pub(crate) fn take_never_traded(&mut self) -> Vec<Symbol> {
+        std::mem::take(&mut self.never_traded).into()
     }
 
     /// Verifies the next update against `head`, and returns the results that it completes, in order.
@@ -155,7 +172,7 @@ impl Subscription {
             return Err(Rejection::OutOfPlace { expected: Epoch(self.known), got: update.from });
         }
         let Update { method, proof, from: Epoch(from), to: Epoch(to), .. } = *update;
-        let Self { feed, plan, schedule, columns, held, window, .. } = self;
+        let Self { feed, plan, schedule, columns, held, never_traded, window, .. } = self;
         let mut advance = Advance { feed, plan, format, schedule: *schedule, from, to, proof };
         let old_head = root.head().filter(|_| format == Format::One);
         let rows = |groups| Content::Rows(Rows::new(columns.clone(), groups));
@@ -212,6 +229,11 @@ impl Subscription {
                     }
                     results.into_iter().map(Groups::Listed).map(rows).collect()
                 };
+                if to == schedule.first {
+                    let listed: BTreeSet<&Symbol> = lanes.iter().map(|lane| &lane.name).collect();
+                    let named = plan.symbols.as_deref().unwrap_or_default();
+                    *never_traded = named.iter().filter(|name| !listed.contains(name)).cloned().collect();
+                }
                 *held = Some(lanes).filter(|_| to == root.epoch().0 + 1 && !plan.is_board());
                 contents
             }

@@ -167,3 +167,20 @@ fn a_result_cannot_be_queued_again() {
     let result = user.events().remove(0);
     user.verifier.notify(result);
 }
+
+#[test]
+fn symbols_that_have_never_traded_are_named_once_before_the_first_result() {
+    let exchange = Exchange::new(20);
+    for select in ["*", "count", "high"] {
+        let mut user = User::new(&exchange);
+        let query = user.subscribe_at(
+            &format!("SELECT {select} FROM trades WHERE symbol IN ('a', 'A', 'A*', '!') WINDOW 1s"),
+            9,
+        );
+        user.hear(&exchange, query, 10);
+        let symbols = ["!", "A*", "a"].map(Into::into).to_vec();
+        assert_eq!(user.verifier.poll_event(0), Some(Event::NeverTraded { query, symbols }));
+        user.hear(&exchange, query, 11);
+        assert_eq!(user.told(), "9! 10! 11! stale");
+    }
+}

@@ -309,7 +309,7 @@ impl Guest {
                 self.visit.rejections += 1;
                 format!("rejected: {rejection}")
             }
-            Event::Started { .. } | Event::CaughtUp { .. } => return,
+            Event::Started { .. } | Event::CaughtUp { .. } | Event::NeverTraded { .. } => return,
             Event::Stale { .. } => "turned stale".into(),
             Event::Ended { reason, .. } => format!("ended: {reason}"),
             Event::Unreachable { reason, .. } => format!("unreachable: {reason}"),
