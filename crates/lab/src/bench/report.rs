@@ -185,7 +185,7 @@ impl Report {
             exchange_rss_mb: peak_mb(Role::Exchange),
             swarm_cpu_cores: cores(Role::Swarm),
             swarm_rss_mb: peak_mb(Role::Swarm),
-            shared: "the subscribers of one pair of threads check a byte-identical signature once",
+            shared: "the subscribers of one process check a byte-identical signature once",
             complaints: complaints.into_iter().take(MAX_SHOWN).collect(),
             peers: BTreeMap::new(),
             failures: Vec::new(),

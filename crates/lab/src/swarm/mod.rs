@@ -1,6 +1,6 @@
 //! Many simulated subscribers, each the real state machine with its own sockets.
 //!
-//! Those of one pair of threads share only the check of byte-identical signatures.
+//! Those of one process share only the check of byte-identical signatures.
 
 mod browser;
 mod link;
@@ -17,6 +17,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tickproof_core::SignatureCache;
 use tickproof_delivery::Options;
 use tickproof_protocol::KnownRelays;
 
@@ -97,10 +98,11 @@ fn play(run: Run, crowd: Crowd) -> Result<Vec<Visit>> {
         crowd,
     });
     let (outcomes_in, outcomes) = mpsc::channel();
+    let signatures = Arc::<SignatureCache>::default();
     for share in scene.crowd.split(scene.crowd.threads) {
-        // Each pair has its own cache and list of relays, since every result locks the one and counts a reference in the other.
+        // Each pair has its own list of relays, since every result counts a reference in it.
         let options = Options::new(&scene.run.feed);
-        let keyring = options.keyring.sharing(Arc::default());
+        let keyring = options.keyring.sharing(signatures.clone());
         let relays = KnownRelays::fixed(options.relays.relays().clone());
         let options = Arc::new(Options { keyring, relays, datagrams: share.datagrams, ..options });
         let seats = share.seats().map(|number| Seat::new(&scene, options.clone(), number));

@@ -13,8 +13,8 @@ use crate::bench::meter::{Metered, Role};
 use crate::bench::run::Run;
 use crate::cluster::lifeline;
 
-/// Files that a subscriber may hold at once, on average: a connection, a datagram socket and two probes.
-const FILES_PER_SEAT: u64 = 4;
+/// Files that a subscriber may hold at once, on average: a datagram socket and two connections.
+const FILES_PER_SEAT: u64 = 3;
 
 /// Running swarm processes, which end with this process.
 pub struct Swarm {
