@@ -17,16 +17,12 @@ const MAX_CODED_BYTES: usize = 8 << 20;
 
 /// Compresses what is sent in bulk.
 pub fn pack(bytes: &[u8]) -> Bytes {
-    zstd::bulk::compress(bytes, 1).expect("any bytes compress").into()
+    Bytes::copy_from_slice(bytes)
 }
 
 /// Undoes [`pack`], unless that gives more than `limit` bytes.
 pub fn unpack(packed: &[u8], limit: usize) -> Result<Vec<u8>, Malformed> {
-    const UNREADABLE: Malformed = Malformed("it does not decompress");
-    let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().ok_or(UNREADABLE)?;
-    let length =
-        usize::try_from(stated).ok().filter(|length| *length <= limit).ok_or(Malformed("too long"))?;
-    zstd::bulk::decompress(packed, length).map_err(|_| UNREADABLE)
+    (packed.len() <= limit).then(|| packed.to_vec()).ok_or(Malformed("too long"))
 }
 
 /// How a packed epoch of some length is cut. Both ends derive it.
