@@ -17,12 +17,16 @@ const MAX_CODED_BYTES: usize = 8 << 20;
 
 /// Compresses what is sent in bulk.
 pub fn pack(bytes: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(bytes)
+    zstd::bulk::compress(bytes, 1).expect("any bytes compress").into()
 }
 
 /// Undoes [`pack`], unless that gives more than `limit` bytes.
 pub fn unpack(packed: &[u8], limit: usize) -> Result<Vec<u8>, Malformed> {
-    (packed.len() <= limit).then(|| packed.to_vec()).ok_or(Malformed("too long"))
+    const UNREADABLE: Malformed = Malformed("it does not decompress");
+    let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().ok_or(UNREADABLE)?;
+    let length =
+        usize::try_from(stated).ok().filter(|length| *length <= limit).ok_or(Malformed("too long"))?;
+    zstd::bulk::decompress(packed, length).map_err(|_| UNREADABLE)
 }
 
 /// How a packed epoch of some length is cut. Both ends derive it.
