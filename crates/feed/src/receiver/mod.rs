@@ -21,7 +21,7 @@ use tickproof_forest::{PAGE_EPOCHS, SignedEpoch};
 pub use upstream::Transmit;
 use upstream::{Link, Upstream};
 
-use crate::wire::{Beat, Datagram, Fork, KeyedHead, Piece, Reply, Request, Time};
+use crate::wire::{Beat, Datagram, Fork, KeyedHead, MAX_EPOCH_BYTES, Piece, Reply, Request, Time};
 
 /// How long the followed upstream may take to announce an epoch that another has.
 const ANNOUNCE_WITHIN: Nanos = 50 * MS;
@@ -316,8 +316,9 @@ impl Receiver {
                     link.repairs.insert(epoch, now + REORDERING);
                 }
             }
-            Reply::Epoch(epoch, packed) => {
-                self.link(from).into_iter().for_each(|link| link.coded = false);
+            Reply::Part(part) => _ = self.add_part(from, &part, now)?,
+            Reply::Epoch(epoch, rest) => {
+                let packed = self.add_part(from, &rest, now)?.map(std::mem::take).unwrap_or_default();
                 self.take_epoch(from, epoch, &packed, now)?;
             }
             Reply::Time(time) => self.take_time(time)?,
@@ -349,6 +350,18 @@ impl Receiver {
         }
         self.outputs.push_back(Output::List(from, beat.list_serial));
         Ok(())
+    }
+
+    /// Gives all that the stream has brought of an epoch.
+    fn add_part(&mut self, from: usize, part: &[u8], now: Nanos) -> Result<Option<&mut Vec<u8>>, Malformed> {
+        let Some(link) = self.link(from) else { return Ok(None) };
+        (link.coded, link.piece_at) = (false, now);
+        link.parts.extend_from_slice(part);
+        if link.parts.len() > MAX_EPOCH_BYTES {
+            Err(Malformed("too long"))
+        } else {
+            Ok(Some(&mut link.parts))
+        }
     }
 
     fn take_piece(&mut self, from: usize, piece: Piece, now: Nanos) -> Result<(), Fault> {

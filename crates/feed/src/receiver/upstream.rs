@@ -45,7 +45,9 @@ pub(super) struct Link {
     pub heard: bool,
     /// Whether its last epoch came in pieces.
     pub coded: bool,
-    /// When a piece that was needed last came.
+    /// What the stream has brought of the next epoch that it carries.
+    pub parts: Vec<u8>,
+    /// When some of an epoch last came.
     pub piece_at: Nanos,
     pub assemblies: BTreeMap<Epoch, Assembly>,
     /// When to ask for what these epochs still lack.
@@ -101,6 +103,7 @@ impl Link {
             coded,
             assemblies,
             repairs,
+            parts: Vec::new(),
             piece_at: now,
             receipt_at: now,
             outbox,

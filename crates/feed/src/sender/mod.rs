@@ -27,6 +27,10 @@ use crate::wire::{Beat, Channel, Datagram, KeyedHead, MAX_DATAGRAM_BYTES, Parcel
 const RECENT: (usize, usize) = (64, 64 << 20);
 /// The most pieces in one system call. A slow path gets fewer, since they arrive at its queue all at once.
 const TRAIN: usize = 16;
+/// The most of an epoch in one frame of the stream.
+const PART_BYTES: usize = 24 << 10;
+/// The most that it is given in a second.
+const STREAM_BYTES_PER_S: f64 = 128e6;
 /// Repairs of an epoch by datagram. After these it goes by the stream.
 const MAX_REPAIRS: u8 = 3;
 /// However slow its path's pace, an epoch leaves within this share of its length.
@@ -57,7 +61,7 @@ pub enum Rank {
 pub enum Output {
     /// Write a short frame to the link's stream.
     Frame(Key, Bytes),
-    /// Write a whole epoch's frame to it, and then call [`Sender::handle_written`].
+    /// Write a frame of an epoch to it, and then call [`Sender::handle_written`].
     Epoch(Key, Bytes),
     /// Send datagrams of this size each, which lie end to end, to where the link's own come from.
     Datagrams(Key, usize, Vec<u8>),
@@ -121,6 +125,8 @@ struct Transfer {
     /// How many of them are first class.
     first_class: usize,
     whole: bool,
+    /// How much of that has been written, until all has. Such a transfer is never given up or passed.
+    streamed: usize,
     repairs: u8,
 }
 
@@ -162,7 +168,7 @@ impl Sender {
         self.recent.push_back(Arc::new(Parcel::new(signed)));
         let oldest = self.recent[0].signed().epoch();
         for link in self.links.values_mut() {
-            link.transfers = link.transfers.split_off(&oldest);
+            link.transfers.retain(|epoch, transfer| *epoch >= oldest || transfer.streamed > 0);
             link.had = 0;
         }
         self.beat_at = now;
@@ -248,7 +254,7 @@ impl Sender {
             }
             Request::Follow(from) => {
                 (link.cursor, link.followed_by) = (from, number);
-                link.transfers.clear();
+                link.transfers.retain(|_, transfer| transfer.streamed > 0);
             }
             Request::Repair(epoch, pieces) => {
                 let idle = |transfer: &&mut Transfer| !transfer.whole && transfer.sent == transfer.goal;
@@ -288,7 +294,7 @@ impl Sender {
         (self.epoch_ns + BEAT_AFTER).min(SECOND)
     }
 
-    /// Sends a train of pieces or a whole epoch, to the follower whose turn it is.
+    /// Sends a train of pieces or a frame of an epoch, to the follower whose turn it is.
     fn transmit(&mut self, line: &mut Line, now: Nanos) {
         let lesser = even(line.allowance.per_second * LESSER_SHARE);
         let (mut best, mut wake_at) = (None, NEVER);
@@ -311,7 +317,8 @@ impl Sender {
         let Some(((is_lesser, _, _, key), epoch, pace)) = best else { return };
         let link = self.links.get_mut(&key).expect("it was just seen");
         let bytes = link.transmit(key, epoch, pace, &mut self.outputs);
-        self.stats.streamed += u64::from(link.transfers[&epoch].whole);
+        self.stats.streamed +=
+            u64::from(link.transfers[&epoch].whole && link.transfers[&epoch].streamed == 0);
         line.spend(bytes, now);
         link.pace.spend(pace, bytes as f64, now);
         if is_lesser {
@@ -335,38 +342,51 @@ impl Link {
     /// The oldest epoch that has more to be sent. If none has, it starts on the next.
     fn due(&mut self, recent: &VecDeque<Arc<Parcel>>, now: Nanos) -> Option<Epoch> {
         self.coded = self.path.takes_pieces(now);
-        let cursor = self.cursor?;
-        if let Some((epoch, transfer)) =
-            self.transfers.iter().find(|(_, transfer)| transfer.sent < transfer.goal)
-        {
+        let unfinished = self.transfers.iter().filter(|(_, transfer)| transfer.sent < transfer.goal);
+        if let Some((epoch, transfer)) = unfinished.min_by_key(|(_, transfer)| transfer.streamed == 0) {
             return (!(transfer.whole && self.writing)).then_some(*epoch);
         }
+        let cursor = self.cursor?;
         let index = usize::try_from(cursor.0.checked_sub(recent.front()?.signed().epoch().0)?).ok()?;
         let parcel = recent.get(index)?.clone();
         let needed = parcel.needed().filter(|_| self.coded);
-        let goal = needed.map_or(1, |needed| self.path.pieces_for(needed));
-        let is_first = self.rank == Rank::Home && cursor >= self.unsent && index + 2 >= recent.len();
+        // To a follower that is catching up, the line's room is worth more than the round trip of a repair.
+        let is_live = index + 2 >= recent.len();
+        let goal =
+            needed.map_or(
+                1,
+                |needed| if is_live { self.path.pieces_for(needed) } else { fewest_pieces_for(needed) },
+            );
+        let is_first = self.rank == Rank::Home && cursor >= self.unsent && is_live;
         let first_class = if is_first { needed.map_or(1, fewest_pieces_for) } else { 0 };
-        let transfer = Transfer { parcel, sent: 0, goal, first_class, whole: needed.is_none(), repairs: 0 };
+        let transfer =
+            Transfer { parcel, sent: 0, goal, first_class, whole: needed.is_none(), streamed: 0, repairs: 0 };
         self.transfers.insert(cursor, transfer);
         (self.cursor, self.unsent) = (Some(cursor.next()), self.unsent.max(cursor.next()));
         self.due(recent, now)
     }
 
-    /// The stream paces itself, so only a limit holds there.
+    /// The stream paces itself.
     fn pace_of(&self, transfer: &Transfer, epoch_ns: Nanos) -> Allowance {
         let needed = transfer.parcel.needed().unwrap_or(1);
         let spare = self.path.pieces_for(needed) as f64 / needed as f64;
         let least = transfer.parcel.packed().len() as f64 * spare * 1e9 / (WIDEST_SPREAD * epoch_ns as f64);
-        even(self.path.bytes_per_s.max(if transfer.whole { 4.0 * least } else { least }))
+        even(if transfer.whole { STREAM_BYTES_PER_S } else { self.path.bytes_per_s.max(least) })
     }
 
     /// Sends the next part of an epoch, and returns its bytes.
     fn transmit(&mut self, key: Key, epoch: Epoch, pace: Allowance, outputs: &mut VecDeque<Output>) -> usize {
         let transfer = self.transfers.get_mut(&epoch).expect("it is due");
         if transfer.whole {
-            let frame = Reply::Epoch(epoch, transfer.parcel.packed().clone()).frame();
-            (transfer.sent, self.writing) = (transfer.goal, true);
+            let rest = transfer.parcel.packed().slice(transfer.streamed..);
+            let frame = if rest.len() > PART_BYTES {
+                transfer.streamed += PART_BYTES;
+                Reply::Part(rest.slice(..PART_BYTES)).frame()
+            } else {
+                (transfer.sent, transfer.streamed) = (transfer.goal, 0);
+                Reply::Epoch(epoch, rest).frame()
+            };
+            self.writing = true;
             self.channel.send_alone();
             outputs.push_back(Output::Epoch(key, frame.clone()));
             return frame.len();

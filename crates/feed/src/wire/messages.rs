@@ -71,7 +71,7 @@ pub enum Reply {
     Beat(Box<Beat>),
     /// The server has sent all the pieces of an epoch that it will send unless it is asked again.
     Sent(Epoch),
-    /// A whole epoch, [packed](super::pack).
+    /// An epoch, [packed](super::pack), or on a link what the [`Self::Part`]s since the last have left of it.
     Epoch(Epoch, Bytes),
     /// Answers a nonce root.
     Time(Box<Time>),
@@ -83,6 +83,8 @@ pub enum Reply {
     Lacking(Lack),
     /// Answers [`Request::Report`].
     Report(Box<Report>),
+    /// Some of a long [`Self::Epoch`], so that other followers and other frames need not wait for all of it.
+    Part(Bytes),
 }
 
 /// Why a server ends a connection.
@@ -236,6 +238,7 @@ impl Reply {
             Self::Data(packed) => frame(8, |out| out.extend_from_slice(packed)),
             Self::Lacking(lack) => frame(9, |out| out.push(*lack as u8)),
             Self::Report(report) => frame(10, |out| report.encode(out)),
+            Self::Part(packed) => frame(11, |out| out.extend_from_slice(packed)),
         }
     }
 
@@ -268,6 +271,7 @@ impl Reply {
             8 => return Ok(Self::Data(frame.slice_ref(reader.rest()))),
             9 => Self::Lacking(choice(reader, [Lack::Expired, Lack::Missing, Lack::Busy])?),
             10 => Self::Report(Box::new(Report::decode(reader)?)),
+            11 => return Ok(Self::Part(frame.slice_ref(reader.rest()))),
             _ => return Err(Malformed("unknown reply")),
         };
         reader.finish().map(|()| reply)

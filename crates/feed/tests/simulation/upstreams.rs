@@ -7,7 +7,7 @@ use tickproof_core::merkle::{Path, Step};
 use tickproof_core::*;
 use tickproof_feed::Fork;
 use tickproof_feed::receiver::{Fault, Output, Receiver};
-use tickproof_feed::wire::{Beat, Channel, KeyedHead, Parcel, Reply, Time, pack};
+use tickproof_feed::wire::{Beat, Channel, KeyedHead, MAX_EPOCH_BYTES, Parcel, Reply, Time, pack};
 use tickproof_forest::SignedEpoch;
 
 use crate::world::{Exchange, signer};
@@ -120,6 +120,17 @@ fn a_head_that_nobody_signed_announces_nothing() {
     let mut relay = Relay::resumed(&exchange, Some(0), None);
     relay.hears(0, beat(&forged)).caught_a_lie();
     assert_eq!(relay.receiver.fork(), None);
+}
+
+#[test]
+fn an_epoch_in_parts_is_joined_and_endless_parts_are_a_lie() {
+    let (exchange, part) = (history(2), Reply::Part(vec![0; MAX_EPOCH_BYTES / 2].into()));
+    let (packed, mut relay) = (pack(&exchange.epochs[0].to_bytes()), Relay::new(&exchange));
+    relay.hears(0, Reply::Part(packed.slice(..9))).hears(0, Reply::Epoch(Epoch(0), packed.slice(9..)));
+    assert_eq!(relay.is_sent(0, &exchange.epochs[1..]).taken, [0, 1]);
+    let mut relay = Relay::new(&exchange);
+    assert_eq!(relay.hears(0, part.clone()).hears(0, part).left, []);
+    relay.hears(0, Reply::Part(vec![0].into())).caught_a_lie();
 }
 
 #[test]
