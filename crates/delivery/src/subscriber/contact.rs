@@ -120,6 +120,11 @@ impl Contact {
         self.round_trip + ANSWER_TIME
     }
 
+    /// What it takes to end its lease and its connection.
+    pub fn farewell_packets(&self) -> f64 {
+        f64::from(u8::from(self.has_lease) + u8::from(self.link.is_some()))
+    }
+
     /// How much of a frame its connection has brought.
     pub fn unread_bytes(&self) -> usize {
         self.link.as_ref().map_or(0, |link| link.inbox.len())

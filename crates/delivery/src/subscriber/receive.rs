@@ -12,7 +12,7 @@ use super::contact::{Role, Transport};
 use super::query::AtHome;
 use super::train::Partial;
 use super::{LinkId, Subscriber};
-use crate::tuning::{ANSWER_TIME, LEASE, RENEWAL, WASTE, WASTED_FRAME_BYTES};
+use crate::tuning::{ANSWER_TIME, LEASE, RENEWAL, UNPROMPTED, WASTE, WASTED_FRAME_BYTES};
 
 /// How much of a relay's reason is kept.
 const MAX_REASON_BYTES: usize = 300;
@@ -116,6 +116,7 @@ impl Subscriber {
 
     /// A home that serves other queries by datagram stays home.
     fn end_stream(&mut self, contact: usize, reason: &str, now: Nanos) {
+        self.budget.spend(UNPROMPTED, f64::from(u8::from(self.contacts[contact].link.is_some())), now);
         let has_datagrams =
             self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
         if self.contacts[contact].role == Role::Home && has_datagrams {

@@ -120,13 +120,11 @@ impl Subscriber {
             () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
         };
         let packets = self.step_cost(self.next_transport(now), now);
-        // A contact that makes room may need a Bye.
-        let byes = f64::from(u8::from(
-            self.least_promising(now).is_some_and(|worst| self.contacts[worst].has_lease),
-        ));
+        let farewell = self.least_promising(now).map_or(0.0, |worst| self.contacts[worst].farewell_packets());
+        let opening = packets - closing(self.next_transport(now));
         let paid_at = self
             .budget
-            .ready_at(UNPROMPTED, packets + byes)
+            .ready_at(UNPROMPTED, opening + farewell)
             .max(search.purse.ready_at(self.purse(now), packets));
         first.max(search.stepped_at.map_or(-NEVER, |at| at + pause)).max(paid_at)
     }
@@ -162,6 +160,7 @@ impl Subscriber {
         }
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
         self.spend_from(true, self.step_cost(transport, now), now);
+        self.budget.spend(UNPROMPTED, -closing(transport), now);
 
         let Some(relay) = relay else { return };
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
@@ -225,6 +224,7 @@ impl Subscriber {
     pub(super) fn refund_connection(&mut self, now: Nanos) {
         if self.search.stream_steps > 0 {
             self.spend_from(true, 1.0 - self.step_cost(Transport::Stream, now), now);
+            self.budget.spend(UNPROMPTED, closing(Transport::Stream), now);
         }
     }
 
@@ -482,7 +482,7 @@ impl Subscriber {
 
     /// Drops a contact, although nothing has come from it just now.
     pub(super) fn forget_contact(&mut self, contact: usize, now: Nanos) {
-        self.spend(f64::from(u8::from(self.contacts[contact].has_lease)), now);
+        self.budget.spend(UNPROMPTED, self.contacts[contact].farewell_packets(), now);
         self.drop_contact(contact);
     }
 
@@ -507,6 +507,11 @@ impl Subscriber {
 /// What a first request takes of the budgets.
 fn cost(transport: Transport) -> f64 {
     if transport == Transport::Stream { CONNECTION_PACKETS } else { 1.0 }
+}
+
+/// The part of that which the budget is charged only when the connection closes, or closings would come in bursts.
+fn closing(transport: Transport) -> f64 {
+    if transport == Transport::Stream { 1.0 } else { 0.0 }
 }
 
 /// An address with a scheme takes no datagrams: whoever uses TLS wants nothing in the clear.

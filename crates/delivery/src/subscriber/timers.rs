@@ -142,7 +142,8 @@ impl Subscriber {
                 if contact.role != Role::Home {
                     set(
                         Timer::Forget(index),
-                        self.forget_at(contact).max(if contact.has_lease { paid_at } else { now }),
+                        self.forget_at(contact)
+                            .max(self.budget.ready_at(UNPROMPTED, contact.farewell_packets())),
                     );
                 }
             }
