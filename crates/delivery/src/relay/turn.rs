@@ -98,7 +98,10 @@ impl<S: Source> Relay<S> {
         let due = lease.queries.iter().filter(can_go).map(|query| query.due).min();
         if has_holes || (1..=TRAIN_BYTES).contains(&lease.outgoing.len()) {
             self.enqueue(slot, queue, now);
-        } else if !lease.outgoing.is_empty() || due.is_some_and(|due| due.0 + self.behind_epochs < end.0) {
+        } else if !lease.outgoing.is_empty() {
+            // A large piece would hold up many small updates, however little its lease has had before.
+            self.enqueue(slot, Queue::Bulk, now);
+        } else if due.is_some_and(|due| due.0 + self.behind_epochs < end.0) {
             self.enqueue(slot, Queue::CatchUps, now);
         } else if due.is_some_and(|due| due < end) {
             self.enqueue(slot, queue, now);
