@@ -17,8 +17,8 @@ use crate::graft::{graft, proof_of};
 
 /// Views kept to fork from, and so the most epochs that a lie reaches back.
 const KEPT_VIEWS: usize = 64;
-/// Lies reach back no further once this many trades must be indexed again, to keep up with a busy feed.
-const MAX_REINDEXED_TRADES: usize = 150_000;
+/// Lies reach back no further once this many trades must be indexed again, since live updates wait for the fork.
+const MAX_REINDEXED_TRADES: usize = 25_000;
 
 /// The update that a subscriber is due, and how to falsify it.
 #[derive(Clone, Debug)]

@@ -220,7 +220,10 @@ impl Tamper for Liar {
                 let Some(lie) = self.falsify(mode, id, stream, before, &honest) else {
                     return out.extend(honest);
                 };
-                stream.rewind(before).expect("it has been there");
+                // One that went on replaying would only be an epoch late.
+                if lie.is_empty() || mode == Mode::Replay {
+                    stream.rewind(before).expect("it has been there");
+                }
                 Some(lie)
             }
         };

@@ -146,6 +146,9 @@ impl Source for Proving {
     }
 
     fn rewind(&mut self, query: &mut OpenQuery, cursor: Cursor) -> Result<(), Declined> {
+        if self.tamper.is_some() {
+            query.not_before = Epoch(0);
+        }
         query.stream.rewind(cursor).map_err(Declined::invalid)
     }
 

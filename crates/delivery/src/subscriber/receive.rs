@@ -12,7 +12,7 @@ use super::contact::{Role, Transport};
 use super::query::AtHome;
 use super::train::Partial;
 use super::{LinkId, Subscriber};
-use crate::tuning::{ANSWER_TIME, LEASE, RENEWAL, UNPROMPTED, WASTE, WASTED_FRAME_BYTES};
+use crate::tuning::{ANSWER_TIME, LEASE, MARGIN, RENEWAL, UNPROMPTED, WASTE, WASTED_FRAME_BYTES};
 
 /// How much of a relay's reason is kept.
 const MAX_REASON_BYTES: usize = 300;
@@ -384,9 +384,12 @@ impl Subscriber {
                 self.queries
                     .iter_mut()
                     .for_each(|query| query.has_gap |= query.at_home == AtHome::Asked(Transport::Datagrams));
+                // A request that left at once would seem to have crossed the train, and be ignored.
+                self.home.note_asked(MARGIN, MARGIN, now);
+            } else {
+                self.counts.repairs += 1;
+                self.send_want(origin.contact, None, now);
             }
-            self.counts.repairs += 1;
-            self.send_want(origin.contact, None, now);
         }
     }
 }

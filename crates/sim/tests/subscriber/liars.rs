@@ -137,3 +137,17 @@ fn a_subscriber_that_comes_back_to_the_only_relay_gets_no_second_honest_spell() 
         assert!(user.results(0).iter().filter(|taken| taken.fresh).count() <= 10, "{mode}");
     }
 }
+
+#[test]
+fn a_relay_that_turns_liar_is_caught_by_those_who_have_learnt_how_quick_it_is() {
+    for mode in [Mode::Drop, Mode::Forge, Mode::Alter, Mode::Swap, Mode::Garbage] {
+        let mut world = started(DATAGRAMS, 2);
+        world.exchange.trading = Trading::Few(40);
+        QUERIES.iter().for_each(|query| _ = world.join(&[query]));
+        world.run(20_000);
+        world.conduct(0).lie = Some(mode);
+        world.run(4000);
+        assert_well(&world);
+        assert!(never_stale(&world) && world.users.iter().all(|user| user.rejections().len() == 1), "{mode}");
+    }
+}
