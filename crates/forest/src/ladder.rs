@@ -3,20 +3,22 @@
 //! Which summaries have ladders, and their rungs and shape, are part of the format that relays rebuild. A verifier
 //! takes any.
 
+use std::collections::hash_map::Entry;
+
+use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::ladder::{Axis, Coding, Rung};
-use tickproof_core::proof::leaf::Entry;
 use tickproof_core::proof::node::Node;
-use tickproof_core::proof::stats::{Scale, Sums};
+use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::query::{Filter, Overlap};
-use tickproof_core::{Digest, Price, Tag};
+use tickproof_core::{Digest, Price, Qty, Seq, Side, Tag};
 
 use crate::body::Place;
 
 /// A segment of more trades than this has a ladder by quantity. A smaller one is a single leaf.
 pub(crate) const SEGMENT_TRADES: u64 = 48;
 /// A lane's page of at least this many trades has both ladders.
-pub(crate) const PAGE_TRADES: u64 = 32;
+pub(crate) const PAGE_TRADES: u64 = 96;
 /// So has a span of this height or of twice it, if all its pages have.
 pub(crate) const SPAN_HEIGHT: u8 = 3;
 /// The most rungs by price, of which publishers could make one for each trade. With more there is no such ladder.
@@ -39,62 +41,90 @@ fn qty_key(qty: u64) -> u64 {
     qty - qty % unit + u64::from(!qty.is_multiple_of(unit))
 }
 
-/// A ladder in the making.
-#[derive(Clone, Debug)]
-pub(crate) struct Rungs {
+/// A ladder in the making, to which trades are added in any order.
+#[derive(Debug)]
+pub(crate) struct Tally {
     axis: Axis,
-    /// Rising, and one for each rung.
-    keys: Vec<u64>,
+    /// Where each key's rung is.
+    places: FxHashMap<u64, u32>,
     rungs: Vec<Rung>,
-    /// Whether it has passed its limit, and stays empty.
-    overflowed: bool,
 }
 
-impl Rungs {
+impl Tally {
     pub fn new(axis: Axis) -> Self {
-        Self { axis, keys: Vec::new(), rungs: Vec::new(), overflowed: false }
+        Self { axis, places: FxHashMap::default(), rungs: Vec::new() }
     }
 
-    /// This, unless it has too many rungs.
-    pub fn whole(self) -> Option<Self> {
-        (!self.overflowed).then_some(self)
-    }
-
-    /// The rung for the values from `low` to `high`, which have one key.
+    /// The rung for the values from `low` to `high`, which have one key. There is none once it has too many.
     #[inline]
     fn rung(&mut self, low: u64, high: u64) -> Option<&mut Rung> {
-        let key = if self.axis == Axis::Qty { qty_key(low) } else { low };
-        let index = match self.keys.binary_search(&key) {
-            Ok(index) => index,
-            Err(_) if self.overflowed || (self.axis == Axis::Price && self.keys.len() == MAX_PRICE_RUNGS) => {
-                *self = Self { overflowed: true, ..Self::new(self.axis) };
-                return None;
-            }
-            Err(index) => {
-                self.keys.insert(index, key);
-                self.rungs.insert(index, Rung { low, high, sides: Default::default() });
-                index
+        let place = match self.places.entry(key(self.axis, low)) {
+            Entry::Occupied(place) => *place.get(),
+            Entry::Vacant(_) if !fits(self.axis, self.rungs.len()) => return None,
+            Entry::Vacant(place) => {
+                self.rungs.push(Rung { low, high, sides: Default::default() });
+                *place.insert(self.rungs.len() as u32 - 1)
             }
         };
-        let rung = &mut self.rungs[index];
+        let rung = &mut self.rungs[place as usize];
         (rung.low, rung.high) = (rung.low.min(low), rung.high.max(high));
         Some(rung)
     }
 
     #[inline]
-    pub fn add(&mut self, trade: &Entry<'_>, sums: &Sums) {
-        let value = self.axis.value(trade.price, trade.qty);
+    pub fn add(&mut self, price: Price, qty: Qty, side: Side) {
+        let value = self.axis.value(price, qty);
         if let Some(rung) = self.rung(value, value) {
-            rung.sides[trade.side as usize] = rung.sides[trade.side as usize].plus(sums);
+            rung.sides[side as usize] = rung.sides[side as usize].plus(&Stats::of(Seq(0), price, qty).sums);
         }
     }
 
-    pub fn merge(&mut self, other: &Self) {
-        for other in &other.rungs {
-            if let Some(rung) = self.rung(other.low, other.high) {
-                add_sides(rung, other);
-            }
+    pub fn add_rungs(&mut self, Rungs { rungs, .. }: &Rungs) {
+        for other in rungs {
+            self.rung(other.low, other.high).into_iter().for_each(|rung| add_sides(rung, other));
         }
+    }
+
+    /// Its rungs, unless they are too many.
+    pub fn finish(self) -> Option<Rungs> {
+        let Self { axis, mut rungs, .. } = self;
+        rungs.sort_by_cached_key(|rung| rung.low);
+        fits(axis, rungs.len()).then_some(Rungs { axis, rungs })
+    }
+}
+
+#[inline]
+fn key(axis: Axis, value: u64) -> u64 {
+    if axis == Axis::Qty { qty_key(value) } else { value }
+}
+
+fn fits(axis: Axis, rungs: usize) -> bool {
+    axis == Axis::Qty || rungs <= MAX_PRICE_RUNGS
+}
+
+/// A ladder's rungs, rising.
+#[derive(Clone, Debug)]
+pub(crate) struct Rungs {
+    axis: Axis,
+    rungs: Vec<Rung>,
+}
+
+impl Rungs {
+    /// Those of both ladders' trades, unless they are too many.
+    pub fn merged(&self, other: &Self) -> Option<Self> {
+        let (axis, mut others) = (self.axis, other.rungs.iter().peekable());
+        let mut rungs = Vec::with_capacity(self.rungs.len() + other.rungs.len() / 4);
+        for rung in &self.rungs {
+            let (own, mut rung) = (key(axis, rung.low), *rung);
+            rungs.extend(std::iter::from_fn(|| others.next_if(|other| key(axis, other.low) < own)));
+            if let Some(same) = others.next_if(|other| key(axis, other.low) == own) {
+                (rung.low, rung.high) = (rung.low.min(same.low), rung.high.max(same.high));
+                add_sides(&mut rung, same);
+            }
+            rungs.push(rung);
+        }
+        rungs.extend(others);
+        fits(axis, rungs.len()).then_some(Self { axis, rungs })
     }
 
     /// Appends it as it is stored: its coding, and then its rungs.
@@ -107,13 +137,13 @@ impl Rungs {
 
     /// Reads what [`Self::put`] wrote.
     pub fn read(axis: Axis, bytes: &[u8]) -> Result<(Self, Coding), Malformed> {
-        let (reader, mut read) = (&mut Reader::new(bytes), Self::new(axis));
+        let (reader, mut read) =
+            (&mut Reader::new(bytes), Self { axis, rungs: Vec::with_capacity(bytes.len() / 6) });
         let (scale, mask) = (Scale(reader.byte()?), reader.byte()?);
         let (base, mut floor) = (Price(reader.signed()? * scale.price_unit()), reader.varint()?);
         let coding = Coding { axis, scale, base, sides: [0, 1, 2].map(|side| mask >> side & 1 == 1) };
         while !reader.is_empty() {
             let rung = coding.read(floor, reader)?;
-            read.keys.push(if axis == Axis::Qty { qty_key(rung.low) } else { rung.low });
             read.rungs.push(rung);
             floor = rung.high;
         }

@@ -13,7 +13,7 @@ use tickproof_core::{Digest, Format, Tag};
 use super::gathered::{Gathered, GatheredBlock};
 use super::past::{Both, Past};
 use crate::body::{Segment, summarise};
-use crate::directory::{BLOCK_LANES, Leaves};
+use crate::directory::{BLOCK_LANES, Leaf, Leaves};
 use crate::ladder::{Ladders, Of, PAGE_TRADES, SPAN_HEIGHT};
 use crate::links::{EMPTY, Strip, chain_base};
 use crate::market::Traded;
@@ -154,14 +154,14 @@ struct Ending<'a> {
 
 impl Ending<'_> {
     /// Appends its record, and returns its past with the page.
-    fn finish(&self, gathered: Gathered, leaf: &crate::directory::Leaf, records: &mut Part) -> Past {
-        let Gathered { summary, columns, places, rungs, ladders: mut stored } = gathered;
+    fn finish(&self, gathered: Gathered, leaf: &Leaf, records: &mut Part) -> Past {
+        let Gathered { summary, columns, places, tallies, ladders: mut stored, .. } = gathered;
         let (labels, mut digests, links) = (columns.labels(), [*EMPTY; COLUMNS + 1], self.lane.chains[1]);
         for (at, label) in labels.iter().enumerate().rev() {
             digests[at] = Node { tag: Tag::Column, label }.digest(&[digests[at + 1]]);
         }
         let all = summary.total();
-        let rungs = rungs.map(|rungs| rungs.filter(|_| all.sums.count >= PAGE_TRADES)?.whole());
+        let rungs = tallies.map(|tally| tally.filter(|_| all.sums.count >= PAGE_TRADES)?.finish());
 
         let mut listed = Vec::new();
         let mut hang = |height: u8, rungs: &Both, summary: &Summary, by_time: Digest| {

@@ -9,13 +9,13 @@ use tickproof_core::proof::bars::Columns;
 use tickproof_core::proof::ladder::{Axis, Coding};
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Format, Symbol};
+use tickproof_core::{Format, Price, Qty, Side, Symbol};
 
 use super::State;
 use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
-use crate::ladder::{Ladder, Of, Rungs, SEGMENT_TRADES};
+use crate::ladder::{Ladder, Of, PAGE_TRADES, SEGMENT_TRADES, Tally};
 
 /// One lane's.
 #[derive(Debug)]
@@ -25,7 +25,9 @@ pub(super) struct Gathered {
     /// Where its segments are, as a page's record holds that.
     pub places: Vec<u8>,
     /// By axis. The market's prices are of many symbols, and get none.
-    pub rungs: [Option<Rungs>; 2],
+    pub tallies: [Option<Tally>; 2],
+    /// Its trades while they are too few for ladders, which most pages stay.
+    untallied: Vec<(Price, Qty, Side)>,
     /// Its segments' ladders, as the page's file holds them.
     pub ladders: Vec<u8>,
 }
@@ -33,9 +35,16 @@ pub(super) struct Gathered {
 impl Gathered {
     pub fn new(is_market: bool, format: Format) -> Box<Self> {
         let has = |axis| format == Format::Two && !(is_market && axis == Axis::Price);
-        let rungs = Axis::ALL.map(|axis| has(axis).then(|| Rungs::new(axis)));
+        let tallies = Axis::ALL.map(|axis| has(axis).then(|| Tally::new(axis)));
         let (summary, columns) = (Summary::EMPTY, Columns::default());
-        Box::new(Self { summary, columns, places: Vec::new(), rungs, ladders: Vec::new() })
+        Box::new(Self {
+            summary,
+            columns,
+            places: Vec::new(),
+            tallies,
+            untallied: Vec::new(),
+            ladders: Vec::new(),
+        })
     }
 
     /// Adds the lane's segment of the epoch at `offset` in the page, and returns its ladder if it has one.
@@ -51,16 +60,23 @@ impl Gathered {
         self.columns.push(offset, summary.scale, stats);
         self.places.put_varint(segment.place.offset.into());
         self.places.put_varint(segment.place.len.into());
-        let [Some(page), by_price] = &mut self.rungs else { return Ok(None) };
-        let mut own = (stats.sums.count > SEGMENT_TRADES).then(|| Rungs::new(Axis::Qty));
-        let by_qty = own.as_mut().unwrap_or(page);
-        read_entries(segment.bytes, |trade| {
-            let sums = trade.stats().sums;
-            by_qty.add(trade, &sums);
-            by_price.iter_mut().for_each(|rungs| rungs.add(trade, &sums));
-        })?;
-        Ok(own.map(|own| {
-            page.merge(&own);
+        let [Some(by_qty), by_price] = &mut self.tallies else { return Ok(None) };
+        let mut own = (stats.sums.count > SEGMENT_TRADES).then(|| Tally::new(Axis::Qty));
+        if own.is_none() && self.summary.total().sums.count < PAGE_TRADES {
+            return read_entries(segment.bytes, |trade| {
+                self.untallied.push((trade.price, trade.qty, trade.side))
+            })
+            .map(|()| None);
+        }
+        let mut add = |by_qty: &mut Tally, (price, qty, side)| {
+            by_qty.add(price, qty, side);
+            by_price.iter_mut().for_each(|tally| tally.add(price, qty, side));
+        };
+        self.untallied.drain(..).for_each(|trade| add(by_qty, trade));
+        let tally = own.as_mut().unwrap_or(by_qty);
+        read_entries(segment.bytes, |trade| add(tally, (trade.price, trade.qty, trade.side)))?;
+        Ok(own.and_then(Tally::finish).map(|own| {
+            by_qty.add_rungs(&own);
             Of::Segment(offset).build(&own, &Coding::new(Axis::Qty, summary), &mut self.ladders)
         }))
     }

@@ -55,11 +55,10 @@ impl Past {
             let parts = pages % (1 << SPAN_HEIGHT);
             for ((axis, before), rungs) in Axis::ALL.into_iter().zip(before).zip(&mut rungs) {
                 if parts > 0 {
-                    *rungs = rungs.take().filter(|_| !before.is_empty()).and_then(|added| {
-                        let (mut rungs, _) = Rungs::read(axis, before).expect(GENUINE);
-                        rungs.merge(&added);
-                        rungs.whole()
-                    });
+                    *rungs = rungs
+                        .take()
+                        .filter(|_| !before.is_empty())
+                        .and_then(|added| Rungs::read(axis, before).expect(GENUINE).0.merged(&added));
                 }
                 let start = carried.len();
                 if let Some(rungs) = rungs.as_ref().filter(|_| parts + 1 < 1 << SPAN_HEIGHT) {
