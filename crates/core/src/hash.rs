@@ -80,6 +80,8 @@ pub enum Tag {
     Tile = 42,
     /// What a node carries from one page to the next, and no proof shows.
     Carry = 43,
+    /// The trades that give the prices of a ladder by quantity.
+    Extremes = 44,
     /// A subscriber's nonce, from its secret.
     Nonce = 255,
 }

@@ -7,13 +7,16 @@ use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::merkle::pair;
 use tickproof_core::proof::ladder::{Axis, Coding, Rung};
 use tickproof_core::proof::node::Node;
-use tickproof_core::proof::stats::{Scale, Stats};
+use tickproof_core::proof::pass::Pass;
+use tickproof_core::proof::stats::{Mark, Scale, Stats};
 use tickproof_core::query::{Filter, Overlap};
-use tickproof_core::{Digest, Price, Qty, Seq, Side, Tag};
+use tickproof_core::{Digest, Price, Qty, Side, Tag};
 
 use crate::body::Place;
+use crate::extremes::{self, Fill, Marks};
 
 /// A segment of more trades than this has a ladder by quantity. A smaller one is a single leaf.
 pub(crate) const SEGMENT_TRADES: u64 = 48;
@@ -48,48 +51,70 @@ pub(crate) struct Tally {
     /// Where each key's rung is.
     places: FxHashMap<u64, u32>,
     rungs: Vec<Rung>,
+    /// For each rung by quantity, each side's.
+    marks: Vec<[Option<Marks>; 3]>,
 }
 
 impl Tally {
     pub fn new(axis: Axis) -> Self {
-        Self { axis, places: FxHashMap::default(), rungs: Vec::new() }
+        Self { axis, places: FxHashMap::default(), rungs: Vec::new(), marks: Vec::new() }
     }
 
-    /// The rung for the values from `low` to `high`, which have one key. There is none once it has too many.
+    /// Which rung takes the values from `low` to `high`, which have one key. There is none once it has too many.
     #[inline]
-    fn rung(&mut self, low: u64, high: u64) -> Option<&mut Rung> {
+    fn rung(&mut self, low: u64, high: u64) -> Option<usize> {
         let place = match self.places.entry(key(self.axis, low)) {
             Entry::Occupied(place) => *place.get(),
             Entry::Vacant(_) if !fits(self.axis, self.rungs.len()) => return None,
             Entry::Vacant(place) => {
                 self.rungs.push(Rung { low, high, sides: Default::default() });
+                self.marks.extend((self.axis == Axis::Qty).then_some([None; 3]));
                 *place.insert(self.rungs.len() as u32 - 1)
             }
         };
         let rung = &mut self.rungs[place as usize];
         (rung.low, rung.high) = (rung.low.min(low), rung.high.max(high));
-        Some(rung)
+        Some(place as usize)
     }
 
     #[inline]
-    pub fn add(&mut self, price: Price, qty: Qty, side: Side) {
-        let value = self.axis.value(price, qty);
-        if let Some(rung) = self.rung(value, value) {
-            rung.sides[side as usize] = rung.sides[side as usize].plus(&Stats::of(Seq(0), price, qty).sums);
+    pub fn add(&mut self, Fill { qty, side, mark }: Fill) {
+        let value = self.axis.value(mark.price, qty);
+        if let Some(place) = self.rung(value, value) {
+            let sums = &mut self.rungs[place].sides[side as usize];
+            *sums = sums.plus(&Stats::of(mark.seq, mark.price, qty).sums);
+            self.mark(place, side, mark);
         }
     }
 
-    pub fn add_rungs(&mut self, Rungs { rungs, .. }: &Rungs) {
+    #[inline]
+    fn mark(&mut self, place: usize, side: Side, mark: Mark) {
+        self.marks
+            .get_mut(place)
+            .into_iter()
+            .for_each(|sides| _ = Marks::add(&mut sides[side as usize], mark));
+    }
+
+    pub fn add_rungs(&mut self, Rungs { rungs, extremes, .. }: &Rungs) {
         for other in rungs {
-            self.rung(other.low, other.high).into_iter().for_each(|rung| add_sides(rung, other));
+            self.rung(other.low, other.high)
+                .into_iter()
+                .for_each(|place| add_sides(&mut self.rungs[place], other));
+        }
+        for Fill { qty, side, mark } in extremes {
+            self.rung(qty.0, qty.0).into_iter().for_each(|place| self.mark(place, *side, *mark));
         }
     }
 
     /// Its rungs, unless they are too many.
     pub fn finish(self) -> Option<Rungs> {
-        let Self { axis, mut rungs, .. } = self;
+        let (Self { axis, mut rungs, marks, .. }, mut trades) = (self, Vec::new());
+        for (rung, sides) in rungs.iter().zip(marks) {
+            let marked = Side::ALL.into_iter().zip(sides).filter_map(|(side, marks)| Some((side, marks?)));
+            trades.extend(marked.flat_map(|(side, marks)| marks.trades(Qty(rung.low), side)));
+        }
         rungs.sort_by_cached_key(|rung| rung.low);
-        fits(axis, rungs.len()).then_some(Rungs { axis, rungs })
+        fits(axis, rungs.len()).then(|| Rungs { axis, rungs, extremes: extremes::select(trades) })
     }
 }
 
@@ -107,6 +132,8 @@ fn fits(axis: Axis, rungs: usize) -> bool {
 pub(crate) struct Rungs {
     axis: Axis,
     rungs: Vec<Rung>,
+    /// None by price.
+    extremes: Vec<Fill>,
 }
 
 impl Rungs {
@@ -124,24 +151,35 @@ impl Rungs {
             rungs.push(rung);
         }
         rungs.extend(others);
-        fits(axis, rungs.len()).then_some(Self { axis, rungs })
+        let extremes = extremes::select([&self.extremes[..], &other.extremes].concat());
+        fits(axis, rungs.len()).then_some(Self { axis, rungs, extremes })
     }
 
-    /// Appends it as it is stored: its coding, and then its rungs.
+    /// Appends it as it is stored: its coding, any extremes, and then its rungs.
     pub fn put(&self, coding: &Coding, out: &mut Vec<u8>) {
         out.extend([coding.scale.0, coding.sides.iter().rfold(0, |mask, side| mask << 1 | u8::from(*side))]);
         out.put_signed(coding.base.0 / coding.scale.price_unit());
         out.put_varint(self.rungs[0].low);
+        if self.axis == Axis::Qty {
+            let start = out.len();
+            extremes::put(&self.extremes, coding.scale, out);
+            out.close_blob(start);
+        }
         put_rungs(&self.rungs, coding, self.rungs[0].low, out);
     }
 
     /// Reads what [`Self::put`] wrote.
     pub fn read(axis: Axis, bytes: &[u8]) -> Result<(Self, Coding), Malformed> {
-        let (reader, mut read) =
-            (&mut Reader::new(bytes), Self { axis, rungs: Vec::with_capacity(bytes.len() / 6) });
+        let (reader, mut read) = (
+            &mut Reader::new(bytes),
+            Self { axis, rungs: Vec::with_capacity(bytes.len() / 6), extremes: Vec::new() },
+        );
         let (scale, mask) = (Scale(reader.byte()?), reader.byte()?);
         let (base, mut floor) = (Price(reader.signed()? * scale.price_unit()), reader.varint()?);
         let coding = Coding { axis, scale, base, sides: [0, 1, 2].map(|side| mask >> side & 1 == 1) };
+        if axis == Axis::Qty {
+            read.extremes = extremes::read(reader.blob()?)?;
+        }
         while !reader.is_empty() {
             let rung = coding.read(floor, reader)?;
             read.rungs.push(rung);
@@ -171,6 +209,8 @@ pub(crate) struct Ladder {
     nodes: Vec<u8>,
     /// The values of each rung that has several.
     wide: Vec<(u64, u64)>,
+    /// The label of its extremes, and their digest.
+    extremes: (Vec<u8>, Digest),
 }
 
 #[derive(Debug)]
@@ -185,11 +225,15 @@ struct Part {
 }
 
 impl Ladder {
-    pub fn new(Rungs { rungs, .. }: &Rungs, coding: &Coding) -> Self {
+    pub fn new(Rungs { rungs, extremes, .. }: &Rungs, coding: &Coding) -> Self {
         let wide =
             rungs.iter().filter(|rung| rung.low < rung.high).map(|rung| (rung.low, rung.high)).collect();
         let (parts, nodes) = (Vec::with_capacity(rungs.len() / 3 + 1), Vec::with_capacity(16 * rungs.len()));
-        let mut ladder = Self { axis: coding.axis, parts, nodes, wide };
+        let mut ladder = Self { axis: coding.axis, parts, nodes, wide, extremes: Default::default() };
+        if coding.axis == Axis::Qty {
+            extremes::put(extremes, coding.scale, &mut ladder.extremes.0);
+            ladder.extremes.1 = Digest::of(Tag::Extremes, &ladder.extremes.0);
+        }
         ladder.build(rungs, coding, (rungs[0].low, rungs[rungs.len() - 1].high), 0);
         ladder
     }
@@ -229,12 +273,11 @@ impl Ladder {
         self.parts[index].digest
     }
 
-    pub fn digest(&self) -> Digest {
-        self.parts[0].digest
-    }
-
     pub fn memory_bytes(&self) -> usize {
-        self.parts.capacity() * size_of::<Part>() + self.nodes.capacity() + 16 * self.wide.capacity()
+        self.parts.capacity() * size_of::<Part>()
+            + self.nodes.capacity()
+            + self.extremes.0.capacity()
+            + 16 * self.wide.capacity()
     }
 
     /// Whether the filter cuts no rung.
@@ -255,17 +298,32 @@ impl Ladder {
     }
 }
 
-/// The digests of the ladders under one summary, by axis.
+/// The digests of the ladders under one summary.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Ladders(pub [Option<Digest>; 2]);
+pub(crate) struct Ladders {
+    /// By axis.
+    roots: [Option<Digest>; 2],
+    /// If there is one by quantity.
+    extremes: Option<Digest>,
+}
 
 impl Ladders {
+    /// These and one more.
+    pub fn with(mut self, ladder: &Ladder) -> Self {
+        self.roots[ladder.axis as usize] = Some(ladder.parts[0].digest);
+        Self { extremes: self.extremes.or((ladder.axis == Axis::Qty).then_some(ladder.extremes.1)), ..self }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0 == [None; 2]
+        self.roots == [None; 2]
     }
 
     fn label(&self) -> [u8; 1] {
-        [u8::from(self.0[0].is_some()) | u8::from(self.0[1].is_some()) << 1]
+        [u8::from(self.roots[0].is_some()) | u8::from(self.roots[1].is_some()) << 1]
+    }
+
+    fn last_child(&self, by_time: Digest) -> Digest {
+        self.extremes.map_or(by_time, |extremes| pair(&extremes, &by_time))
     }
 
     /// The digest of their node, beside the subtree `by_time`. Without any there is no such node.
@@ -274,36 +332,52 @@ impl Ladders {
             return by_time;
         }
         let mut hasher = Node { tag: Tag::Ladders, label: &self.label() }.hasher();
-        self.0.iter().flatten().for_each(|ladder| _ = hasher.put(&ladder.0));
-        hasher.put(&by_time.0).finish()
+        self.roots.iter().flatten().for_each(|ladder| _ = hasher.put(&ladder.0));
+        hasher.put(&self.last_child(by_time).0).finish()
     }
 
-    /// Writes their node up to its last child, climbing one of them if given. Says whether that settles the filter.
-    pub fn prove(&self, climbed: Option<&Ladder>, filter: &Filter, out: &mut Vec<u8>) -> bool {
+    /// Writes their node, climbing one of them if given. If that does not settle the filter it returns false, and the
+    /// subtree with the digest `by_time` is still to be written.
+    pub fn prove(
+        &self,
+        climbed: Option<&Ladder>,
+        pass: &Pass<'_>,
+        by_time: impl FnOnce() -> Digest,
+        out: &mut Vec<u8>,
+    ) -> bool {
         if !self.is_empty() {
             Node { tag: Tag::Ladders, label: &self.label() }.put(out);
         }
-        for (axis, digest) in Axis::ALL.into_iter().zip(&self.0) {
+        for (axis, digest) in Axis::ALL.into_iter().zip(&self.roots) {
             match climbed.filter(|ladder| ladder.axis == axis) {
-                Some(ladder) => ladder.prove(0, filter, out),
+                Some(ladder) => ladder.prove(0, &pass.plan.filter, out),
                 None => digest.iter().for_each(|digest| digest.encode(out)),
             }
         }
-        climbed.is_some_and(|ladder| ladder.settles(filter))
+        let settled = climbed.filter(|ladder| ladder.settles(&pass.plan.filter));
+        match settled {
+            None => self.extremes.iter().for_each(|digest| digest.encode(out)),
+            Some(_) if pass.plan.columns == 1 => self.last_child(by_time()).encode(out),
+            Some(ladder) => {
+                out.put_blob(&ladder.extremes.0);
+                by_time().encode(out);
+            }
+        }
+        settled.is_some()
     }
 }
 
 impl Encoded for Ladders {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend(self.label());
-        self.0.iter().flatten().for_each(|digest| digest.encode(out));
+        self.roots.iter().chain([&self.extremes]).flatten().for_each(|digest| digest.encode(out));
     }
 
     #[inline]
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let mask = reader.byte()?;
-        let mut read = |axis: u8| (mask >> axis & 1 == 1).then(|| Digest::decode(reader)).transpose();
-        Ok(Self([read(0)?, read(1)?]))
+        let mut read = |axis: Axis| (mask >> axis as u8 & 1 == 1).then(|| Digest::decode(reader)).transpose();
+        Ok(Self { roots: [read(Axis::Qty)?, read(Axis::Price)?], extremes: read(Axis::Qty)? })
     }
 }
 

@@ -71,7 +71,7 @@ impl Links {
             (segment.digest, Place { offset: self.tops.len() as u32, len: segment.root.len() as u32 });
         let ladder = ladder.map(|ladder| {
             let (_, sum, child) = closed_root(segment.root).expect(GENUINE);
-            let child = Ladders([Some(ladder.digest()), None]).digest(child.unwrap_or_default());
+            let child = Ladders::default().with(&ladder).digest(child.unwrap_or_default());
             digest = sum.digest(&[child]);
             Box::new((ladder, child))
         });

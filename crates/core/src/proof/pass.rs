@@ -177,17 +177,17 @@ impl<'a> Pass<'a> {
         })
     }
 
-    /// The ladder that may settle a node which the filter cuts, if the query needs only sums and the filter cuts
-    /// the node's `bounds` in one direction alone.
+    /// The ladder that may settle a node which the filter cuts, if it cuts the node's `bounds` in one direction alone.
+    /// Single prices come only with a ladder by quantity, and only for all trades from some quantity up.
     pub fn axis(&self, usable: Use, bounds: &Bounds) -> Option<Axis> {
-        let filter = &self.plan.filter;
+        let (filter, needs_prices) = (&self.plan.filter, self.plan.columns > 1);
         let holds = |bounds: Bounds| filter.overlap(&bounds) == Overlap::Inside;
-        if self.plan.columns > 1 || matches!(usable, Use::Skip | Use::Prune) {
+        if matches!(usable, Use::Skip | Use::Prune) {
             None
         } else if holds(Bounds { qty: filter.qty, ..*bounds }) {
-            Some(Axis::Qty)
+            (!needs_prices || bounds.qty.1 <= filter.qty.1).then_some(Axis::Qty)
         } else {
-            holds(Bounds { price: filter.price, ..*bounds }).then_some(Axis::Price)
+            (!needs_prices && holds(Bounds { price: filter.price, ..*bounds })).then_some(Axis::Price)
         }
     }
 

@@ -3,7 +3,8 @@
 use crate::codec::{Encoded, Reader};
 use crate::proof::ladder::{Axis, Coding, Rung};
 use crate::proof::node::Node;
-use crate::proof::stats::Sums;
+use crate::proof::pass::{Pass, Use};
+use crate::proof::stats::{Stats, Sums};
 use crate::proof::summary::Summary;
 use crate::query::{Filter, Overlap};
 use crate::{Digest, Rejection, Tag};
@@ -11,15 +12,35 @@ use crate::{Digest, Rejection, Tag};
 /// Deeper than any genuine ladder.
 const MAX_DEPTH: u32 = 64;
 
-/// Returns the digest of the ladder under `summary`, and the matching sums unless the filter cuts a rung.
-pub(super) fn climb(
+/// Reads the ladders that have a bit in `present`, and passes `each` their digests. Returns the matching trades' sums
+/// if one of them settles the summary `above`.
+pub(super) fn climb_ladders(
     reader: &mut Reader<'_>,
-    axis: Axis,
-    summary: &Summary,
-    filter: &Filter,
-) -> Result<(Digest, Option<Sums>), Rejection> {
-    let mut climb = Climb { coding: Coding::new(axis, summary), filter, sums: Some(Sums::default()) };
-    Ok((climb.part(reader, &Rung::whole(axis, summary), 0)?, climb.sums))
+    pass: &Pass<'_>,
+    present: u8,
+    above: Option<(Use, &[u8])>,
+    mut each: impl FnMut(Digest),
+) -> Result<Option<Stats>, Rejection> {
+    let above = above
+        .map(|(usable, label)| Summary::from_bytes(label).map(|summary| (usable, summary)))
+        .transpose()?;
+    let wanted =
+        above.and_then(|(usable, summary)| Some((pass.axis(usable, &summary.total().bounds())?, summary)));
+    let mut settled = None;
+    for axis in Axis::ALL.into_iter().filter(|axis| present & 1 << *axis as u8 != 0) {
+        let Some((_, summary)) = wanted.as_ref().filter(|(wanted, _)| *wanted == axis) else {
+            each(Digest::decode(reader)?);
+            continue;
+        };
+        let mut climb = Climb {
+            coding: Coding::new(axis, summary),
+            filter: &pass.plan.filter,
+            sums: Some(Sums::default()),
+        };
+        each(climb.part(reader, &Rung::whole(axis, summary), 0)?);
+        settled = climb.sums;
+    }
+    Ok(settled.map(|sums| Stats { sums, ..Stats::EMPTY }))
 }
 
 struct Climb<'a> {

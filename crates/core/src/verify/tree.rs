@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
-use super::ladder::climb;
+use super::ladder::climb_ladders;
 use crate::codec::{Encoded, Reader, utf8};
+use crate::merkle::pair;
 use crate::proof::bars::{COLUMNS, read_bar};
 use crate::proof::ladder::Axis;
+use crate::proof::leaf::read_leaf;
 use crate::proof::node::{EpochLabel, Node, SpanLabel};
 use crate::proof::pass::{Pass, Use, Verdict};
-use crate::proof::stats::{Stats, Sums};
-use crate::proof::summary::Summary;
+use crate::proof::stats::Stats;
 use crate::{Digest, Rejection, Tag};
 
 /// Deeper than any genuine tree: the spine and a span of 2^48 epochs, a page, a market and a segment.
@@ -46,8 +47,8 @@ pub(crate) struct Walk<'a, 'r> {
     room: usize,
     /// The summary that was opened last, for the ladders beneath it.
     above: Option<(Use, &'a [u8])>,
-    /// The sums of its matching trades, if a ladder has settled them.
-    climbed: Option<Sums>,
+    /// Its matching trades, if a ladder has settled them.
+    climbed: Option<Stats>,
 }
 
 impl<'a, 'r> Walk<'a, 'r> {
@@ -128,23 +129,8 @@ impl<'a, 'r> Walk<'a, 'r> {
             }
             Tag::Ladders => {
                 let (present, above) = (Reader::new(node.label).byte()?, self.above.take());
-                let above = above.map(|(usable, label)| Summary::from_bytes(label).map(|all| (usable, all)));
-                let above = above.transpose()?;
-                let wanted = above.and_then(|(usable, all)| self.pass.axis(usable, &all.total().bounds()));
-                for axis in Axis::ALL.into_iter().filter(|axis| present >> *axis as u8 & 1 == 1) {
-                    let Some((_, all)) = above.as_ref().filter(|_| wanted == Some(axis)) else {
-                        child(self.closed()?);
-                        continue;
-                    };
-                    let digest;
-                    (digest, self.climbed) = climb(self.reader, axis, all, &self.pass.plan.filter)?;
-                    child(digest);
-                }
-                child(if self.climbed.is_some() {
-                    self.closed()?
-                } else {
-                    self.subtree(symbol, epochs, depth)?
-                });
+                self.climbed = climb_ladders(self.reader, &self.pass, present, above, &mut child)?;
+                child(self.beside_ladders(symbol, epochs, present & 1 << Axis::Qty as u8 != 0, depth)?);
             }
             Tag::Bar => {
                 let (at, stats) = read_bar(node.label)?;
@@ -173,6 +159,32 @@ impl<'a, 'r> Walk<'a, 'r> {
         Ok(Digest::decode(self.reader)?)
     }
 
+    /// Reads the last child of a node of ladders: their trades by time, which beside a ladder by quantity are paired
+    /// with its extremes.
+    fn beside_ladders(
+        &mut self,
+        symbol: &'a str,
+        epochs: Range<u64>,
+        has_extremes: bool,
+        depth: u32,
+    ) -> Result<Digest, Rejection> {
+        let Some(stats) = &mut self.climbed else {
+            let extremes = has_extremes.then(|| self.closed()).transpose()?;
+            let by_time = self.subtree(symbol, epochs, depth)?;
+            return Ok(extremes.map_or(by_time, |extremes| pair(&extremes, &by_time)));
+        };
+        if self.pass.plan.columns == 1 {
+            return self.closed();
+        }
+        let (extremes, filter) = (self.reader.blob()?, &self.pass.plan.filter);
+        read_leaf(extremes, |trade| {
+            if filter.matches(trade.price, trade.qty, trade.side) {
+                stats.merge(&Stats { sums: Default::default(), ..trade.stats() });
+            }
+        })?;
+        Ok(pair(&Digest::of(Tag::Extremes, extremes), &self.closed()?))
+    }
+
     /// Reads the one child of a node with a summary.
     fn summarised(
         &mut self,
@@ -188,8 +200,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             Verdict::Open => {
                 self.above = Some((usable, summary));
                 let digest = self.subtree(symbol, epochs.clone(), depth)?;
-                let climbed = self.climbed.take().filter(|_| usable != Use::Begun);
-                (digest, climbed.map(|sums| Stats { sums, ..Stats::EMPTY }))
+                (digest, self.climbed.take().filter(|_| usable != Use::Begun))
             }
         };
         if let Some(stats) = counted {

@@ -10,7 +10,7 @@ pub const EPOCHS: u64 = 200;
 pub const FIRST: u64 = 149;
 
 /// One of each kind of window, method, scope and set of columns. Each wants [`TARGET`]'s trades.
-pub const QUERIES: [&str; 14] = [
+pub const QUERIES: [&str; 15] = [
     "SELECT * FROM trades WHERE symbol = 'B' AND price > 101 WINDOW 10s",
     "SELECT * FROM trades WHERE qty >= 7 WINDOW 10s EVERY 300ms",
     "SELECT count, vwap FROM trades WHERE symbol IN ('AA', 'B') WINDOW 10s",
@@ -25,6 +25,7 @@ pub const QUERIES: [&str; 14] = [
     "SELECT symbol, close, volume FROM trades GROUP BY symbol WINDOW 10s",
     "SELECT count, vwap FROM trades WHERE symbol = 'B' AND qty >= 7 WINDOW 10s",
     "SELECT symbol, count FROM trades WHERE side = 'buy' GROUP BY symbol WINDOW 10s EVERY 500ms",
+    "SELECT open, high, low, close FROM trades WHERE symbol = 'B' AND qty >= 7 WINDOW 10s",
 ];
 pub const TARGET: &str = "B";
 

@@ -6,6 +6,7 @@ mod exact;
 mod freshness;
 mod history;
 mod keys;
+mod ladders;
 mod lies;
 mod oracle;
 mod places;

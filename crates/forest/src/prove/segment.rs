@@ -164,9 +164,8 @@ impl<'a> Source<'a> {
             return Ok(false);
         }
         let climbed = (pass.axis(usable, &link.bounds) == Some(Axis::Qty)).then_some(&**ladder);
-        let settled = Ladders([Some(ladder.digest()), None]).prove(climbed, &pass.plan.filter, out);
-        child.iter().filter(|_| settled).for_each(|(child, _)| child.encode(out));
-        Ok(!settled)
+        let by_time = || child.map_or(Digest::default(), |(child, _)| child);
+        Ok(!Ladders::default().with(ladder).prove(climbed, pass, by_time, out))
     }
 
     /// Writes the rest of the segment opened, which takes no judging.

@@ -202,8 +202,8 @@ impl<'a> Walk<'a> {
             return self.page(file, record, epochs, climbed);
         }
         let [left, right] = record.children(height - 1);
-        if record.ladders(height).prove(climbed, &self.pass.plan.filter, self.out) {
-            split(right.epochs.start, left.digest, right.digest).encode(self.out);
+        let by_time = || split(right.epochs.start, left.digest, right.digest);
+        if record.ladders(height).prove(climbed, &self.pass, by_time, self.out) {
             return Ok(());
         }
         self.put_epoch(Tag::Split, right.epochs.start);
@@ -230,8 +230,7 @@ impl<'a> Walk<'a> {
             return Ok(());
         }
         record.digests[0].encode(self.out);
-        if ladders.prove(climbed, &self.pass.plan.filter, self.out) {
-            record.chain.encode(self.out);
+        if ladders.prove(climbed, &self.pass, || record.chain, self.out) {
             return Ok(());
         }
         let stored = match view.recent_page(file.header.page) {

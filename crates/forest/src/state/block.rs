@@ -165,11 +165,16 @@ impl Ending<'_> {
 
         let mut listed = Vec::new();
         let mut hang = |height: u8, rungs: &Both, summary: &Summary, by_time: Digest| {
-            let mut build = |axis: Axis| {
-                let rungs = rungs[axis as usize].as_ref()?;
-                Some(Of::Span(height, axis).build(rungs, &Coding::new(axis, summary), &mut stored).digest())
-            };
-            let ladders = Ladders(Axis::ALL.map(&mut build));
+            let mut ladders = Ladders::default();
+            for (axis, rungs) in
+                Axis::ALL.into_iter().zip(rungs).filter_map(|(axis, rungs)| Some((axis, rungs.as_ref()?)))
+            {
+                ladders = ladders.with(&Of::Span(height, axis).build(
+                    rungs,
+                    &Coding::new(axis, summary),
+                    &mut stored,
+                ));
+            }
             if !ladders.is_empty() {
                 listed.push(height);
                 ladders.encode(&mut listed);

@@ -9,12 +9,13 @@ use tickproof_core::proof::bars::Columns;
 use tickproof_core::proof::ladder::{Axis, Coding};
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Format, Price, Qty, Side, Symbol};
+use tickproof_core::{Format, Symbol};
 
 use super::State;
 use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
+use crate::extremes::Fill;
 use crate::ladder::{Ladder, Of, PAGE_TRADES, SEGMENT_TRADES, Tally};
 
 /// One lane's.
@@ -27,7 +28,7 @@ pub(super) struct Gathered {
     /// By axis. The market's prices are of many symbols, and get none.
     pub tallies: [Option<Tally>; 2],
     /// Its trades while they are too few for ladders, which most pages stay.
-    untallied: Vec<(Price, Qty, Side)>,
+    untallied: Vec<Fill>,
     /// Its segments' ladders, as the page's file holds them.
     pub ladders: Vec<u8>,
 }
@@ -63,18 +64,15 @@ impl Gathered {
         let [Some(by_qty), by_price] = &mut self.tallies else { return Ok(None) };
         let mut own = (stats.sums.count > SEGMENT_TRADES).then(|| Tally::new(Axis::Qty));
         if own.is_none() && self.summary.total().sums.count < PAGE_TRADES {
-            return read_entries(segment.bytes, |trade| {
-                self.untallied.push((trade.price, trade.qty, trade.side))
-            })
-            .map(|()| None);
+            return read_entries(segment.bytes, |trade| self.untallied.push(trade.into())).map(|()| None);
         }
-        let mut add = |by_qty: &mut Tally, (price, qty, side)| {
-            by_qty.add(price, qty, side);
-            by_price.iter_mut().for_each(|tally| tally.add(price, qty, side));
+        let mut add = |by_qty: &mut Tally, trade| {
+            by_qty.add(trade);
+            by_price.iter_mut().for_each(|tally| tally.add(trade));
         };
         self.untallied.drain(..).for_each(|trade| add(by_qty, trade));
         let tally = own.as_mut().unwrap_or(by_qty);
-        read_entries(segment.bytes, |trade| add(tally, (trade.price, trade.qty, trade.side)))?;
+        read_entries(segment.bytes, |trade| add(tally, trade.into()))?;
         Ok(own.and_then(Tally::finish).map(|own| {
             by_qty.add_rungs(&own);
             Of::Segment(offset).build(&own, &Coding::new(Axis::Qty, summary), &mut self.ladders)

@@ -1,0 +1,97 @@
+//! Filters on markets so busy that segments, pages and spans of every height have ladders.
+
+use rand::prelude::*;
+use tickproof_core::evidence::Update;
+use tickproof_core::{Epoch, Price, Qty, Seq, Side, Trade};
+use tickproof_forest::PAGE_EPOCHS;
+
+use crate::bundles::serve_at_random;
+use crate::damage::damaged;
+use crate::properties::Seed;
+use crate::random;
+use crate::world::{World, take_bundles, update};
+
+const LOT: u64 = 1_000_000_000;
+
+/// Two symbols with a few trades in each epoch, and now and then very many.
+fn market(rng: &mut StdRng, epochs: u64, lots_divide: bool) -> Vec<Trade> {
+    let (mut trades, mut level) = (Vec::new(), *[-20, 9100].choose(rng).unwrap());
+    for epoch in 0..epochs {
+        level += rng.random_range(-1..=1);
+        for _ in 0..if rng.random_bool(0.03) { 150 } else { 9 } {
+            let lots = (1.0 / rng.random_range(0.0005..1.0f64)) as u64;
+            let part = *[0, 0, 500_000_000, rng.random_range(0..LOT)].choose(rng).unwrap();
+            trades.push(Trade {
+                seq: Seq(trades.len() as u64 + 1),
+                time_ns: random::feed().start_ns(Epoch(epoch)),
+                symbol: ["A", "B"][usize::from(rng.random_bool(0.4))].into(),
+                price: Price((level + rng.random_range(-4..=4)) * 250_000_000),
+                qty: Qty(lots * LOT + if lots_divide { part } else { 0 }),
+                side: *[Side::Buy, Side::Sell, Side::Sell, Side::Unknown].choose(rng).unwrap(),
+                reference: "".into(),
+            });
+        }
+    }
+    trades
+}
+
+fn query(rng: &mut StdRng, trades: &[Trade], epochs: u64) -> String {
+    let (trade, sign) =
+        (trades.choose(rng).unwrap(), ["<", "<=", "=", ">", ">=", ">=", ">="].choose(rng).unwrap());
+    let bound = match rng.random_range(0..6) {
+        0 => format!("price {sign} {}", trade.price),
+        1 => format!("qty {sign} {}", trade.qty),
+        2 => format!(
+            "qty BETWEEN 2 AND {} AND price > {}",
+            rng.random_range(2..40),
+            Price(trade.price.0 - 9 * LOT as i64)
+        ),
+        _ => format!("qty {sign} {}", ["1.5", "2", "3", "7", "25", "137", "1100"].choose(rng).unwrap()),
+    };
+    let columns = ["count, vwap", "open, high, low, close, volume"].choose(rng).unwrap();
+    let symbols = ["", "symbol = 'A' AND ", "symbol IN ('A', 'B') AND "].choose(rng).unwrap();
+    let (side, group) =
+        (["", "", " AND side = 'buy'"].choose(rng).unwrap(), ["", " GROUP BY symbol"].choose(rng).unwrap());
+    let (window, step) = (rng.random_range(epochs / 2..epochs), [1, 10, 70, 300].choose(rng).unwrap());
+    format!(
+        "SELECT {columns} FROM trades WHERE {symbols}{bound}{side}{group} WINDOW {window}00ms EVERY {step}00ms"
+    )
+}
+
+#[test]
+fn filters_are_exact_by_ladders_of_every_height_and_where_a_bound_cuts_a_rung() {
+    for seed in random::seeds(4).map(Seed) {
+        let (rng, epochs) =
+            (&mut StdRng::seed_from_u64(seed.0), [75, 20][seed.0 as usize / 2 % 2] * PAGE_EPOCHS);
+        let trades = market(rng, epochs, seed.0 % 2 == 1);
+        let world = World::new(&trades, epochs);
+        for _ in 0..25 {
+            let (query, first) = (query(rng, &trades, epochs), epochs - rng.random_range(1..330));
+            serve_at_random(rng, &mut [world.subscribe(&query, first)], first);
+        }
+    }
+}
+
+#[test]
+fn a_filtered_first_window_is_small_and_every_byte_of_its_ladders_is_checked() {
+    let epochs = 65 * PAGE_EPOCHS;
+    let world = World::new(&market(&mut StdRng::seed_from_u64(1), epochs, true), epochs);
+    let selections = [
+        ("vwap", "qty >= 3"),
+        ("open, high, low, close", "qty > 2.5"),
+        ("count", "price > 0 AND price < 2275"),
+    ];
+    for (columns, bound) in selections {
+        let query = format!("SELECT {columns} FROM trades WHERE symbol = 'A' AND {bound} WINDOW 1h EVERY 1h");
+        let (client, view) = (world.subscribe(&query, world.last()), world.views.last().unwrap());
+        let (frame, mut honest) = (client.peek(view).unwrap(), [client.clone()]);
+        assert!(take_bundles(view, &mut honest, usize::MAX) < 4000, "{} B: {query}", frame.len());
+        honest[0].assert_exact();
+        for proof in damaged(update(&frame).proof, 8).filter(|proof| proof != update(&frame).proof) {
+            assert!(
+                client.clone().offer(world.last(), &Update { proof: &proof, ..update(&frame) }).is_err(),
+                "{query}"
+            );
+        }
+    }
+}
