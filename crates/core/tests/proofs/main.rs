@@ -1,6 +1,7 @@
 //! Forest, prover and verifier together, without sockets: honest proofs give exact results, and no lie verifies.
 
 mod bundles;
+mod cousins;
 mod damage;
 mod exact;
 mod freshness;
@@ -8,6 +9,7 @@ mod history;
 mod keys;
 mod ladders;
 mod lies;
+mod limits;
 mod oracle;
 mod places;
 mod properties;

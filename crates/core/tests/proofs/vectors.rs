@@ -80,7 +80,7 @@ fn receive(
 
 #[test]
 fn stored_updates_verify_to_the_stored_results() {
-    ["v1/updates.jsonl", "v2/updates.jsonl"].into_iter().for_each(verify_stored);
+    ["v1/updates.jsonl", "v1/refusals.jsonl", "v2/updates.jsonl"].into_iter().for_each(verify_stored);
 }
 
 fn verify_stored(name: &str) {
