@@ -206,7 +206,7 @@ pub enum Claim<'a> {
         anchor: Anchor,
         /// The run and its proof.
         update: Update<'a>,
-        /// The length of its frame.
+        /// The length of its frame, and of its anchor's if it is the first under that.
         bytes: usize,
     },
     /// Which epoch committed a nonce. See [`Evidence::Time`].
@@ -253,6 +253,7 @@ impl<'a> Bundle<'a> {
     }
 
     fn read(&mut self) -> Result<Option<Claim<'a>>, Malformed> {
+        let unread = self.rest.len();
         while !self.rest.is_empty() {
             let (frame, bytes) = split_frame(self.rest, MAX_FRAME_BYTES)?.ok_or(Malformed("cut short"))?;
             self.rest = &self.rest[bytes..];
@@ -262,7 +263,7 @@ impl<'a> Bundle<'a> {
                 Evidence::Time { spread, proof } => return Ok(Some(Claim::Time { spread, proof })),
                 Evidence::Update(update) => {
                     let anchor = self.anchor.clone().ok_or(Malformed("an update before any head"))?;
-                    return Ok(Some(Claim::Update { anchor, update, bytes }));
+                    return Ok(Some(Claim::Update { anchor, update, bytes: unread - self.rest.len() }));
                 }
             }
         }
