@@ -18,7 +18,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any, Self
 
-VERSION = 3
+VERSION = 4
 SECOND = 10**9
 MILLISECOND = 10**6
 CENSUS = "census"
@@ -84,6 +84,11 @@ class Settings:
         if fields.pop("version") != VERSION:
             raise ValueError(f"{folder} is a record of another version")
         return cls(**fields)
+
+
+def bare(relay: str) -> str:
+    """A relay's address without the scheme by which a subscriber reached it."""
+    return relay.rpartition("://")[2].rstrip("/")
 
 
 def market_arguments(seed: int, rate: int, seconds: int) -> list[str]:

@@ -1,10 +1,7 @@
-"""The little of docs/protocol.md, docs/feed.md and docs/clients.md that finding heads takes."""
+"""The little of docs/protocol.md and docs/feed.md that hearing heads takes."""
 
-from collections.abc import Iterator
-
-FEED_HELLO, FEED_PING, FEED_HAVE = 0, 1, 4
-RECORDED_HEAD = 4
-RECORDING_PREAMBLE_BYTES = len("TPR1") + 32
+FEED_PREAMBLE = b"TPF2"
+FEED_HELLO, FEED_RECEIPT, FEED_BEAT = 0, 2, 3
 KEY_BYTES, DIGEST_BYTES, SIGNATURE_BYTES = 32, 32, 64
 
 
@@ -28,16 +25,12 @@ def feed_frame(kind: int, payload: bytes = b"") -> bytes:
     return (1 + len(payload)).to_bytes(4, "little") + bytes([kind]) + payload
 
 
-def announced_head(have: bytes) -> bytes:
-    """The signed head in a `Have`, which follows a delegation."""
-    start = _past_varints(have, _past_varints(have, 0, 1) + KEY_BYTES, 2) + SIGNATURE_BYTES
-    return have[start : _past_varints(have, start, 3) + 2 * DIGEST_BYTES + SIGNATURE_BYTES]
-
-
-def recorded_heads(recording: bytes) -> Iterator[bytes]:
-    at = RECORDING_PREAMBLE_BYTES
-    while at < len(recording):
-        length, at = varint(recording, at)
-        if recording[at] == RECORDED_HEAD:
-            yield recording[at + 1 : at + length]
-        at += length
+def announced_head(beat: bytes) -> bytes | None:
+    """The signed head in a `Beat`, which follows a flag and a delegation."""
+    if not beat[0]:
+        return None
+    start = _past_varints(beat, _past_varints(beat, 1, 1) + KEY_BYTES, 2) + SIGNATURE_BYTES
+    lanes, end = varint(beat, _past_varints(beat, start, 2))
+    if lanes == 0:  # marks format 2, and the count follows
+        end = _past_varints(beat, end, 1)
+    return beat[start : end + 2 * DIGEST_BYTES + SIGNATURE_BYTES]

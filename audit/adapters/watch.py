@@ -32,7 +32,7 @@ def _fields(event: Any, seen: set[int]) -> dict[str, object]:
     elif isinstance(event, tickproof.Trades):
         content = {key: getattr(event, key) for key in ("reset", "expired", "size")}
         if is_first := event.query not in seen:
-            # After a resume the package gives the change since the last run, and `watch` the whole window.
+            # After a resume the package gives what has changed, and `watch` the whole window.
             content |= {"reset": True, "expired": 0}
         seen.add(event.query)
         content["added"] = list(map(_trade, event.window if is_first else event.added))

@@ -44,8 +44,8 @@ def check_shut_out(history: History, verdict: Verdict) -> None:
     replaced = {e["member"]: history.settings.epoch_at(e["at"]) for e in history.events["replaced"]}
     for event in history.events["head"]:
         epoch = wire.varint(bytes.fromhex(event["head"]))[0]
-        if epoch > replaced.get(event["member"], epoch):
-            verdict.broken(Promise.SHUT_OUT, f"{event['member']} went on to sign epoch {epoch}")
+        if epoch > replaced.get(event["node"], epoch):
+            verdict.broken(Promise.SHUT_OUT, f"{event['node']} went on to sign epoch {epoch}")
 
 
 def check_stored(history: History, verdict: Verdict) -> None:

@@ -1,4 +1,4 @@
-"""Compares the heads that the members announced, and those that subscribers accepted."""
+"""Compares the heads that the members and the honest relays announced."""
 
 from collections import defaultdict
 
@@ -6,19 +6,16 @@ from audit import wire
 from audit.check.history import History
 from audit.check.verdict import Promise, Verdict
 
-COMPARED = "epochs whose heads came from two members or more"
+COMPARED = "epochs whose heads came from two nodes or more"
 
 
 def check(history: History, verdict: Verdict) -> None:
-    sightings = [(bytes.fromhex(e["head"]), e["member"]) for e in history.events["head"]]
-    members = {member for _, member in sightings}
-    for path in history.folder.glob("*.rec"):
-        sightings += [(head, path.stem) for head in wire.recorded_heads(path.read_bytes())]
     seen: dict[int, dict[bytes, set[str]]] = defaultdict(lambda: defaultdict(set))
-    for head, source in sightings:
-        seen[wire.varint(head)[0]][head].add(source)
+    for event in history.events["head"]:
+        head = bytes.fromhex(event["head"])
+        seen[wire.varint(head)[0]][head].add(event["node"])
     for epoch, heads in sorted(seen.items()):
         if len(heads) > 1:
             ways = "; ".join(f"{head.hex()} at {sorted(names)}" for head, names in heads.items())
             verdict.broken(Promise.ONE_HEAD, f"epoch {epoch}: {ways}")
-        verdict.counts[COMPARED] += len(members & set().union(*heads.values())) > 1
+        verdict.counts[COMPARED] += len(set().union(*heads.values())) > 1

@@ -2,7 +2,7 @@
 
 from audit.check.history import History, Subscriber
 from audit.check.verdict import Promise, Verdict
-from audit.folder import Place
+from audit.folder import Place, bare
 from audit.query import Query
 
 
@@ -55,7 +55,7 @@ def check_notices(subscriber: Subscriber, history: History, verdict: Verdict) ->
             if kind == "result":
                 continue
             evidence = f"{subscriber.name} in epoch {history.settings.epoch_at(at)}: {event}"
-            if kind == "rejected" and event["relay"] not in history.settings.liars:
+            if kind == "rejected" and bare(event["relay"]) not in history.settings.liars:
                 verdict.broken(Promise.HONEST, evidence)
             elif kind == "ended":
                 verdict.broken(Promise.PROGRESS, evidence)

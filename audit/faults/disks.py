@@ -1,11 +1,32 @@
-"""What happens to a stopped node's files."""
+"""What happens to a node's files. docs/storage.md has their layout."""
 
 import os
 import random
+import re
 import shutil
+import struct
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
-IMMUTABLE = (".trades", ".page")
+KINDS = (".trades", ".page")
+PACK = re.compile(r"(\d+)(\.trades|\.page)-(\d+)\.pack")
+PACK_PAGES = 1024
+SLOT = struct.Struct("<QQ")
+TABLE_BYTES = PACK_PAGES * SLOT.size
+
+
+class Stored(NamedTuple):
+    """A history file, which lies by itself or in a pack."""
+
+    name: str
+    path: Path
+    offset: int
+    length: int
+
+    def read(self) -> bytes:
+        with self.path.open("rb") as file:
+            return os.pread(file.fileno(), self.length, self.offset)
 
 
 def wipe(data: Path) -> None:
@@ -13,9 +34,15 @@ def wipe(data: Path) -> None:
     data.mkdir()
 
 
+def _is_history(path: Path) -> bool:
+    return path.suffix in (*KINDS, ".pack")
+
+
 def back_up(data: Path, copy: Path) -> None:
+    """The node must be stopped. Its next run adds to no history that is there, so links will do."""
+
     def copy_file(source: str, target: str) -> None:
-        if source.endswith(IMMUTABLE):
+        if _is_history(Path(source)):
             os.link(source, target)
         else:
             shutil.copy(source, target)
@@ -29,34 +56,53 @@ def restore(data: Path, copy: Path) -> None:
     copy.rename(data)
 
 
-def history(data: Path) -> list[Path]:
+def history(data: Path) -> list[Stored]:
     """A node's history files, oldest first. It may be running."""
-    return sorted(path for path in data.rglob("*") if path.suffix in IMMUTABLE)
+    found: list[tuple[int, Stored]] = []
+    for path in data.rglob("*"):
+        with suppress(FileNotFoundError):  # it has just expired
+            if path.suffix in KINDS:
+                found.append((-1, Stored(path.name, path, 0, path.stat().st_size)))
+            elif pack := PACK.fullmatch(path.name):
+                found += [(int(pack[3]), file) for file in _packed(path, int(pack[1]), pack[2])]
+    return sorted({file.name: file for _, file in sorted(found)}.values())
 
 
-def flip_in_place(path: Path, rng: random.Random) -> None:
-    """Changes one bit under whoever has the file open."""
-    with path.open("r+b") as file:
-        offset = rng.randrange(file.seek(0, os.SEEK_END) or 1)
-        byte = int.from_bytes(os.pread(file.fileno(), 1, offset))
-        os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
+def _packed(path: Path, first_page: int, kind: str) -> list[Stored]:
+    with path.open("rb") as file:
+        table, size = file.read(TABLE_BYTES), file.seek(0, os.SEEK_END)
+    slots = SLOT.iter_unpack(table) if len(table) == TABLE_BYTES else ()
+    return [
+        Stored(f"{first_page + place:012}{kind}", path, offset, length)
+        for place, (offset, length) in enumerate(slots)
+        if length and offset + length <= size
+    ]
+
+
+def flip_in_place(file: Stored, rng: random.Random) -> int:
+    """Changes one bit under whoever has the file open, and says where."""
+    with file.path.open("r+b") as opened:
+        offset = file.offset + rng.randrange(file.length or 1)
+        byte = int.from_bytes(os.pread(opened.fileno(), 1, offset))
+        os.pwrite(opened.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
+    return offset
 
 
 def damage(data: Path, rng: random.Random, truncate: bool) -> list[str]:
-    """Flips a bit in a few files, or cuts them short. Says what it did."""
-    files = sorted(path for path in data.rglob("*") if path.is_file() and path.stat().st_size)
-    state = [path for path in files if path.suffix not in IMMUTABLE and "damaged" not in path.parts]
-    newest_history = [path for path in files if path.suffix in IMMUTABLE][-12:]
+    """Flips a bit in a few files and packs' tables, or cuts them short. Says what it did."""
+    paths = sorted(path for path in data.rglob("*") if path.is_file() and path.stat().st_size)
+    state = [
+        Stored(path.name, path, 0, path.stat().st_size)
+        for path in paths
+        if not _is_history(path) and "damaged" not in path.parts
+    ]
+    newest = history(data)[-12:]
+    tables = [Stored(file.path.name, file.path, 0, TABLE_BYTES) for file in newest if file.offset]
     done = []
-    for candidates in (state, newest_history):
-        for path in rng.sample(candidates, min(len(candidates), rng.randint(1, 2))):
-            contents = bytearray(path.read_bytes())
-            offset = rng.randrange(len(contents))
+    for candidates in (state, newest + tables[-2:]):
+        for file in rng.sample(candidates, min(len(candidates), rng.randint(1, 2))):
+            offset = flip_in_place(file, rng)
             if truncate:
-                del contents[offset:]
-            else:
-                contents[offset] ^= 1 << rng.randrange(8)
-            path.unlink()  # a backup may share this inode
-            path.write_bytes(contents)
-            done.append(f"{path.relative_to(data)}@{offset}")
+                os.truncate(file.path, min(offset, file.path.stat().st_size))
+            done.append(f"{file.path.relative_to(data)}@{offset}")
     return done

@@ -87,11 +87,11 @@ def rot(blow: Blow) -> Json:
     """Flips bits in the history that a running node is answering from."""
     files = disks.history(blow.node.data)[-12:]
     files = blow.rng.sample(files, min(len(files), 4))
-    for path in files:
+    for file in files:
         with suppress(FileNotFoundError):
-            disks.flip_in_place(path, blow.rng)
+            disks.flip_in_place(file, blow.rng)
     time.sleep(blow.lasts_s)
-    return {"hit": bool(files), "files": [path.name for path in files]}
+    return {"hit": bool(files), "files": [file.name for file in files]}
 
 
 def partition(blow: Blow) -> Json:

@@ -25,12 +25,12 @@ def scrub(nodes: list[Node], rng: random.Random, log: EventLog) -> None:
     for node in nodes:
         node.kill()
         files = disks.history(node.data)
-        most_bytes = max(most_bytes, sum(path.stat().st_size for path in files))
-        for suffix in disks.IMMUTABLE if node in victims else ():
-            recent = [path for path in files if path.suffix == suffix][-RECENT_PAGES:]
-            for path in rng.sample(recent, min(len(recent), 3)):
-                disks.flip_in_place(path, rng)
-                damaged.append([node.name, path.name])
+        most_bytes = max(most_bytes, sum(file.length for file in files))
+        for kind in disks.KINDS if node in victims else ():
+            recent = [file for file in files if file.name.endswith(kind)][-RECENT_PAGES:]
+            for file in rng.sample(recent, min(len(recent), 3)):
+                disks.flip_in_place(file, rng)
+                damaged.append([node.name, file.name])
         node.start()
     started = time.monotonic()
     deadline = started + most_bytes / SCAN_BYTES_PER_S + PROGRESS_TIMEOUT_S
@@ -51,9 +51,9 @@ def scrub(nodes: list[Node], rng: random.Random, log: EventLog) -> None:
 def _digests(nodes: list[Node], skip: dict[str, dict[str, str]]) -> dict[str, dict[str, str]]:
     digests: dict[str, dict[str, str]] = defaultdict(dict)
     for node in nodes:
-        for path in disks.history(node.data):
-            if path.name not in skip:
+        for file in disks.history(node.data):
+            if file.name not in skip:
                 with suppress(FileNotFoundError):  # it has just expired
-                    digest = hashlib.sha256(path.read_bytes()).hexdigest()
-                    digests[path.name][node.name] = digest[:16]
+                    digest = hashlib.sha256(file.read()).hexdigest()
+                    digests[file.name][node.name] = digest[:16]
     return digests

@@ -107,8 +107,8 @@ class Recorder:
             children.thread(lambda: self._desk.growth.run(self._quiet)),
             children.thread(lambda: self.prober.run(self._quiet)),
         ]
-        for member in self._feed["upstreams"]:
-            self.listen(member)
+        for node in {*self._feed["upstreams"], *self._feed["relays"]} - {*plan.liars}:
+            self.listen(node)
         if not self.wait_for(lambda: self.prober.whole(0), "the cluster to be ready"):
             raise processes.AuditError(f"the cluster is not ready: {self.prober.latest}")
         self._start_subscribers()
@@ -142,9 +142,9 @@ class Recorder:
             )
         self.log.add("end")
 
-    def listen(self, member: str) -> None:
+    def listen(self, node: str) -> None:
         """Writes down the heads that come from that feed address."""
-        work = partial(witness, member, bytes.fromhex(self._feed["id"]), self.log, self._quiet)
+        work = partial(witness, node, bytes.fromhex(self._feed["id"]), self.log, self._quiet)
         self._observers.append(self._children.thread(work))
 
     def wait_until_fresh(self, watchers: list[Watcher], epoch: int | None = None) -> None:

@@ -98,8 +98,8 @@ def _events() -> list[Json]:
         {"kind": "begin", "at": 0},
         *(probe(ms, epoch, None) for ms, epoch in PROBES),
         probe(400, None, "no answer"),
-        {"kind": "head", "member": "one", "head": HEAD.hex(), "at": 205 * MILLISECOND},
-        {"kind": "head", "member": "two", "head": HEAD.hex(), "at": 205 * MILLISECOND},
+        {"kind": "head", "node": "one", "head": HEAD.hex(), "at": 205 * MILLISECOND},
+        {"kind": "head", "node": "two", "head": HEAD.hex(), "at": 205 * MILLISECOND},
         {"kind": "last epoch", "epoch": 3},
         {"kind": "end"},
         {"kind": "verify", "name": CENSUS, "exit_code": 0},
@@ -153,7 +153,6 @@ class Story:
     desk: list[Timed] = field(default_factory=_desk)
     acks: list[Timed] = field(default_factory=_acks)
     events: list[Json] = field(default_factory=_events)
-    accepted_head: bytes = HEAD
     market: bytes = MARKET
     stop_ms: int = 600
     proven: list[Json] = field(default_factory=_proven)
@@ -167,8 +166,6 @@ class Story:
     def judge(self, folder: Path) -> Verdict:
         SETTINGS.save(folder)
         (folder / "ours.csv").write_text(OURS)
-        frame = bytes([len(self.accepted_head) + 1, 4]) + self.accepted_head
-        (folder / "desk.rec").write_bytes(b"TPR1" + bytes(32) + frame)
         (folder / f"{CENSUS}.proven").write_text("\n".join(map(json.dumps, self.proven)))
         growth: list[list[object]] = []
         events = [*self.events, self.stored]

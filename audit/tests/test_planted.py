@@ -101,7 +101,6 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
         lambda s: s.events[3]["nodes"][0].update(epoch=1),
     ),
     "two heads announced": (Promise.ONE_HEAD, lambda s: s.events[5].update(head="01ff")),
-    "another head accepted": (Promise.ONE_HEAD, lambda s: setattr(s, "accepted_head", b"\x01?")),
     "a result skipped": (Promise.IN_ORDER, lambda s: s.desk.pop(1)),
     "a result repeated": (Promise.IN_ORDER, lambda s: s.desk.append(s.desk[1])),
     "results swapped": (Promise.IN_ORDER, lambda s: delay(s, 1, 150)),
