@@ -133,7 +133,7 @@ impl Verifier {
         // The advice is unproven, so it may delay a first result by less than a step and a second.
         let spread = u64::from(spread).min((SECOND / self.clock.span(1)).cast_unsigned());
         for query in self.queries().collect::<Vec<_>>() {
-            if let Some(slot) = self.queries.get(query).filter(|slot| slot.series.is_none()) {
+            if let Some(slot) = self.queries.get(query).filter(|slot| slot.awaits(made)) {
                 let phase = if slot.looks_back { 0 } else { self.nonces.below(spread.min(slot.step)) };
                 self.start_now(query, Epoch(epoch.0 + phase), now);
             }

@@ -52,6 +52,12 @@ impl Slot {
         Some(Progress { cursor: subscription.cursor(), due: subscription.due(), step, stale_at })
     }
 
+    /// Whether the answer to a nonce that was `made` then is to start it. A relay could keep back the answer to an
+    /// older one, and so choose a start as far in the past as it liked.
+    pub fn awaits(&self, made: Nanos) -> bool {
+        self.series.is_none() && self.added_at - made <= FRESH_FOR
+    }
+
     fn turns_stale(&self, clock: &Clock, now: Nanos) -> Nanos {
         let progress = self.progress();
         let due_end = progress.and_then(|progress| clock.earliest_end(progress.due, now));

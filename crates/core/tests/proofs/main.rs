@@ -17,6 +17,7 @@ mod random;
 mod recordings;
 mod rig;
 mod sizes;
+mod starts;
 mod stored;
 mod timetables;
 mod upgrade;
