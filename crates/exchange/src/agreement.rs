@@ -100,9 +100,10 @@ impl Agreement {
         Self { id, members, own, others, changed, dispute, caught_up, current }
     }
 
-    /// Tells the members of a head that this node has built or restored.
-    pub(crate) fn announce(&self, epoch: Epoch, head: Digest) {
-        self.own.send_modify(|own| own.merge(Heads { first: epoch.0, digests: [head.0].into() }));
+    /// Tells the members of consecutive heads that this node has built or restored.
+    pub(crate) fn announce(&self, first: Epoch, heads: &[Digest]) {
+        let digests = heads.iter().map(|head| head.0).collect();
+        self.own.send_modify(|own| own.merge(Heads { first: first.0, digests }));
     }
 
     /// This node's head of a recent epoch, signed or not.

@@ -57,6 +57,12 @@ impl NodeFile {
         Ok(file)
     }
 
+    /// The feed's upstreams that are no exchange nodes.
+    pub(crate) fn own_relays(&self) -> Vec<String> {
+        let is_node = |address: &String| self.members.values().any(|member| member.feed == *address);
+        self.feed.upstreams.iter().filter(|address| !is_node(address)).cloned().collect()
+    }
+
     pub(crate) fn retention(&self) -> Retention {
         let Some(seconds) = self.retention_s else { return Retention::FOR_EVER };
         let trades_epochs = seconds.saturating_mul(1_000_000_000).div_ceil(self.feed.feed.epoch_ns);

@@ -218,7 +218,7 @@ async fn compare(shared: &Shared, head: &Head) -> Finding {
     }
 }
 
-/// Asks every listed relay, and those on any signed list that they hold, since this node's may be old.
+/// Asks the operator's relays, every listed one, and those on any signed list that they hold, since this node's may be old.
 async fn hear_relays(shared: &Shared, insist: bool) -> Shown {
     let (feed, deadline) = (shared.feed, Instant::now() + HEARING_TIME);
     let ask = |relay: String| async move {
@@ -229,7 +229,7 @@ async fn hear_relays(shared: &Shared, insist: bool) -> Shown {
             }
         }
     };
-    let mut asked = BTreeSet::from_iter(shared.outlet.server.relays());
+    let mut asked = BTreeSet::from_iter([shared.outlet.server.relays(), shared.upstreams.clone()].concat());
     let (mut answers, mut shown) =
         (FuturesUnordered::from_iter(asked.iter().cloned().map(ask)), Shown::new());
     let mut list_serial = 0;

@@ -88,6 +88,7 @@ impl Node {
             ledger: Arc::default(),
             outlet: outlet.into(),
             door: watch::Sender::new(Err("starting".into())),
+            upstreams: file.own_relays(),
             cold_start: Mutex::new(history::HEARING.into()),
             warnings: Mutex::default(),
             seats: Mutex::default(),

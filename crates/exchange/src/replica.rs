@@ -41,14 +41,18 @@ pub(crate) fn checkpoint_in(image: &[u8]) -> Result<Option<Checkpoint>> {
 #[derive(Clone)]
 pub(crate) struct PendingImage {
     ledger: Bytes,
-    checkpoint: watch::Receiver<Option<Bytes>>,
+    checkpoint: watch::Receiver<Option<Checkpoint>>,
 }
 
 impl PendingImage {
-    /// Waits for the files; `None` if a leader's snapshot has overtaken this one.
-    pub(crate) async fn durable(mut self) -> Result<Option<Bytes>> {
-        let checkpoint = self.checkpoint.wait_for(Option::is_some).await.ok().and_then(|found| found.clone());
-        checkpoint.map(|checkpoint| image(&self.ledger, Some(&checkpoint))).transpose()
+    /// Waits for the files, and gives the checkpoint; `None` if a leader's snapshot has overtaken this one.
+    pub(crate) async fn durable(&mut self) -> Option<Checkpoint> {
+        self.checkpoint.wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// Takes time in proportion to the symbols listed.
+    pub(crate) fn encode(&self, checkpoint: &Checkpoint) -> Result<Bytes> {
+        image(&self.ledger, Some(&checkpoint.to_bytes()))
     }
 }
 
@@ -157,6 +161,7 @@ impl Replica {
             return Ok(Outcome::Refused(format!("epochs {first} to {until} cannot be closed in one step")));
         }
         self.ledger.lock().open = OpenEpoch::new(until);
+        let mut closed = Vec::new();
         for epoch in (first.0..until.0).map(Epoch) {
             let trades = std::mem::replace(&mut self.trades, Batch::new(next_seq));
             let (nonce_roots, mut checkpoint) = (std::mem::take(&mut self.nonce_roots), None);
@@ -165,11 +170,10 @@ impl Replica {
                 let checkpoint = checkpoint.insert(watch::Sender::default()).subscribe();
                 self.image = Some(PendingImage { ledger, checkpoint });
             }
-            let signer = signer.clone();
-            self.sealer
-                .close(ClosedEpoch { epoch, format: self.format, trades, nonce_roots, signer, checkpoint })
-                .await?;
+            let (format, signer) = (self.format, signer.clone());
+            closed.push(ClosedEpoch { epoch, format, trades, nonce_roots, signer, checkpoint });
         }
+        self.sealer.close(closed).await?;
         self.choose_format();
         Ok(Outcome::Done)
     }

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bytes::Bytes;
 use rayon::ThreadPoolBuilder;
-use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
 use tickproof_forest::{Batch, Checkpoint, Draft, Forest, Location, Retention, SignedEpoch, Tip, View};
 use tokio::runtime::Handle;
@@ -36,7 +34,7 @@ pub(crate) struct ClosedEpoch {
     pub(crate) nonce_roots: Vec<Nonce>,
     pub(crate) signer: Arc<Signer>,
     /// At a page's end, who wants its checkpoint once the files before it are durable.
-    pub(crate) checkpoint: Option<watch::Sender<Option<Bytes>>>,
+    pub(crate) checkpoint: Option<watch::Sender<Option<Checkpoint>>>,
 }
 
 /// A signed place in the feed: a checkpoint, or the genesis, and the epochs after it.
@@ -52,7 +50,8 @@ enum Job {
 
 /// What moves an epoch on.
 enum Step {
-    Closed(ClosedEpoch),
+    /// The epochs of one `Seal`, of which only the first has trades.
+    Closed(Vec<ClosedEpoch>),
     /// The log has recorded this head.
     Recorded(Epoch, Digest),
     /// A member has reported its heads.
@@ -87,8 +86,8 @@ impl Sealer {
         Ok((Self(jobs), thread))
     }
 
-    pub(crate) async fn close(&self, epoch: ClosedEpoch) -> Result<()> {
-        self.queue(Job::Commit(Step::Closed(epoch))).await
+    pub(crate) async fn close(&self, epochs: Vec<ClosedEpoch>) -> Result<()> {
+        self.queue(Job::Commit(Step::Closed(epochs))).await
     }
 
     pub(crate) async fn record(&self, epoch: Epoch, head: Digest) -> Result<()> {
@@ -140,7 +139,7 @@ struct Unsigned {
     draft: Draft,
     head: Digest,
     signer: Arc<Signer>,
-    checkpoint: Option<watch::Sender<Option<Bytes>>>,
+    checkpoint: Option<watch::Sender<Option<Checkpoint>>>,
     /// When its `Seal` was applied, and when it was built.
     times_ns: [u64; 2],
 }
@@ -152,7 +151,7 @@ struct Worker<'a> {
     tip: Tip,
     unsigned: VecDeque<Unsigned>,
     /// Checkpoints by their ends, until the files before them are durable.
-    held_back: VecDeque<(Epoch, Bytes, watch::Sender<Option<Bytes>>)>,
+    held_back: VecDeque<(Epoch, Checkpoint, watch::Sender<Option<Checkpoint>>)>,
 }
 
 impl<'a> Worker<'a> {
@@ -166,7 +165,12 @@ impl<'a> Worker<'a> {
         let mut recorded = None;
         match step {
             // 3. Build the trees and the head, in memory, and tell the members. A crash leaves nothing of this.
-            Step::Closed(closed) => self.build(closed)?,
+            Step::Closed(epochs) => {
+                let first = epochs.first().context("a seal has closed nothing")?.epoch;
+                let heads =
+                    epochs.into_iter().map(|closed| self.build(closed)).collect::<Result<Vec<_>>>()?;
+                self.around.agreement.announce(first, &heads);
+            }
             Step::Recorded(epoch, head) => recorded = Some((epoch, head)),
             Step::Reported => {}
         }
@@ -191,7 +195,7 @@ impl<'a> Worker<'a> {
             self.trace(&view, times_ns, agreed_ns);
             if let Some(waiting) = checkpoint {
                 let checkpoint = view.checkpoint().context("no page has ended")?;
-                self.held_back.push_back((view.end(), checkpoint.to_bytes().into(), waiting));
+                self.held_back.push_back((view.end(), checkpoint, waiting));
             }
         }
 
@@ -205,16 +209,15 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    fn build(&mut self, closed: ClosedEpoch) -> Result<()> {
+    fn build(&mut self, closed: ClosedEpoch) -> Result<Digest> {
         let ClosedEpoch { epoch, format, mut trades, nonce_roots, signer, checkpoint } = closed;
         let (feed, closed_ns) = (&self.around.feed, RealHost.wall_ns());
         self.around.host.before_building(epoch, &mut trades);
         self.tip.format = format;
         let draft = self.tip.draft(trades.index(feed, epoch), nonce_roots, signer.delegation().serial)?;
         let (head, times_ns) = (draft.head().digest(feed), [closed_ns, RealHost.wall_ns()]);
-        self.around.agreement.announce(epoch, head);
         self.unsigned.push_back(Unsigned { draft, head, signer, checkpoint, times_ns });
-        Ok(())
+        Ok(head)
     }
 
     /// How many of the unsigned epochs may be signed. It is an error if this node's heads are not the exchange's.
@@ -276,7 +279,7 @@ impl<'a> Worker<'a> {
         let view = forest.view();
         let (unsigned, held_back) = Default::default();
         let worker = Self { around, forest, tip: view.tip(), unsigned, held_back };
-        view.latest().inspect(|latest| around.agreement.announce(latest.epoch(), view.head()));
+        view.latest().inspect(|latest| around.agreement.announce(latest.epoch(), &[view.head()]));
         worker.offer(&view);
         Ok(worker)
     }

@@ -29,6 +29,8 @@ pub(crate) struct Shared {
     pub(crate) outlet: Arc<Outlet>,
     /// The way to the sequencer, or why this node takes no trades.
     pub(crate) door: watch::Sender<Result<Door, String>>,
+    /// The operator's own relays, through which any others get the feed.
+    pub(crate) upstreams: Vec<String>,
     /// What a leader that started from cold is waiting for, until it is current.
     pub(crate) cold_start: Mutex<String>,
     /// What will stop the node unless the operator acts.

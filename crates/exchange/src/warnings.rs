@@ -30,11 +30,15 @@ pub(crate) async fn watch(shared: &Shared, data_dir: &Path, retention: Option<Du
     loop {
         let (mut warnings, key) = (Vec::new(), shared.ledger.lock().delegation);
         if let Some(view) = shared.outlet.view() {
-            sizes.push_front((Instant::now(), view.archive().bytes_on_disk()));
+            // By the feed's own time, which runs fast after an outage.
+            sizes.push_front((
+                shared.feed.start_ns(view.end()) / 1_000_000_000,
+                view.archive().bytes_on_disk(),
+            ));
             sizes.truncate(GROWTH_LOOKS);
-            let ((now, size), (then, earlier)) = (sizes[0], sizes[sizes.len() - 1]);
+            let ((now_s, size), (then_s, earlier)) = (sizes[0], sizes[sizes.len() - 1]);
             let grown = size.saturating_sub(earlier) * u64::from(sizes.len() > GROWTH_LOOKS / 10);
-            let bytes_per_s = grown / (now - then).as_secs().max(1);
+            let bytes_per_s = grown / now_s.saturating_sub(then_s).max(1);
             let free = tickproof_disk::free_bytes(data_dir).unwrap_or(u64::MAX);
             warnings.extend(of_disk(free, bytes_per_s, retention));
             warnings.extend(of_symbols(view.latest().map_or(0, |it| it.head.head.lanes as usize - 1)));

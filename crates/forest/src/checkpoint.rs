@@ -18,6 +18,8 @@ use crate::state::{Past, State};
 
 /// About what an idle lane takes in a checkpoint.
 const LANE_BYTES: usize = 200;
+/// Replaying an empty page takes about as long as storing this much.
+const REPLAYED_PAGE_BYTES: u64 = 256 << 10;
 
 /// A page's last epoch, every lane's leaf and peaks, and what is unfinished. Its head proves all of it.
 ///
@@ -39,9 +41,11 @@ impl Checkpoint {
         self.latest.epoch()
     }
 
-    /// The least that it is likely to take encoded. That grows with the symbols listed, whether they trade or not.
-    pub fn least_bytes(&self) -> usize {
-        self.latest.head.head.lanes as usize * LANE_BYTES
+    /// Whether to store it, so many pages and bytes after the last that was stored. It grows with the symbols listed,
+    /// whether they trade or not, so it is stored only once replaying the rest would cost as much.
+    pub fn is_worth_storing(&self, pages: u64, bytes: usize) -> bool {
+        pages.saturating_mul(REPLAYED_PAGE_BYTES).saturating_add(bytes as u64)
+            >= u64::from(self.latest.head.head.lanes) * LANE_BYTES as u64
     }
 
     fn trees(&self) -> &[u8] {

@@ -10,7 +10,7 @@ use crate::state::State;
 use crate::store::Writer;
 use crate::{Archive, Body, Checkpoint, Draft, ForestError, Location, Retention, SignedEpoch, View};
 
-/// Grows by one epoch at a time. A restart resumes at the end of the last page that reached the disk.
+/// Grows by one epoch at a time. A restart resumes at the last stored checkpoint, which is at a page's end.
 ///
 /// Dropping it waits for its files. Drop it before opening another on the same folder.
 pub struct Forest {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftStateMachine};
+use tickproof_forest::PAGE_EPOCHS;
 use tokio::sync::watch;
 
 use super::log::Log;
@@ -101,10 +102,23 @@ pub(super) async fn compact(
     brakes: &Brakes,
     mut page_ends: watch::Receiver<PageEnd>,
 ) -> Result<()> {
+    let mut saved_epoch = None;
     while page_ends.changed().await.is_ok() {
-        let Some((meta, pending)) = page_ends.borrow_and_update().clone() else { continue };
-        let Some(image) = pending.durable().await? else { continue };
-        let (previous, latest) = (snapshots.meta().last_log_id, meta.last_log_id);
+        let Some((meta, mut pending)) = page_ends.borrow_and_update().clone() else { continue };
+        let Some(checkpoint) = pending.durable().await else { continue };
+        let (saved, epoch) = (snapshots.meta(), checkpoint.epoch().0);
+        let (previous, latest) = (saved.last_log_id, meta.last_log_id);
+        let (pages, bytes) = (
+            saved_epoch.map_or(u64::MAX, |saved| epoch.saturating_sub(saved)) / PAGE_EPOCHS,
+            log.bytes_after(previous),
+        );
+        // A replacement is not over until a snapshot shows it.
+        let is_due = meta.last_membership != saved.last_membership || log.bytes() >= ROOMY_LOG_BYTES;
+        if !is_due && !checkpoint.is_worth_storing(pages, bytes) {
+            continue;
+        }
+        saved_epoch = Some(epoch);
+        let image = tokio::task::spawn_blocking(move || pending.encode(&checkpoint)).await??;
         snapshots.save_in_background(meta, image).await?;
         raft.trigger().snapshot().await?;
         raft.wait(None).metrics(|metrics| metrics.snapshot >= latest, "the snapshot is known").await?;

@@ -1,9 +1,10 @@
 //! What a publisher can rely on, and what it cannot do.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use tickproof_core::{MAX_EPOCH_SYMBOLS, Price, Qty, Side, Submission};
+use tickproof_forest::PAGE_EPOCHS;
 use tickproof_publisher::link::connect_tcp;
 use tickproof_publisher::protocol::{Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
@@ -167,6 +168,31 @@ fn more_symbols_than_an_epoch_holds_are_listed_at_once_and_wait_their_turn() {
     cluster.runtime.block_on(async { tokio::join!(send, count) });
     assert!(by_epoch.values().all(|count| *count <= MAX_EPOCH_SYMBOLS as u64), "{by_epoch:?}");
     assert_eq!(cluster.stream("a").publish(3).first_seq, names.len() as u64 + 1);
+}
+
+#[test]
+fn many_idle_symbols_make_snapshots_rare_and_a_restart_loses_nothing() {
+    let mut cluster = Cluster::start(1);
+    let names = Vec::from_iter((0..20_000).map(|number| number.to_string()));
+    let (mut publisher, mut acks) =
+        cluster.runtime.block_on(Publisher::open(&cluster.publisher_file(), "list", Start::New)).unwrap();
+    for names in names.chunks(5000) {
+        cluster.runtime.block_on(publisher.send(trades_in(names.iter().map(String::as_str)))).unwrap();
+        cluster.runtime.block_on(acks.next()).unwrap();
+    }
+    let (snapshots, count) = (Arc::new(AtomicU64::new(0)), |heads: usize| heads as u64 / PAGE_EPOCHS);
+    let saved = snapshots.clone();
+    *cluster.machines[&0].on_write.lock() = Some(Box::new(move |bytes| {
+        saved.fetch_add((bytes.starts_with(b"tpraft") && bytes.len() > 1 << 20).into(), Ordering::Relaxed);
+    }));
+    let first_page = count(cluster.witness.lock().heads.len());
+    (0..3).for_each(|_| cluster.wait_for_compaction());
+    let pages = count(cluster.witness.lock().heads.len()) - first_page;
+    assert!(snapshots.load(Ordering::Relaxed) <= 2 + pages / 8);
+
+    cluster.kill(&[0]);
+    cluster.restart(0);
+    assert_eq!(cluster.stream("a").publish(3).first_seq, 20_001);
 }
 
 #[test]

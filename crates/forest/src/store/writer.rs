@@ -64,7 +64,11 @@ impl Backlog {
 
     /// Large pages are not put off, since an exchange node holds their entries in memory until they are synced.
     fn may_wait(&self) -> bool {
-        !self.flushing && !self.closed && !self.fills(4)
+        !self.is_awaited() && !self.fills(4)
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.flushing || self.closed
     }
 }
 
@@ -164,8 +168,11 @@ impl Shared {
     fn sync_all(&self) {
         // The files of a sync that failed. No checkpoint may stand on them until they are written again.
         let mut doubtful = Vec::new();
-        while let Some((view, ids)) = self.next_sync() {
-            let began = Instant::now();
+        // The pages and bytes since the stored checkpoint.
+        let mut since = (0, 0);
+        while let Some((view, files)) = self.next_sync() {
+            let (began, (ids, sizes)): (_, (Vec<_>, Vec<_>)) = (Instant::now(), files.into_iter().unzip());
+            since = (since.0 + ids.len() as u64 / 2, since.1 + sizes.iter().sum::<usize>());
             // The checkpoint goes last. A crash before it leaves the one before, and these pages are made again.
             let checkpoint = view.checkpoint().expect("the view has finished a page");
             let mut store = || {
@@ -174,7 +181,12 @@ impl Shared {
                     view.archive.rewrite(*id)?.map(|_| view.archive.sync(&[*id])).transpose()?;
                     doubtful.pop();
                 }
-                view.archive.write_checkpoint(&checkpoint)
+                let is_awaited = self.backlog.lock().is_awaited();
+                if is_awaited || checkpoint.is_worth_storing(since.0, since.1) {
+                    view.archive.write_checkpoint(&checkpoint)?;
+                    since = (0, 0);
+                }
+                Ok(())
             };
             self.note(store());
             if let Ok(durable) = &mut *self.progress.lock() {
@@ -191,14 +203,14 @@ impl Shared {
     }
 
     /// Waits for files to sync. `None` once there will be no more.
-    fn next_sync(&self) -> Option<(Arc<View>, Vec<FileId>)> {
+    fn next_sync(&self) -> Option<(Arc<View>, Vec<(FileId, usize)>)> {
         let backlog = &mut self.backlog.lock();
         self.changed.wait_while(backlog, |backlog| backlog.newest.is_none() && !backlog.closed);
         let delay = stagger(backlog.newest.as_ref()?.archive.feed().epoch_ns);
         self.changed.wait_while_for(backlog, |backlog| backlog.may_wait(), delay);
         // Half, so that writing can go on meanwhile.
         while !backlog.closed && !backlog.fills(2) && !self.changed.wait_for(backlog, QUIET).timed_out() {}
-        Some((backlog.newest.take()?, backlog.files.iter().map(|(id, _)| *id).collect()))
+        Some((backlog.newest.take()?, backlog.files.clone()))
     }
 
     fn note(&self, result: io::Result<()>) {

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
-use tickproof_core::Epoch;
+use tickproof_core::{Epoch, Feed, Price, Qty, Seq, Side, Signer, Submission};
 use tickproof_exchange::{Host, NodeAddresses, Operator, RealHost};
+use tickproof_forest::{Batch, Forest, PAGE_EPOCHS};
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 use tickproof_lab::load::offer;
 use tickproof_lab::market::{Market, MarketSpec};
@@ -60,6 +61,12 @@ struct Args {
     leader: bool,
     #[arg(long, default_value_t = 10, value_name = "SECONDS")]
     after: u64,
+    /// The exchange has been stopped for this long when it starts
+    #[arg(long, value_name = "SECONDS")]
+    outage: Option<u64>,
+    /// Symbols that traded before the outage, and trade after it
+    #[arg(long, default_value_t = MarketSpec::default().symbols)]
+    symbols: u32,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -103,11 +110,27 @@ async fn publish(file: PublisherFile, market: Market, name: String, seconds: u64
     Ok(timed)
 }
 
+/// A page in each of whose epochs every symbol trades.
+fn write_a_page(feed: &Feed, forest: &mut Forest, signer: &Signer, symbols: u32) -> Result<()> {
+    for epoch in (0..PAGE_EPOCHS).map(Epoch) {
+        let mut batch = Batch::new(Seq(epoch.0 * u64::from(symbols) + 1));
+        for number in 0..symbols {
+            let (symbol, price) = (&format!("OLD{number}"), Price(i64::from(number) + epoch.0 as i64));
+            batch.push(
+                feed.start_ns(epoch),
+                &Submission { symbol, price, qty: Qty(1), side: Side::Buy, reference: "" },
+            );
+        }
+        forest.backfill(batch.index(feed, epoch), signer)?;
+    }
+    Ok(())
+}
+
 fn wait_until(all_work: &dyn Fn() -> bool) -> Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(60);
+    let deadline = Instant::now() + Duration::from_secs(300);
     while !all_work() {
-        ensure!(Instant::now() < deadline, "a node has not worked for a minute");
-        thread::sleep(Duration::from_millis(10));
+        ensure!(Instant::now() < deadline, "a node has not worked for five minutes");
+        thread::sleep(Duration::from_millis(50));
     }
     Ok(())
 }
@@ -189,19 +212,26 @@ fn main() -> Result<()> {
     let spec = Spec {
         exchange: nodes,
         relays: 0,
-        retention_s: Some(20),
+        retention_s: args.outage.is_none().then_some(20),
         exchange_launchers: lines
             .iter()
             .flat_map(|lines| (0..nodes).map(|node| lines.launcher(node)))
             .collect(),
         ..Spec::new(args.program.canonicalize().context("--program")?, dir.path())
     };
+    let mut launched = Instant::now();
     let cluster = Cluster::start_with(&spec, |dir, mut topology| {
         for (node, addresses) in topology.exchange.iter_mut().enumerate().filter(|_| lines.is_some()) {
             let host = lines::address(node);
             *addresses = NodeAddresses::new(format!("{host}:7000"), format!("{host}:7001"));
         }
-        tickproof_exchange::init(dir, &topology)
+        let Some(outage_s) = args.outage else { return tickproof_exchange::init(dir, &topology) };
+        topology.genesis_ns = Some(RealHost.wall_ns() - (outage_s + 4) * 1_000_000_000);
+        let nodes = tickproof_exchange::init_with_history(dir, &topology, |feed, forest, signer| {
+            write_a_page(feed, forest, signer, args.symbols)
+        });
+        launched = Instant::now();
+        nodes
     })?;
     let (feed, file) = (cluster.feed_file().feed, PublisherFile::load(&cluster.publisher_path())?);
     let (runtime, operator) =
@@ -213,11 +243,17 @@ fn main() -> Result<()> {
         statuses.iter().all(|(_, status)| status.as_ref().is_ok_and(|status| status.waiting.is_none()))
     };
     wait_until(&all_work)?;
+    if args.outage.is_some() {
+        println!("every node was on time {:.1} s after the start", launched.elapsed().as_secs_f64());
+    }
     let (first_term, started) = (term().context("no node answers")?, Instant::now());
 
     let mut streams = Vec::new();
     for seed in 0..publishers {
-        let market = Market::new(&MarketSpec { rate: rate / publishers, ..MarketSpec::default() }, seed)?;
+        let market = Market::new(
+            &MarketSpec { rate: rate / publishers, symbols: args.symbols, ..MarketSpec::default() },
+            seed,
+        )?;
         streams.push(runtime.spawn(publish(file.clone(), market, seed.to_string(), seconds)));
     }
     let until = started + Duration::from_secs(seconds);

@@ -190,6 +190,11 @@ impl Log {
         self.memory.lock().bytes
     }
 
+    /// The same for those after `position`.
+    pub(super) fn bytes_after(&self, position: Option<LogId>) -> usize {
+        self.memory.lock().range(position.next_index()..).map(entry_bytes).sum()
+    }
+
     /// Rises with every entry that can let a node in without a survey: a boot id, or a change of members.
     pub(super) fn admissions(&self) -> u64 {
         self.memory.lock().admissions
