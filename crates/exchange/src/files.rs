@@ -15,9 +15,9 @@ use tickproof_forest::Retention;
 use tickproof_publisher::PublisherFile;
 use tickproof_publisher::tls::{Credentials, Identity};
 
+use crate::addresses::NodeAddresses;
 use crate::authority::Authority;
 use crate::member::{Member, NodeId};
-use crate::topology::NodeAddresses;
 use crate::vault::Secret;
 
 pub(crate) const FEED_FILE: &str = "feed.toml";

@@ -6,6 +6,7 @@
 //! what a crash leaves at each step. [`init`] starts a feed, [`Node`] runs one
 //! member, and [`Operator`] looks after a running exchange.
 
+mod addresses;
 mod admin;
 mod agreement;
 mod authority;
@@ -37,6 +38,7 @@ mod topology;
 mod vault;
 mod warnings;
 
+pub use addresses::{NodeAddresses, check_address};
 pub use admin::NodeStatus;
 pub use backup::{Copied, restore};
 pub use files::{NodeFile, NodeFiles};
@@ -45,4 +47,4 @@ pub use init::{DEFAULT_KEY_LIFE, init, init_with_history};
 pub use member::{Member, NodeId};
 pub use node::{Node, Options};
 pub use operator::Operator;
-pub use topology::{NodeAddresses, Topology, check_address};
+pub use topology::Topology;

@@ -11,12 +11,12 @@ use tickproof_publisher::link::{Link, connect_tcp};
 use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::addresses::NodeAddresses;
 use crate::admin::{NodeStatus, Order};
 use crate::consensus::{NOT_LEADING, UNFINISHED};
 use crate::files::{self, FEED_FILE, FolderLock, NodeFile, NodeFiles, OperatorFile};
 use crate::member::NodeId;
 use crate::peer::GREETING_TIME;
-use crate::topology::NodeAddresses;
 
 /// How long a node has to report its status.
 const STATUS_TIME: Duration = Duration::from_secs(1);

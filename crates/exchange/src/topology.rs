@@ -6,8 +6,8 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::addresses::{NodeAddresses, check_address};
 use crate::files;
-use crate::member::Member;
 
 /// Shorter epochs leave no time to commit. With longer ones, no result could stay fresh.
 const EPOCH_MS: std::ops::RangeInclusive<u64> = 10..=1000;
@@ -43,38 +43,6 @@ impl Default for Topology {
             upstreams: Vec::new(),
             exchange: Vec::new(),
         }
-    }
-}
-
-/// One node's addresses, each as `host:port`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NodeAddresses {
-    /// Where members, publishers and the operator reach it, by TLS.
-    pub address: String,
-    /// Where relays fetch the feed.
-    pub feed: String,
-    /// Where it serves metrics and health checks, if anywhere.
-    pub metrics: Option<String>,
-    /// What it binds for `address`, if that is something else.
-    pub listen: Option<String>,
-    /// What it binds for `feed`, if that is something else.
-    pub feed_listen: Option<String>,
-}
-
-impl NodeAddresses {
-    /// A node that binds the addresses that it is reached at, and serves no metrics.
-    pub fn new(address: impl Into<String>, feed: impl Into<String>) -> Self {
-        Self { address: address.into(), feed: feed.into(), metrics: None, listen: None, feed_listen: None }
-    }
-
-    pub(crate) fn member(&self) -> Member {
-        Member { address: self.address.clone(), feed: self.feed.clone() }
-    }
-
-    pub(crate) fn check(&self) -> Result<()> {
-        let optional = [&self.metrics, &self.listen, &self.feed_listen].into_iter().flatten();
-        [&self.address, &self.feed].into_iter().chain(optional).try_for_each(|address| check_address(address))
     }
 }
 
@@ -114,16 +82,4 @@ impl Topology {
         }
         Ok(())
     }
-}
-
-/// Checks that `address` has the form `host:port`.
-pub fn check_address(address: &str) -> Result<()> {
-    let parts = address.rsplit_once(':');
-    let valid = parts.is_some_and(|(host, port)| {
-        !host.is_empty()
-            && host.chars().all(|c| c.is_ascii_alphanumeric() || "-_.:[]%".contains(c))
-            && port.parse::<u16>().is_ok_and(|port| port != 0)
-    });
-    ensure!(valid, "{address:?} is not an address such as exchange-0.example.com:7000");
-    Ok(())
 }

@@ -6,13 +6,12 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::link::{Link, connect_tcp};
 use crate::protocol::{Ack, Mode, Open, Reply, Rows};
-use crate::publisher::Slot;
 use crate::tls::{Caller, Identity};
 use crate::{PublishError, Published, PublisherFile};
 
@@ -26,6 +25,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The pause before calling a node again.
 const REDIAL: Duration = Duration::from_millis(50);
+
+/// A place in the window, held from sending a batch until the application takes its acknowledgement.
+pub(crate) type Slot = OwnedSemaphorePermit;
 
 pub(crate) struct Driver {
     caller: Caller,

@@ -18,6 +18,7 @@
 
 mod batch;
 mod driver;
+mod error;
 mod file;
 mod fingerprint;
 pub mod link;
@@ -27,8 +28,9 @@ mod symbol;
 pub mod tls;
 
 pub use batch::TradeBatch;
+pub use error::PublishError;
 pub use file::PublisherFile;
 pub use fingerprint::{Fingerprint, Mismatch, Published};
 pub use protocol::Ack;
-pub use publisher::{Acks, PublishError, Publisher, Start};
+pub use publisher::{Acks, Publisher, Start};
 pub use symbol::{Invisible, clean_symbol};

@@ -2,31 +2,11 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 
-use crate::driver::Driver;
+use crate::driver::{Driver, Slot};
 use crate::protocol::{Ack, MAX_BATCH_BYTES, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, WINDOW_BATCHES};
-use crate::{Published, PublisherFile, TradeBatch};
-
-/// Why publishing stopped. Rows sent and not acknowledged may or may not have become trades;
-/// [`Start::Resume`] finds out.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum PublishError {
-    /// The caller's file, stream name or batch cannot be used.
-    #[error("{0}")]
-    Invalid(String),
-    /// The exchange said no, and would say it again.
-    #[error("the exchange refused: {0}")]
-    Refused(String),
-    /// No node took trades within the file's `patience_s`.
-    #[error("no exchange node took trades for {seconds} s: {reasons}")]
-    Unavailable {
-        /// How long was waited.
-        seconds: u64,
-        /// What each node last said or did.
-        reasons: String,
-    },
-}
+use crate::{PublishError, Published, PublisherFile, TradeBatch};
 
 /// Where a stream starts.
 #[derive(Clone, Copy, Debug)]
@@ -39,9 +19,6 @@ pub enum Start {
         first_unseen_row: u64,
     },
 }
-
-/// A place in the window, held from sending a batch until the application takes its acknowledgement.
-pub(crate) type Slot = OwnedSemaphorePermit;
 
 /// How a stream's task ended. It is set before the task lets go of its channels, unless the task is dropped.
 #[derive(Clone, Default)]
