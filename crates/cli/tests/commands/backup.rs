@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use serde_json::Value;
 use tickproof_lab::cluster::Node;
 
 use crate::support::{Ledger, Network, wait_until};
@@ -69,6 +70,33 @@ fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cann
         status.exit_code();
         status.events()[0]["nodes"].as_array().unwrap().iter().all(|node| node["missing_files"] == 0)
     });
+}
+
+#[test]
+fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back() {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
+    let ledger = Ledger::new(network.dir(), 400_000);
+    let publish = ledger.publish(&["--rate", "4000", "trades.csv"]);
+    let mut watch = network.watch(&[0], &[]);
+    ledger.wait_for_more();
+    backup(&network);
+    let count = |event: &Value| event["rows"][0]["count"].as_u64().filter(|_| event["query"] == 0);
+    let later = ledger.acks().len() as u64 + 10_000;
+    watch.wait_for_event("the relay has more than the backup", |event| count(event) > Some(later));
+    lose_every_disk_and_restore(&network);
+    let shown = watch.events().iter().filter_map(count).max();
+    start_exchange(&network);
+    let told = publish.ends_with(1).stderr();
+    assert!(told.contains("cannot know which rows"), "{told}");
+
+    let restored = ledger.acks().last().unwrap()["epoch"].as_u64().map(|epoch| epoch + 50);
+    watch.wait_for_event("results are fresh", |event| {
+        count(event).is_some() && event["fresh"] == true && event["epoch"].as_u64() > restored
+    });
+    let events = watch.events();
+    let counts = Vec::from_iter(events.iter().filter_map(count));
+    assert!(counts.is_sorted() && counts.last().copied() >= shown, "{counts:?}");
+    assert!(events.iter().all(|event| event["event"] != "rejected"));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod support;
 
+mod ageing;
 mod backup;
 mod bench;
 mod clients;
@@ -10,6 +11,7 @@ mod demo;
 mod faults;
 mod generate;
 mod lies;
+mod members;
 mod operator;
 mod publish;
 mod query;

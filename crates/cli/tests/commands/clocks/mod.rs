@@ -1,14 +1,13 @@
 //! A real `watch` that is stopped or suspended, or whose wall clock is wrong.
 
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::{Duration, SystemTime};
-use std::{env, fs, thread};
+use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Ledger, Network, QUERIES, Run, command, watch_args};
+use crate::support::{Ledger, Network, QUERIES, Run, command, preload, watch_args};
 
 const MINUTE_S: i64 = 60;
 const HOUR_S: i64 = 3600;
@@ -22,12 +21,8 @@ struct Clocks<'a> {
 
 impl<'a> Clocks<'a> {
     fn new(network: &'a Network) -> Self {
-        let [source, library, shifts] =
-            ["shift.rs", "shift.so", "shifts"].map(|name| network.dir().join(name));
-        fs::write(&source, include_str!("shift.rs")).unwrap();
-        let mut rustc = Command::new(env::var_os("RUSTC").unwrap_or("rustc".into()));
-        Run::start(rustc.args(["--edition=2024", "--crate-type=cdylib", "-o"]).args([&library, &source]))
-            .succeeds();
+        let library = preload(network.dir(), "shift", include_str!("shift.rs"));
+        let shifts = network.dir().join("shifts");
         let clocks = Self { network, library, shifts };
         // `status` does read the wall clock, so it shows that the shift takes hold in this program.
         clocks.shift(HOUR_S, 0);

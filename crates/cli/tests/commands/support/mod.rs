@@ -1,6 +1,7 @@
 //! What the tests share. They wait for events, not for times, and assert nothing about speed.
 
 mod ledger;
+mod preload;
 mod run;
 mod scene;
 
@@ -9,9 +10,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use tickproof_exchange::Topology;
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 
 pub use self::ledger::{Ledger, QUERIES, results};
+pub use self::preload::preload;
 pub use self::run::{PROGRAM, Run, command, tickproof};
 pub use self::scene::Scene;
 
@@ -31,10 +34,24 @@ impl Network {
     }
 
     pub fn with(change: impl FnOnce(&mut Spec)) -> Self {
+        Self::with_topology(change, |_| {})
+    }
+
+    /// `arrange` has the last word on the addresses, before any node starts.
+    pub fn with_topology(change: impl FnOnce(&mut Spec), arrange: impl FnOnce(&mut Topology)) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut spec = Spec::new(PROGRAM, dir.path());
         change(&mut spec);
-        Self { cluster: Cluster::start(&spec).unwrap(), dir }
+        let init = |dir: &Path, mut topology| {
+            arrange(&mut topology);
+            tickproof_exchange::init(dir, &topology)
+        };
+        Self { cluster: Cluster::start_with(&spec, init).unwrap(), dir }
+    }
+
+    /// All that a node has logged.
+    pub fn log(&self, node: Node) -> String {
+        std::fs::read_to_string(self.dir().join(self.node(node).name).join("log")).unwrap()
     }
 
     pub fn dir(&self) -> &Path {
