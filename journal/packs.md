@@ -22,7 +22,3 @@ of age: that still grows, a thousand times more slowly. Expired pages are punche
 Files from other nodes were synced one by one. They now wait for 256 more, or for the one that closes a gap, so that all are synced by the time that none is missing.
 
 A checkpoint, and with it the exchange's snapshot, is stored only once the pages since the last would take as long to replay. With a thousand symbols that is still every page.
-
-## After an outage
-
-OUTAGE
