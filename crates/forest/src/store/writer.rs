@@ -25,6 +25,9 @@ pub(super) const MAX_UNSYNCED_BYTES: usize = 256 << 20;
 /// A sync that takes this long is worth a warning.
 const SLOW: Duration = Duration::from_secs(3);
 
+/// A file and its size.
+type Written = (FileId, usize);
+
 enum Job {
     Write(Arc<View>),
     /// Dropping the sender says that the sync is over.
@@ -46,8 +49,8 @@ struct Shared {
 
 #[derive(Default)]
 struct Backlog {
-    /// The files that are written and not yet synced, with their sizes, oldest first.
-    files: Vec<(FileId, usize)>,
+    /// The files that are written and not yet synced, oldest first.
+    files: Vec<Written>,
     /// The view of the newest of them, unless its sync has begun.
     newest: Option<Arc<View>>,
     /// Whether somebody waits for all of them to be synced.
@@ -203,7 +206,7 @@ impl Shared {
     }
 
     /// Waits for files to sync. `None` once there will be no more.
-    fn next_sync(&self) -> Option<(Arc<View>, Vec<(FileId, usize)>)> {
+    fn next_sync(&self) -> Option<(Arc<View>, Vec<Written>)> {
         let backlog = &mut self.backlog.lock();
         self.changed.wait_while(backlog, |backlog| backlog.newest.is_none() && !backlog.closed);
         let delay = stagger(backlog.newest.as_ref()?.archive.feed().epoch_ns);
