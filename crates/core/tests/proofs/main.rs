@@ -10,6 +10,7 @@ mod keys;
 mod ladders;
 mod lies;
 mod limits;
+mod mixtures;
 mod oracle;
 mod places;
 mod properties;
