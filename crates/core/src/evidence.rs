@@ -81,6 +81,15 @@ impl Anchor {
         }
     }
 
+    /// The key that it claims to be signed by.
+    pub(crate) fn serial(&self) -> u32 {
+        match self {
+            Self::Head(signed) => signed.head.serial,
+            Self::Node(node) => node.serial,
+            Self::Shared(shared) => shared.signed.head.serial,
+        }
+    }
+
     /// Its head, if it has one.
     pub fn head(&self) -> Option<&SignedHead> {
         match self {

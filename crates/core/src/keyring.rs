@@ -106,7 +106,7 @@ impl Keyring {
     /// Checks a head, and retires every key older than its own.
     pub fn verify(&mut self, signed: &SignedHead) -> Result<VerifiedHead, Rejection> {
         let Head { serial, epoch, .. } = signed.head;
-        let key = self.key(serial, epoch)?;
+        let key = self.grant(serial, epoch)?.key;
         if self.last.as_ref() != Some(signed) {
             self.check(key, signed.head.message(&self.feed), signed.signature)?;
             (self.lowest_serial, self.last) = (serial, Some(*signed));
@@ -117,7 +117,7 @@ impl Keyring {
     /// Checks that `node` is what was signed, and retires every older key as a head does.
     pub fn verify_node(&mut self, signed: &SignedNode, node: &Digest) -> Result<(), Rejection> {
         self.check(
-            self.key(signed.serial, signed.epoch)?,
+            self.grant(signed.serial, signed.epoch)?.key,
             signed.message(&self.feed, node),
             signed.signature,
         )?;
@@ -125,16 +125,14 @@ impl Keyring {
         Ok(())
     }
 
-    fn key(&self, serial: u32, epoch: Epoch) -> Result<PublicKey, Rejection> {
+    /// The delegation by which key `serial` may sign `epoch`.
+    pub(crate) fn grant(&self, serial: u32, epoch: Epoch) -> Result<&Delegation, Rejection> {
         if serial < self.lowest_serial {
             return Err(Rejection::RetiredKey(serial));
         }
         let mut grants = self.delegations.iter().filter(|grant| grant.serial == serial).peekable();
         grants.peek().ok_or(Rejection::UnknownKey(serial))?;
-        grants
-            .find(|grant| grant.covers(epoch))
-            .map(|grant| grant.key)
-            .ok_or(Rejection::KeyOutsideSpan(serial, epoch))
+        grants.find(|grant| grant.covers(epoch)).ok_or(Rejection::KeyOutsideSpan(serial, epoch))
     }
 
     fn check(&self, key: PublicKey, message: Vec<u8>, signature: [u8; 64]) -> Result<(), Rejection> {

@@ -45,7 +45,8 @@ pub fn whole_frames(bytes: &[u8]) -> Result<usize, Malformed> {
 #[derive(Debug)]
 pub(crate) struct Recorder {
     out: Vec<u8>,
-    delegations: Vec<Delegation>,
+    /// The last of each that was written.
+    delegation: Option<Delegation>,
     anchor: Option<Anchor>,
 }
 
@@ -56,7 +57,7 @@ fn checksum(id: u32, first: Epoch, text: &str) -> Digest {
 
 impl Recorder {
     pub fn new(feed: &Feed) -> Self {
-        Self { out: header(feed), delegations: Vec::new(), anchor: None }
+        Self { out: header(feed), delegation: None, anchor: None }
     }
 
     pub fn take(&mut self) -> Vec<u8> {
@@ -72,14 +73,11 @@ impl Recorder {
         });
     }
 
-    pub fn delegation(&mut self, delegation: &Delegation) {
-        if !self.delegations.contains(delegation) {
-            self.delegations.push(*delegation);
-            Evidence::Delegation(*delegation).encode(&mut self.out);
+    /// Only delegations that an update rests on are written, so a checker's keyring never lacks room for one.
+    pub fn update(&mut self, delegation: Delegation, anchor: &Anchor, update: Update<'_>) {
+        if self.delegation.replace(delegation) != Some(delegation) {
+            Evidence::Delegation(delegation).encode(&mut self.out);
         }
-    }
-
-    pub fn update(&mut self, anchor: &Anchor, update: Update<'_>) {
         if self.anchor.replace(anchor.clone()).as_ref() != Some(anchor) {
             anchor.encode(&mut self.out);
         }

@@ -6,7 +6,7 @@ use super::Verifier;
 use super::clock::{Nanos, SECOND};
 use super::event::{Event, QueryId};
 use crate::evidence::{Anchor, Claim, Update};
-use crate::{Delegation, Epoch, Format, Rejection, TimeProof};
+use crate::{Epoch, Format, Rejection, TimeProof};
 
 /// What came of a claim that was not found to be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +40,8 @@ impl Verifier {
     pub fn accept(&mut self, claim: &Claim<'_>, relay: &Arc<str>, now: Nanos) -> Result<Outcome, Rejection> {
         let now = self.clock.advance(now);
         match claim {
-            Claim::Delegation(delegation) => self.accept_delegation(delegation).map(|()| Outcome::Ignored),
+            Claim::Delegation(old) if old.serial < self.keyring.lowest_serial() => Ok(Outcome::Ignored),
+            Claim::Delegation(delegation) => self.keyring.admit(delegation).map(|()| Outcome::Ignored),
             Claim::Update { anchor, update, bytes } => self.accept_update(anchor, update, *bytes, relay, now),
             Claim::Time { spread, proof } => self.accept_time(*spread, proof, now),
         }
@@ -55,16 +56,6 @@ impl Verifier {
         } else if self.clock.bound() != bound {
             self.set_timers(now);
         }
-    }
-
-    fn accept_delegation(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
-        if delegation.serial >= self.keyring.lowest_serial() {
-            self.keyring.admit(delegation)?;
-            if let Some(recorder) = &mut self.recorder {
-                recorder.delegation(delegation);
-            }
-        }
-        Ok(())
     }
 
     fn accept_update(
@@ -101,7 +92,8 @@ impl Verifier {
             };
 
         if let Some(recorder) = &mut self.recorder {
-            recorder.update(anchor, *update);
+            let grant = self.keyring.grant(anchor.serial(), anchor.epoch()).expect("it has just verified");
+            recorder.update(*grant, anchor, *update);
         }
         if !symbols.is_empty() {
             self.queue.push(Event::NeverTraded { query, symbols });

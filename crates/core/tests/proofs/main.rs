@@ -11,6 +11,7 @@ mod ladders;
 mod lies;
 mod limits;
 mod mixtures;
+mod old_keys;
 mod oracle;
 mod places;
 mod properties;
