@@ -1,9 +1,9 @@
-"""Times every client on the same small and large results, replayed from a local cluster.
+"""Times every client on the same small and large results from a local cluster. All but one case are replays.
 
     cargo build --release -p tickproof -p tickproof-client --bins --examples && npm --prefix js run build
     TICKPROOF=target/release/tickproof PYTHONPATH=python/tests python python/benchmarks/clients.py
 
-Each figure is a whole process's CPU time and wall time in ms, the median of three runs. The first case shows
+Each figure is a whole process's CPU time and wall time in ms, the median of three runs. "One result" shows
 what a process costs by itself.
 """
 
@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from network import PROGRAM, Network
@@ -20,17 +21,18 @@ from network import PROGRAM, Network
 import tickproof
 
 ROOT = Path(__file__).parents[2]
-MARKET = ["--rate", "100000", "--symbols", "5000", "--seed", "77", "--seconds", "25"]
+MARKET = ["--rate", "100000", "--symbols", "5000", "--seed", "77"]
+HISTORY_S = 25
+VWAP = "SELECT vwap FROM trades WHERE symbol = '{}' WINDOW 5s"
 RUNS = 3
 
 
 def cases(symbols: list[str]) -> list[tuple[str, list[str], int]]:
     """Each one's name, queries and results for each query."""
-    vwap = "SELECT vwap FROM trades WHERE symbol = '{}' WINDOW 5s".format
     table = "SELECT symbol, {} FROM trades GROUP BY symbol WINDOW 5s EVERY 500ms".format
     return [
-        ("One result", [vwap("COPPER")], 1),
-        ("1,000 queries of one VWAP", [vwap(symbol) for symbol in symbols[:1000]], 100),
+        ("One result", [VWAP.format("COPPER")], 1),
+        ("1,000 queries of one VWAP", [VWAP.format(symbol) for symbol in symbols[:1000]], 100),
         ("VWAP of each symbol", [table("vwap")], 20),
         ("Bars of each symbol", [table("open, high, low, close, volume")], 20),
         ("The whole tape", ["SELECT * FROM trades WHERE qty >= 10 WINDOW 100ms"], 100),
@@ -65,21 +67,35 @@ def run(command: list[str]) -> tuple[float, float, bytes | None]:
     return cpu_ms, wall_ms, rows
 
 
+def report(network: Network, name: str, queries: list[str], count: int, first: Callable[[], int]) -> None:
+    feed, cells, counted = str(network.feed), [], set()
+    rounds = [{it: run([*clients(feed, first(), count)[it], *queries]) for it in NAMES} for _ in range(RUNS)]
+    for client in NAMES:
+        cpu_ms, wall_ms, rows = zip(*(runs[client] for runs in rounds), strict=True)
+        cells.append(f"{statistics.median(cpu_ms):,.0f}; {statistics.median(wall_ms):,.0f}")
+        counted |= {int(each) for each in rows if each}
+    (rows_each,) = counted
+    print(f"| {name} | {count * len(queries):,} | {rows_each:,} |", " | ".join(cells), "|", flush=True)
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder, Network.up(Path(folder), "--relays", "1") as network:
-        subprocess.run([PROGRAM, "generate", "--to", f"{folder}/publisher.toml", *MARKET], check=True)
-        first = tickproof.query(network.feed, "SELECT count FROM trades WINDOW 1s").epoch - 120
-        print("| Case | Results | Rows |", " | ".join(clients("", 0, 0)), "|")
-        for name, queries, count in cases(tickproof.symbols(network.feed)):
-            commands = clients(str(network.feed), first, count).values()
-            rounds = [[run([*command, *queries]) for command in commands] for _ in range(RUNS)]
-            (rows,) = {int(rows) for runs in rounds for *_, rows in runs if rows}
-            cells = [
-                ", ".join(f"{statistics.median(times[clock] for times in runs):,.0f}" for clock in (0, 1))
-                for runs in zip(*rounds, strict=True)
-            ]
-            print(f"| {name} | {count * len(queries):,} | {rows:,} |", " | ".join(cells), "|", flush=True)
 
+        def present() -> int:
+            return tickproof.query(network.feed, "SELECT count FROM trades WINDOW 1s").epoch
+
+        generate = [PROGRAM, "generate", "--to", f"{folder}/publisher.toml", *MARKET]
+        with subprocess.Popen(generate) as market:
+            time.sleep(HISTORY_S)
+            first, symbols = present() - 120, tickproof.symbols(network.feed)
+            print("| Case | Results | Rows |", " | ".join(NAMES), "|")
+            report(network, "One VWAP, live", [VWAP.format("COPPER")], 30, present)
+            market.terminate()
+        for name, queries, count in cases(symbols):
+            report(network, name, queries, count, lambda: first)
+
+
+NAMES = list(clients("", 0, 0))
 
 if __name__ == "__main__":
     main()

@@ -2,10 +2,10 @@
 
 use std::hash::Hash;
 
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyByteArray, PyDict, PyList, PyString, PyTuple, PyType};
+use pyo3::{IntoPyObjectExt, intern};
 use rustc_hash::FxHashMap;
 use tickproof_client::{Decimal, Rows, Trade, Value};
 use tickproof_core::{Price, Qty, Seq, Side};
@@ -28,12 +28,22 @@ fn decimal(py: Python<'_>, value: Decimal) -> PyResult<Object<'_>> {
     DECIMAL.import(py, "decimal", "Decimal")?.call1((PyString::from_bytes(py, &digits)?,))
 }
 
-/// The float nearest to a price or a quantity.
-fn float(billionths: i128) -> f64 {
-    match i64::try_from(billionths) {
+fn cell<'py>(py: Python<'py>, value: Value<'_>) -> PyResult<Object<'py>> {
+    match value {
+        Value::Null => Ok(py.None().into_bound(py)),
+        Value::Symbol(symbol) => Ok(text(py, symbol)),
+        Value::Count(count) => count.into_bound_py_any(py),
+        Value::Decimal(value) => decimal(py, value),
+    }
+}
+
+/// The nearest float.
+#[inline]
+fn float(Decimal { units, decimals }: Decimal) -> f64 {
+    match i64::try_from(units) {
         // Both operands are exact, so the division rounds once.
-        Ok(small) if small.unsigned_abs() < 1 << f64::MANTISSA_DIGITS => small as f64 / 1e9,
-        _ => format!("{billionths}e-9").parse().expect("digits and an exponent are a float"),
+        Ok(small) if small.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && decimals == 9 => small as f64 / 1e9,
+        _ => format!("{units}e-{decimals}").parse().expect("digits and an exponent are a float"),
     }
 }
 
@@ -53,16 +63,26 @@ impl Table {
         for row in self.0.iter() {
             let cells = PyDict::new(py);
             for (name, (_, value)) in names.iter().zip(row.values()) {
-                match value {
-                    Value::Null => cells.set_item(name, py.None()),
-                    Value::Symbol(symbol) => cells.set_item(name, symbol),
-                    Value::Count(count) => cells.set_item(name, count),
-                    Value::Decimal(value) => cells.set_item(name, decimal(py, value)?),
-                }?;
+                cells.set_item(name, cell(py, value)?)?;
             }
             rows.push(cells);
         }
         Ok(rows)
+    }
+
+    /// A column of decimals as the nearest floats, packed for NumPy. A null is NaN.
+    fn floats<'py>(&self, py: Python<'py>, column: usize) -> Bound<'py, PyByteArray> {
+        let cells = self.0.iter().map(|row| match self.0.columns().get(column).and_then(|it| row.get(*it)) {
+            Some(Value::Decimal(value)) => float(value),
+            _ => f64::NAN,
+        });
+        PyByteArray::new(py, &Vec::from_iter(cells.flat_map(f64::to_ne_bytes)))
+    }
+
+    /// A column's values.
+    fn cells<'py>(&self, py: Python<'py>, column: usize) -> PyResult<Vec<Object<'py>>> {
+        let values = self.0.iter().filter_map(|row| row.get(*self.0.columns().get(column)?));
+        values.map(|value| cell(py, value)).collect()
     }
 }
 
@@ -125,8 +145,8 @@ impl Tape {
             sides.extend_from_slice(&side.to_ne_bytes());
             references.extend_from_slice(&reference.to_ne_bytes());
             if floats {
-                prices.extend_from_slice(&float(trade.price.0.into()).to_ne_bytes());
-                qtys.extend_from_slice(&float(trade.qty.0.into()).to_ne_bytes());
+                prices.extend_from_slice(&float(trade.price.into()).to_ne_bytes());
+                qtys.extend_from_slice(&float(trade.qty.into()).to_ne_bytes());
             } else {
                 let [price, qty] = objects.decimals(trade)?;
                 prices.extend_from_slice(&price.to_ne_bytes());

@@ -104,11 +104,11 @@ def test_results_pickle_and_show_their_rows(network: Network) -> None:
     trades = network.publish_many("SHOWN", 29) + network.publish(
         [("SHOWN", "0.000000001", "1", None, "\x1b[2J")]
     )
-    for columns, shown in [("*", "0.000000001"), ("count, low", "30  0.000000001")]:
+    for columns, shown in [("*", "0.000000001"), ("count, low, turnover", "30  0.000000001")]:
         result = first(network, f"SELECT {columns} FROM trades WHERE symbol = 'SHOWN' WINDOW 1h")
         copy = pickle.loads(pickle.dumps(result))
         assert (copy.epoch, copy.end, copy.fresh) == (result.epoch, result.end, False)
-        assert copy.to_pandas().equals(result.to_pandas())
+        assert all(copy.to_pandas(floats=it).equals(result.to_pandas(floats=it)) for it in (False, True))
         assert isinstance(copy, Aggregate) or copy.window == copy.added == trades
         assert shown in repr(copy)
         assert "\x1b" not in repr(copy)

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 from typing import Any
 
-from ._native import Tape
+from ._native import Table, Tape
+from ._pickled import PickledTable
 
 try:
     import numpy
@@ -13,11 +14,13 @@ except ImportError as error:
     raise ImportError("to_pandas needs pandas: pip install pandas") from error
 
 
-def table_frame(names: list[str], rows: list[Any], floats: bool) -> pandas.DataFrame:
-    kinds = {"symbol": object, "count": numpy.int64}
-    numbers = numpy.float64 if floats else object
-    columns = {name: numpy.array([row[name] for row in rows], kinds.get(name, numbers)) for name in names}
-    return pandas.DataFrame(columns, copy=False)
+def table_frame(table: Table | PickledTable, floats: bool) -> pandas.DataFrame:
+    def column(at: int, name: str) -> Any:
+        if floats and name not in ("symbol", "count"):
+            return numpy.frombuffer(table.floats(at), numpy.float64)
+        return numpy.array(table.cells(at), numpy.int64 if name == "count" else object)
+
+    return pandas.DataFrame({name: column(at, name) for at, name in enumerate(table.columns())}, copy=False)
 
 
 def tape_frame(tape: Tape, floats: bool) -> pandas.DataFrame:

@@ -10,6 +10,7 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Literal, NamedTuple, TypedDict
 
 from ._native import Table, Tape, Witness
+from ._pickled import PickledTable
 
 if TYPE_CHECKING:
     import pandas
@@ -83,7 +84,7 @@ class _Result:
 class Aggregate(_Result):
     """A verified result of a query that selects columns."""
 
-    _table: Table | _PickledTable
+    _table: Table | PickledTable
 
     @cached_property
     def rows(self) -> list[Row]:
@@ -94,10 +95,10 @@ class Aggregate(_Result):
         """The rows as a DataFrame. Numbers are `Decimal`, or with `floats` the nearest float64."""
         from ._frames import table_frame
 
-        return table_frame(self._table.columns(), self._table.rows(), floats)
+        return table_frame(self._table, floats)
 
     def __getstate__(self) -> dict[str, object]:
-        return super().__getstate__() | {"_table": _PickledTable(self._table.columns(), self._table.rows())}
+        return super().__getstate__() | {"_table": PickledTable(self._table.columns(), self._table.rows())}
 
     def __repr__(self) -> str:
         shown = [row.values() for row in self.rows[:_SHOWN_ROWS]]
@@ -137,20 +138,6 @@ class Trades(_Result):
         newest = self._tape.trades(Trade, _SHOWN_ROWS)
         counts = f"{self.size:,} trades, {self._added:,} added, {self.expired:,} expired. The newest:"
         return f"{self._title()}: {counts}\n{_show(Trade._fields, newest, self.size - len(newest))}"
-
-
-@dataclass(frozen=True)
-class _PickledTable:
-    """A `Table` as plain values, since only the verifier can make a real one."""
-
-    _columns: list[str]
-    _rows: list[Row]
-
-    def columns(self) -> list[str]:
-        return self._columns
-
-    def rows(self) -> list[Row]:
-        return [row.copy() for row in self._rows]
 
 
 def _show(columns: Sequence[str], rows: Sequence[Iterable[object]], more: int) -> str:
