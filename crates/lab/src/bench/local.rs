@@ -92,7 +92,7 @@ pub fn run(
     let swarm_processes = swarm.metered();
     let processes = || cluster.nodes().into_iter().map(metered).chain(swarm_processes.clone()).collect();
     let (visits, published, hits, usages, busy, syncs) = thread::scope(|scope| {
-        let published = scope.spawn(|| publish::publish(&run, &publisher, 0));
+        let published = scope.spawn(|| publish::publish(&run, &publisher, &run.feed.upstreams, 0));
         let hits = scope.spawn(|| faults::inject(&run, &cluster, spec.exchange, line));
         let usages = scope.spawn(|| meter::measure(run.span(), processes, |_| {}));
         let busy = scope.spawn(|| cores.map(|cores| cores.measure(run.span())).transpose());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tickproof_core::Epoch;
+use tickproof_core::{Epoch, FeedFile};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 use tokio::time::{Instant, timeout};
 
@@ -32,14 +32,20 @@ pub struct Published {
     pub findings: Findings,
 }
 
-/// Publishes the market from `from_ns`, or from now, to the end of the run, and audits the exchange meanwhile.
+/// Publishes the market from `from_ns`, or from now, to the end of the run. Meanwhile it audits the exchange
+/// at `nodes`, which are their addresses for the feed.
 #[tokio::main(worker_threads = 4)]
-pub async fn publish(run: &Run, file: &PublisherFile, from_ns: u64) -> Result<(Published, Ledger)> {
+pub async fn publish(
+    run: &Run,
+    file: &PublisherFile,
+    nodes: &[String],
+    from_ns: u64,
+) -> Result<(Published, Ledger)> {
     let (clock, market, span) = (Clock::start(), run.market()?, run.span());
     let (publisher, mut acks) = Publisher::open(file, "bench", Start::New).await?;
     let first_ms = run.market_ms(from_ns.max(clock.now_ns())) + 1;
     let first_epoch = run.feed.feed.epoch_at(run.market_time_ns(first_ms) - SECOND).unwrap_or_default();
-    let audit = Audit::start(&run.feed, first_epoch);
+    let audit = Audit::start(&FeedFile { upstreams: nodes.to_vec(), ..run.feed.clone() }, first_epoch);
     let first_index = market.count_before(first_ms) as u64;
     let offering = tokio::spawn({
         let (market, slices) = (market.clone(), first_ms..run.market_ms(span.end));

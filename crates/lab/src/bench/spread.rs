@@ -74,17 +74,19 @@ impl Part {
     }
 }
 
-/// Publishes the workload's history, live, and then its measured span. Serves the ledger for `linger` after that.
+/// Publishes the workload's history, live, and then its measured span, and watches the heads of the exchange's `nodes`.
+/// Serves the ledger for `linger` after that.
 pub fn load(
     run: &Run,
     file: &PublisherFile,
+    nodes: &[String],
     listener: TcpListener,
     linger: Duration,
     out: &Path,
 ) -> Result<()> {
     Part::new(run).save(out)?;
     let from_ns = run.start_ns.saturating_sub(run.workload.history.as_nanos() as u64);
-    let (published, ledger) = publish::publish(run, file, from_ns)?;
+    let (published, ledger) = publish::publish(run, file, nodes, from_ns)?;
     Part { published: Some(published), ..Part::new(run) }.save(out)?;
     let shared = Arc::new((listener, [&run.start_ns.to_le_bytes()[..], &ledger.to_bytes()].concat()));
     for _ in 0..SENDERS {

@@ -27,6 +27,9 @@ pub enum Part {
         /// The cluster's publisher.toml
         #[arg(long, value_name = "FILE")]
         to: PathBuf,
+        /// An exchange node's address for the feed, where its heads are checked. Repeatable [default: the feed file's upstreams]
+        #[arg(long, value_name = "ADDR")]
+        exchange: Vec<String>,
         /// Where swarms fetch the acknowledgements
         #[arg(long, value_name = "ADDR")]
         listen: String,
@@ -120,9 +123,10 @@ impl RunArgs {
 impl Part {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Load { run, to, listen, linger } => {
-                let listener = bind(&listen)?;
-                spread::load(&run.load()?, &PublisherFile::load(&to)?, listener, linger, &run.out)
+            Self::Load { run: args, to, exchange, listen, linger } => {
+                let (listener, run) = (bind(&listen)?, args.load()?);
+                let nodes = if exchange.is_empty() { &run.feed.upstreams } else { &exchange };
+                spread::load(&run, &PublisherFile::load(&to)?, nodes, listener, linger, &args.out)
             }
             Self::Swarm { part, parts, .. } if part >= parts => {
                 Err(BadInput("--part counts from 0, and must be less than --parts".into()).into())
