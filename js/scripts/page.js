@@ -11,13 +11,16 @@ const BUILT = "../crates/cli/src/commands/demo/page/built";
 const STAMP = `${BUILT}/sources.sha256`;
 const SOURCES = [
   "../crates/core/src",
+  "../crates/delivery/src",
   "../crates/json/src",
+  "../crates/protocol/src",
   "../crates/session/src",
   "wasm",
   "src",
   "page",
   "scripts",
   ":!:../*/tests.rs",
+  ":!:../crates/delivery/src/relay",
 ];
 
 /** Compilers differ in the bytes that they make, so it is the sources that are compared. */

@@ -1,9 +1,13 @@
 """Real local clusters, run by the `tickproof` executable that $TICKPROOF names."""
 
+import signal
 from collections.abc import Iterator
 
 import pytest
 from network import Network
+
+# A shell starts a background job with Ctrl-C ignored, which the tests and their children would inherit.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")

@@ -13,17 +13,19 @@ from contextlib import closing
 from datetime import datetime
 from itertools import pairwise, takewhile
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from network import PROGRAM, Network
 
 import tickproof
 
-GUIDES = next(path for folder in Path(__file__).parents if (path := folder / "docs/guides.md").exists())
+DOCS = next(folder / "docs" for folder in Path(__file__).parents if (folder / "docs/guides.md").exists())
+WITH_PROGRAM = os.environ | {"PATH": f"{Path(PROGRAM).parent}:{os.environ['PATH']}"}
 
 
-def examples(title: str, language: str) -> list[str]:
-    section = GUIDES.read_text().split(f"## {title}\n")[1].split("\n## ")[0]
+def examples(title: str, language: str, page: str = "guides.md") -> list[str]:
+    section = (DOCS / page).read_text().split(f"## {title}\n")[1].split("\n## ")[0]
     return re.findall(rf"```{language}\n(.*?)```", section, re.DOTALL)
 
 
@@ -41,11 +43,9 @@ def market(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
 
 
 def test_a_settlement_receipt(market: Network) -> None:
-    title, path = "A settlement price with a receipt", f"{Path(PROGRAM).parent}:{os.environ['PATH']}"
+    title = "A settlement price with a receipt"
     asked, checked = (
-        subprocess.check_output(
-            ["bash", "-ec", script], cwd=market.folder, env=os.environ | {"PATH": path}, text=True
-        )
+        subprocess.check_output(["bash", "-ec", script], cwd=market.folder, env=WITH_PROGRAM, text=True)
         for script in examples(title, "sh")
     )
     proven = json.loads(checked)
@@ -95,3 +95,40 @@ def test_exactly_once_into_a_database(market: Network) -> None:
     truth = tickproof.query(market.feed, "SELECT * FROM trades WHERE symbol = 'COPPER'", start=start, end=end)
     assert isinstance(truth, tickproof.Trades)
     assert trades == [(trade.seq, trade.time_ns) for trade in truth.window]
+
+
+def refs(market: Network, symbol: str) -> list[str | None]:
+    trades = tickproof.query(market.feed, f"SELECT * FROM trades WHERE symbol = '{symbol}' WINDOW 10m")
+    assert isinstance(trades, tickproof.Trades)
+    return [trade.ref for trade in trades.window]
+
+
+def test_a_matching_engine_that_writes_csv_and_dies_mid_row(market: Network) -> None:
+    (script,) = examples("Connecting a matching engine", "sh", "publishing.md")
+    day = "symbol,price,qty,ref\n" + "".join(f"PIPED,10,1200,{n}\n" for n in range(1000))
+    for written, code in [(day.index(",1200,400") + 3, 3), (len(day), 0)]:
+        command = ["bash", "-c", f"engine() {{ cat; }}\n{script}"]
+        done = subprocess.run(command, cwd=market.folder, env=WITH_PROGRAM, input=day[:written], text=True)
+        assert done.returncode == code
+    assert refs(market, "PIPED") == [str(n) for n in range(1000)]
+
+
+def test_a_matching_engine_that_seeks(market: Network, monkeypatch: pytest.MonkeyPatch) -> None:
+    (program,) = examples("Connecting a matching engine", "python", "publishing.md")
+    monkeypatch.chdir(market.folder)
+
+    def run(crash_at: int | None) -> None:
+        def fills(after: int) -> Iterator[SimpleNamespace]:
+            for n in range(after, 1000):
+                if n == crash_at:
+                    raise ConnectionError
+                time.sleep(0.001)
+                yield SimpleNamespace(symbol="SOUGHT", price="10.5", qty=2, side="buy", id=str(n))
+
+        exec(program, {"engine": SimpleNamespace(fills=fills)})
+
+    for crash_at in (300, 700):
+        with pytest.raises(ConnectionError):
+            run(crash_at)
+    run(None)
+    assert refs(market, "SOUGHT") == [str(n) for n in range(1000)]

@@ -4,6 +4,7 @@
 //! The total and the cursor are stored in one step. A database's transaction would do as well.
 
 use std::error::Error;
+use std::path::Path;
 
 use serde_json::{Value, json};
 use tickproof_client::{Client, Content, Cursor, Event, Start, load_feed};
@@ -16,7 +17,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let [_, feed, state] = &Vec::from_iter(std::env::args())[..] else {
         return Err("give the paths of feed.toml and of a file for the state".into());
     };
-    let (mut file, mut state) = (load_feed(feed)?, SoleFile::open(state.as_ref())?);
+    count(feed.as_ref(), state.as_ref()).await
+}
+
+/// Goes on from what `state` holds, for ever.
+pub async fn count(feed: &Path, state: &Path) -> Result<(), Box<dyn Error>> {
+    let (mut file, mut state) = (load_feed(feed)?, SoleFile::open(state)?);
     let (mut trades, mut cursor) = (0, Cursor::new(&file.feed, &[QUERY])?);
     if let stored @ [_, ..] = &state.read()?[..] {
         let stored: Value = serde_json::from_slice(stored)?;

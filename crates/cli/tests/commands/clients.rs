@@ -11,6 +11,10 @@ use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 
 use crate::support::{Network, Run, results, wait_until};
 
+#[path = "../../../client/examples/exactly_once.rs"]
+#[expect(dead_code, reason = "its `main`")]
+mod exactly_once;
+
 const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
 
 fn watch(network: &Network, args: &[&str]) -> Run {
@@ -46,6 +50,32 @@ async fn the_library_loses_nothing_to_cancelling_and_takes_queries_at_any_time()
     });
     for epochs in task.await.unwrap() {
         assert_eq!(epochs, Vec::from_iter(epochs[0]..epochs[0] + 10));
+    }
+}
+
+#[tokio::test]
+async fn the_librarys_example_counts_each_trade_once_however_often_it_is_stopped() {
+    let network = Network::start(1);
+    let (feed, state) = (network.dir().join("feed.toml"), network.dir().join("state"));
+    let stored = || serde_json::from_slice::<serde_json::Value>(&fs::read(&state).ok()?).ok();
+    let run_until = async |done: &dyn Fn(serde_json::Value) -> bool| {
+        let watching = async {
+            while !stored().is_some_and(done) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            outcome = exactly_once::count(&feed, &state) => panic!("it ended: {outcome:?}"),
+            stopped = tokio::time::timeout(Duration::from_secs(60), watching) => stopped.unwrap(),
+        }
+    };
+    run_until(&|_| true).await;
+    fs::write(network.dir().join("trades.csv"), format!("symbol,price,qty\n{}", "COPPER,1,1\n".repeat(7)))
+        .unwrap();
+    for round in 1..=4 {
+        network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
+        run_until(&|state| state["trades"].as_u64() >= Some(7 * round)).await;
+        assert_eq!(stored().unwrap()["trades"], 7 * round);
     }
 }
 
