@@ -95,8 +95,10 @@ pub const BUSY_WAIT: Nanos = 90 * MS;
 /// From this wait a relay is full, if its link is the limit and if its processor is. A link collapses where a
 /// processor merges updates, and its queue hides some of the wait.
 pub const FULL_WAIT: [Nanos; 2] = [100 * MS, 150 * MS];
-/// How long a link that was found full counts as the limit: longer than the rate takes to regain a cut.
-pub const CONGESTION_COUNTS: Nanos = 10 * SECOND;
+/// The share of the rate in use from which the link counts as the limit.
+pub const TIGHT: f64 = 0.6;
+/// How long the door stays shut before joiners are refused. One stall shuts it for a second.
+pub const FULL_AFTER: Nanos = 3 * SECOND;
 /// The most of the rate that refusals take ahead of updates.
 pub const REFUSAL_SHARE: f64 = 0.25;
 /// A live update that has waited this long is late anyway, and becomes a catch-up.
@@ -112,23 +114,27 @@ pub const SHARES: [usize; 2] = [16, 4];
 pub const MARKS_PER_SECOND: u32 = 128;
 /// Marks in a round. No subscriber has more than one a second, so none can sway it.
 pub const ROUND: usize = 16;
-/// The link is full from this many losses in a round, which 1% of random loss gives once in 2,000 rounds.
-pub const ROUND_LOSSES: usize = 3;
-/// It is also full if even the quicker marks of a round queued this long.
-pub const STANDING_QUEUE: Nanos = 8 * MS;
-/// A queue that changes by less than this in a unit of time is another's: TCP fills one slowly.
-pub const QUEUE_SLOPE: f64 = 0.03;
-/// How far the rate must be above what is sent for the uneven epochs to leave in time.
-pub const HEADROOM: f64 = 1.12;
-/// What a cut leaves of a rate with headroom.
-pub const CUT: f64 = 0.8;
-/// What it leaves of what the link passes otherwise, so that the queue drains within seconds.
-pub const DRAIN: f64 = 0.95;
-/// Less loss than this never takes the rate below the live updates. A subscriber that is shed sends more than it took.
-pub const HEAVY_LOSS: f64 = 0.35;
-/// The rate grows fast once work waits this long for it, so that a burst has room before updates are late.
+/// How long a lease that has lost something is not marked. Its own path would otherwise slow the relay for everyone.
+pub const SUSPICION: Nanos = 10 * SECOND;
+/// Beyond a round trip, the delay from which a mark on a stream must have been sent again.
+pub const RETRANSMISSION: Nanos = 50 * MS;
+/// The queue that one round may show for a stall's sake. Over n rounds it is one part in n squared of this.
+pub const STALL: Nanos = 150 * MS;
+/// The most that a cut takes to drain a queue. Deeper ones set subscribers searching, which fills the link again.
+pub const DRAIN: f64 = 0.1;
+/// The excess below which the link is clear: a few times what paths lose by themselves.
+pub const CLEAR: f64 = 0.025;
+/// The excess from which it is congested, which 1% of random loss hardly ever shows.
+pub const CONGESTED: f64 = 0.1;
+/// The excess that is put up with: at least, when live updates need all of the rate, and at most.
+pub const TOLERANCE: [f64; 3] = [0.01, 0.25, 0.3];
+/// The rate grows ever faster while work waits this long for it, so that a burst has room before updates are late.
 pub const GROW_WAIT: Nanos = 60 * MS;
 /// The least and the most that it grows by in a round.
-pub const GROWTH: [f64; 2] = [0.005, 0.125];
+pub const GROWTH: [f64; 2] = [0.01, 0.2];
+/// How much of what live updates needed is forgotten in a second: slowly enough to outlast an outage.
+pub const CARRIED_FADE: f64 = 0.02;
+/// The share of that which the rate never falls below. What fills the link beyond it is not the relay's doing.
+pub const LOWEST_SHARE: f64 = 0.4;
 /// Packets a second that it never falls below, in all and for each lease, so that marks keep coming.
 pub const LOWEST_RATE: [f64; 2] = [200.0, 0.5];

@@ -41,8 +41,26 @@ const GAUGES: &[Row<Shared, f64>] = &[
     ("delay_seconds", "The longest recent wait of a live update for the link or the processor", |shared| {
         reports(shared).map(|report| report.machine.wait).max().unwrap_or(0) as f64 / SECOND as f64
     }),
-    ("link_packets_per_second", "What the link is thought to carry", |shared| {
-        reports(shared).map(|report| report.machine.packets_per_second).sum()
+    ("shut", "Live threads that keep joiners out, since updates have just waited too long", |shared| {
+        reports(shared).filter(|report| report.machine.is_shut).count() as f64
+    }),
+    ("full", "Live threads that refuse joiners, since that has lasted", |shared| {
+        reports(shared).filter(|report| report.machine.is_full).count() as f64
+    }),
+    ("link_packets_per_second", "The packets that the link is thought to carry", |shared| {
+        reports(shared).map(|report| report.machine.link.packets_per_second).sum()
+    }),
+    ("link_bytes_per_second", "The bytes that the link is thought to carry", |shared| {
+        reports(shared).map(|report| report.machine.link.bytes_per_second).sum()
+    }),
+    ("link_usage", "The share of that which live updates need", |shared| {
+        reports(shared).map(|report| report.machine.link.usage).fold(0.0, f64::max)
+    }),
+    ("link_queue_seconds", "The delay of the queue that stands on the link", |shared| {
+        reports(shared).map(|report| report.machine.link.queue).max().unwrap_or(0) as f64 / SECOND as f64
+    }),
+    ("link_loss", "The share of marked packets that the link has lately lost", |shared| {
+        reports(shared).map(|report| report.machine.link.loss).fold(0.0, f64::max)
     }),
     ("disk_free_bytes", "Room on the disk that holds history", |shared| {
         health::free_bytes(&shared.config).unwrap_or(0) as f64
@@ -75,6 +93,13 @@ const COUNTERS: &[Row<Report, u64>] = &[
     ("datagrams_refused", "Datagrams that the kernel did not take", |report| report.sent.refused),
     ("resends", "Requests for something that was lost", |report| report.machine.repairs),
     ("shed", "Live updates that waited so long that they became catch-ups", |report| report.machine.shed),
+    ("link_rounds", "Times that the link was judged by the echoes of marked packets", |report| {
+        report.machine.link.rounds
+    }),
+    ("link_loss_cuts", "Times that the rate was cut for loss", |report| report.machine.link.cuts_for_loss),
+    ("link_queue_cuts", "Times that the rate was cut for a queue", |report| {
+        report.machine.link.cuts_for_queue
+    }),
     ("delayed", "Times that a query was held back by its byte budget", |report| report.delayed),
     ("admitted", "Leases opened", |report| report.machine.admitted),
     ("refused", "Subscribers and queries that were told no", |report| report.machine.refused),

@@ -1,13 +1,13 @@
 //! Who gets a lease. Those already served come first, then those who resume, then joiners, then racers.
 
-use tickproof_core::{Nanos, Refusal, SECOND};
+use tickproof_core::{Nanos, Refusal};
 use tickproof_protocol::{Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want};
 
 use super::lease::{ByDatagram, Route};
 use super::limits::User;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, CONGESTION_COUNTS, FULL_WAIT, OPENING};
+use crate::tuning::{BUSY_WAIT, FULL_AFTER, FULL_WAIT, OPENING, TOLERANCE};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -25,14 +25,24 @@ pub(super) struct Stranger {
 type TurnedAway = Option<Declined>;
 
 impl<S: Source> Relay<S> {
+    /// Takes in how long live updates have waited, here and on the link. The last of an epoch meets about twice the
+    /// queue that the quicker marks do.
+    #[inline]
+    pub(super) fn note_strain(&mut self, now: Nanos) {
+        let wait = self.queues.take_wait() + 2 * self.rate.gauge().standing();
+        self.strain.note(wait, FULL_WAIT[usize::from(!self.rate.is_tight())], now);
+    }
+
+    /// Whether joiners are told to stay away. A door that is shut for a moment only has them try elsewhere.
     pub(super) fn is_full(&self) -> bool {
-        self.queues.wait() >= FULL_WAIT[usize::from(!self.rate.was_congested(CONGESTION_COUNTS))]
+        self.strain.shut_for() >= FULL_AFTER
+            || (self.strain.is_shut() && self.rate.gauge().excess() > TOLERANCE[1])
     }
 
     /// Whether updates may be late without being lost.
     #[inline]
     pub(super) fn is_late(&self) -> bool {
-        self.queues.wait() >= FULL_WAIT[0] || self.rate.was_congested(SECOND)
+        self.strain.wait() >= FULL_WAIT[0] || self.rate.was_congested()
     }
 
     /// From when a stranger's turn would not come, unless work is done first. The driver should then have new
@@ -109,7 +119,7 @@ impl<S: Source> Relay<S> {
     pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
         let outcome = match is_backed_up {
-            true => Err(Some(congested()).filter(|_| want.intent == Intent::Join)),
+            true => Err((want.intent == Intent::Join && self.is_full()).then(congested)),
             false => self.take_seat(want, self.leases[slot as usize].user, true),
         };
         match &outcome {
@@ -140,7 +150,7 @@ impl<S: Source> Relay<S> {
     }
 
     fn judge(&self, want: &Want<'_>) -> Result<(), TurnedAway> {
-        let (end, wait) = (self.queues.end(), if self.limits.admission { self.queues.wait() } else { 0 });
+        let (end, wait) = (self.queues.end(), if self.limits.admission { self.strain.wait() } else { 0 });
         let joins = want.intent == Intent::Join;
         if want.feed != self.feed {
             Err(told(want, Declined::invalid("this relay serves another feed")))
@@ -150,8 +160,8 @@ impl<S: Source> Relay<S> {
             Err(joins.then(|| Declined::busy("this relay has not caught up with the feed")))
         } else if end < want.needs || (want.intent == Intent::Race && wait >= BUSY_WAIT) {
             Err(None)
-        } else if joins && self.limits.admission && self.is_full() {
-            Err(Some(congested()))
+        } else if joins && self.limits.admission && self.strain.is_shut() {
+            Err(self.is_full().then(congested))
         } else {
             Ok(())
         }

@@ -2,100 +2,118 @@
 
 use std::collections::VecDeque;
 
-use tickproof_core::{MS, Nanos, SECOND};
+use tickproof_core::{Nanos, SECOND};
 
-use crate::tuning::{QUEUE_SLOPE, ROUND, ROUND_LOSSES, STANDING_QUEUE};
+use crate::tuning::{DRAIN, ROUND, STALL};
 
-/// The least that TCP waits before it sends a lone segment again.
-const RETRANSMISSION: Nanos = 200 * MS;
+/// Rounds over which a queue is seen to stand. After more, too little of a stall is excused to matter.
+const ROUNDS: usize = 6;
+/// The time over which loss is averaged and a queue's growth is measured: a few rounds.
+const LATELY: Nanos = SECOND / 2;
 
 /// What became of a mark.
 #[derive(Clone, Copy)]
 pub(super) struct Outcome {
-    /// The rate when it left.
-    pub rate: f32,
+    /// The rates of packets and bytes when it left.
+    pub rates: [f32; 2],
     /// Its round trip beyond the lease's baseline, unless it was lost.
     pub delay: Option<Nanos>,
-    /// Whether it went by a stream, where a loss shows only as a retransmission's delay.
-    pub hides_loss: bool,
+    /// How much later than the others it must be to count as lost. A stream shows a loss only as a delay.
+    pub lost_from: Nanos,
 }
 
-/// What a round showed.
+impl Outcome {
+    /// Whether it was lost, while the link's queue added this much.
+    pub fn is_lost(&self, queue: Nanos) -> bool {
+        self.delay.is_none_or(|delay| delay >= queue + self.lost_from)
+    }
+}
+
+/// A round that has ended.
 #[derive(Clone, Copy)]
-pub(super) struct Verdict {
-    /// The mean rate at which its marks left.
-    pub rate: f64,
-    pub lost: usize,
-    /// The share of what is sent that the link has passed in the last few rounds.
-    pub passed: f64,
-    pub is_lossy: bool,
-    /// Whether even its quicker marks were queued, and for longer than any since there last was no queue.
-    pub is_queued: bool,
-    pub is_record: bool,
-    /// Whether the queue is changing faster than another's TCP would change it.
-    pub is_filling: bool,
-    pub is_draining: bool,
+pub(super) struct Round {
+    /// The mean rates at which its marks left.
+    pub rates: [f64; 2],
+    /// How long it took.
+    pub span: Nanos,
 }
 
 #[derive(Default)]
 pub(super) struct Gauge {
     outcomes: Vec<Outcome>,
-    /// When each round of the last half second ended, and the one before, with its queue.
-    queues: VecDeque<(Nanos, Nanos)>,
-    record: Nanos,
-    /// The share of what is sent that has lately been lost or left in the queue.
+    /// The delay of each round's quicker marks, the newest first.
+    queues: [Nanos; ROUNDS],
+    /// When each round of late ended, and the one before, with the queue that stood then.
+    standing: VecDeque<(Nanos, Nanos)>,
+    loss: f64,
     excess: f64,
 }
 
 impl Gauge {
     /// The delay that the link's queue adds.
     pub fn queue(&self) -> Nanos {
-        self.queues.back().map_or(0, |(_, queue)| *queue)
+        self.queues[0]
     }
 
-    /// Gives a verdict if that ends a round.
-    pub fn take_in(&mut self, outcome: Outcome, now: Nanos) -> Option<Verdict> {
+    /// How much of that no stall explains.
+    #[inline]
+    pub fn standing(&self) -> Nanos {
+        self.standing.back().map_or(0, |(_, queue)| *queue)
+    }
+
+    /// The share of marks that have lately been lost.
+    pub fn loss(&self) -> f64 {
+        self.loss
+    }
+
+    /// The share of what is sent that the link has lately lost or left in its queue.
+    #[inline]
+    pub fn excess(&self) -> f64 {
+        self.excess
+    }
+
+    /// Takes in an outcome, which may end a round.
+    pub fn take_in(&mut self, outcome: Outcome, now: Nanos) -> Option<Round> {
         self.outcomes.push(outcome);
         if self.outcomes.len() < ROUND {
             return None;
         }
-        let rate = self.outcomes.iter().map(|outcome| f64::from(outcome.rate)).sum::<f64>() / ROUND as f64;
-        let mut delays: Vec<_> = self
-            .outcomes
-            .drain(..)
-            .filter_map(|outcome| Some((outcome.delay?.max(0), outcome.hides_loss)))
-            .collect();
+        let mean = |kind: usize| {
+            self.outcomes.iter().map(|outcome| f64::from(outcome.rates[kind])).sum::<f64>() / ROUND as f64
+        };
+        let round =
+            Round { rates: [0, 1].map(mean), span: self.standing.back().map_or(0, |(at, _)| now - at) };
+        let mut delays: Vec<_> = self.outcomes.iter().filter_map(|outcome| outcome.delay).collect();
         delays.sort_unstable();
         // Each path has jitter of its own, and only the relay's link delays them all.
-        let queue = delays.get(delays.len() / 4).map_or(0, |(delay, _)| *delay);
-        let lost = ROUND
-            - delays
-                .iter()
-                .filter(|(delay, hides_loss)| !hides_loss || *delay < queue + RETRANSMISSION)
-                .count();
+        let queue = delays.get(delays.len() / 4).map_or(0, |delay| (*delay).max(0));
+        let lost = self.outcomes.drain(..).filter(|outcome| outcome.is_lost(queue)).count();
+        let weight = (round.span as f64 / LATELY as f64).clamp(0.25, 1.0);
+        self.loss += (lost as f64 / ROUND as f64 - self.loss) * weight;
 
-        while self.queues.get(1).is_some_and(|(at, _)| now - at >= SECOND / 2) {
-            self.queues.pop_front();
+        let standing = self.note_queue(queue);
+        while self.standing.get(1).is_some_and(|(at, _)| now - at >= LATELY) {
+            self.standing.pop_front();
         }
-        let slope = self
-            .queues
-            .front()
-            .map_or(0.0, |(at, before)| (queue - before) as f64 / (now - at).max(SECOND / 10) as f64);
-        self.queues.push_back((now, queue));
-        let is_queued = queue > STANDING_QUEUE;
-        let is_record = is_queued && queue > self.record;
-        self.record = if is_queued { self.record.max(queue) } else { 0 };
-        let passed = (ROUND - lost) as f64 / ROUND as f64 * (1.0 - slope).clamp(0.5, 1.0);
-        self.excess += (1.0 - passed - self.excess) / 3.0;
-        Some(Verdict {
-            rate,
-            lost,
-            passed: 1.0 - self.excess,
-            is_lossy: lost >= ROUND_LOSSES,
-            is_queued,
-            is_record,
-            is_filling: slope > QUEUE_SLOPE,
-            is_draining: slope < -QUEUE_SLOPE,
-        })
+        let growth =
+            |(at, before): &(Nanos, Nanos)| (standing - before) as f64 / (now - at).max(LATELY / 2) as f64;
+        let growth = self.standing.front().map_or(0.0, growth).max(0.0);
+        self.standing.push_back((now, standing));
+        // A link that queues both ways shows its growth twice.
+        self.excess = self.loss + growth / 2.0 + (standing as f64 / LATELY as f64).min(DRAIN);
+        Some(round)
+    }
+
+    /// Takes in a round's queue, and returns how much stands. A stalled machine delays every mark as a full link does,
+    /// but its queue drains at once. So the more rounds a queue has lasted, the less of it is excused.
+    fn note_queue(&mut self, queue: Nanos) -> Nanos {
+        self.queues.rotate_right(1);
+        self.queues[0] = queue;
+        let (mut least, mut standing) = (queue, 0);
+        for (rounds, queue) in (1..).zip(self.queues) {
+            least = least.min(queue);
+            standing = standing.max(least - STALL / (rounds * rounds));
+        }
+        standing
     }
 }

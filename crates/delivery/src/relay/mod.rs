@@ -12,6 +12,8 @@ mod rate;
 mod recent;
 mod requests;
 mod source;
+mod stats;
+mod strain;
 mod turn;
 
 use std::collections::{HashMap, VecDeque};
@@ -25,6 +27,7 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 pub use source::{Asker, Declined, Job, JobId, Path, Place, Source, StreamId, Urgency, Wire};
+pub use stats::{LinkStats, Stats};
 use tickproof_core::{Cursor, Epoch, Feed, MS, Nanos, SECOND};
 use tickproof_protocol::{CookieKey, FeedPrefix, Reply, Tag};
 
@@ -35,8 +38,9 @@ use self::marks::Marks;
 use self::queues::{Filing, Next, Queue, Queues, Rank};
 use self::rate::Rate;
 use self::recent::Recent;
+use self::strain::Strain;
 use crate::secret;
-use crate::tuning::{BEHIND, BUSY_WAIT, FULL_WAIT, OPENING};
+use crate::tuning::{BEHIND, BUSY_WAIT, OPENING};
 
 /// What a [`Relay`] starts from.
 #[derive(Clone, Debug)]
@@ -49,41 +53,6 @@ pub struct Config {
     pub census: Arc<Census>,
     /// New and secret, or else strangers can forge cookies.
     pub seed: [u8; 32],
-}
-
-/// What a machine has done, and how it stands.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Stats {
-    /// Bundles of updates sent.
-    pub bundles: u64,
-    /// Those of them that were proven as jobs.
-    pub pieces: u64,
-    /// Datagrams sent.
-    pub datagrams: u64,
-    /// Bytes sent, on all transports.
-    pub bytes: u64,
-    /// Requests that sent a lease back, or named holes.
-    pub repairs: u64,
-    /// Live updates that waited so long that they became catch-ups.
-    pub shed: u64,
-    /// Leases opened.
-    pub admitted: u64,
-    /// Subscribers and queries that were told no.
-    pub refused: u64,
-    /// Strangers that were not answered.
-    pub ignored: u64,
-    /// Leases that are open now.
-    pub leases: usize,
-    /// Leases that wait to catch up.
-    pub catch_ups: usize,
-    /// Bytes that wait for their subscribers.
-    pub buffered_bytes: usize,
-    /// The longest wait of a live update in the last one to two seconds.
-    pub wait: Nanos,
-    /// Whether that is so long that joins are refused.
-    pub is_full: bool,
-    /// The packets a second that the link is thought to take.
-    pub packets_per_second: f64,
 }
 
 /// Serves the subscribers of one thread.
@@ -107,8 +76,11 @@ pub struct Relay<S: Source> {
     /// Streams to close, each with its last words.
     closing: Vec<(StreamId, Vec<u8>)>,
     rate: Rate,
+    strain: Strain,
     /// Leases whose mark may have been lost: since when, with the slot and birth of each.
     doubted: VecDeque<(Nanos, u32, u64)>,
+    /// Counts the losses of all leases.
+    losses: u32,
     recent: Recent,
     /// Counts leases and jobs.
     numbers: u64,
@@ -142,7 +114,9 @@ impl<S: Source> Relay<S> {
             unwanted: Vec::new(),
             closing: Vec::new(),
             rate: Rate::new(&config.limits),
+            strain: Strain::new(),
             doubted: VecDeque::new(),
+            losses: 0,
             recent: Recent::default(),
             numbers: 0,
             is_draining: false,
@@ -227,11 +201,12 @@ impl<S: Source> Relay<S> {
             self.stats.shed += self.queues.tidy(counts, now);
             let Some(next) = self.queues.next(!self.door.is_empty(), now) else { break false };
             if self.rate.ready_at() > now {
-                self.rate.hold_back(now - self.waiting_since().unwrap_or(now));
+                self.rate.hold_back(now - self.waiting_since().unwrap_or(now), now);
                 break false;
             } else if spent >= max_packets {
                 break true;
             }
+            let before = self.rate.sent();
             let packets = match next {
                 Next::Stranger => {
                     self.door.pop_front().map_or(0, |stranger| self.answer_stranger(stranger, wire, now))
@@ -242,10 +217,11 @@ impl<S: Source> Relay<S> {
                 }
             };
             if next == Next::Lease(Queue::Live) {
-                self.rate.count_live(packets);
+                self.rate.count_live(before);
             }
             spent += packets.max(1);
         };
+        self.note_strain(now);
         for (stream, last_words) in self.closing.drain(..) {
             if !last_words.is_empty() {
                 wire.write(stream, &last_words);
@@ -260,7 +236,7 @@ impl<S: Source> Relay<S> {
         // Waiting a little beyond the rate's first packet lets several leave together.
         let for_rate = self.waiting_since().map(|since| since.max(self.rate.ready_at() + MS / 2));
         let for_closing = (!self.closing.is_empty() || !self.unwanted.is_empty()).then_some(0);
-        let for_second = (!self.leases.is_empty() || self.queues.wait() > 0).then_some(self.second_ends);
+        let for_second = (!self.leases.is_empty() || self.strain.wait() > 0).then_some(self.second_ends);
         [for_rate, for_closing, for_second].into_iter().flatten().min()
     }
 
@@ -268,9 +244,10 @@ impl<S: Source> Relay<S> {
     pub fn stats(&self) -> Stats {
         Stats {
             catch_ups: self.queues.catch_ups(),
-            wait: self.queues.wait(),
+            wait: self.strain.wait(),
+            is_shut: self.strain.is_shut(),
             is_full: self.is_full(),
-            packets_per_second: self.rate.per_second(),
+            link: self.rate.stats(),
             ..self.stats
         }
     }
@@ -298,12 +275,7 @@ impl<S: Source> Relay<S> {
     /// Moves the measures on, and ends leases that have run out. It looks at each within [`OPENING`].
     fn next_second(&mut self, now: Nanos) {
         self.second_ends = now + SECOND;
-        self.rate.next_second(
-            self.stats.leases,
-            self.queues.wait() < FULL_WAIT[0] && self.queues.catch_ups() == 0,
-            now,
-        );
-        self.queues.next_second();
+        self.rate.next_second(self.stats.leases, now);
         let slots = self.leases.capacity();
         for _ in 0..slots.div_ceil((OPENING / SECOND) as usize) {
             self.swept = (self.swept + 1) % slots;

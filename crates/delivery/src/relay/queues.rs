@@ -82,8 +82,8 @@ pub(super) struct Queues {
     lines: [VecDeque<(Nanos, Ticket)>; 3],
     bulk: BinaryHeap<Reverse<(u64, Nanos, Ticket)>>,
     tickets: u32,
-    /// The longest wait of a live update, in this second and in the last.
-    longest_wait: [Nanos; 2],
+    /// The longest wait of a live update since it was last taken.
+    longest_wait: Nanos,
 }
 
 impl Rank {
@@ -112,7 +112,7 @@ impl Queues {
             lines: Default::default(),
             bulk: BinaryHeap::new(),
             tickets: 0,
-            longest_wait: [0; 2],
+            longest_wait: 0,
         }
     }
 
@@ -167,7 +167,7 @@ impl Queues {
         let mut shed = 0;
         while let Some(&(since, ticket)) = self.lines[Queue::Live as usize].front() {
             if counts(ticket) {
-                self.longest_wait[0] = self.longest_wait[0].max(now - since);
+                self.longest_wait = self.longest_wait.max(now - since);
                 if now - since < SHED_WAIT {
                     break;
                 }
@@ -236,14 +236,10 @@ impl Queues {
         self.lines[Queue::CatchUps as usize].len()
     }
 
-    /// The longest wait of a live update in the last one to two seconds.
+    /// The longest wait of a live update since the last call.
     #[inline]
-    pub fn wait(&self) -> Nanos {
-        self.longest_wait[0].max(self.longest_wait[1])
-    }
-
-    pub fn next_second(&mut self) {
-        self.longest_wait = [0, self.longest_wait[0]];
+    pub fn take_wait(&mut self) -> Nanos {
+        std::mem::take(&mut self.longest_wait)
     }
 
     #[inline]

@@ -1,105 +1,147 @@
-//! The machine's one rate of packets, and whether it may send.
+//! The machine's rates of packets and of bytes. A link may count either, so both are steered alike.
+//!
+//! Stalls and bad paths look much like a full link, and a needless cut makes results late. So the evidence that a cut
+//! takes rises steeply as the rate nears what the live updates need, and a rate below that is regained at once.
 
 use tickproof_core::{NEVER, Nanos, SECOND};
-use tickproof_protocol::{Allowance, TokenBucket};
+use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
 
-use super::Limits;
-use super::gauge::{Gauge, Outcome, Verdict};
+use super::gauge::{Gauge, Outcome, Round};
+use super::{Limits, LinkStats};
 use crate::tuning::{
-    CUT, DRAIN, GROW_WAIT, GROWTH, HEADROOM, HEAVY_LOSS, LOWEST_RATE, MARKS_PER_SECOND, REFUSAL_SHARE, ROUND,
+    CARRIED_FADE, CLEAR, CONGESTED, GROW_WAIT, GROWTH, LOWEST_RATE, LOWEST_SHARE, MARGIN, MARKS_PER_SECOND,
+    REFUSAL_SHARE, ROUND, TIGHT, TOLERANCE,
 };
 
 /// What may be saved up: two ticks of a driver's timer.
 const BURST_SECONDS: f64 = 0.002;
+/// What a link carries for a packet beside its payload.
+const HEADER_BYTES: usize = 50;
 
 pub(super) struct Rate {
-    per_second: f64,
-    highest: f64,
-    packets: TokenBucket,
-    bytes: Option<(TokenBucket, Allowance)>,
+    /// Of packets and of bytes.
+    pacers: [Pacer; 2],
     refusals: TokenBucket,
     gauge: Gauge,
-    /// The longest that work has waited for the rate in this round.
-    wanting: Nanos,
     marked_at: Nanos,
     congested_at: Nanos,
-    /// Packets sent in this second and in the last, and when this one began.
-    sent: [f64; 2],
+    /// Since when the link has been clear, and work has waited long for the rate.
+    wanting_since: Nanos,
+    /// Rounds that ended, and those that cut the rate for a loss and for a queue.
+    rounds: u64,
+    cuts: [u64; 2],
     second_began: Nanos,
-    /// Packets of live updates in this second.
+}
+
+/// One rate.
+struct Pacer {
+    per_second: f64,
+    highest: f64,
+    /// What the lowest rate counts a packet as.
+    unit: f64,
+    bucket: TokenBucket,
+    /// The longest that work has waited for it in this round.
+    wanting: Nanos,
+    /// What was sent in this second and in the last.
+    sent: [f64; 2],
+    /// What live updates took in this second.
     live: f64,
-    /// Those that a lease took in the last second in which all were served on time.
-    demand: f64,
+    /// The most of them that the link has lately passed in a second.
+    carried: f64,
 }
 
 impl Rate {
     pub fn new(limits: &Limits) -> Self {
-        let highest = limits.packets_per_second.max(1) as f64;
+        let packets = limits.packets_per_second.max(1) as f64;
+        let bytes = limits
+            .bytes_per_second
+            .map_or(packets * (MAX_DATAGRAM_BYTES + HEADER_BYTES) as f64, |bytes| bytes.max(1) as f64);
         Self {
-            per_second: highest,
-            highest,
-            packets: TokenBucket::default(),
-            bytes: limits
-                .bytes_per_second
-                .map(|rate| (TokenBucket::default(), allowance(rate.max(1) as f64))),
+            pacers: [Pacer::new(packets, 1.0), Pacer::new(bytes, MAX_DATAGRAM_BYTES as f64 / 4.0)],
             refusals: TokenBucket::default(),
             gauge: Gauge::default(),
-            wanting: 0,
             marked_at: -NEVER,
             congested_at: -NEVER,
-            sent: [0.0; 2],
+            wanting_since: NEVER,
+            rounds: 0,
+            cuts: [0; 2],
             second_began: 0,
-            live: 0.0,
-            demand: 0.0,
         }
     }
 
-    pub fn per_second(&self) -> f64 {
-        self.per_second
+    /// Packets and bytes.
+    pub fn per_second(&self) -> [f32; 2] {
+        self.pacers.each_ref().map(|pacer| pacer.per_second as f32)
     }
 
-    /// The delay that the link's queue adds.
-    pub fn queue(&self) -> Nanos {
-        self.gauge.queue()
-    }
-
-    /// Whether the link was found full within about `span`.
+    /// What the marks show.
     #[inline]
-    pub fn was_congested(&self, span: Nanos) -> bool {
-        self.second_began - self.congested_at < span
+    pub fn gauge(&self) -> &Gauge {
+        &self.gauge
+    }
+
+    pub fn stats(&self) -> LinkStats {
+        LinkStats {
+            packets_per_second: self.pacers[0].per_second,
+            bytes_per_second: self.pacers[1].per_second,
+            usage: self.usage(self.pacers.each_ref().map(|pacer| pacer.per_second)),
+            queue: self.gauge.standing(),
+            loss: self.gauge.loss(),
+            rounds: self.rounds,
+            cuts_for_loss: self.cuts[0],
+            cuts_for_queue: self.cuts[1],
+        }
+    }
+
+    /// Whether the link was found full within about a second.
+    #[inline]
+    pub fn was_congested(&self) -> bool {
+        self.second_began - self.congested_at < SECOND
+    }
+
+    /// Whether the link, and not the processor, is what work waits for.
+    #[inline]
+    pub fn is_tight(&self) -> bool {
+        self.pacers.iter().any(|pacer| pacer.sent[1] > TIGHT * pacer.per_second)
     }
 
     /// From when more may be sent.
     #[inline]
     pub fn ready_at(&self) -> Nanos {
-        let by_bytes = self.bytes.map_or(-NEVER, |(bucket, allowance)| bucket.ready_at(allowance, 0.0));
-        self.packets.ready_at(allowance(self.per_second), 0.0).max(by_bytes)
+        self.pacers[0].ready_at().max(self.pacers[1].ready_at())
     }
 
     #[inline]
     pub fn spend(&mut self, packets: usize, bytes: usize, now: Nanos) {
-        self.packets.spend(allowance(self.per_second), packets as f64, now);
-        self.sent[0] += packets as f64;
-        if let Some((bucket, allowance)) = &mut self.bytes {
-            bucket.spend(*allowance, bytes as f64, now);
+        for (pacer, amount) in self.pacers.iter_mut().zip([packets, bytes + packets * HEADER_BYTES]) {
+            pacer.bucket.spend(allowance(pacer.per_second), amount as f64, now);
+            pacer.sent[0] += amount as f64;
         }
     }
 
-    /// Notes that these of the packets were live updates.
+    /// What has been sent in this second, for [`Self::count_live`].
     #[inline]
-    pub fn count_live(&mut self, packets: usize) {
-        self.live += packets as f64;
+    pub fn sent(&self) -> [f64; 2] {
+        self.pacers.each_ref().map(|pacer| pacer.sent[0])
+    }
+
+    /// Notes that all that was sent since `before` was a live update.
+    #[inline]
+    pub fn count_live(&mut self, before: [f64; 2]) {
+        self.pacers.iter_mut().zip(before).for_each(|(pacer, before)| pacer.live += pacer.sent[0] - before);
     }
 
     /// Whether a refusal may go ahead of everything else.
     pub fn allows_refusal(&mut self, now: Nanos) -> bool {
-        let per_second = self.per_second * REFUSAL_SHARE;
+        let per_second = self.pacers[0].per_second * REFUSAL_SHARE;
         self.refusals.try_spend(Allowance { per_second, burst: 1.0 + per_second / 10.0 }, 1.0, now)
     }
 
-    /// Notes that work has waited this long, and that the rate holds it back.
-    pub fn hold_back(&mut self, wait: Nanos) {
-        self.wanting = self.wanting.max(wait);
+    /// Notes that work has waited this long, and is held back.
+    pub fn hold_back(&mut self, wait: Nanos, now: Nanos) {
+        for pacer in self.pacers.iter_mut().filter(|pacer| pacer.ready_at() > now) {
+            pacer.wanting = pacer.wanting.max(wait);
+        }
     }
 
     /// Whether to mark a packet for the lease with this `lot`, as one of `leases`.
@@ -113,56 +155,82 @@ impl Rate {
         wants
     }
 
-    /// Call once a second, with whether every lease `was_served` on time in it.
-    pub fn next_second(&mut self, leases: usize, was_served: bool, now: Nanos) {
-        let live = std::mem::take(&mut self.live);
-        (self.sent, self.second_began) = ([0.0, self.sent[0]], now);
-        if was_served {
-            self.demand = live / leases.max(1) as f64;
+    /// Call once a second.
+    pub fn next_second(&mut self, leases: usize, now: Nanos) {
+        self.second_began = now;
+        for pacer in &mut self.pacers {
+            pacer.carried =
+                (pacer.carried * (1.0 - CARRIED_FADE)).max(pacer.live * (1.0 - self.gauge.excess()));
+            (pacer.sent, pacer.live) = ([0.0, pacer.sent[0]], 0.0);
         }
         // A few leases make too few marks to steer by, and are held back by their own paths.
         if leases < ROUND {
-            (self.per_second, self.gauge) = (self.highest, Gauge::default());
+            self.pacers.iter_mut().for_each(|pacer| pacer.per_second = pacer.highest);
+            self.gauge = Gauge::default();
         }
     }
 
+    /// Steers both rates at the end of a round.
     pub fn take_in(&mut self, outcome: Outcome, leases: usize, now: Nanos) {
-        if let Some(verdict) = self.gauge.take_in(outcome, now) {
-            let lowest = LOWEST_RATE[0].max(LOWEST_RATE[1] * leases as f64);
-            self.per_second = self.steer(&verdict, leases, now).max(lowest).min(self.highest);
-            self.wanting = 0;
+        let Some(Round { rates, span }) = self.gauge.take_in(outcome, now) else { return };
+        let (excess, usage) = (self.gauge.excess(), self.usage(rates));
+        let tolerance = (TOLERANCE[1] * usage.powi(4)).clamp(TOLERANCE[0], TOLERANCE[2]);
+        if excess > CONGESTED {
+            self.congested_at = now;
+        }
+        if excess >= CLEAR || self.pacers.iter().all(|pacer| pacer.wanting < GROW_WAIT) {
+            self.wanting_since = now;
+        }
+        self.rounds += 1;
+        if excess > tolerance {
+            self.cuts[usize::from(self.gauge.loss() < excess / 2.0)] += 1;
+        }
+        let seconds = (now - self.wanting_since).max(0) as f64 / SECOND as f64;
+        let growth = (GROWTH[0] * (1.0 + 2.0 * seconds) + (usage - 0.9).max(0.0) / 2.0).min(GROWTH[1]);
+        // Marks are few while the rate is low, which must not keep it there.
+        let rounds =
+            (span as f64 * f64::from(MARKS_PER_SECOND) / (ROUND as Nanos * SECOND) as f64).clamp(1.0, 4.0);
+        let is_proven = excess > CONGESTED || self.gauge.standing() > 0;
+        let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
+
+        for (pacer, marked) in self.pacers.iter_mut().zip(rates) {
+            let mut rate = pacer.per_second;
+            if excess > tolerance {
+                // A rate far above what is sent has never been tried.
+                let sending = pacer.sent[0] + pacer.sent[1] * last_second;
+                let tried = if is_proven { marked.min(2.0 * sending) } else { marked };
+                rate = rate.min((tried * (1.0 - excess + tolerance)).max(LOWEST_SHARE * pacer.carried));
+            } else if pacer.wanting > MARGIN && (excess < CLEAR || usage > 1.0) {
+                rate = rate.max(marked * (1.0 + growth * rounds));
+            }
+            let lowest = pacer.unit * LOWEST_RATE[0].max(LOWEST_RATE[1] * leases as f64);
+            (pacer.per_second, pacer.wanting) = (rate.max(lowest).min(pacer.highest), 0);
         }
     }
 
-    /// The rate after a round.
-    ///
-    /// While the rate has headroom, any new queue takes some away, which costs nothing. Beyond that a cut makes results
-    /// late, and does not help if others fill the link. So it then takes a queue that grows fast, or loss.
-    fn steer(&mut self, verdict: &Verdict, leases: usize, now: Nanos) -> f64 {
-        let Verdict { rate: marked, lost, passed, is_lossy, is_queued, is_record, is_filling, is_draining } =
-            *verdict;
-        let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
-        let sending = self.sent[0] + self.sent[1] * last_second;
-        let has_headroom = marked > HEADROOM * sending;
+    /// The share of these rates that live updates need.
+    fn usage(&self, rates: [f64; 2]) -> f64 {
+        (self.pacers[0].carried / rates[0]).max(self.pacers[1].carried / rates[1])
+    }
+}
 
-        if is_lossy || (is_record && (has_headroom || is_filling)) {
-            self.congested_at = now;
-            // A rate far above what is sent has never been tried.
-            let cut = if has_headroom {
-                (CUT * marked.min(2.0 * sending)).max(HEADROOM * sending)
-            } else {
-                DRAIN * marked
-            };
-            let demand = self.demand * leases as f64;
-            let is_shortage = self.per_second < demand || passed < 1.0 - HEAVY_LOSS;
-            self.per_second.min((cut * passed).max(if is_shortage { 0.0 } else { HEADROOM * demand }))
-        } else if self.wanting == 0 || (is_queued && (has_headroom || is_filling || is_draining)) {
-            self.per_second
-        } else {
-            let urgent = (self.wanting - GROW_WAIT) as f64 / (2 * SECOND) as f64;
-            let least = if lost == 0 { GROWTH[0] } else { 0.0 };
-            self.per_second.max(marked * (1.0 + urgent.clamp(least, GROWTH[1])))
+impl Pacer {
+    fn new(highest: f64, unit: f64) -> Self {
+        Self {
+            per_second: highest,
+            highest,
+            unit,
+            bucket: TokenBucket::default(),
+            wanting: 0,
+            sent: [0.0; 2],
+            live: 0.0,
+            carried: 0.0,
         }
+    }
+
+    #[inline]
+    fn ready_at(&self) -> Nanos {
+        self.bucket.ready_at(allowance(self.per_second), 0.0)
     }
 }
 

@@ -80,7 +80,7 @@ impl<S: Source> Relay<S> {
             }
         }
         let lease = &mut self.leases[slot as usize];
-        let in_flight = lease.marks.baseline().unwrap_or(0) + self.rate.queue() + MARGIN / 2;
+        let in_flight = lease.marks.baseline().unwrap_or(0) + self.rate.gauge().queue() + MARGIN / 2;
         // A request that crossed its update on the way needs no answer.
         let has_crossed = |entry: &Entry<'_>| {
             let sent = lease.find(entry.id).map(|index| lease.queries[index].sent);
@@ -116,6 +116,7 @@ impl<S: Source> Relay<S> {
             if lease.filing.queue(self.queues.end()) == Some(Queue::Live) {
                 lease.filing = Filing::default();
             }
+            lease.marks.note_loss(&mut self.losses, now);
             if lease.marks.is_in_doubt(in_flight, now) {
                 self.doubted.push_back((now, slot, lease.birth));
             }
@@ -270,9 +271,10 @@ impl<S: Source> Relay<S> {
     fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
         let lease = &mut self.leases[slot as usize];
         let is_stream = lease.is_stream();
-        lease
-            .marks
-            .echo(number, is_stream, now)
-            .inspect(|outcome| self.rate.take_in(*outcome, self.stats.leases, now));
+        let Some(outcome) = lease.marks.echo(number, is_stream, now) else { return };
+        if outcome.is_lost(self.rate.gauge().queue()) {
+            lease.marks.note_loss(&mut self.losses, now);
+        }
+        self.rate.take_in(outcome, self.stats.leases, now);
     }
 }

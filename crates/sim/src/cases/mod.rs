@@ -4,5 +4,6 @@ mod crowd;
 pub mod overload;
 pub mod passing;
 pub mod search;
+pub mod shaky;
 
 pub use crowd::{Crowd, Limit, Setup};

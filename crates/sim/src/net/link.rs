@@ -38,6 +38,12 @@ impl Link {
         Self { buffer: burst, delays: false, ..Self::queueing(Unit::Bytes, rate, Duration::ZERO) }
     }
 
+    /// Passes nothing for a while, as when the machine that forwards the packets is not running.
+    pub fn stall(&mut self, span: Duration, now: Duration) {
+        self.pass(0, now);
+        self.queued += self.rate * span.as_secs_f64();
+    }
+
     /// How long a packet takes to pass, or `None` if it is dropped.
     pub(super) fn pass(&mut self, bytes: usize, now: Duration) -> Option<Duration> {
         self.queued = (self.queued - self.rate * (now - self.drained_at).as_secs_f64()).max(0.0);

@@ -5,6 +5,7 @@
 mod overload;
 mod passing;
 mod search;
+mod shaky;
 
 use tickproof_sim::cases::{Limit, Setup};
 use tickproof_sim::in_parallel;

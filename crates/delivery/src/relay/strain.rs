@@ -1,0 +1,52 @@
+//! How long live updates have lately waited, by which the door shuts and opens.
+
+use tickproof_core::{NEVER, Nanos, SECOND};
+
+/// The parts of a second that are remembered apart, beside the one under way.
+const SLICES: usize = 10;
+const SLICE: Nanos = SECOND / SLICES as Nanos;
+
+pub(super) struct Strain {
+    /// The longest wait in each slice, the newest first.
+    waits: [Nanos; SLICES + 1],
+    slice: Nanos,
+    longest: Nanos,
+    /// Since when that has been too long without a break.
+    shut_at: Nanos,
+}
+
+impl Strain {
+    pub fn new() -> Self {
+        Self { waits: [0; SLICES + 1], slice: 0, longest: 0, shut_at: NEVER }
+    }
+
+    /// Takes in a wait. From `limit` on, one shuts the door for a second.
+    #[inline]
+    pub fn note(&mut self, wait: Nanos, limit: Nanos, now: Nanos) {
+        let passed = (now / SLICE - self.slice).clamp(0, SLICES as Nanos + 1) as usize;
+        if passed > 0 {
+            self.waits.rotate_right(passed);
+            self.waits[..passed].fill(0);
+            (self.slice, self.longest) = (now / SLICE, self.waits.into_iter().fold(0, Nanos::max));
+        }
+        self.waits[0] = self.waits[0].max(wait);
+        self.longest = self.longest.max(wait);
+        self.shut_at = if self.longest < limit { NEVER } else { self.shut_at.min(now) };
+    }
+
+    /// The longest wait of a live update in the last second.
+    #[inline]
+    pub fn wait(&self) -> Nanos {
+        self.longest
+    }
+
+    /// Whether joiners are kept out.
+    pub fn is_shut(&self) -> bool {
+        self.shut_at < NEVER
+    }
+
+    /// For how long they have been.
+    pub fn shut_for(&self) -> Nanos {
+        (self.slice * SLICE - self.shut_at).max(0)
+    }
+}

@@ -1,0 +1,54 @@
+//! Machines that stall, and one that is too slow for its subscribers, are not taken for a relay's full link.
+
+use tickproof_sim::cases::shaky::Shaky;
+use tickproof_sim::cases::{Limit, Setup};
+use tickproof_sim::judge::Waits;
+
+use crate::each;
+
+fn each_shaky(case: impl Fn(Shaky) + Sync + std::panic::RefUnwindSafe) {
+    each(1200, &[Limit::Processor], |setup| case(Shaky::settle(Setup { relays: 2, load: 0.4, ..setup })));
+}
+
+/// From the end of a trouble, the seconds until under a twentieth of the results are late for good.
+fn recovery(waits: &Waits) -> usize {
+    waits.late_by_second().iter().rposition(|late| *late > 0.05).map_or(0, |second| second + 1)
+}
+
+#[test]
+fn everyone_else_is_held_and_joiners_get_in() {
+    each_shaky(|mut shaky| {
+        let waits = shaky.waits(10_000);
+        assert!(waits.is_normal(), "late: {:.3?}", waits.late_by_second());
+        for _ in 0..20 {
+            shaky.crowd.join(10, 1);
+            shaky.run(200);
+        }
+        assert_eq!(shaky.refused(), 0);
+    });
+}
+
+#[test]
+fn everyone_is_cut_off_for_five_seconds() {
+    each_shaky(|mut shaky| {
+        for (is_cut, milliseconds) in [(true, 5000), (false, 0)] {
+            let accesses = shaky.crowd.world.net.accesses.iter_mut();
+            accesses.for_each(|access| (access.cut_up, access.cut_down) = (is_cut, is_cut));
+            shaky.run(milliseconds);
+        }
+        let waits = shaky.waits(10_000);
+        let most = if shaky.crowd.setup.datagrams { 5 } else { 6 };
+        assert!((1..=most).contains(&recovery(&waits)), "late: {:.3?}", waits.late_by_second());
+    });
+}
+
+#[test]
+fn the_rate_returns_once_the_subscribers_machines_are_no_longer_swamped() {
+    each_shaky(|mut shaky| {
+        shaky.set_speed(0.7);
+        assert!(!shaky.waits(9000).is_normal(), "the trouble hit nothing");
+        shaky.set_speed(3.0);
+        let waits = shaky.waits(10_000);
+        assert!(recovery(&waits) <= 5, "late: {:.3?}", waits.late_by_second());
+    });
+}
