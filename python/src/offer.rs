@@ -33,10 +33,8 @@ impl Windows {
             }
         };
         let (reset, expired, added) = match overlap {
-            Some(Overlap { repeated, expired: Some(expired) }) => {
-                (false, expired, change.added.len() - repeated)
-            }
-            _ => (change.reset, change.expired, change.added.len()),
+            Some(Overlap { repeated, expired }) => (false, expired, change.added.len() - repeated),
+            None => (change.reset, change.expired, change.added.len()),
         };
         let (size, window) = (change.size, self.0.entry(query).or_default());
         window.apply(change);

@@ -99,6 +99,18 @@ def test_each_trade_is_added_once_through_restarts(network: Network, every: str)
     assert stored == trades
 
 
+def test_a_place_of_the_first_release_repeats_no_trade(network: Network) -> None:
+    query, before = "SELECT * FROM trades WHERE symbol = 'UPGRADED' WINDOW 1h", network.publish_many("UPGRADED", 5)
+    with subscribe(network, query, start="newest") as results:
+        next(result for result in results if isinstance(result, Trades) and result.size == 5)
+        place = json.loads(results.place())
+    del place["queries"][0]["size"]
+    with subscribe(network, query, place=json.dumps(place)) as results:
+        first = next(results)
+    assert isinstance(first, Trades)
+    assert (list(first.added), list(first.window)) == ([], before)
+
+
 def test_the_place_is_kept_before_the_first_result_is_due(network: Network, tmp_path: Path) -> None:
     with subscribe(network, DAILY) as results:
         assert json.loads(results.place())["queries"][0]["next_epoch"] is not None

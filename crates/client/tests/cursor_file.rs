@@ -30,6 +30,11 @@ fn stored_again(cursor: &Cursor, queries: &[&str]) -> Cursor {
 }
 
 #[test]
+fn a_place_of_the_first_release_follows_a_result() {
+    assert!(stored_again(&released(&[TRADES]).unwrap(), &[TRADES]).place(0).size.is_some());
+}
+
+#[test]
 fn a_file_of_the_first_release_opens_and_carries_on() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("place");

@@ -32,12 +32,11 @@ pub struct Cursor {
 }
 
 /// How far one query has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Place {
     /// The epoch of its next result, once that has been chosen.
     pub next_epoch: Option<Epoch>,
     /// How many trades its last result listed, if it has had a result.
-    #[serde(default)]
     pub size: Option<u64>,
 }
 
@@ -46,8 +45,8 @@ pub struct Place {
 pub struct Overlap {
     /// How many trades at the start of `added` were in that result.
     pub repeated: usize,
-    /// How many trades of that result have left, if its size is known.
-    pub expired: Option<u64>,
+    /// How many trades of that result have left. It is 0 if that result's size is not known.
+    pub expired: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -76,8 +75,13 @@ struct Stored {
 struct StoredQuery {
     query: String,
     next_epoch: Option<Epoch>,
-    #[serde(default)]
+    #[serde(default = "unknown_size")]
     size: Option<u64>,
+}
+
+/// The first release stored no size, and gave a query its place with its first result.
+fn unknown_size() -> Option<u64> {
+    Some(0)
 }
 
 /// Why a cursor cannot be used.
@@ -155,7 +159,7 @@ impl Cursor {
         }
         let mut cursor = Self::new(feed, &Vec::from_iter(stored.queries.iter().map(|it| &it.query)))?;
         for (entry, StoredQuery { next_epoch, size, .. }) in cursor.queries.values_mut().zip(stored.queries) {
-            entry.place = Place { next_epoch, size };
+            entry.place = Place { next_epoch, size: next_epoch.and(size) };
         }
         Ok(Self { lowest_serial: stored.lowest_serial, output: stored.output, ..cursor })
     }
@@ -282,7 +286,7 @@ impl Cursor {
             entry.place.size.filter(|_| change.reset && entry.place.next_epoch == Some(answer.epoch()))?;
         let last_end_ns = entry.result_before(answer.epoch()).map_or(0, |last| self.feed.end_ns(last));
         let repeated = change.added.partition_point(|trade| trade.time_ns < last_end_ns);
-        Some(Overlap { repeated, expired: size.checked_sub(repeated as u64) })
+        Some(Overlap { repeated, expired: size.saturating_sub(repeated as u64) })
     }
 
     /// The JSON for a file, and where in it each query's [`Place::field`] is. No field crosses a sector's end.

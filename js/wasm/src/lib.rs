@@ -189,9 +189,7 @@ pub extern "C" fn poll_event(client: u32, now_ms: f64) -> bool {
             };
             trades::write_result(output, query.0, answer, *fresh, Some(relay));
             output.pop();
-            if let Some(Overlap { repeated, expired: Some(expired) }) =
-                cursor.overlap(query.0 as usize, answer)
-            {
+            if let Some(Overlap { repeated, expired }) = cursor.overlap(query.0 as usize, answer) {
                 write!(output, r#","overlap":[{repeated},{expired}]"#)?;
             }
             cursor.pass(query.0 as usize, answer);

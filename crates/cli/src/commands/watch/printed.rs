@@ -72,7 +72,8 @@ impl Mark {
         }
         // A query that had not started has printed nothing since, and keeps any place that it was given.
         for (query, &next_epoch) in self.next_epochs.iter().enumerate().filter(|(_, epoch)| epoch.is_some()) {
-            cursor.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().flatten() });
+            // The first release noted no sizes, and noted a place only after a result.
+            cursor.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().unwrap_or(Some(0)) });
         }
         file.seek(SeekFrom::Start(self.length))?;
         let torn_at = scan(BufReader::new(&file), |Printed { query, epoch, size }| {
