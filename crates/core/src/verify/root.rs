@@ -34,11 +34,10 @@ impl<'a> Root<'a> {
     /// Fails unless every one of `leaves` lies beneath it. Reads their paths, unless those are shared.
     pub fn prove(&mut self, leaves: &[Digest], reader: &mut Reader<'_>) -> Result<(), Rejection> {
         let mut top = || {
-            let mut used = Vec::with_capacity(leaves.len());
-            let top =
-                read_paths(reader, leaves, |shown| used.extend(shown.ok().map(|index| leaves[index].0)))?;
+            let mut used = vec![None; leaves.len()];
+            let top = read_paths(reader, leaves, |shown| _ = shown.map(|at| used[at] = Some(leaves[at].0)))?;
             used.sort_unstable();
-            let all = leaves.iter().all(|leaf| used.binary_search(&leaf.0).is_ok());
+            let all = leaves.iter().all(|leaf| used.binary_search(&Some(leaf.0)).is_ok());
             if all { Ok(top) } else { Err(Rejection::Shape("a leaf has no path")) }
         };
         match self {

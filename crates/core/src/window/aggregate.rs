@@ -115,23 +115,22 @@ impl AggregateWindow {
         results
     }
 
+    /// Slides to `start`, and forgets the lanes that this leaves without a piece.
     fn rows(&mut self, plan: &Plan, start: u64) -> Vec<Group> {
-        let lanes = self.lanes.iter_mut().map(|(name, lane)| {
+        let (mut rows, mut total) = (Vec::new(), Stats::EMPTY);
+        self.lanes.retain(|name, lane| {
             let mut stats = lane.pieces.slide(start);
             if plan.uses_totals() {
                 stats.close.price = lane.close;
             }
-            (name, stats)
+            if !plan.grouped {
+                total.merge(&stats);
+            } else if !stats.is_empty() {
+                rows.push((Some(name.clone()), stats));
+            }
+            !lane.pieces.is_empty()
         });
-        if plan.grouped {
-            return lanes
-                .filter(|(_, stats)| !stats.is_empty())
-                .map(|(name, stats)| (Some(name.clone()), stats))
-                .collect();
-        }
-        let mut total = Stats::EMPTY;
-        lanes.for_each(|(_, stats)| total.merge(&stats));
-        vec![(None, total)]
+        if plan.grouped { rows } else { vec![(None, total)] }
     }
 
     fn lane(&mut self, name: &str) -> &mut Share {

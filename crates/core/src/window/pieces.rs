@@ -34,6 +34,10 @@ impl Pieces {
         append(&mut self.newer, piece, next_start);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.older.is_empty() && self.newer.is_empty()
+    }
+
     /// Moves every piece to the older stack. Call it when that is empty.
     pub fn turn_over(&mut self) {
         self.newer_total = None;

@@ -13,7 +13,7 @@ use crate::proof::totals::{Depth, Totals};
 use crate::verify::Root;
 use crate::{Digest, Epoch, Price, Rejection, Symbol, format1};
 
-/// The most symbols that one window may meet, which bounds the memory that a false update takes.
+/// The most symbols in the eras that one window spans. With the head's lanes, it bounds the memory of a false update.
 const MAX_SLOTS: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default)]
@@ -57,6 +57,8 @@ struct Mover<'m, 'a> {
     symbols: &'m mut Symbols,
     /// `None` for a move that was verified before.
     leaves: Option<&'m mut Vec<Digest>>,
+    /// How many the head has.
+    lanes: u32,
     depth: Depth,
     is_end: bool,
     reads_prices: bool,
@@ -85,8 +87,9 @@ impl TableWindow {
         }
         let (Self { start, end, symbols, tiles, moves, .. }, starts_at) = (&mut next, schedule.start_of(to));
         let ([start_depth, depth], reads_prices) = (plan.depths(), plan.columns > 1);
+        let lanes = root.head().ok_or(Rejection::Shape("a table needs a head"))?.lanes;
         let mut mover =
-            Mover { reader, symbols, leaves: Some(&mut leaves), depth, is_end: true, reads_prices };
+            Mover { reader, symbols, leaves: Some(&mut leaves), lanes, depth, is_end: true, reads_prices };
         if to == schedule.first {
             end.edge = starts_at;
             if mover.reader.clone().varint()? == 0 {
@@ -110,6 +113,9 @@ impl TableWindow {
             if let Some(held) = self.tiles.iter().find(|(held, _)| *held == epochs) {
                 return Ok(held.clone());
             }
+            if reader.clone().length()? > symbols.names.len() {
+                return Err(Rejection::Shape("too many symbols"));
+            }
             let bars = read_bars(reader, |lane| symbols.slots.get(&lane).map(|slot| &symbols.window[*slot]))?;
             leaves.push(tile_digest(&epochs, &bars));
             Ok((epochs, bars.into()))
@@ -119,8 +125,21 @@ impl TableWindow {
         }
         root.prove(&leaves, reader)?;
         reader.finish()?;
+        if next.start.era != self.start.era {
+            next.forget_idle();
+        }
         let rows = next.rows();
         Ok((next, rows))
+    }
+
+    /// Frees the slots of the symbols that are in neither table, and have no trade in the window.
+    fn forget_idle(&mut self) {
+        let (old, mut new) = (std::mem::take(&mut self.symbols), Symbols::default());
+        let lanes: BTreeMap<usize, u32> = old.slots.iter().map(|(lane, slot)| (*slot, *lane)).collect();
+        let mut keep = |slot: usize| new.slot(lanes[&slot], &old.names[slot], old.window[slot]);
+        self.start.slots.iter_mut().chain(&mut self.end.slots).for_each(|slot| *slot = keep(*slot));
+        (0..old.names.len()).filter(|slot| old.window[*slot].sums.count > 0).for_each(|slot| _ = keep(slot));
+        (self.symbols, self.sorted) = (new, Vec::new());
     }
 
     fn rows(&mut self) -> Groups {
@@ -143,6 +162,18 @@ impl TableWindow {
     }
 }
 
+impl Symbols {
+    /// A lane's slot. A new one gets this name and these totals.
+    fn slot(&mut self, lane: u32, name: &str, totals: Totals) -> usize {
+        if !self.slots.contains_key(&lane) {
+            Arc::make_mut(&mut self.slots).insert(lane, self.names.len());
+            Arc::make_mut(&mut self.names).push(name.into());
+            self.window.push(totals);
+        }
+        self.slots[&lane]
+    }
+}
+
 impl Mover<'_, '_> {
     /// Reads the tables that lead to edge `to`: the last of each era on the way, and then that at `to`.
     fn move_to(&mut self, table: &mut Table, to: u64) -> Result<(), Rejection> {
@@ -160,7 +191,7 @@ impl Mover<'_, '_> {
     /// Reads a later table of the same era, or one of an era that starts here. What it adds has entered or left
     /// the window, unless it is the table that the first window `starts` with.
     fn hop(&mut self, table: &mut Table, starts: bool) -> Result<(), Rejection> {
-        let Self { reader, symbols: Symbols { slots, names, window }, is_end, .. } = self;
+        let Self { reader, symbols, lanes, is_end, .. } = self;
         let (edge, code) = (table.edge.saturating_add(reader.varint()?), reader.varint()?);
         // A table of format 1 has no columns and no prices, and its era starts at the genesis.
         let (is_old, era) = (code == 0, if code == 0 { 0 } else { edge.wrapping_sub(code) });
@@ -181,23 +212,25 @@ impl Mover<'_, '_> {
             } else {
                 chain_name(&table.names, lane, name)
             };
-            if names.len().max(table.rows.len()) == MAX_SLOTS {
+            if lane.max(table.rows.len() as u32) >= *lanes
+                || symbols.names.len().max(table.rows.len()) == MAX_SLOTS
+            {
                 return Err(Rejection::Shape("too many symbols"));
-            } else if !slots.contains_key(&lane) {
-                Arc::make_mut(slots).insert(lane, names.len());
-                Arc::make_mut(names).push(name.into());
-                window.push(Totals::ZERO);
             }
-            table.slots.push(slots[&lane]);
+            table.slots.push(symbols.slot(lane, name, Totals::ZERO));
             table.rows.push(Totals::ZERO);
         }
-        let depth = if is_old { Depth::Turnover } else { self.depth };
+        let (depth, window) = (if is_old { Depth::Turnover } else { self.depth }, &mut symbols.window);
         read_changes(&mut table.rows, depth, reader, |row, added| {
             let sums = &mut window[table.slots[row]].sums;
             if !starts {
                 *sums = if *is_end { sums.plus(added) } else { sums.minus(added) };
             }
         })?;
+        // Its digest leaves the last price out, and later changes are written against that.
+        if is_old && table.rows.iter().any(|row| row.close != Price(0)) {
+            return Err(Rejection::Shape("a table has no prices"));
+        }
         for (row, slot) in table.rows.iter().zip(&table.slots).filter(|_| *is_end) {
             (window[*slot].scale, window[*slot].close) = (row.scale, row.close);
         }

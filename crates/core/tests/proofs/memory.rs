@@ -1,0 +1,80 @@
+//! What a subscriber's memory follows: never a false proof's length many times over, nor symbols that have left its window.
+
+use tickproof_core::Epoch;
+use tickproof_core::codec::Put;
+use tickproof_core::evidence::{Method, Update};
+
+use crate::history::{EPOCHS, FIRST, history, trades};
+use crate::world::{World, update};
+
+const FALSE_BYTES: usize = 4 << 20;
+
+/// Offers a false first window, which must be rejected in no more memory than a false tree may take.
+#[track_caller]
+fn assert_cheap(world: &World, query: &str, method: Method, proof: &[u8]) {
+    let mut client = world.subscribe(query, FIRST);
+    let from = client.subscription.cursor().known;
+    let update = Update { id: 0, method, from, to: Epoch(FIRST + 1), proof };
+    let memory = allocation_counter::measure(|| assert!(client.offer(FIRST, &update).is_err())).bytes_max;
+    assert!(memory < 32 << 20, "{} bytes took {memory}", proof.len());
+}
+
+/// A hop to a table of no rows whose era is the first window of 10 s, with the digest of its turnovers.
+fn empty_table() -> Vec<u8> {
+    [&[100, 100, 0][..], &[0; 32]].concat()
+}
+
+#[test]
+fn millions_of_false_bars_take_little_memory() {
+    let mut proof = empty_table();
+    proof.put_varint(FALSE_BYTES as u64 / 2);
+    proof.extend([4, 0].repeat(FALSE_BYTES / 2));
+    let query = "SELECT symbol, high FROM trades GROUP BY symbol WINDOW 10s";
+    assert_cheap(&World::new(&history(), EPOCHS), query, Method::Table, &proof);
+}
+
+#[test]
+fn a_million_false_rows_take_little_memory() {
+    let (mut proof, rows) = (vec![100, 100], FALSE_BYTES as u64 / 4);
+    proof.put_varint(rows);
+    for lane in 0..rows {
+        proof.put_varint(lane);
+        proof.push(0);
+    }
+    let query = "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 10s";
+    assert_cheap(&World::new(&history(), EPOCHS), query, Method::Table, &proof);
+}
+
+#[test]
+fn paths_that_name_one_leaf_millions_of_times_take_little_memory() {
+    let mut proof = empty_table();
+    proof.put_varint(FALSE_BYTES as u64 / 2);
+    proof.extend([1, 0]);
+    proof.extend([3, 0].repeat(FALSE_BYTES / 2 - 1));
+    let query = "SELECT symbol, close FROM trades GROUP BY symbol WINDOW 10s";
+    assert_cheap(&World::new(&history(), EPOCHS), query, Method::Table, &proof);
+}
+
+/// Contracts expire, and a board may run for months.
+#[test]
+fn a_board_forgets_symbols_that_have_left_its_window() {
+    // Each crowd trades once, and its era ends with the next page.
+    const CROWDS: u64 = 4;
+    let lines = (0..CROWDS * 64 + 32).flat_map(|epoch| {
+        let crowd = (0..17_000).filter(move |_| epoch % 64 == 10 && epoch < CROWDS * 64);
+        crowd.map(move |n| format!("{epoch} X{epoch}-{n} 5 2")).chain([format!("{epoch}+5 A 100 2")])
+    });
+    let world = World::new(&trades(&Vec::from_iter(lines)), CROWDS * 64 + 32);
+    let memories = ["", "WHERE qty > 1"].map(|filter| {
+        let query =
+            format!("SELECT symbol, count FROM trades {filter} GROUP BY symbol WINDOW 800ms EVERY 800ms");
+        let mut client = world.subscribe(&query, 7);
+        while let Some(frame) = client.peek(world.views.last().unwrap()) {
+            client.offer(world.last(), &update(&frame)).unwrap();
+            client.fail_over();
+            client.answers = Vec::new();
+        }
+        -allocation_counter::measure(|| drop(client.subscription)).bytes_current
+    });
+    assert!(memories.iter().all(|bytes| *bytes < 64 << 10), "{memories:?} bytes for one symbol's row");
+}
