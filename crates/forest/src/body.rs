@@ -12,10 +12,14 @@ use tickproof_core::proof::node::Node;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Epoch, Feed, Symbol, Tag, Trade};
 
+use crate::threads::Threads;
+
 /// The largest body. It leaves room in a frame for a proof that opens all of it.
 pub const MAX_BODY_BYTES: usize = 48 << 20;
 /// Deeper than any body that the exchange builds.
 const MAX_DEPTH: u32 = 160;
+/// The most that one thread rehashes at a time.
+const JOB_BYTES: usize = 64 << 10;
 
 /// An epoch's indexed trades.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -129,23 +133,52 @@ impl Body {
         trades
     }
 
-    /// Rehashes every node from the trades up, and returns each symbol's segment and then the market's.
-    pub(crate) fn rebuild(&self) -> Result<Vec<Segment<'_>>, Malformed> {
-        let mut rebuild = Rebuild { len: self.0.len(), reader: Reader::new(&self.0), segments: Vec::new() };
+    /// Rehashes every node from the trades up, and returns the market's segment and each symbol's.
+    pub(crate) fn rebuild(&self, threads: Threads) -> Result<Vec<Segment<'_>>, Malformed> {
+        let mut top = Rebuild::new(&self.0, 0, if threads.are_several() { JOB_BYTES } else { 0 });
         if !self.0.is_empty() {
-            rebuild.segment("", 0)?;
+            top.segment("", 0)?;
         }
-        rebuild.reader.finish().map(|()| rebuild.segments)
+        top.reader.finish()?;
+        let check = |child: Child| {
+            let mut job = Rebuild::new(&self.0[..child.place.range().end], child.place.offset as usize, 0);
+            job.check(&child).map(|()| job.segments)
+        };
+        for segments in threads.map(top.jobs, check) {
+            top.segments.append(&mut segments?);
+        }
+        Ok(top.segments)
     }
+}
+
+/// What a summary states of its child.
+struct Child {
+    digest: Digest,
+    place: Place,
+    depth: u32,
 }
 
 struct Rebuild<'a> {
     len: usize,
     reader: Reader<'a>,
     segments: Vec<Segment<'a>>,
+    /// A summary's child of fewer bytes is taken as stated, and left in `jobs` to be checked.
+    job_bytes: usize,
+    jobs: Vec<Child>,
 }
 
 impl<'a> Rebuild<'a> {
+    fn new(bytes: &'a [u8], start: usize, job_bytes: usize) -> Self {
+        let reader = Reader::new(&bytes[start..]);
+        Self { len: bytes.len(), reader, segments: Vec::new(), job_bytes, jobs: Vec::new() }
+    }
+
+    fn check(&mut self, child: &Child) -> Result<(), Malformed> {
+        let is_as_stated =
+            self.subtree(child.depth)? == child.digest && self.offset() as usize == child.place.range().end;
+        is_as_stated.then_some(()).ok_or(Malformed("a summary's child is not as stated"))
+    }
+
     fn offset(&self) -> u32 {
         (self.len - self.reader.rest().len()) as u32
     }
@@ -177,12 +210,19 @@ impl<'a> Rebuild<'a> {
                 }
             }
             (Tag::Sum, _) => {
-                let (stated, len) = (Digest::decode(&mut self.reader)?, self.reader.length()?);
-                let start = self.offset();
-                if self.subtree(depth + 1)? != stated || (self.offset() - start) as usize != len {
-                    return Err(Malformed("a summary's child is not as stated"));
+                let (digest, len) = (Digest::decode(&mut self.reader)?, self.reader.length()?);
+                let child = Child {
+                    digest,
+                    place: Place { offset: self.offset(), len: len as u32 },
+                    depth: depth + 1,
+                };
+                if len < self.job_bytes {
+                    self.reader.take(len)?;
+                    self.jobs.push(child);
+                } else {
+                    self.check(&child)?;
                 }
-                hasher.put(&stated.0);
+                hasher.put(&digest.0);
             }
             _ => return Err(Malformed("a node is out of place in a body")),
         }

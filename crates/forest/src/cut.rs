@@ -15,7 +15,9 @@ const SIGNATURE_BYTES: usize = 64;
 const MAX_FINENESS: u8 = 6;
 /// A cut takes at most this part of its epoch's body, or it would double a quiet feed.
 const BODY_PART: usize = 10;
-/// Signatures that one thread makes at a time: about a third of a millisecond.
+/// What one signature takes.
+const SIGNING_MICROS: usize = 20;
+/// Signatures that one thread makes at a time.
 const JOB_SIGNATURES: usize = 24;
 
 /// The signatures, and one more that makes them safe to pass on.
@@ -52,7 +54,7 @@ impl Cut {
         }
         let sign = |node: &Digest| signer.sign_node(feed, head.epoch, node).signature;
         let jobs: Vec<_> = nodes.chunks(JOB_SIGNATURES).collect();
-        let signed = Threads::new(jobs.len() > 2)
+        let signed = Threads::new(nodes.len() * SIGNING_MICROS)
             .map(jobs, |nodes| Vec::from_iter(nodes.iter().map(|node| sign(node))));
         let cut = Self {
             fineness,

@@ -52,8 +52,7 @@ impl Tip {
         if body.bytes().len() > MAX_BODY_BYTES {
             return Err(ForestError::OverLimit("too many trades"));
         }
-        let body_digest = body.digest();
-        let (state, finished) = self.state.next(&body, body_digest, self.format)?;
+        let (state, body_digest, finished) = self.state.next(&body, self.format)?;
         let details = Details {
             trade_count: state.trade_count(),
             previous: self.head,

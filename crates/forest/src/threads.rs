@@ -6,24 +6,37 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// The most threads at work. More gain little, since a quarter of the work is not shared.
-const THREADS: usize = 4;
+/// From these many microseconds of work on, a few threads share it, and then many. Each thread that is woken costs
+/// CPU, so less work does not repay them.
+const SHARED_MICROS: [usize; 2] = [3000, 16_000];
 
 /// Apart from the global pool, which has a thread for each core and may be busy indexing the next epoch.
-static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().ok()?.get().min(THREADS);
+static FEW: LazyLock<Option<ThreadPool>> = LazyLock::new(|| pool(1, 4));
+static MANY: LazyLock<Option<ThreadPool>> = LazyLock::new(|| pool(4, 12));
+
+/// A thread for each core, up to `most`, if that makes more than `beyond`.
+fn pool(beyond: usize, most: usize) -> Option<ThreadPool> {
+    let threads = std::thread::available_parallelism().ok()?.get().min(most);
     let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "rebuild".into());
-    (threads > 1).then(|| builder.build().ok())?
-});
+    (threads > beyond).then(|| builder.build().ok())?
+}
 
 /// Does jobs on several threads, or on the caller's.
 #[derive(Clone, Copy)]
 pub(crate) struct Threads(Option<&'static ThreadPool>);
 
 impl Threads {
-    /// Waking threads costs more CPU than it saves time, unless the work is `large`.
-    pub fn new(large: bool) -> Self {
-        Self(large.then(|| POOL.as_ref()).flatten())
+    /// The caller's alone.
+    pub const NONE: Self = Self(None);
+
+    /// As many as suit work that takes one thread about `micros`.
+    pub fn new(micros: usize) -> Self {
+        let many = (micros >= SHARED_MICROS[1]).then(|| MANY.as_ref()).flatten();
+        Self(many.or_else(|| (micros >= SHARED_MICROS[0]).then(|| FEW.as_ref()).flatten()))
+    }
+
+    pub fn are_several(self) -> bool {
+        self.0.is_some()
     }
 
     pub fn map<T: Send, R: Send>(self, jobs: Vec<T>, work: impl Fn(T) -> R + Send + Sync) -> Vec<R> {

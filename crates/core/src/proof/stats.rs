@@ -111,7 +111,10 @@ impl Sums {
     }
 
     pub(super) fn put_volume(&self, scale: Scale, out: &mut Vec<u8>) {
-        out.put_wide(U256::from(self.volume / u128::from(scale.qty_unit())));
+        match u64::try_from(self.volume) {
+            Ok(volume) => out.put_varint(volume / scale.qty_unit()),
+            Err(_) => out.put_wide(U256::from(self.volume / u128::from(scale.qty_unit()))),
+        }
     }
 
     pub(super) fn put_turnover(&self, scale: Scale, base: Price, out: &mut Vec<u8>) {

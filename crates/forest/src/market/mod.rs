@@ -11,9 +11,9 @@ use tickproof_core::merkle::{Tree, pair};
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::stats::{Scale, Sums};
-use tickproof_core::proof::table::{chain_name, column_digest, table_digest};
+use tickproof_core::proof::table::{chain_name, table_digest};
 use tickproof_core::proof::tile::{Bar, put_bars, read_bars};
-use tickproof_core::proof::totals::{Depth, Totals};
+use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Epoch, Format, Hasher, Tag, format1};
 
 pub(crate) use self::table::Table;
@@ -22,6 +22,7 @@ pub(crate) use self::tiles::{tiles_before, tiles_ending};
 pub(crate) use self::tree::Item;
 use crate::names::Names;
 use crate::store::Part;
+use crate::threads::Threads;
 
 /// An era ends with a page once its table has more rows than this, beyond twice the lanes that traded in the page.
 /// So a market of up to this many symbols has one era, and any window of it takes two tables.
@@ -83,7 +84,14 @@ pub(crate) struct Market {
 
 impl Market {
     /// Adds the epoch before edge `end`.
-    pub fn append(&mut self, end: u64, format: Format, names: &Names, mut traded: Vec<Traded>) {
+    pub fn append(
+        &mut self,
+        end: u64,
+        format: Format,
+        names: &Names,
+        mut traded: Vec<Traded>,
+        threads: Threads,
+    ) {
         traded.sort_unstable_by_key(|traded| traded.lane);
         let before = self.newest.clone();
         let rows: Vec<usize> = traded.iter().map(|traded| self.row(traded.lane, format, names)).collect();
@@ -96,13 +104,22 @@ impl Market {
             }
             self.columns = None;
         }
-        let change = self.newest.stored_change(&before, format);
+        let Self { newest, columns, waiting, upgraded, .. } = self;
+        let hash_columns = || {
+            if format == Format::Two {
+                columns.get_or_insert_with(|| newest.column_digests());
+            }
+        };
+        let end_tiles =
+            || (format == Format::Two).then(|| end_tiles(waiting, end, *upgraded, &traded, newest, threads));
+        let (tiles, (change, ())) =
+            threads.join(end_tiles, || threads.join(|| newest.stored_change(&before, format), hash_columns));
         self.changed_bytes += change.len() as u64;
         self.changes.push(change.into());
 
-        let leaf = match format {
-            Format::One => format1::table_digest(end, &self.names, &self.newest.rows),
-            Format::Two => self.append_items(end, &traded),
+        let leaf = match tiles {
+            None => format1::table_digest(end, &self.names, &self.newest.rows),
+            Some(tiles) => self.append_items(end, tiles),
         };
         self.open_tree.update([(self.open.leaves.len(), leaf)]);
         self.open.leaves.push(leaf);
@@ -123,25 +140,21 @@ impl Market {
     }
 
     fn table_digest(&mut self, end: u64) -> Digest {
-        let columns = self
-            .columns
-            .get_or_insert_with(|| Depth::ALL.map(|column| column_digest(&self.newest.rows, column)));
-        table_digest(self.open.era, end, &self.names, columns)
+        table_digest(
+            self.open.era,
+            end,
+            &self.names,
+            self.columns.get_or_insert_with(|| self.newest.column_digests()),
+        )
     }
 
     /// Adds the digests of the newest table and of the tiles that end with it, and returns their leaf.
-    fn append_items(&mut self, end: u64, traded: &[Traded]) -> Digest {
+    fn append_items(&mut self, end: u64, tiles: Vec<(Digest, Arc<[u8]>)>) -> Digest {
         let (start, table) = (self.open.items.len(), self.table_digest(end));
         self.open.items.push(table);
-        let bar =
-            |&Traded { lane, prices: Prices { open, high, low, .. }, .. }| Bar { lane, open, high, low };
-        for (height, tile) in self.waiting.push(end, traded.iter().map(bar).collect()).into_iter().enumerate()
-        {
-            // A tile that starts before the upgrade lacks those trades, so it is never signed.
-            let (whole, mut stored) = (end - (1 << height) >= self.upgraded, Vec::new());
-            put_bars(if whole { &tile.bars } else { &[] }, |lane| self.newest.get(lane), &mut stored);
-            self.open.items.push(if whole { tile.digest } else { Digest::default() });
-            self.tiles.push(stored.into());
+        for (digest, stored) in tiles {
+            self.open.items.push(digest);
+            self.tiles.push(stored);
         }
         tree::leaf(&self.open.items[start..])
     }
@@ -233,4 +246,23 @@ impl Market {
         table.lanes().iter().for_each(|lane| market.chain_name(*lane, format, names));
         Self { first: table.clone(), newest: table, ..market }
     }
+}
+
+/// Adds an epoch to the `waiting` tiles. Returns the digest of each that ends at edge `end`, and that tile as it is stored.
+fn end_tiles(
+    waiting: &mut Tiles,
+    end: u64,
+    upgraded: u64,
+    traded: &[Traded],
+    table: &Table,
+    threads: Threads,
+) -> Vec<(Digest, Arc<[u8]>)> {
+    let bar = |&Traded { lane, prices: Prices { open, high, low, .. }, .. }| Bar { lane, open, high, low };
+    let ended = waiting.push(end, traded.iter().map(bar).collect(), threads);
+    threads.map(ended.into_iter().enumerate().collect(), |(height, tile)| {
+        // A tile that starts before the upgrade lacks those trades, so it is never signed.
+        let (whole, mut stored) = (end - (1 << height) >= upgraded, Vec::with_capacity(4 * tile.bars.len()));
+        put_bars(if whole { &tile.bars } else { &[] }, |lane| table.get(lane), &mut stored);
+        (if whole { tile.digest } else { Digest::default() }, stored.into())
+    })
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Malformed, Put, Reader};
-use tickproof_core::proof::table::{put_changes, read_changes};
+use tickproof_core::proof::table::{column_digest, put_changes, read_changes};
 use tickproof_core::proof::totals::{Depth, Totals};
-use tickproof_core::{Format, format1};
+use tickproof_core::{Digest, Format, format1};
 
 #[derive(Clone, Debug, Default)]
 struct Lanes {
@@ -37,6 +37,10 @@ impl Table {
     #[inline]
     pub fn get(&self, lane: u32) -> Option<&Totals> {
         self.find(lane).map(|row| &self.rows[row])
+    }
+
+    pub fn column_digests(&self) -> [Digest; 3] {
+        Depth::ALL.map(|column| column_digest(&self.rows, column))
     }
 
     /// Gives a lane the next row, and returns that.

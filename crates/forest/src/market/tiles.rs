@@ -5,6 +5,8 @@ use std::sync::Arc;
 use tickproof_core::Digest;
 use tickproof_core::proof::tile::{Bar, MAX_TILE_HEIGHT, tile_digest};
 
+use crate::threads::Threads;
+
 #[derive(Clone, Debug)]
 pub(super) struct Tile {
     pub bars: Arc<[Bar]>,
@@ -40,12 +42,13 @@ impl Tile {
 
 impl Tiles {
     /// Adds the bars of the epoch before edge `end`, and returns the tiles that end there, the lowest first.
-    pub fn push(&mut self, end: u64, bars: Vec<Bar>) -> Vec<Tile> {
-        let mut ended = vec![Tile::new(end, 0, bars.into())];
+    pub fn push(&mut self, end: u64, bars: Vec<Bar>, threads: Threads) -> Vec<Tile> {
+        let mut ended = vec![bars.into()];
         for height in 1..tiles_ending(end) {
             let earlier = self.0.pop().expect("a tile waits at each lower height");
-            ended.push(Tile::new(end, height as u32, merge(&earlier.bars, &ended[height - 1].bars)));
+            ended.push(merge(&earlier.bars, Arc::as_ref(&ended[height - 1])));
         }
+        let ended = threads.map((0..).zip(ended).collect(), |(height, bars)| Tile::new(end, height, bars));
         self.0.extend(ended.last().filter(|_| ended.len() <= MAX_TILE_HEIGHT as usize).cloned());
         ended
     }

@@ -17,8 +17,11 @@ use crate::directory::{BLOCK_LANES, Leaf, Leaves};
 use crate::ladder::{Ladders, Of, PAGE_TRADES, SPAN_HEIGHT};
 use crate::links::{EMPTY, Strip, chain_base};
 use crate::market::Traded;
-use crate::names::Names;
 use crate::store::Part;
+use crate::threads::Threads;
+
+/// The lanes that one thread seals at a time, where a block is shared out.
+const JOB_LANES: usize = 8;
 
 /// The top of one symbol's tree over time, or the market's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,70 +41,62 @@ pub(crate) struct Block {
     pub pasts: Arc<Vec<Past>>,
 }
 
+/// The items at some rising indices.
+pub(super) fn pick<T>(items: &mut [T], indices: impl Iterator<Item = usize>) -> impl Iterator<Item = &mut T> {
+    let (mut items, mut next) = (items.iter_mut(), 0);
+    indices.filter_map(move |index| items.nth(index - std::mem::replace(&mut next, index + 1)))
+}
+
 /// One block's share of an epoch.
 pub(super) struct Step<'a> {
     pub epoch: u64,
     pub format: Format,
-    pub names: &'a Names,
+    /// Which block it is.
+    pub index: usize,
+    /// Those that share its lanes out.
+    pub threads: Threads,
     pub block: &'a mut Arc<Block>,
     pub leaves: &'a mut Arc<Leaves>,
     pub gathered: &'a mut GatheredBlock,
-    /// A bit for each leaf to be hashed again. Those that trade are added.
+    /// A bit for each leaf to be hashed again.
     pub changed: &'a mut u128,
-    /// With their places.
-    pub segments: &'a [(u32, &'a Segment<'a>)],
-}
-
-/// What a step makes beside the block.
-pub(super) struct Made {
-    pub strip: Strip,
-    /// What its symbols traded.
-    pub traded: Vec<Traded>,
-    /// At a page's end, the block's part of the page file.
-    pub records: Option<Part>,
-    /// And each lane that traded in the page, with how often.
-    pub counts: Vec<(u32, u64)>,
 }
 
 impl Step<'_> {
-    /// At a page's end this leaves the hashing of leaves for when they have their new places.
-    pub fn run(mut self) -> Result<Made, Malformed> {
-        let mut made = self.append()?;
-        if (self.epoch + 1).is_multiple_of(PAGE_EPOCHS) {
-            made.records = Some(self.seal(&mut made.counts));
-        } else {
-            Arc::make_mut(self.leaves).rehash(*self.changed, self.names, self.format);
+    /// Adds segments, which come with their rising places, to the open page.
+    pub fn append(self, segments: &[(u32, &Segment<'_>)]) -> Result<(Strip, Vec<Traded>), Malformed> {
+        let (epoch, offset, count) = (self.epoch, self.epoch % PAGE_EPOCHS, segments.len());
+        if segments.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+            return Err(Malformed("a symbol has two segments in one epoch"));
         }
-        Ok(made)
-    }
-
-    /// Adds the segments to the open page.
-    fn append(&mut self) -> Result<Made, Malformed> {
-        let (epoch, offset, count) = (self.epoch, self.epoch % PAGE_EPOCHS, self.segments.len());
         let (mut strip, mut traded) = (Strip::new(count), Vec::with_capacity(count));
         let (block, leaves) = (Arc::make_mut(self.block), Arc::make_mut(self.leaves));
         self.gathered.resize_with(BLOCK_LANES, || None);
-        for (place, segment) in self.segments {
-            let (index, summary) = (*place as usize % BLOCK_LANES, summarise(segment.root)?);
-            let (lane, leaf, stats) = (&mut block.lanes[index], &mut leaves.leaves[index], summary.total());
-            if lane.mask >> offset & 1 == 1 || stats.is_empty() {
-                return Err(Malformed("a symbol has two segments in one epoch, or an empty one"));
-            }
+        let gathered = pick(self.gathered, segments.iter().map(|(place, _)| *place as usize % BLOCK_LANES));
+        let added = self.threads.map(gathered.zip(segments).collect(), |(gathered, (_, segment))| {
+            let summary = summarise(segment.root)?;
+            let stats = Some(summary.total())
+                .filter(|stats| !stats.is_empty())
+                .ok_or(Malformed("a segment is empty"))?;
             let gathered =
-                self.gathered[index].get_or_insert_with(|| Gathered::new(leaf.lane == 0, self.format));
-            let ladder = gathered.add(offset as u8, segment, &summary, &stats)?;
+                gathered.get_or_insert_with(|| Gathered::new(segment.name.is_empty(), self.format));
+            Ok((summary.scale, stats, gathered.add(offset as u8, segment, &summary, &stats)?.map(Arc::new)))
+        });
+        for ((place, segment), added) in segments.iter().zip(added) {
+            let (index, (scale, stats, ladder)) = (*place as usize % BLOCK_LANES, added?);
+            let (lane, leaf) = (&mut block.lanes[index], &mut leaves.leaves[index]);
             let [bars, links] =
                 if lane.mask == 0 { [chain_base(epoch - offset, lane.spine); 2] } else { lane.chains };
             lane.chains = [
-                strip.push_bar(*place, bars, epoch, summary.scale, &stats),
-                strip.links.push(links, epoch, segment, &stats, ladder.map(Arc::new)),
+                strip.push_bar(*place, bars, epoch, scale, &stats),
+                strip.links.push(links, epoch, segment, &stats, ladder),
             ];
             lane.mask |= 1 << offset;
 
             let prices = Prices::of(&stats);
             leaf.tree = Node::PAGE.digest(&lane.chains);
             (leaf.totals.sums, leaf.totals.scale) =
-                (leaf.totals.sums.plus(&stats.sums), leaf.totals.scale.common(summary.scale));
+                (leaf.totals.sums.plus(&stats.sums), leaf.totals.scale.common(scale));
             if self.format == Format::Two {
                 (leaf.chain, leaf.totals.close) = (prices.chained(&leaf.chain), prices.close);
                 leaf.tick = [prices.low, prices.high, prices.open, prices.close]
@@ -111,36 +106,45 @@ impl Step<'_> {
             traded.extend((leaf.lane > 0).then_some(Traded {
                 lane: leaf.lane,
                 sums: stats.sums,
-                scale: summary.scale,
+                scale,
                 prices,
             }));
             *self.changed |= 1 << index;
         }
-        Ok(Made { strip, traded, records: None, counts: Vec::new() })
+        Ok((strip, traded))
     }
 
-    /// Turns each lane's open page, if it has trades, into a peak, and returns the lanes' records.
-    fn seal(&mut self, counts: &mut Vec<(u32, u64)>) -> Part {
-        let (block, leaves) = (Arc::make_mut(self.block), Arc::make_mut(self.leaves));
-        // A record's digests, a merge, and its rows.
-        let estimate =
-            |lane: &Lane| if lane.mask == 0 { 0 } else { 700 + 24 * lane.mask.count_ones() as usize };
-        let mut records = Part::with_capacity(block.lanes.iter().map(estimate).sum());
-        for (index, gathered) in std::mem::take(self.gathered).into_iter().take(block.lanes.len()).enumerate()
-        {
-            let (lane, leaf) = (&mut block.lanes[index], &mut leaves.leaves[index]);
-            let Some(gathered) = gathered else {
-                records.skip_lane(self.format);
-                continue;
-            };
-            counts.push((leaf.lane, gathered.summary.total().sums.count));
-            let past = &mut Arc::make_mut(&mut block.pasts)[index];
-            let ending = Ending { page: self.epoch / PAGE_EPOCHS, format: self.format, lane, past };
-            *past = ending.finish(*gathered, leaf, &mut records);
-            (lane.mask, lane.spine, leaf.tree) = (0, past.peaks.spine(), past.peaks.spine());
-            *self.changed |= 1 << index;
-        }
-        records.hashed()
+    /// Turns each lane's open page, if it has trades, into a peak. Returns the block's part of the page file, and each
+    /// such lane with how often it traded.
+    pub fn seal(self) -> (Part, Vec<(u32, u64)>) {
+        let (Block { lanes, pasts }, leaves) =
+            (Arc::make_mut(self.block), &mut Arc::make_mut(self.leaves).leaves);
+        let traded = lanes.iter().zip(0..).filter(|(lane, _)| lane.mask != 0);
+        traded.for_each(|(_, index)| *self.changed |= 1 << index);
+        let mut gathered = std::mem::take(self.gathered);
+        gathered.resize_with(lanes.len(), || None);
+        let mut all = Vec::from_iter(lanes.iter_mut().zip(leaves).zip(Arc::make_mut(pasts)).zip(gathered));
+        let jobs = all.chunks_mut(if self.threads.are_several() { JOB_LANES } else { BLOCK_LANES }).collect();
+        let sealed = self.threads.map(jobs, |job| {
+            // A record's digests, a merge, its rows and its ladders.
+            let estimate =
+                |lane: &Lane| if lane.mask == 0 { 0 } else { 700 + 40 * lane.mask.count_ones() as usize };
+            let mut records = Part::with_capacity(job.iter().map(|(((lane, _), _), _)| estimate(lane)).sum());
+            let mut counts = Vec::with_capacity(job.len());
+            for (((lane, leaf), past), gathered) in job {
+                let Some(gathered) = gathered.take() else {
+                    records.skip_lane(self.format);
+                    continue;
+                };
+                counts.push((leaf.lane, gathered.summary.total().sums.count));
+                let ending = Ending { page: self.epoch / PAGE_EPOCHS, format: self.format, lane, past };
+                **past = ending.finish(*gathered, leaf, &mut records);
+                (lane.mask, lane.spine, leaf.tree) = (0, past.peaks.spine(), past.peaks.spine());
+            }
+            (records, counts)
+        });
+        let (parts, counts): (Vec<Part>, Vec<_>) = sealed.into_iter().unzip();
+        (parts.into_iter().reduce(Part::followed_by).unwrap_or_default().hashed(), counts.concat())
     }
 }
 

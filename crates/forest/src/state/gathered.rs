@@ -17,6 +17,7 @@ use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
 use crate::extremes::Fill;
 use crate::ladder::{Ladder, Of, PAGE_TRADES, SEGMENT_TRADES, Tally};
+use crate::threads::Threads;
 
 /// One lane's.
 #[derive(Debug)]
@@ -112,7 +113,7 @@ impl State {
         let mut scratch = Scratch::default();
         scratch.blocks.resize_with(self.blocks.len(), Vec::new);
         for (offset, (_, body)) in (0..).zip(&self.bodies) {
-            for segment in body.rebuild()? {
+            for segment in body.rebuild(Threads::NONE)? {
                 let (place, summary) = (
                     self.directory.places.of(self.names.cover(segment.name)) as usize,
                     summarise(segment.root)?,

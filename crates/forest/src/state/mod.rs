@@ -14,7 +14,7 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Format, Hasher, MAX_SYMBOLS, Rejection, Tag};
 
-use self::block::{Block, Lane, Made, Step};
+use self::block::{Block, Lane, Step, pick};
 use self::gathered::{Handover, Scratch};
 pub(crate) use self::past::Past;
 use crate::body::Segment;
@@ -26,8 +26,8 @@ use crate::store::{PageFile, PageHeader, Part};
 use crate::threads::Threads;
 use crate::{Body, ForestError, GENUINE};
 
-/// The body of an epoch that is worth sharing among threads: about 3 ms of work.
-const LARGE_BODY_BYTES: usize = 128 << 10;
+/// About how many bytes of a body one thread rebuilds in a microsecond, and how many of a page's bodies it seals.
+const BYTES_A_MICRO: (usize, usize) = (40, 500);
 
 /// Immutable once shared.
 #[derive(Clone, Debug)]
@@ -76,12 +76,6 @@ impl Changed {
     }
 }
 
-/// The items at some rising indices.
-fn pick<T>(items: &mut [T], indices: impl Iterator<Item = usize>) -> impl Iterator<Item = &mut T> {
-    let (mut items, mut next) = (items.iter_mut(), 0);
-    indices.filter_map(move |index| items.nth(index - std::mem::replace(&mut next, index + 1)))
-}
-
 impl State {
     /// The state before epoch 0, which can go on in either format.
     pub fn genesis() -> Self {
@@ -127,7 +121,7 @@ impl State {
         }
         Arc::make_mut(&mut state.directory).places.0 = Arc::new(places);
         let all = Changed::all(state.lanes());
-        state.rehash(&all, Threads::new(state.blocks.len() > 1));
+        state.rehash(&all, Threads::new(state.lanes()));
         state.commit_carried();
         state
     }
@@ -165,67 +159,86 @@ impl State {
         self.end - self.end % PAGE_EPOCHS
     }
 
-    /// The state after one more epoch, and the page that this finishes, if any.
-    pub fn next(
-        &self,
-        body: &Body,
-        body_digest: Digest,
-        format: Format,
-    ) -> Result<(Self, Option<Finished>), ForestError> {
-        let (mut next, segments) = (self.clone(), body.rebuild()?);
-        let mut scratch = self.take_scratch();
-        if format != self.format {
-            next.upgrade(format)?;
-        }
-        next.end += 1;
-        let mut changed = Changed::default();
-        let segments = next.by_place(&segments, &mut scratch, &mut changed)?;
-        let ends_page = next.end.is_multiple_of(PAGE_EPOCHS);
-        scratch.blocks.resize_with(next.blocks.len(), Vec::new);
-        if ends_page {
-            // A page file of format 1 has a record for every lane.
-            let due = scratch
-                .blocks
-                .iter()
-                .enumerate()
-                .filter(|(_, block)| format == Format::One || !block.is_empty());
-            due.for_each(|(block, _)| _ = changed.0.entry(block).or_default());
-        }
+    /// The state after one more epoch, its body's digest, and the page that it finishes, if any.
+    pub fn next(&self, body: &Body, format: Format) -> Result<(Self, Digest, Option<Finished>), ForestError> {
+        let (mut next, ends_page) = (self.clone(), (self.end + 1).is_multiple_of(PAGE_EPOCHS));
+        let sealed = self.bodies.iter().filter(|_| ends_page).map(|(_, body)| body.bytes().len());
         let threads =
-            Threads::new(changed.0.len() > 1 && (ends_page || body.bytes().len() >= LARGE_BODY_BYTES));
-        let made = next.step_blocks(&segments, &mut scratch, &mut changed, threads)?;
-
-        let (mut strips, mut traded, mut parts, mut counts) =
-            (Vec::new(), Vec::<Traded>::new(), Vec::new(), Vec::new());
-        for (block, made) in changed.0.keys().zip(made) {
-            strips.push((*block, made.strip));
-            traded.extend(made.traded);
-            parts.extend(made.records);
-            counts.extend(made.counts);
-        }
-        next.strips.push(strips.into_iter().collect());
+            Threads::new(body.bytes().len() / BYTES_A_MICRO.0 + sealed.sum::<usize>() / BYTES_A_MICRO.1);
+        let (appended, body_digest) =
+            threads.join(|| next.append(self, body, format, threads), || body.digest());
+        let (mut scratch, mut changed, traded) = appended?;
         next.bodies.push((body_digest, body.clone()));
-        let (mut market, names, places) =
-            (std::mem::take(&mut next.market), next.names.clone(), next.directory.places.clone());
-        let (end, active) = (next.end, counts.len());
-        let finish_lanes = || match ends_page {
-            true => {
-                if format == Format::Two {
-                    next.reorder(counts, &mut changed);
-                }
-                next.rehash(&changed, threads);
-            }
-            false if changed.0.is_empty() => {}
-            false => Arc::make_mut(&mut next.directory).rehash_top(changed.0.keys().copied()),
+
+        let (mut market, names, places, end) =
+            (std::mem::take(&mut next.market), next.names.clone(), next.directory.places.clone(), next.end);
+        let finish_lanes = || {
+            let sealed = ends_page.then(|| next.seal(&mut scratch, &mut changed, threads));
+            next.rehash(&changed, threads);
+            sealed
         };
-        threads.join(|| market.append(end, format, &names, traded), finish_lanes);
+        let ((), sealed) = threads.join(|| market.append(end, format, &names, traded, threads), finish_lanes);
         next.market = market;
-        let finished = ends_page.then(|| next.finish_page(parts, places, active));
-        if ends_page && scratch.lanes.len() > 4 * active + BLOCK_LANES {
+        let finished = sealed.map(|(parts, active)| next.finish_page(parts, places, active));
+        next.scratch = scratch.into();
+        Ok((next, body_digest, finished))
+    }
+
+    /// Adds the segments of the epoch after `before`, of which this is a copy, to their lanes. Their leaves are yet to
+    /// be hashed.
+    fn append(
+        &mut self,
+        before: &Self,
+        body: &Body,
+        format: Format,
+        threads: Threads,
+    ) -> Result<(Scratch, Changed, Vec<Traded>), ForestError> {
+        let (segments, mut scratch, mut changed) =
+            (body.rebuild(threads)?, before.take_scratch(), Changed::default());
+        if format != self.format {
+            self.upgrade(format)?;
+        }
+        self.end += 1;
+        let by_place = self.by_place(&segments, &mut scratch, &mut changed)?;
+        scratch.blocks.resize_with(self.blocks.len(), Vec::new);
+        let mut rest = &by_place[..];
+        let jobs = self.steps(&mut scratch, &mut changed, threads).into_iter().map(|step| {
+            let count = rest.partition_point(|(place, _)| *place as usize / BLOCK_LANES == step.index);
+            (rest.split_off(..count).unwrap_or_default(), step)
+        });
+        let (mut strips, mut traded) = (Vec::new(), Vec::with_capacity(segments.len()));
+        for (index, made) in
+            threads.map(jobs.collect(), |(segments, step)| (step.index, step.append(segments)))
+        {
+            let (strip, own) = made?;
+            strips.push((index, strip));
+            traded.extend(own);
+        }
+        self.strips.push(strips.into_iter().collect());
+        Ok((scratch, changed, traded))
+    }
+
+    /// Ends the open page of each lane, and gives the lanes their next places. Returns each block's records, and how many
+    /// lanes traded in the page.
+    fn seal(&mut self, scratch: &mut Scratch, changed: &mut Changed, threads: Threads) -> (Vec<Part>, usize) {
+        // A page file of format 1 has a record for every lane.
+        let due = scratch
+            .blocks
+            .iter()
+            .enumerate()
+            .filter(|(_, block)| self.format == Format::One || !block.is_empty());
+        due.for_each(|(block, _)| _ = changed.0.entry(block).or_default());
+        let (parts, counts): (Vec<_>, Vec<_>) =
+            threads.map(self.steps(scratch, changed, threads), Step::seal).into_iter().unzip();
+        let counts = counts.concat();
+        let active = counts.len();
+        if self.format == Format::Two {
+            self.reorder(counts, changed);
+        }
+        if scratch.lanes.len() > 4 * active + BLOCK_LANES {
             scratch.lanes = Default::default();
         }
-        next.scratch = scratch.into();
-        Ok((next, finished))
+        (parts, active)
     }
 
     /// Starts `format` with the next epoch. Each lane's last price comes from its newest span, and its chain is empty.
@@ -247,7 +260,7 @@ impl State {
         }
         self.format = format;
         self.market.upgrade(self.end);
-        self.rehash(&Changed::all(self.lanes()), Threads::new(self.blocks.len() > 1));
+        self.rehash(&Changed::all(self.lanes()), Threads::new(self.lanes()));
         Ok(())
     }
 
@@ -275,7 +288,7 @@ impl State {
             return Err(ForestError::OverLimit("too many symbols"));
         }
         // Busy symbols are asked for together, and neighbours share their paths through the directory.
-        new.sort_by_key(|segment| std::cmp::Reverse(segment.place.len));
+        new.sort_by_key(|segment| (std::cmp::Reverse(segment.place.len), segment.place.offset));
         for segment in new {
             let (lane, before) = Arc::make_mut(&mut self.names).add(segment.name);
             if **self.names.get(before) == *segment.name {
@@ -306,34 +319,30 @@ impl State {
         Arc::make_mut(&mut block.pasts).push(past);
     }
 
-    /// Runs the step of each block in `changed`.
-    fn step_blocks(
-        &mut self,
-        mut segments: &[(u32, &Segment<'_>)],
-        scratch: &mut Scratch,
-        changed: &mut Changed,
+    /// The step of each block in `changed`.
+    fn steps<'a>(
+        &'a mut self,
+        scratch: &'a mut Scratch,
+        changed: &'a mut Changed,
         threads: Threads,
-    ) -> Result<Vec<Made>, Malformed> {
+    ) -> Vec<Step<'a>> {
         if changed.0.is_empty() {
-            return Ok(Vec::new());
+            return Vec::new();
         }
-        let (indices, epoch, format, names) =
-            (Vec::from_iter(changed.0.keys().copied()), self.end - 1, self.format, &*self.names);
+        let (indices, epoch, format) = (Vec::from_iter(changed.0.keys().copied()), self.end - 1, self.format);
         let indices = || indices.iter().copied();
         let blocks = pick(Arc::make_mut(&mut self.blocks).as_mut_slice(), indices());
         let leaves = pick(&mut Arc::make_mut(&mut self.directory).blocks, indices());
         let lists = changed.0.iter_mut().zip(blocks).zip(leaves).zip(pick(&mut scratch.blocks, indices()));
-        let mut steps = Vec::new();
-        for ((((index, changed), block), leaves), gathered) in lists {
-            let own;
-            (own, segments) = segments
-                .split_at(segments.partition_point(|(place, _)| *place as usize / BLOCK_LANES == *index));
-            steps.push(Step { epoch, format, names, block, leaves, gathered, changed, segments: own });
-        }
-        threads.map(steps, Step::run).into_iter().collect()
+        let step = |((((&index, changed), block), leaves), gathered)| {
+            // The first block has most of the trades.
+            let threads = if index == 0 { threads } else { Threads::NONE };
+            Step { epoch, format, index, threads, block, leaves, gathered, changed }
+        };
+        lists.map(step).collect()
     }
 
-    /// Hashes the changed leaves at a page's end, and what their blocks carry.
+    /// Hashes the changed leaves, and at a page's end what their blocks carry.
     fn rehash(&mut self, changed: &Changed, threads: Threads) {
         if changed.0.is_empty() {
             return;
@@ -343,13 +352,17 @@ impl State {
         let carried = threads.map(jobs, |(leaves, (index, changed))| {
             let (leaves, mut hasher) = (Arc::make_mut(leaves), Hasher::new(Tag::Carry));
             leaves.rehash(*changed, &self.names, self.format);
-            for (leaf, past) in leaves.leaves.iter().zip(self.blocks[*index].pasts.iter()) {
-                hasher.put(&leaf.lane.to_le_bytes()).put(&past.rungs_digest().0);
-            }
-            (*index, hasher.finish())
+            self.end.is_multiple_of(PAGE_EPOCHS).then(|| {
+                for (leaf, past) in leaves.leaves.iter().zip(self.blocks[*index].pasts.iter()) {
+                    hasher.put(&leaf.lane.to_le_bytes()).put(&past.rungs_digest().0);
+                }
+                (*index, hasher.finish())
+            })
         });
         directory.rehash_top(indices());
-        Arc::make_mut(&mut self.carried_lanes).update(carried);
+        if carried[0].is_some() {
+            Arc::make_mut(&mut self.carried_lanes).update(carried.into_iter().flatten());
+        }
     }
 
     fn commit_carried(&mut self) {

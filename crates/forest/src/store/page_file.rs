@@ -79,6 +79,14 @@ impl Part {
         self.lengths.push((self.bytes.len() - start) as u32);
     }
 
+    /// These records and then others.
+    pub fn followed_by(mut self, later: Self) -> Self {
+        self.bytes.extend(later.bytes);
+        self.lengths.extend(later.lengths);
+        self.lanes.extend(later.lanes);
+        self
+    }
+
     /// Call this after the last record.
     pub fn hashed(self) -> Self {
         Self { digest: Digest::of(Tag::PageFile, &self.bytes), ..self }
