@@ -14,7 +14,7 @@ use crate::directory::Leaf;
 use crate::market::{Market, Table};
 use crate::names::Names;
 use crate::span::Peaks;
-use crate::state::{Past, State};
+use crate::state::{Carried, Past, State};
 
 /// About what an idle lane takes in a checkpoint.
 const LANE_BYTES: usize = 200;
@@ -65,7 +65,10 @@ impl Checkpoint {
                     let row = table.add(names.add(name).0);
                     Arc::make_mut(&mut table.rows)[row] = totals;
                 }
-                lanes.push((Leaf { totals, ..Leaf::new(lane, 0) }, Past::new(read_peaks(reader)?, &[])));
+                lanes.push((
+                    Leaf { totals, ..Leaf::new(lane, 0) },
+                    Past { peaks: read_peaks(reader)?, ..Past::default() },
+                ));
             }
             let market = Market::with_table(peaks, table, Format::One, &names);
             State::with_lanes(end, Format::One, names, lanes, market, details.page)
@@ -101,7 +104,8 @@ fn put_trees(state: &State) -> Vec<u8> {
             out.put_varint(leaf.lane.into());
             leaf.totals.put_change(&Totals::ZERO, Depth::Turnover, &mut out);
             leaf.chain.encode(&mut out);
-            out.put_blob(past.rungs());
+            past.spans.encode(&mut out);
+            past.page.encode(&mut out);
         }
         let spans = past.peaks.spans();
         out.put_varint(spans.len() as u64);
@@ -125,8 +129,8 @@ fn read_lane(reader: &mut Reader<'_>, unseen: &mut [bool]) -> Result<(Leaf, Past
     }
     leaf.totals.read_change(reader.varint()?, Depth::Turnover, reader)?;
     leaf.chain = Digest::decode(reader)?;
-    let rungs = reader.blob()?;
-    Ok((leaf, Past::new(read_peaks(reader)?, rungs)))
+    let (spans, page) = (Carried::decode(reader)?, Carried::decode(reader)?);
+    Ok((leaf, Past { peaks: read_peaks(reader)?, spans, page }))
 }
 
 fn read_peaks(reader: &mut Reader<'_>) -> Result<Peaks, Malformed> {

@@ -11,7 +11,6 @@ mod cut;
 mod directory;
 mod draft;
 mod error;
-mod extremes;
 mod forest;
 mod index;
 mod ladder;

@@ -102,13 +102,13 @@ impl Peaks {
     }
 
     /// These and a finished page. Appends the number of merges that this causes, and then the two children of
-    /// each as a blob, lowest first. `wrap` makes the child of a new span from its height, its summary and its split.
+    /// each as a blob, lowest first. `wrap` makes the child of a new span from its height and its split.
     pub fn with_page(
         &self,
         page: u64,
         mut summary: Summary,
         mut child: Digest,
-        mut wrap: impl FnMut(u8, &Summary, Digest) -> Digest,
+        mut wrap: impl FnMut(u8, Digest) -> Digest,
         out: &mut Vec<u8>,
     ) -> Self {
         let (mut epochs, mut older, count_at) =
@@ -133,7 +133,7 @@ impl Peaks {
             out.close_blob(start);
             out[count_at] += 1;
             summary.merge(&Summary::from_bytes(left.summary).expect(GENUINE));
-            child = wrap(out[count_at], &summary, child);
+            child = wrap(out[count_at], child);
             (epochs.start, older) = (left.epochs.start, &peak.older);
         }
     }

@@ -2,11 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use ethnum::U256;
-
 use super::stats::{Scale, Sums};
 use super::summary::Summary;
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::query::{Filter, Overlap};
 use crate::{Price, Qty};
 
@@ -100,30 +98,14 @@ impl Coding {
         if self.axis == Axis::Qty { self.scale.qty_unit() } else { self.scale.price_unit().cast_unsigned() }
     }
 
-    fn base(&self, low: u64) -> Price {
+    /// What the turnover of a rung from the value `low` on is written against.
+    #[inline]
+    pub fn base(&self, low: u64) -> Price {
         if self.axis == Axis::Qty { self.base } else { Price((low ^ PRICE_SHIFT).cast_signed()) }
     }
 
-    /// Appends a rung whose values are at least `floor`, which is a multiple of the unit too.
-    pub fn put(&self, rung: &Rung, floor: u64, out: &mut Vec<u8>) {
-        let (rise, width) = ((rung.low - floor) / self.unit(), (rung.high - rung.low) / self.unit());
-        out.put_wide(U256::from(rise) << 1u32 | U256::from(width > 0));
-        if width > 0 {
-            out.put_varint(width);
-        }
-        for (sums, _) in rung.sides.iter().zip(self.sides).filter(|(_, present)| *present) {
-            out.put_varint(sums.count);
-            // One quantity gives the volume, and one price the turnover.
-            if sums.count > 0 && (width > 0 || self.axis == Axis::Price) {
-                sums.put_volume(self.scale, out);
-            }
-            if sums.count > 0 && (width > 0 || self.axis == Axis::Qty) {
-                sums.put_turnover(self.scale, self.base(rung.low), out);
-            }
-        }
-    }
-
-    /// Reads what [`Self::put`] wrote.
+    /// Reads a rung whose values are at least `floor`.
+    #[inline]
     pub fn read(&self, floor: u64, reader: &mut Reader<'_>) -> Result<Rung, Malformed> {
         let code = reader.wide()?;
         let (low, wide) =

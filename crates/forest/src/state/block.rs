@@ -4,17 +4,16 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed};
 use tickproof_core::proof::bars::COLUMNS;
-use tickproof_core::proof::ladder::{Axis, Coding};
+use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
-use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Format, Tag};
 
 use super::gathered::{Gathered, GatheredBlock};
 use super::past::{Both, Past};
 use crate::body::{Segment, summarise};
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
-use crate::ladder::{Ladders, Of, PAGE_TRADES, SPAN_HEIGHT};
+use crate::ladder::{Ladders, Of, SPAN_HEIGHT};
 use crate::links::{EMPTY, Strip, chain_base};
 use crate::market::Traded;
 use crate::store::Part;
@@ -22,6 +21,8 @@ use crate::threads::Threads;
 
 /// The lanes that one thread seals at a time, where a block is shared out.
 const JOB_LANES: usize = 8;
+/// Lanes take turns over this many of a page's epochs to merge the rungs of the page before.
+const SETTLING_EPOCHS: u64 = 26;
 
 /// The top of one symbol's tree over time, or the market's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,13 +74,16 @@ impl Step<'_> {
         let (block, leaves) = (Arc::make_mut(self.block), Arc::make_mut(self.leaves));
         self.gathered.resize_with(BLOCK_LANES, || None);
         let gathered = pick(self.gathered, segments.iter().map(|(place, _)| *place as usize % BLOCK_LANES));
-        let added = self.threads.map(gathered.zip(segments).collect(), |(gathered, (_, segment))| {
+        let added = self.threads.map(gathered.zip(segments).collect(), |(gathered, (place, segment))| {
             let summary = summarise(segment.root)?;
             let stats = Some(summary.total())
                 .filter(|stats| !stats.is_empty())
                 .ok_or(Malformed("a segment is empty"))?;
             let gathered =
                 gathered.get_or_insert_with(|| Gathered::new(segment.name.is_empty(), self.format));
+            if gathered.settled.is_none() && offset >= u64::from(*place) % SETTLING_EPOCHS {
+                gathered.settled = Some(block.pasts[*place as usize % BLOCK_LANES].settled());
+            }
             Ok((summary.scale, stats, gathered.add(offset as u8, segment, &summary, &stats)?.map(Arc::new)))
         });
         for ((place, segment), added) in segments.iter().zip(added) {
@@ -158,26 +162,23 @@ struct Ending<'a> {
 
 impl Ending<'_> {
     /// Appends its record, and returns its past with the page.
-    fn finish(&self, gathered: Gathered, leaf: &Leaf, records: &mut Part) -> Past {
-        let Gathered { summary, columns, places, tallies, ladders: mut stored, .. } = gathered;
+    fn finish(&self, mut gathered: Gathered, leaf: &Leaf, records: &mut Part) -> Past {
+        let (rungs, Gathered { summary, columns, places, ladders: mut stored, settled, .. }) =
+            (gathered.rungs(), gathered);
         let (labels, mut digests, links) = (columns.labels(), [*EMPTY; COLUMNS + 1], self.lane.chains[1]);
         for (at, label) in labels.iter().enumerate().rev() {
             digests[at] = Node { tag: Tag::Column, label }.digest(&[digests[at + 1]]);
         }
-        let all = summary.total();
-        let rungs = tallies.map(|tally| tally.filter(|_| all.sums.count >= PAGE_TRADES)?.finish());
 
-        let mut listed = Vec::new();
-        let mut hang = |height: u8, rungs: &Both, summary: &Summary, by_time: Digest| {
+        let (mut listed, mut blobs) = (Vec::new(), Vec::new());
+        let mut hang = |height: u8, rungs: &Both, by_time: Digest, blobs: &mut Vec<u8>| {
             let mut ladders = Ladders::default();
-            for (axis, rungs) in
-                Axis::ALL.into_iter().zip(rungs).filter_map(|(axis, rungs)| Some((axis, rungs.as_ref()?)))
-            {
-                ladders = ladders.with(&Of::Span(height, axis).build(
-                    rungs,
-                    &Coding::new(axis, summary),
-                    &mut stored,
-                ));
+            for (axis, rungs) in Axis::ALL.into_iter().zip(rungs) {
+                let blob_at = stored.len() + 1;
+                rungs.iter().for_each(|rungs| {
+                    ladders = ladders.with(&Of::Span(height, axis).build(rungs, &mut stored))
+                });
+                blobs.extend_from_slice(stored.get(blob_at..).unwrap_or(&[0]));
             }
             if !ladders.is_empty() {
                 listed.push(height);
@@ -185,13 +186,14 @@ impl Ending<'_> {
             }
             ladders.digest(by_time)
         };
-        let child = Node::PAGE.digest(&[digests[0], hang(0, &rungs, &summary, links)]);
-        let (spans, carried) = self.past.add_page(rungs, leaf.totals.scale, all.low);
-        let wrap = |height: u8, summary: &Summary, split: Digest| {
-            let rungs = spans
+        let child = Node::PAGE.digest(&[digests[0], hang(0, &rungs, links, &mut blobs)]);
+        let (finished, spans, page) =
+            self.past.add_page(settled.unwrap_or_else(|| self.past.settled()), rungs, &blobs);
+        let wrap = |height: u8, split: Digest| {
+            let rungs = finished
                 .get(usize::from(height / SPAN_HEIGHT).wrapping_sub(1))
                 .filter(|_| height.is_multiple_of(SPAN_HEIGHT));
-            rungs.map_or(split, |rungs| hang(height, rungs, summary, split))
+            rungs.map_or(split, |rungs| hang(height, rungs, split, &mut blobs))
         };
         let mut merges = Vec::with_capacity(512);
         let peaks = self.past.peaks.with_page(self.page, summary, child, wrap, &mut merges);
@@ -199,7 +201,7 @@ impl Ending<'_> {
         let digests = [digests[0], digests[1], digests[2], links, self.lane.spine];
         let ladders = (self.format == Format::Two).then_some((leaf.lane, &listed[..], &stored[..]));
         records.put_lane(ladders, &merges, self.lane.mask, digests, labels, &places);
-        Past::new(peaks, &carried)
+        Past { peaks, spans, page }
     }
 }
 

@@ -6,18 +6,22 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Malformed, Put};
 use tickproof_core::proof::bars::Columns;
-use tickproof_core::proof::ladder::{Axis, Coding};
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Format, Symbol};
 
 use super::State;
+use super::past::{Both, Carried};
 use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
-use crate::extremes::Fill;
-use crate::ladder::{Ladder, Of, PAGE_TRADES, SEGMENT_TRADES, Tally};
+use crate::ladder::{Fill, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES};
 use crate::threads::Threads;
+
+/// Trades are tallied this many at a time, since a lane's tallies leave the cache between two epochs.
+const BATCH_TRADES: usize = 96;
+/// From this epoch of a page on none wait, which leaves little for its end.
+const LAST_BATCH_OFFSET: u8 = 29;
 
 /// One lane's.
 #[derive(Debug)]
@@ -26,26 +30,31 @@ pub(super) struct Gathered {
     pub columns: Columns,
     /// Where its segments are, as a page's record holds that.
     pub places: Vec<u8>,
-    /// By axis. The market's prices are of many symbols, and get none.
-    pub tallies: [Option<Tally>; 2],
-    /// Its trades while they are too few for ladders, which most pages stay.
+    /// Format 1 has no ladders.
+    by_qty: Option<QtyTally>,
+    /// The market's prices are of many symbols, and get none.
+    by_price: Option<PriceTally>,
+    /// Its trades while they are too few for ladders, which most pages stay, or for a batch.
     untallied: Vec<Fill>,
     /// Its segments' ladders, as the page's file holds them.
     pub ladders: Vec<u8>,
+    /// [`Past::settled`](super::Past::settled), once that is worked out.
+    pub settled: Option<Carried>,
 }
 
 impl Gathered {
     pub fn new(is_market: bool, format: Format) -> Box<Self> {
-        let has = |axis| format == Format::Two && !(is_market && axis == Axis::Price);
-        let tallies = Axis::ALL.map(|axis| has(axis).then(|| Tally::new(axis)));
+        let has_ladders = format == Format::Two;
         let (summary, columns) = (Summary::EMPTY, Columns::default());
         Box::new(Self {
             summary,
             columns,
             places: Vec::new(),
-            tallies,
+            by_qty: has_ladders.then(QtyTally::new),
+            by_price: (has_ladders && !is_market).then(PriceTally::new),
             untallied: Vec::new(),
             ladders: Vec::new(),
+            settled: None,
         })
     }
 
@@ -62,22 +71,46 @@ impl Gathered {
         self.columns.push(offset, summary.scale, stats);
         self.places.put_varint(segment.place.offset.into());
         self.places.put_varint(segment.place.len.into());
-        let [Some(by_qty), by_price] = &mut self.tallies else { return Ok(None) };
-        let mut own = (stats.sums.count > SEGMENT_TRADES).then(|| Tally::new(Axis::Qty));
-        if own.is_none() && self.summary.total().sums.count < PAGE_TRADES {
-            return read_entries(segment.bytes, |trade| self.untallied.push(trade.into())).map(|()| None);
+        let Self { by_qty: Some(by_qty), by_price, .. } = self else { return Ok(None) };
+        if stats.sums.count <= SEGMENT_TRADES {
+            read_entries(segment.bytes, |trade| self.untallied.push(trade.into()))?;
+            if self.untallied.len() >= BATCH_TRADES || offset >= LAST_BATCH_OFFSET {
+                self.tally();
+            }
+            return Ok(None);
         }
-        let mut add = |by_qty: &mut Tally, trade| {
-            by_qty.add(trade);
-            by_price.iter_mut().for_each(|tally| tally.add(trade));
-        };
-        self.untallied.drain(..).for_each(|trade| add(by_qty, trade));
-        let tally = own.as_mut().unwrap_or(by_qty);
-        read_entries(segment.bytes, |trade| add(tally, trade.into()))?;
-        Ok(own.and_then(Tally::finish).map(|own| {
-            by_qty.add_rungs(&own);
-            Of::Segment(offset).build(&own, &Coding::new(Axis::Qty, summary), &mut self.ladders)
-        }))
+        let mut own = QtyTally::new();
+        read_entries(segment.bytes, |trade| {
+            own.add(trade.into());
+            by_price.iter_mut().for_each(|tally| tally.add(trade.into()));
+        })?;
+        by_qty.add_all(&own);
+        Ok(own.rungs(summary).map(|rungs| Of::Segment(offset).build(&rungs, &mut self.ladders)))
+    }
+
+    /// Tallies the trades that wait, if the page has enough for ladders, and says whether it has.
+    fn tally(&mut self) -> bool {
+        let has_ladders = self.summary.sides.iter().map(|side| side.sums.count).sum::<u64>() >= PAGE_TRADES;
+        if has_ladders {
+            for trade in &self.untallied {
+                self.by_qty.iter_mut().for_each(|tally| tally.add(*trade));
+                self.by_price.iter_mut().for_each(|tally| tally.add(*trade));
+            }
+            self.untallied.clear();
+        }
+        has_ladders
+    }
+
+    /// The rungs of the whole page.
+    pub fn rungs(&mut self) -> Both {
+        if !self.tally() {
+            return Both::default();
+        }
+        let Self { by_qty, by_price, summary, .. } = self;
+        [
+            by_qty.as_ref().and_then(|tally| tally.rungs(summary)),
+            by_price.as_ref().and_then(|tally| tally.rungs(summary)),
+        ]
     }
 }
 

@@ -16,7 +16,7 @@ use tickproof_core::{Digest, Format, Hasher, MAX_SYMBOLS, Rejection, Tag};
 
 use self::block::{Block, Lane, Step, pick};
 use self::gathered::{Handover, Scratch};
-pub(crate) use self::past::Past;
+pub(crate) use self::past::{Carried, Past};
 use crate::body::Segment;
 use crate::directory::{BLOCK_LANES, Directory, Leaf, Places};
 use crate::links::Strips;
@@ -354,7 +354,10 @@ impl State {
             leaves.rehash(*changed, &self.names, self.format);
             self.end.is_multiple_of(PAGE_EPOCHS).then(|| {
                 for (leaf, past) in leaves.leaves.iter().zip(self.blocks[*index].pasts.iter()) {
-                    hasher.put(&leaf.lane.to_le_bytes()).put(&past.rungs_digest().0);
+                    hasher
+                        .put(&leaf.lane.to_le_bytes())
+                        .put(&past.spans.digest().0)
+                        .put(&past.page.digest().0);
                 }
                 (*index, hasher.finish())
             })

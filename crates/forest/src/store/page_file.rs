@@ -284,9 +284,8 @@ impl PageFile {
         })?;
         let Some(stored) = all.iter().find(|stored| stored.key == of.key()) else { return Ok(None) };
         let build = || {
-            let (rungs, coding) =
-                Rungs::read(Axis::ALL[usize::from(stored.key & 1)], &stored.rungs).expect(GENUINE);
-            let ladder = Ladder::new(&rungs, &coding);
+            let rungs = Rungs::read(Axis::ALL[usize::from(stored.key & 1)], &stored.rungs).expect(GENUINE);
+            let ladder = Ladder::new(&rungs, &mut Vec::new());
             Ok((ladder.memory_bytes(), Arc::new(ladder)))
         };
         archive.keep(&stored.built, build).map(Some)

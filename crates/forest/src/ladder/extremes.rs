@@ -2,8 +2,6 @@
 //! its side among those on its rung or above. They give the prices of all trades from any rung up, and are few: a
 //! smaller trade counts only if it beats every larger one.
 
-use std::cmp::Reverse;
-
 use tickproof_core::codec::Malformed;
 use tickproof_core::proof::leaf::{Entry, put_leaf, read_leaf};
 use tickproof_core::proof::stats::{Mark, Scale};
@@ -14,28 +12,25 @@ use tickproof_core::{Qty, Side};
 pub(crate) struct Marks([Mark; 4]);
 
 impl Marks {
-    /// Adds a trade to `marks`, and says whether it is one of them now.
     #[inline]
-    pub fn add(marks: &mut Option<Self>, trade: Mark) -> bool {
-        let Some(Self([first, last, high, low])) = marks else {
-            return marks.replace(Self([trade; 4])).is_none();
-        };
-        let is_earlier = |than: &Mark| trade.price == than.price && trade.seq < than.seq;
-        let beats = [
-            trade.seq < first.seq,
-            trade.seq > last.seq,
-            trade.price > high.price || is_earlier(high),
-            trade.price < low.price || is_earlier(low),
-        ];
-        for (mark, beats) in [first, last, high, low].into_iter().zip(beats) {
-            *mark = if beats { trade } else { *mark };
-        }
-        beats.contains(&true)
+    pub fn of(trade: Mark) -> Self {
+        Self([trade; 4])
     }
 
-    /// Them, as trades of this quantity and side.
-    pub fn trades(self, qty: Qty, side: Side) -> [Fill; 4] {
-        self.0.map(|mark| Fill { qty, side, mark })
+    /// Takes in those of other trades, and says which of them are its own now.
+    #[inline(always)]
+    pub fn merge(&mut self, Self(theirs): &Self) -> [bool; 4] {
+        let ours = &mut self.0;
+        let beats = [
+            theirs[0].seq < ours[0].seq,
+            theirs[1].seq > ours[1].seq,
+            (theirs[2].price, ours[2].seq) > (ours[2].price, theirs[2].seq),
+            (theirs[3].price, theirs[3].seq) < (ours[3].price, ours[3].seq),
+        ];
+        for ((ours, theirs), beats) in ours.iter_mut().zip(theirs).zip(beats) {
+            *ours = *std::hint::select_unpredictable(beats, theirs, &*ours);
+        }
+        beats
     }
 }
 
@@ -54,11 +49,20 @@ impl From<&Entry<'_>> for Fill {
     }
 }
 
-/// Those of `trades` that beat all before them, from the largest down.
-pub(crate) fn select(mut trades: Vec<Fill>) -> Vec<Fill> {
-    trades.sort_by_key(|trade| Reverse(trade.qty));
-    let mut sides = [None; 3];
-    trades.retain(|trade| Marks::add(&mut sides[trade.side as usize], trade.mark));
+/// The marks that beat all before them, as trades in sequence order. They come from the largest quantity down.
+pub(crate) fn select(marked: impl Iterator<Item = (Qty, Side, Marks)>) -> Vec<Fill> {
+    let (mut sides, mut trades) = ([None::<Marks>; 3], Vec::new());
+    for (qty, side, marks) in marked {
+        let best = &mut sides[side as usize];
+        let beats = best.as_mut().map_or([true; 4], |best| best.merge(&marks));
+        best.get_or_insert(marks);
+        let start = trades.len();
+        for (mark, _) in marks.0.into_iter().zip(beats).filter(|(_, beats)| *beats) {
+            if !trades[start..].iter().any(|trade: &Fill| trade.mark == mark) {
+                trades.push(Fill { qty, side, mark });
+            }
+        }
+    }
     trades.sort_unstable_by_key(|trade| trade.mark.seq);
     trades
 }
