@@ -1,5 +1,7 @@
 //! Connects to a name by racing its addresses (RFC 8305), so that one which drops packets costs only a moment.
 
+mod tcp;
+
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,6 +9,8 @@ use std::time::Duration;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+
+pub use self::tcp::TcpInfo;
 
 /// How long an attempt runs before the next joins it: the least that RFC 8305 recommends, since callers give up
 /// on a peer within a few hundred milliseconds.

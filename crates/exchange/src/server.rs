@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tickproof_publisher::link::{Link, Outgoing, tune};
+use tickproof_publisher::link::{Connection, Link, Outgoing};
 use tickproof_publisher::tls::{Answerer, Identity};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -36,8 +36,7 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
         tokio::select! {
             accepted = listener.accept() => match accepted {
                 Ok((socket, from)) => {
-                    tune(&socket).ok();
-                    let answerer = answerer.clone();
+                    let (answerer, socket) = (answerer.clone(), Connection::new(socket));
                     let handshake = async move { (from, answerer.answer(Box::new(socket)).await) };
                     recent.push_back(handshakes.spawn(timeout(GREETING_TIME, handshake)));
                     if recent.len() > MAX_HANDSHAKES && let Some(oldest) = recent.pop_front() {

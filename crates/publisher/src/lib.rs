@@ -17,6 +17,7 @@
 //! [`link`], [`protocol`] and [`tls`] are what the exchange shares with its publishers.
 
 mod batch;
+mod congestion;
 mod driver;
 mod error;
 mod file;

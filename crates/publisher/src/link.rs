@@ -8,8 +8,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+
+pub use crate::congestion::Connection;
 
 /// The largest message that a link takes until [`Incoming::allow`] says otherwise: a full batch, with room.
 const DEFAULT_MESSAGE_BYTES: usize = 1 << 20;
@@ -19,26 +20,12 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
 
-/// Opens a TCP connection to `host:port` that sends small messages at once.
+/// Opens a [`Connection`] to `host:port`.
 pub async fn connect_tcp(address: &str) -> io::Result<Box<dyn Socket>> {
     let socket = tickproof_dial::connect(address).await?;
-    tune(&socket)?;
     // Whoever hangs up has given up on what is unsent, which would only hold up its next connection.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
-    Ok(Box::new(socket))
-}
-
-/// Makes a connection send small messages at once, and keep its speed on a long line that loses packets.
-pub fn tune(socket: &TcpStream) -> io::Result<()> {
-    // Linux's usual CUBIC carries a twentieth of a busy feed at 40 ms and 0.5% loss.
-    #[cfg(target_os = "linux")]
-    if SockRef::from(socket).set_tcp_congestion(b"bbr").is_err() {
-        static SAID: std::sync::Once = std::sync::Once::new();
-        SAID.call_once(|| {
-            tracing::info!("TCP may not use BBR, which a far link needs: run `modprobe tcp_bbr`")
-        });
-    }
-    socket.set_nodelay(true)
+    Ok(Box::new(Connection::new(socket)))
 }
 
 /// Both directions of a connection, which can be driven separately.

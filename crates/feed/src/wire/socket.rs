@@ -88,17 +88,7 @@ pub(crate) fn tune(socket: &TcpStream) -> bool {
 
 /// The kernel's estimate of a connection's round trip, where it gives one.
 pub(crate) fn round_trip(socket: &TcpStream) -> Duration {
-    #[cfg(target_os = "linux")]
-    #[allow(unsafe_code, reason = "no safe library reads TCP_INFO")]
-    // SAFETY: `tcp_info` is plain integers, so zeros are valid, and the kernel writes at most `length` bytes.
-    unsafe {
-        let (mut info, mut length) = (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as _);
-        let (fd, place) = (std::os::fd::AsRawFd::as_raw_fd(socket), (&raw mut info).cast());
-        libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
-        Duration::from_micros(info.tcpi_rtt.into())
-    }
-    #[cfg(not(target_os = "linux"))]
-    Duration::ZERO
+    tickproof_dial::TcpInfo::of(socket).round_trip
 }
 
 /// The next frame, its length included, unless that is over `limit`. Not cancel-safe.
