@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -10,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Epoch, Nonce};
 use tickproof_publisher::protocol::Rows;
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::agreement::MAX_UNAGREED_EPOCHS;
@@ -24,9 +26,11 @@ use crate::symbols::EpochSymbols;
 /// Times are rounded up to this grid, on which they pack into few bytes.
 const TIME_GRID_NS: u64 = 100_000;
 
-/// Stamped batches are gathered for this long into one entry. They wait for their epoch's end anyway,
-/// so this saves fsyncs and delays nothing.
+/// Stamped batches are gathered into one entry until the next multiple of this. They wait for their epoch's end
+/// anyway, so this saves fsyncs and delays nothing. That end is such a multiple too, so its `Seal` finds the disk idle.
 const GATHER_NS: u64 = 5_000_000;
+
+const TIMER_SLACK_NS: u64 = 2_000_000;
 
 /// An entry is proposed as soon as it is this large, so that little is left to replicate at an epoch's end.
 const ENTRY_BYTES: usize = 256 << 10;
@@ -153,7 +157,7 @@ impl Tenure<'_> {
                 },
                 Some(roots) = roots_in.recv(), if waiting_roots.len() < WAITING_ROOTS => new_roots = roots,
                 Some(rows) = rows_in.recv(), if waiting_rows.is_none() => waiting_rows = Some(rows),
-                () = sleep(Duration::from_nanos(wake_ns.saturating_sub(now_ns).max(1))) => {
+                () = pause(wake_ns.saturating_sub(now_ns), wake_ns == end_ns) => {
                     if !tenure.in_flight.is_empty() && moved.elapsed() > STUCK_TIME {
                         return Err(STUCK.into());
                     }
@@ -214,7 +218,7 @@ impl Tenure<'_> {
             self.draft.nonce_roots.push(root);
         }
         if !self.draft.batches.is_empty() || !self.draft.nonce_roots.is_empty() {
-            self.draft.due_ns.get_or_insert(time_ns + GATHER_NS);
+            self.draft.due_ns.get_or_insert((time_ns + 1).next_multiple_of(GATHER_NS));
         }
     }
 
@@ -229,6 +233,15 @@ impl Tenure<'_> {
         let outcome = self.shared.consensus.propose(self.term, command).await;
         self.in_flight_bytes += bytes;
         self.in_flight.push(Box::pin(async move { (outcome.await, bytes) }));
+    }
+}
+
+/// Tokio's timers are up to [`TIMER_SLACK_NS`] late. An `exact` pause ends early, or takes its last part on a thread.
+async fn pause(ns: u64, exact: bool) {
+    if exact && (1..=TIMER_SLACK_NS).contains(&ns) {
+        spawn_blocking(move || thread::sleep(Duration::from_nanos(ns))).await.ok();
+    } else {
+        sleep(Duration::from_nanos(ns.saturating_sub(if exact { TIMER_SLACK_NS } else { 0 }).max(1))).await;
     }
 }
 
