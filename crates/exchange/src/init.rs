@@ -6,7 +6,6 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch, FORMAT_VERSION, Feed, FeedFile, PublicKey, RootKey, Signer};
 use tickproof_feed::Holder;
 use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
@@ -111,8 +110,7 @@ pub fn init_with_history(
     ledger.set_members(operator.members.keys().copied().collect());
     let publisher = operator.write_publisher(&publisher_path)?;
     ledger.streams.add_publisher(FIRST_PUBLISHER.into(), publisher).map_err(anyhow::Error::msg)?;
-    let checkpoint = view.checkpoint().map(|checkpoint| checkpoint.to_bytes());
-    let image = crate::replica::image(&postcard::to_stdvec(&ledger)?, checkpoint.as_deref())?;
+    let image = crate::replica::image(postcard::to_stdvec(&ledger)?.into(), view.checkpoint())?;
     for node in &nodes[1..] {
         link_tree(&forest_dir, &node.data_dir.join(FOREST_DIR))
             .context("cannot share the history among the nodes")?;

@@ -27,8 +27,9 @@ pub(crate) fn page_end(epoch: Epoch) -> Epoch {
 }
 
 /// A snapshot's contents: the ledger, and the forest's checkpoint unless the feed has no epoch yet.
-pub(crate) fn image(ledger: &[u8], checkpoint: Option<&[u8]>) -> Result<Bytes> {
-    Ok(postcard::to_stdvec(&(Bytes::copy_from_slice(ledger), checkpoint.map(Bytes::copy_from_slice)))?.into())
+pub(crate) fn image(ledger: Bytes, checkpoint: Option<Checkpoint>) -> Result<Bytes> {
+    let checkpoint = checkpoint.map(|checkpoint| Bytes::from(checkpoint.to_bytes()));
+    Ok(postcard::to_stdvec(&(ledger, checkpoint))?.into())
 }
 
 /// The checkpoint in an [`image`].
@@ -51,8 +52,8 @@ impl PendingImage {
     }
 
     /// Takes time in proportion to the symbols listed.
-    pub(crate) fn encode(&self, checkpoint: &Checkpoint) -> Result<Bytes> {
-        image(&self.ledger, Some(&checkpoint.to_bytes()))
+    pub(crate) fn encode(self, checkpoint: Checkpoint) -> Result<Bytes> {
+        image(self.ledger, Some(checkpoint))
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tickproof_disk::Readers;
@@ -20,7 +21,10 @@ const DAMAGED: &str = "damaged";
 
 /// A value as a file holds it: after the format and the feed, and before a checksum.
 pub(super) fn wrap(feed_id: &[u8], value: &impl Serialize) -> Result<Vec<u8>> {
-    let mut bytes = postcard::to_extend(value, [FORMAT, feed_id].concat())?;
+    // A snapshot can be 100 MB, which a vector that grew would hold three times over.
+    let mut bytes = [FORMAT, feed_id].concat();
+    bytes.reserve_exact(postcard::serialize_with_flavor(value, Size::default())? + size_of::<u32>());
+    let mut bytes = postcard::to_extend(value, bytes)?;
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     Ok(bytes)
 }

@@ -118,7 +118,7 @@ pub(super) async fn compact(
             continue;
         }
         saved_epoch = Some(epoch);
-        let image = tokio::task::spawn_blocking(move || pending.encode(&checkpoint)).await??;
+        let image = tokio::task::spawn_blocking(move || pending.encode(checkpoint)).await??;
         snapshots.save_in_background(meta, image).await?;
         raft.trigger().snapshot().await?;
         raft.wait(None).metrics(|metrics| metrics.snapshot >= latest, "the snapshot is known").await?;
