@@ -97,6 +97,34 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
     let counts = Vec::from_iter(events.iter().filter_map(count));
     assert!(counts.is_sorted() && counts.last().copied() >= shown, "{counts:?}");
     assert!(events.iter().all(|event| event["event"] != "rejected"));
+
+    assert!(told.contains("publishers add"));
+    network
+        .run(&["publishers", "add", "second", "--out", "second.toml", "--operator", "operator.toml"])
+        .succeeds();
+    fs::write(network.dir().join("trades.csv"), ledger.csv(10)).unwrap();
+    network.run(&["publish", "--to", "second.toml", "--resume", "trades.csv"]).succeeds();
+}
+
+#[test]
+fn status_reports_the_fork_of_an_exchange_that_was_restored_while_its_relay_was_down() {
+    let network = Network::start(1);
+    backup(&network);
+    let ledger = Ledger::new(network.dir(), 100);
+    ledger.publish(&["trades.csv"]).succeeds();
+    ledger.wait_for_end(&mut network.watch(&[0], &[]));
+    network.pause(Node::Relay(0)).unwrap();
+    lose_every_disk_and_restore(&network);
+    start_exchange(&network);
+    network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
+    network.resume(Node::Relay(0)).unwrap();
+    wait_until("status shows both heads, and why the exchange has halted", || {
+        let mut status = network.run(&["status", "--operator", "operator.toml", "--quick"]);
+        let (code, text) = (status.exit_code(), status.stdout());
+        code == Some(1)
+            && text.contains("has signed two histories")
+            && text.contains("is not in this exchange's history")
+    });
 }
 
 #[test]

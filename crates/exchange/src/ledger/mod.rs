@@ -142,6 +142,7 @@ mod tests {
     use tickproof_core::{Digest, Price, Qty, RootKey, Seq, Side, Submission};
     use tickproof_forest::Batch;
     use tickproof_publisher::TradeBatch;
+    use tickproof_publisher::protocol::{Mode, Open};
 
     use super::*;
 
@@ -166,6 +167,31 @@ mod tests {
         assert!(bytes <= MAX_BODY_BYTES, "{bytes} bytes would stop every node");
         let seqs = body.trades(&feed, Epoch(0)).into_iter().map(|trade| trade.seq.0);
         assert!(seqs.eq((1 << 50..).take(count)));
+    }
+
+    #[test]
+    fn a_batch_past_a_limit_ends_its_own_stream_and_no_other() {
+        let root_key = RootKey::new(&[1; 32]).public();
+        let feed = Feed { id: Digest::default(), root_key, genesis_ns: 0, epoch_ns: 1_000_000_000 };
+        let (mut ledger, mut batch) = (Ledger::default(), TradeBatch::default());
+        ledger.streams.add_publisher("desk".into(), 1).unwrap();
+        for writer in [1, 2] {
+            let open = Open { stream: writer.to_string(), writer, mode: Mode::New, first_unseen_row: 1 };
+            ledger.streams.open(1, open, None).unwrap();
+        }
+        batch.push(&Submission {
+            symbol: "TIN",
+            price: Price(1),
+            qty: Qty(1),
+            side: Side::Buy,
+            reference: "",
+        });
+        let rows = batch.into_rows(1);
+        let mut add =
+            |writer, limit| ledger.add(&feed, &Stamped { time_ns: 5, writer, rows: rows.clone() }, limit);
+        assert_eq!([add(1, Some("a limit".into())), add(1, None), add(2, None)], [None, None, Some(5)]);
+        assert!(ledger.streams.get(1, 1).unwrap().refusal.as_ref().unwrap().ends_with("past a limit"));
+        assert_eq!(ledger.trades, 1);
     }
 
     #[test]

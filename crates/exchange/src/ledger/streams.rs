@@ -19,8 +19,8 @@ const MAX_STREAMS: usize = 1024;
 const TAKEN_OVER: &str = "another process has opened this stream since";
 
 const RESTORED: &str = "the exchange was restored from a copy that is older than the feed, so it cannot know which \
-    rows of this stream were published. Those that were acknowledged were; look for the rest in the feed, and publish \
-    what is missing as a new stream";
+    rows this publisher published since, under any stream's name. Look in the feed for what is missing, and publish \
+    that and all later streams as a new publisher, which the operator makes with `tickproof publishers add`";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stream {
