@@ -6,6 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 use tempfile::TempDir;
 use tickproof_core::{Epoch, Feed, Price, Qty, Seq, Side, Signer, Submission};
 use tickproof_exchange::{Host, NodeAddresses, NodeFile, NodeStatus, Operator, RealHost};
@@ -20,8 +21,7 @@ use crate::lines::{self, Distance, Lines};
 const FAULT_TIME: Duration = Duration::from_secs(2);
 
 /// Makes a node log the stages of each epoch.
-const LOG_STAGES: [&str; 3] =
-    ["env", "TICKPROOF_LOG_JSON=true", "TICKPROOF_LOG=tickproof=info,tickproof_exchange::sealer=debug"];
+const LOG_STAGES: &str = "tickproof=info,tickproof_exchange::sealer=debug";
 
 pub struct Exchange {
     pub cluster: Cluster,
@@ -42,7 +42,10 @@ impl Exchange {
         let (lines, dir) = (lines.transpose()?, TempDir::new()?);
         let launcher = |node| {
             let namespace = lines.iter().flat_map(|lines| lines.launcher(node));
-            namespace.chain(LOG_STAGES.map(String::from)).collect()
+            // Logging every epoch of an outage would slow its end.
+            let filter = if args.outage.is_some() { "tickproof=info" } else { LOG_STAGES };
+            let logging = ["env".into(), "TICKPROOF_LOG_JSON=true".into(), format!("TICKPROOF_LOG={filter}")];
+            namespace.chain(logging).collect()
         };
         let keeps_all = args.outage.is_some() || args.listed.is_some() || args.restore;
         let spec = Spec {
@@ -75,8 +78,18 @@ impl Exchange {
         Ok(exchange)
     }
 
-    pub fn dir(&self) -> &Path {
+    fn dir(&self) -> &Path {
         self.dir.path()
+    }
+
+    /// What the nodes have logged, one after another.
+    pub fn log(&self) -> Result<Vec<Value>> {
+        let mut events = Vec::new();
+        for node in self.cluster.nodes() {
+            let log = std::fs::read_to_string(self.dir().join(node.name).join("log"))?;
+            events.extend(log.lines().filter_map(|line| serde_json::from_str(line).ok()));
+        }
+        Ok(events)
     }
 
     /// Those of the nodes that answer.

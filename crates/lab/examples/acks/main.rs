@@ -107,13 +107,14 @@ fn main() -> Result<()> {
     report::waits("due to acknowledged", &timed, ..);
     if let Some(slowed_ns) = slowed_ns {
         report::slowness(&timed, slowed_ns);
+        report::handover(&exchange.log()?, slowed_ns);
         for status in exchange.statuses() {
             println!("  exchange-{}'s log: {} MB", status.id, status.log_bytes / 1_000_000);
         }
     }
     report::epochs(&feed, &timed, &strikes);
-    if args.fault.is_none() && args.slow.is_none() {
-        report::stages(exchange.dir(), args.nodes, &timed)?;
+    if args.fault.is_none() && args.slow.is_none() && args.outage.is_none() {
+        report::stages(&exchange.log()?, &timed);
     }
     Ok(())
 }

@@ -1,11 +1,9 @@
 //! Prints what was measured.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::RangeBounds;
-use std::path::Path;
 
-use anyhow::Result;
+use jiff::Timestamp;
 use serde_json::Value;
 use tickproof_core::{Epoch, Feed};
 use tickproof_lab::bench::meter::Usage;
@@ -73,20 +71,21 @@ pub fn epochs(feed: &Feed, timed: &[Timed], strikes: &[(u64, u64)]) {
 }
 
 /// When the nodes, all taken together, logged each stage of the epochs that have trades.
-pub fn stages(dir: &Path, nodes: usize, timed: &[Timed]) -> Result<()> {
+pub fn stages(log: &[Value], timed: &[Timed]) {
     let epochs = timed.first().map(|timed| timed.ack.epoch)..=timed.last().map(|timed| timed.ack.epoch);
-    let mut events = Vec::<Value>::new();
-    for node in 0..nodes {
-        let log = fs::read_to_string(dir.join(format!("exchange-{node}/log")))?;
-        events.extend(log.lines().filter_map(|line| serde_json::from_str(line).ok()));
-    }
-    events.retain(|event| epochs.contains(&event["epoch"].as_u64()));
     for stage in ["committed", "built", "agreed", "offered"] {
-        let times =
-            events.iter().filter_map(|event| Some((1000 * event[format!("{stage}_us")].as_u64()?, 1)));
+        let events = log.iter().filter(|event| epochs.contains(&event["epoch"].as_u64()));
+        let times = events.filter_map(|event| Some((1000 * event[format!("{stage}_us")].as_u64()?, 1)));
         quantiles(&format!("  to {stage}"), times);
     }
-    Ok(())
+}
+
+pub fn handover(log: &[Value], slowed_ns: u64) {
+    let changes =
+        log.iter().filter(|event| event["message"] == "the leader changed" && event["leader"].is_u64());
+    let times = changes.filter_map(|event| event["timestamp"].as_str()?.parse::<Timestamp>().ok());
+    let first = times.map(|time| time.as_nanosecond() - i128::from(slowed_ns)).filter(|ns| *ns > 0).min();
+    first.inspect(|ns| println!("  another node led {:.2} s after it began", *ns as f64 / 1e9));
 }
 
 pub fn costs(nodes: &[NodeInfo], usages: &[Usage]) {
