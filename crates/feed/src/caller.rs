@@ -1,13 +1,14 @@
 //! Calls to other nodes, and the choice of whom to call.
 
-use std::io;
+use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tickproof_core::codec::{Encoded, Malformed};
-use tickproof_core::{Epoch, Feed, MS, NEVER, Nanos, SECOND};
+use tickproof_core::{Epoch, Feed, MS, NEVER, Nanos, Rejection, SECOND};
 use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch};
 use tickproof_protocol::RelayList;
 use tokio::net::TcpStream;
@@ -15,13 +16,13 @@ use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::pace::now;
-use crate::wire::{self, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
+use crate::wire::{self, Acking, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
 
 /// The longest checkpoint or file: a page of the longest epochs.
 pub(crate) const MAX_DATA_BYTES: usize = PAGE_EPOCHS as usize * MAX_EPOCH_BYTES;
-/// How long a call may take, so that a source that trickles holds up little. Its line may just be slow, so each
-/// call that runs out of time doubles that for the source, this many times at most.
-const CALL_TIME: (Duration, u32) = (Duration::from_secs(10), 5);
+/// How long a call runs alone before another source is asked too. It doubles with each call that is running, since
+/// the caller's own line may be what is slow.
+const HEAD_START: Duration = Duration::from_secs(5);
 /// How long a source that lied or did not answer is asked last.
 const SHUN: Nanos = 10 * SECOND;
 /// How long an idle connection is used again, which is well before the other end closes it.
@@ -38,7 +39,6 @@ pub(crate) struct Source {
 struct State {
     calls: usize,
     failed_at: Nanos,
-    timeouts: u32,
     idle: Vec<(Nanos, TcpStream)>,
 }
 
@@ -53,15 +53,11 @@ impl Drop for Calling<'_> {
 
 impl Source {
     pub fn new(address: String, spare: bool) -> Self {
-        Self {
-            address,
-            spare,
-            state: Mutex::new(State { calls: 0, failed_at: -NEVER, timeouts: 0, idle: Vec::new() }),
-        }
+        Self { address, spare, state: Mutex::new(State { calls: 0, failed_at: -NEVER, idle: Vec::new() }) }
     }
 
     /// The numbers of `sources` in the order to ask them: sound before shunned, idle before busy, and else by chance.
-    pub fn order(sources: &[Self]) -> Vec<usize> {
+    fn order(sources: &[Self]) -> Vec<usize> {
         let (mut order, now) = (Vec::from_iter(0..sources.len()), now());
         order.sort_by_cached_key(|index| {
             let (source, state) = (&sources[*index], sources[*index].state.lock());
@@ -70,8 +66,44 @@ impl Source {
         order
     }
 
+    /// What the first `attempt` to succeed gives, or nothing once all have failed. A slow attempt is never cut
+    /// short, and the other sources are tried again and again beside it.
+    pub async fn first_of<T, F>(sources: &[Self], attempt: impl Fn(usize) -> F) -> Option<T>
+    where
+        F: Future<Output = Option<T>>,
+    {
+        let (mut untried, mut busy, mut running) =
+            (Self::order(sources), Vec::new(), FuturesUnordered::new());
+        loop {
+            if !untried.is_empty() {
+                let index = untried.remove(0);
+                let outcome = attempt(index);
+                running.push(async move { (index, outcome.await) });
+                busy.push(index);
+            }
+            match timeout(HEAD_START * (1 << busy.len().min(8)) / 2, running.next()).await {
+                Ok(None) => return None,
+                Ok(Some((_, Some(found)))) => return Some(found),
+                Ok(Some((failed, None))) => busy.retain(|index| *index != failed),
+                Err(_) => {
+                    busy.iter().for_each(|slow| sources[*slow].shun());
+                    untried = Self::order(sources);
+                    untried.retain(|index| !busy.contains(index));
+                }
+            }
+        }
+    }
+
     pub fn shun(&self) {
         self.state.lock().failed_at = now();
+    }
+
+    /// Notes that `what` it gave has failed its check, and so gives nothing.
+    pub fn blame<T>(&self, node: &Node, what: impl Display, rejection: Rejection) -> Option<T> {
+        tracing::warn!(source = self.address, %rejection, "{what} failed its check");
+        node.meters.lies.add(1);
+        self.shun();
+        None
     }
 
     /// Makes a call that has one reply.
@@ -85,11 +117,11 @@ impl Source {
         node: &Node,
         talk: impl AsyncFnOnce(&mut TcpStream) -> Result<T, CallError>,
     ) -> Result<T, CallError> {
-        let (idle, time, _calling) = {
+        let (idle, _calling) = {
             let state = &mut *self.state.lock();
             state.calls += 1;
             state.idle.retain(|(since, _)| now() < since + IDLE);
-            (state.idle.pop(), CALL_TIME.0 * (1 << state.timeouts), Calling(self))
+            (state.idle.pop(), Calling(self))
         };
         let talking = async {
             let mut socket = if let Some((_, socket)) = idle {
@@ -101,12 +133,7 @@ impl Source {
             self.state.lock().idle.push((now(), socket));
             Ok(outcome)
         };
-        let outcome = timeout(time, talking).await.unwrap_or_else(|elapsed| {
-            let timeouts = &mut self.state.lock().timeouts;
-            *timeouts = (*timeouts + 1).min(CALL_TIME.1);
-            Err(io::Error::from(elapsed).into())
-        });
-        outcome.inspect_err(|_| self.shun())
+        talking.await.inspect_err(|_| self.shun())
     }
 }
 
@@ -117,7 +144,7 @@ async fn ask(socket: &mut TcpStream, request: &Request) -> Result<Reply, CallErr
         _ => 2 * wire::MAX_LIST_BYTES,
     };
     wire::write_frame(socket, &request.frame()).await?;
-    wire::read_reply(socket, limit).await
+    wire::read_reply(&mut Acking(socket), limit).await
 }
 
 /// Calls for the epochs of `range`, and hands each to `take` unchecked. Says whether the node had them all.

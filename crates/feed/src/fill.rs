@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::{MS, Nanos, SECOND};
 use tickproof_forest::{FileId, ForestError, Kind, View};
@@ -175,35 +176,29 @@ async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled
 }
 
 async fn fetch(node: &Node, sources: &[Source], view: &Arc<View>, id: FileId) -> Outcome {
-    let mut expired = sources.iter().any(|source| !source.spare);
-    for source in Source::order(sources).into_iter().map(|index| &sources[index]) {
-        let reply = source.call(node, &Request::File(id)).await;
-        expired &= source.spare || matches!(reply, Ok(Reply::Lacking(Lack::Expired)));
-        let packed = match reply {
-            Ok(Reply::Data(packed)) => packed,
-            Ok(Reply::Lacking(_)) => continue,
-            fault => {
-                tracing::debug!(source = source.address, %id, error = ?fault.err(), "a fetch failed");
-                source.shun();
-                continue;
+    let keepers = Vec::from_iter((0..sources.len()).filter(|index| !sources[*index].spare));
+    let expired = &Mutex::new(BTreeSet::new());
+    let attempt = |index: usize| async move {
+        let (source, view) = (&sources[index], view.clone());
+        let packed = match source.call(node, &Request::File(id)).await.ok()? {
+            Reply::Data(packed) => packed,
+            Reply::Lacking(lack) => {
+                expired.lock().extend((lack == Lack::Expired).then_some(index));
+                return None;
             }
+            _ => Bytes::new(),
         };
-        let view = view.clone();
-        match spawn_blocking(move || view.archive().import(&view, id, &unpack(&packed, MAX_DATA_BYTES)?))
-            .await
-        {
-            Ok(Ok(())) => return Outcome::Filled,
-            Ok(Err(error @ ForestError::Rejected(_))) => {
-                tracing::warn!(source = source.address, %id, %error, "a history file failed its check");
-                node.meters.lies.add(1);
-                source.shun();
-            }
-            Ok(Err(error)) => {
+        let import = move || view.archive().import(&view, id, &unpack(&packed, MAX_DATA_BYTES)?);
+        match spawn_blocking(import).await.ok()? {
+            Ok(()) => Some(Outcome::Filled),
+            Err(ForestError::Rejected(rejection)) => source.blame(node, id, rejection),
+            Err(error) => {
                 tracing::warn!(%id, %error, "cannot store a history file");
-                return Outcome::Later;
+                Some(Outcome::Later)
             }
-            Err(_) => return Outcome::Later,
         }
-    }
-    if expired { Outcome::Expired } else { Outcome::Later }
+    };
+    let outcome = Source::first_of(sources, attempt).await;
+    let gone = !keepers.is_empty() && keepers.iter().all(|index| expired.lock().contains(index));
+    outcome.unwrap_or(if gone { Outcome::Expired } else { Outcome::Later })
 }

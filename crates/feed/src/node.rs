@@ -90,6 +90,12 @@ impl Node {
         self.credentials.as_ref().map(|credentials| &*credentials.certificate.address)
     }
 
+    /// Its place among the listed relays, or among the operator's own.
+    pub fn place(&self) -> Option<usize> {
+        let address = self.address()?;
+        self.roster.place(address).or_else(|| self.upstreams.iter().position(|own| own == address))
+    }
+
     pub async fn connect(&self, address: &str, link: bool) -> Result<TcpStream, CallError> {
         wire::connect(address, (self.feed.id, self.id), link, self.credentials.as_ref()).await
     }

@@ -17,6 +17,7 @@ use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
+use crate::wire::Parcel;
 
 /// The least time between an exchange node's nonce roots.
 const ROOT_GAP: Nanos = 5 * MS;
@@ -87,7 +88,7 @@ impl Server {
 
     /// Offers the newest epoch of `view` to followers, and answers the nonces that it commits.
     pub fn publish(&self, view: Arc<View>) {
-        view.latest().inspect(|signed| self.door.links.publish(Arc::clone(signed)));
+        view.latest().inspect(|signed| self.door.links.publish(Parcel::new(Arc::clone(signed))));
         self.node.set_view(view.clone());
         for root in self.node.nonces.awaited() {
             if let Some((signed, proof)) = view.latest().zip(view.time_proof(&root)) {

@@ -15,7 +15,7 @@ use super::rebuild::Job;
 use crate::pace::{now, sleep_until};
 use crate::receiver::{Fault, Output, Receiver};
 use crate::serve::Links;
-use crate::wire::MAX_ROOTS;
+use crate::wire::{MAX_ROOTS, Parcel};
 
 /// The least time between a relay's nonce roots. Each costs its upstream a proof of about 700 bytes.
 const ROOT_GAP: Nanos = 20 * MS;
@@ -62,8 +62,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 Ok(()) = lists.changed() => {
-                    let place = node.address().and_then(|address| node.roster.place(address));
-                    self.receiver.set_place(place.unwrap_or(luck as usize));
+                    self.receiver.set_place(node.place().unwrap_or(luck as usize));
                     node.roster.signed().into_iter().map(Event::Relays).for_each(&*self.context.on_event);
                 }
                 Some(done) = done.recv() => self.take_done(done),
@@ -103,7 +102,7 @@ impl Driver {
             Done::Fork(from, fork) => self.receiver.handle_fork(from, fork, now()),
             Done::Jumped(latest) => {
                 self.receiver.handle_jumped(latest.as_ref().map(|latest| latest.head), now());
-                latest.into_iter().for_each(|latest| self.followers.publish(latest));
+                latest.into_iter().for_each(|latest| self.followers.publish(Parcel::new(latest)));
             }
         }
     }
@@ -116,9 +115,10 @@ impl Driver {
                     self.hang_up(to);
                 }
             }
-            Output::Epoch(signed) => {
-                let _ = self.jobs.send(Job::Follow(signed.clone()));
-                self.followers.publish(signed);
+            Output::Epoch(parcel) => {
+                tracing::trace!(epoch = parcel.signed().epoch().0, bytes = parcel.packed().len(), "received");
+                let _ = self.jobs.send(Job::Follow(parcel.signed().clone()));
+                self.followers.publish(parcel);
                 *context.progress.took_at.lock() = Some(now());
             }
             Output::Time(time) => context.node.nonces.answer(&time.root, time.delegation, time.proof),

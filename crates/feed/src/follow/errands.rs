@@ -2,22 +2,28 @@
 
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use tickproof_core::{Epoch, Keyring, Rejection, SignedHead};
 use tickproof_forest::{Checkpoint, ForestError, SignedEpoch};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::timeout;
 
 use super::context::{Context, Done};
 use super::rebuild::Job;
 use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs, report};
 use crate::wire::{Fork, KeyedHead, Lack, MAX_EPOCH_BYTES, Reply, Request};
 
+/// How long a call for epochs may take. Those that it has brought by then count.
+const FETCH_TIME: Duration = Duration::from_secs(10);
+
 pub(super) async fn fetch(context: Arc<Context>, from: usize, range: Range<Epoch>) {
     let done = context.done.clone();
     let take = move |epoch, packed| _ = done.send(Done::Fetched(from, Ok((epoch, packed))));
     let talk =
         context.sources[from].talk(&context.node, async move |socket| read_epochs(socket, range, take).await);
-    let _ = context.done.send(Done::Fetched(from, Err(talk.await.unwrap_or(false))));
+    let gave_all = matches!(timeout(FETCH_TIME, talk).await, Ok(Ok(true)));
+    let _ = context.done.send(Done::Fetched(from, Err(gave_all)));
 }
 
 /// Gives an upstream this node's relay list, and takes its own, so that both hold the newer.
@@ -37,29 +43,20 @@ pub(super) async fn jump(
     oldest: Epoch,
     held: Option<SignedHead>,
 ) {
-    let mut latest = None;
-    for from in Source::order(&context.sources) {
-        let source = &context.sources[from];
-        match try_jump(&context, from, &jobs, oldest, held).await {
-            Ok(None) => {}
-            Ok(Some(signed)) => {
-                tracing::info!(
-                    source = source.address,
-                    epoch = signed.epoch().0,
-                    "started from a checkpoint"
-                );
-                context.node.meters.checkpoints.add(1);
-                latest = Some(signed);
-                break;
-            }
+    // Only the first checkpoint that holds may move the forest.
+    let (context, jobs) = (&context, &Mutex::new(jobs));
+    let attempt = |from: usize| async move {
+        match try_jump(context, from, jobs, oldest, held).await {
+            Ok(latest) => latest,
             // The first checkpoint under a new key comes with the page's end.
-            Err(Rejection::RetiredKey(_)) => {}
-            Err(rejection) => {
-                tracing::warn!(source = source.address, %rejection, "a checkpoint failed its check");
-                context.node.meters.lies.add(1);
-                source.shun();
-            }
+            Err(Rejection::RetiredKey(_)) => None,
+            Err(rejection) => context.sources[from].blame(&context.node, "a checkpoint", rejection),
         }
+    };
+    let latest = Source::first_of(&context.sources, attempt).await;
+    if let Some(latest) = &latest {
+        tracing::info!(epoch = latest.epoch().0, "started from a checkpoint");
+        context.node.meters.checkpoints.add(1);
     }
     let _ = context.done.send(Done::Jumped(latest));
 }
@@ -67,7 +64,7 @@ pub(super) async fn jump(
 async fn try_jump(
     context: &Context,
     from: usize,
-    jobs: &mpsc::Sender<Job>,
+    jobs: &Mutex<mpsc::Sender<Job>>,
     oldest: Epoch,
     held: Option<SignedHead>,
 ) -> Result<Option<Arc<SignedEpoch>>, Rejection> {
@@ -84,7 +81,7 @@ async fn try_jump(
     if checkpoint.epoch() < oldest {
         return Ok(None);
     }
-    let (done, jumped) = oneshot::channel();
+    let ((done, jumped), jobs) = (oneshot::channel(), jobs.lock().await);
     let _ = jobs.send(Job::Jump(checkpoint, done));
     match jumped.await {
         Ok(Ok(view)) => Ok(view.latest().cloned()),

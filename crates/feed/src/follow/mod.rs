@@ -31,6 +31,7 @@ use crate::nonces::{Busy, Proofs};
 use crate::pace::now;
 use crate::receiver::Receiver;
 use crate::server::Server;
+use crate::wire::{KeyedHead, Parcel};
 
 /// A relay is ready while it trails the newest announced epoch by at most this much feed time, and took an
 /// epoch at most this long after one was due.
@@ -110,12 +111,10 @@ impl Follower {
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
         let (node, history, followers) = (&server.node, server.history.handle(), server.door.links.clone());
-        node.standing.lock().floor = floor
-            .into_iter()
-            .chain(latest.as_deref().map(crate::wire::KeyedHead::of))
-            .max_by_key(|head| head.epoch());
+        node.standing.lock().floor =
+            floor.into_iter().chain(latest.as_deref().map(KeyedHead::of)).max_by_key(|head| head.epoch());
         server.bind(datagrams);
-        latest.iter().for_each(|latest| followers.publish(latest.clone()));
+        latest.iter().for_each(|latest| followers.publish(Parcel::new(latest.clone())));
         history.spawn(floor::store(node.clone(), dir));
 
         let ((done, inbox), progress) = (mpsc::unbounded_channel(), Arc::new(Progress::new()));

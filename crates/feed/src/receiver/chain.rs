@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Malformed};
+use bytes::Bytes;
+use tickproof_core::codec::Malformed;
 use tickproof_core::{Epoch, Keyring, Rejection, SignedHead};
-use tickproof_forest::SignedEpoch;
 
-use crate::wire::{Fork, KeyedHead, MAX_EPOCH_BYTES, unpack};
+use crate::wire::{Fork, KeyedHead, Parcel};
 
 /// How far epochs are taken beyond the last one rebuilt, and how many heads are remembered.
 pub(super) const WINDOW_EPOCHS: u64 = 64;
@@ -38,9 +37,9 @@ pub(super) struct Chain {
     /// A later head that was checked before a restart. Nothing is let through until it is known to lead there.
     floor: Option<SignedHead>,
     /// Epochs that continue `heads`, and wait for the floor or to be taken.
-    linked: VecDeque<Arc<SignedEpoch>>,
+    linked: VecDeque<Parcel>,
     /// Later ones, each with the upstream that gave it.
-    early: BTreeMap<Epoch, (Arc<SignedEpoch>, usize)>,
+    early: BTreeMap<Epoch, (Parcel, usize)>,
     /// The first epoch that the forest lacks.
     pub rebuilt: Epoch,
 }
@@ -55,7 +54,7 @@ impl Chain {
 
     /// The head that the next epoch must name.
     fn last(&self) -> Option<SignedHead> {
-        self.linked.back().map(|signed| signed.head).or(self.heads.back().copied())
+        self.linked.back().map(|parcel| parcel.signed().head).or(self.heads.back().copied())
     }
 
     /// The newest head that was ever checked.
@@ -90,21 +89,21 @@ impl Chain {
     }
 
     /// Checks and holds an epoch that is [needed](Self::needs).
-    pub fn offer(&mut self, upstream: usize, epoch: Epoch, packed: &[u8]) -> Result<(), Rejection> {
-        let (signed, keyring) =
-            (SignedEpoch::from_bytes(&unpack(packed, MAX_EPOCH_BYTES)?)?, &mut self.keyring.clone());
-        KeyedHead::of(&signed).verify(keyring)?;
-        let got = signed.check(keyring)?.epoch();
+    pub fn offer(&mut self, upstream: usize, epoch: Epoch, packed: Bytes) -> Result<(), Rejection> {
+        let (parcel, keyring) = (Parcel::read(packed)?, &mut self.keyring.clone());
+        KeyedHead::of(parcel.signed()).verify(keyring)?;
+        let got = parcel.signed().check(keyring)?.epoch();
         if got != epoch {
             return Err(Rejection::OutOfPlace { expected: epoch, got });
         }
-        self.early.insert(epoch, (Arc::new(signed), upstream));
+        self.early.insert(epoch, (parcel, upstream));
         Ok(())
     }
 
     /// Links the epochs that are now in order. An error names the upstream that gave one of another history.
     pub fn link(&mut self) -> Result<(), (usize, Box<Fork>)> {
-        while let Some((signed, upstream)) = self.early.remove(&self.next()) {
+        while let Some((parcel, upstream)) = self.early.remove(&self.next()) {
+            let signed = parcel.signed();
             let follows =
                 |held: &SignedHead| signed.details.previous == held.head.digest(self.keyring.feed());
             let broken =
@@ -116,18 +115,18 @@ impl Chain {
                 return Err((upstream, Box::new(fork)));
             }
             self.floor.take_if(|floor| floor.head.epoch == signed.epoch());
-            self.linked.push_back(signed);
+            self.linked.push_back(parcel);
         }
         Ok(())
     }
 
     /// The next epoch to let through.
-    pub fn take(&mut self) -> Option<Arc<SignedEpoch>> {
-        let signed = self.linked.pop_front_if(|_| self.floor.is_none())?;
+    pub fn take(&mut self) -> Option<Parcel> {
+        let parcel = self.linked.pop_front_if(|_| self.floor.is_none())?;
         // It was checked when it came. This retires the keys before its own.
-        let _ = KeyedHead::of(&signed).verify(&mut self.keyring);
+        let _ = KeyedHead::of(parcel.signed()).verify(&mut self.keyring);
         self.heads.drain(..self.heads.len().saturating_sub(WINDOW_EPOCHS as usize));
-        self.heads.push_back(signed.head);
-        Some(signed)
+        self.heads.push_back(parcel.signed().head);
+        Some(parcel)
     }
 }

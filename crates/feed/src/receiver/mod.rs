@@ -9,7 +9,6 @@ mod upstream;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use chain::Chain;
@@ -17,14 +16,18 @@ pub use chain::Fault;
 use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::MAX_PATH_STEPS;
 use tickproof_core::{Epoch, Keyring, MS, NEVER, Nanos, Nonce, Rejection, SECOND, SignedHead};
-use tickproof_forest::{PAGE_EPOCHS, SignedEpoch};
+use tickproof_forest::PAGE_EPOCHS;
 pub use upstream::Transmit;
 use upstream::{Link, Upstream};
 
-use crate::wire::{Beat, Datagram, Fork, KeyedHead, MAX_EPOCH_BYTES, Piece, Reply, Request, Time};
+use crate::wire::{Beat, Datagram, Fork, KeyedHead, MAX_EPOCH_BYTES, Parcel, Piece, Reply, Request, Time};
 
-/// How long the followed upstream may take to announce an epoch that another has.
-const ANNOUNCE_WITHIN: Nanos = 50 * MS;
+/// How long the followed upstream may take to announce an epoch that another has: beside the round trip that a
+/// move costs, and at most.
+const ANNOUNCE_WITHIN: [Nanos; 2] = [12 * MS, 50 * MS];
+/// One that took longer is passed over until it has been on time for this long. Its beats show that, so relays soon
+/// return home after a stall, and do not gather at whichever machine has stalled least.
+const PROBATION: Nanos = 250 * MS;
 /// How long it may take to deliver one, beside a round trip: in pieces, and by a stream that may lose packets.
 const DELIVER_WITHIN: [Nanos; 2] = [120 * MS, 400 * MS];
 /// Those waits start again with each piece, but only for so long.
@@ -35,7 +38,7 @@ const MAX_PATIENCE: f64 = 8.0;
 const PATIENCE_DECAY: f64 = 0.98;
 /// The longest round trip allowed for, since an upstream can make it seem longer.
 const MAX_ROUND_TRIP: Nanos = 300 * MS;
-/// How long pieces may trail the word that they were sent.
+/// How long a piece may trail the word that all were sent, or the piece before.
 const REORDERING: Nanos = 2 * MS;
 /// How often an upstream is told how its datagrams fare.
 const RECEIPT_EVERY: Nanos = 100 * MS;
@@ -58,7 +61,7 @@ pub enum Output {
     /// Send something to an upstream.
     Transmit(usize, Transmit),
     /// Rebuild and pass on the next epoch, which is checked.
-    Epoch(Arc<SignedEpoch>),
+    Epoch(Parcel),
     /// Hand out a checked time proof.
     Time(Box<Time>),
     /// Hang up on an upstream, and dial it again after a while.
@@ -100,6 +103,8 @@ pub struct Receiver {
     patience: f64,
     /// Since when the next epoch has been awaited from the followed upstream.
     waiting_since: Nanos,
+    /// When the newest epoch was first announced.
+    announced_at: Nanos,
     /// When the relay was last level with its upstreams, or came closer.
     progressed_at: Nanos,
     /// The upstream that is being called for epochs.
@@ -116,6 +121,10 @@ pub struct Receiver {
 /// The upstream that is meant to feed the relay at `place` on the list, which shares the list out evenly.
 pub fn home(place: usize, upstreams: usize) -> usize {
     place % upstreams
+}
+
+fn announce_within(link: &Link) -> Nanos {
+    (ANNOUNCE_WITHIN[0] + link.round_trip).min(ANNOUNCE_WITHIN[1])
 }
 
 impl Receiver {
@@ -136,6 +145,7 @@ impl Receiver {
             detour: None,
             patience: 1.0,
             waiting_since: now,
+            announced_at: now,
             progressed_at: now,
             fetching: None,
             may_jump_at: Some(now),
@@ -205,7 +215,7 @@ impl Receiver {
     pub fn handle_fetched(&mut self, from: usize, fetched: Result<(Epoch, Bytes), bool>, now: Nanos) {
         match fetched {
             _ if self.fetching != Some(from) => {}
-            Ok((epoch, packed)) => self.judge(from, now, |this| this.take_epoch(from, epoch, &packed, now)),
+            Ok((epoch, packed)) => self.judge(from, now, |this| this.take_epoch(from, epoch, packed, now)),
             Err(true) => self.fetching = None,
             Err(false) => (self.fetching, self.upstreams[from].declined_at) = (None, now),
         }
@@ -309,7 +319,7 @@ impl Receiver {
 
     fn read(&mut self, from: usize, frame: &Bytes, now: Nanos) -> Result<(), Fault> {
         match Reply::decode(frame)? {
-            Reply::Beat(beat) => self.take_beat(from, *beat)?,
+            Reply::Beat(beat) => self.take_beat(from, *beat, now)?,
             Reply::Sent(epoch) => {
                 let needed = self.chain.needs(epoch);
                 if let Some(link) = self.link(from).filter(|_| needed) {
@@ -319,7 +329,7 @@ impl Receiver {
             Reply::Part(part) => _ = self.add_part(from, &part, now)?,
             Reply::Epoch(epoch, rest) => {
                 let packed = self.add_part(from, &rest, now)?.map(std::mem::take).unwrap_or_default();
-                self.take_epoch(from, epoch, &packed, now)?;
+                self.take_epoch(from, epoch, packed.into(), now)?;
             }
             Reply::Time(time) => self.take_time(time)?,
             Reply::NoSlot => {
@@ -331,7 +341,7 @@ impl Receiver {
         Ok(())
     }
 
-    fn take_beat(&mut self, from: usize, beat: Beat) -> Result<(), Fault> {
+    fn take_beat(&mut self, from: usize, beat: Beat, now: Nanos) -> Result<(), Fault> {
         let mut end = Epoch(0);
         if let Some(newest) = beat.newest {
             end = newest.epoch().next();
@@ -345,7 +355,16 @@ impl Receiver {
                 self.upstreams[from].fork = None;
             }
         }
-        if let Some(link) = self.link(from) {
+        let (announced, upstream) = (self.announced(), &mut self.upstreams[from]);
+        if let Some(link) = &mut upstream.link {
+            if end > announced {
+                self.announced_at = now;
+            } else if link.heard
+                && end > link.end
+                && (end < announced || now > self.announced_at + announce_within(link))
+            {
+                upstream.rests_until = upstream.rests_until.max(now + PROBATION);
+            }
             (link.end, link.depth, link.heard) = (link.end.max(end), beat.depth, true);
         }
         self.outputs.push_back(Output::List(from, beat.list_serial));
@@ -368,12 +387,13 @@ impl Receiver {
         let (epoch, wanted) = (piece.epoch, self.chain.needs(piece.epoch));
         let Some(link) = self.link(from).filter(|_| wanted) else { return Ok(()) };
         link.piece_at = now;
+        link.repairs.entry(epoch).and_modify(|at| *at = now + REORDERING);
         let Some(packed) = link.assemblies.entry(epoch).or_default().add(piece)? else { return Ok(()) };
         link.coded = true;
-        self.take_epoch(from, epoch, &packed, now)
+        self.take_epoch(from, epoch, packed.into(), now)
     }
 
-    fn take_epoch(&mut self, from: usize, epoch: Epoch, packed: &[u8], now: Nanos) -> Result<(), Fault> {
+    fn take_epoch(&mut self, from: usize, epoch: Epoch, packed: Bytes, now: Nanos) -> Result<(), Fault> {
         if !self.chain.needs(epoch) {
             // It will not come again unasked, unless following starts anew.
             if epoch >= self.chain.room().end && self.followed == Some(from) {
@@ -396,9 +416,9 @@ impl Receiver {
             (self.waiting_since, self.progressed_at) = (now, now);
             self.patience = (self.patience * PATIENCE_DECAY).max(1.0);
         }
-        while let Some(signed) = self.chain.take() {
+        while let Some(parcel) = self.chain.take() {
             self.upstreams[from].fork = None;
-            self.outputs.push_back(Output::Epoch(signed));
+            self.outputs.push_back(Output::Epoch(parcel));
         }
         Ok(())
     }
@@ -477,7 +497,10 @@ impl Receiver {
                     self.best(now, |index, it| index != followed && may_follow(it) && it.end() > next);
                 // With nobody else to follow, a call can still get what the upstream no longer sends unasked.
                 if rescuer.is_some() || now >= self.waiting_since + 2 * RETRY {
-                    self.upstreams[followed].rest(now);
+                    // Only a trial shows whether one that announces an epoch also delivers it.
+                    if self.upstreams[followed].end() > next {
+                        self.upstreams[followed].rest(now);
+                    }
                     self.patience = (self.patience * 2.0).min(MAX_PATIENCE);
                     self.follow(rescuer, now);
                     self.upstreams[followed].barred_until =
@@ -514,7 +537,7 @@ impl Receiver {
         let Some(link) = &self.upstreams[followed].link else { return self.waiting_since };
         let wait = match link.coded {
             _ if link.end > self.chain.next() => link.round_trip + DELIVER_WITHIN[usize::from(!link.coded)],
-            true => ANNOUNCE_WITHIN,
+            true => announce_within(link),
             false => DELIVER_WITHIN[0],
         };
         link.piece_at.clamp(self.waiting_since, self.waiting_since + DRIP)

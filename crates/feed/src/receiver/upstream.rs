@@ -8,7 +8,7 @@ use tickproof_protocol::Backoff;
 
 use crate::wire::{Assembly, Channel, Fork, Request};
 
-/// How long an upstream that failed is passed over. Failures are forgotten after the longest.
+/// How long an upstream that failed is passed over. Failures are forgotten after twice the longest.
 const REST: Backoff = Backoff { first: 2 * SECOND, longest: 60 * SECOND };
 
 /// What must be sent to an upstream.
@@ -25,6 +25,7 @@ pub(super) struct Upstream {
     /// Until when others are preferred.
     pub rests_until: Nanos,
     failures: u32,
+    failed_at: Nanos,
     /// Until when it is not followed at all.
     pub barred_until: Nanos,
     /// Whether it has ever had no slot for this relay.
@@ -62,6 +63,7 @@ impl Upstream {
             link: None,
             rests_until: -NEVER,
             failures: 0,
+            failed_at: -NEVER,
             barred_until: -NEVER,
             was_full: false,
             declined_at: -NEVER,
@@ -75,10 +77,10 @@ impl Upstream {
     }
 
     pub fn rest(&mut self, now: Nanos) {
-        let failures = if now > self.rests_until + REST.longest { 0 } else { self.failures };
+        let failures = if now > self.failed_at + 2 * REST.longest { 0 } else { self.failures };
         // The clock's lowest bits stand in for a random number.
         let pause = REST.pause(failures, (now as u32).reverse_bits());
-        (self.rests_until, self.failures) = (now + pause, failures + 1);
+        (self.rests_until, self.failures, self.failed_at) = (now + pause, failures + 1, now);
     }
 
     pub fn send(&mut self, request: &Request) {

@@ -18,7 +18,6 @@ pub use line::{Line, even};
 use path::{Path, fewest_pieces_for};
 use tickproof_core::codec::Malformed;
 use tickproof_core::{Epoch, MS, NEVER, Nanos, Nonce, SECOND};
-use tickproof_forest::SignedEpoch;
 use tickproof_protocol::{Allowance, TokenBucket};
 
 use crate::wire::{Beat, Channel, Datagram, KeyedHead, MAX_DATAGRAM_BYTES, Parcel, Reply, Request, Time};
@@ -153,7 +152,8 @@ impl Sender {
     }
 
     /// Offers a checked epoch, unless a later one is held. One that leaves a gap replaces all the others.
-    pub fn publish(&mut self, signed: Arc<SignedEpoch>, now: Nanos) {
+    pub fn publish(&mut self, parcel: Parcel, now: Nanos) {
+        let signed = parcel.signed();
         if signed.epoch() < self.end() {
             return;
         }
@@ -164,8 +164,8 @@ impl Sender {
         };
         let kept = self.recent.iter().rev().take(RECENT.0 - 1).take_while(fits).count();
         self.recent.drain(..self.recent.len() - kept);
-        self.beat.newest = Some(KeyedHead::of(&signed));
-        self.recent.push_back(Arc::new(Parcel::new(signed)));
+        self.beat.newest = Some(KeyedHead::of(signed));
+        self.recent.push_back(Arc::new(parcel));
         let oldest = self.recent[0].signed().epoch();
         for link in self.links.values_mut() {
             link.transfers.retain(|epoch, transfer| *epoch >= oldest || transfer.streamed > 0);

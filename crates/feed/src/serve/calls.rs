@@ -25,6 +25,15 @@ const REBUILD_TIME: Duration = Duration::from_millis(200);
 /// What is sent in one turn, which is the most that history delays an epoch by.
 const CHUNK_BYTES: usize = 32 << 10;
 
+/// What a long reply is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Bulk {
+    /// History, which gives way to the live epochs on the caller's line.
+    File,
+    /// An epoch or a checkpoint. The caller gets no live epochs until it has these, so they must outrun the feed.
+    CatchUp,
+}
+
 struct Call<'a> {
     node: &'a Node,
     share: Arc<Share>,
@@ -47,10 +56,12 @@ pub(super) async fn serve(
         call.share.requests.pass(1 + frame.len() / 1024).await;
         match Request::decode(&frame).map_err(invalid)? {
             Request::File(id) => {
-                _ = call.give(0, move |view| data(view.archive().export(id).map_err(lack)?)).await?
+                _ = call.give(Bulk::File, move |view| data(view.archive().export(id).map_err(lack)?)).await?
             }
             Request::Checkpoint => {
-                _ = call.give(1, |view| data(view.checkpoint().ok_or(Lack::Missing)?.to_bytes())).await?
+                _ = call
+                    .give(Bulk::CatchUp, |view| data(view.checkpoint().ok_or(Lack::Missing)?.to_bytes()))
+                    .await?
             }
             Request::Epochs(range) => {
                 for epoch in (range.start.0..range.end.0).map(Epoch) {
@@ -86,32 +97,32 @@ impl Call<'_> {
                 if epoch < view.end() { view.epoch(epoch).map_err(lack) } else { Err(Lack::Missing) };
             Ok(Reply::Epoch(epoch, pack(&signed?.to_bytes())))
         };
-        self.give(1, read).await
+        self.give(Bulk::CatchUp, read).await
     }
 
-    /// Sends what `read` gives, or why not, and says which. `kind` picks among the share's transfers.
+    /// Sends what `read` gives, or why not, and says which.
     async fn give(
         &mut self,
-        kind: usize,
+        bulk: Bulk,
         read: impl FnOnce(&View) -> Result<Reply, Lack> + Send + 'static,
     ) -> io::Result<bool> {
         let share = self.share.clone();
         // Held until the reply is written, since it is in memory for that long.
-        let transfer = timeout(MAX_QUEUE_TIME, share.transfers[kind].acquire()).await;
+        let transfer = timeout(MAX_QUEUE_TIME, share.transfers[bulk as usize].acquire()).await;
         let frame = match (&transfer, self.node.view()) {
             (Ok(_), Some(view)) => spawn_blocking(move || read(&view).map(|reply| reply.frame())).await?,
             (Ok(_), None) => Err(Lack::Missing),
             (Err(_), _) => Err(Lack::Busy),
         };
         match frame {
-            Ok(frame) => self.write_bulk(&frame).await.map(|()| true),
+            Ok(frame) => self.write_bulk(bulk, &frame).await.map(|()| true),
             Err(lack) => {
                 wire::write_frame(&mut self.socket, &Reply::Lacking(lack).frame()).await.map(|()| false)
             }
         }
     }
 
-    async fn write_bulk(&mut self, frame: &[u8]) -> io::Result<()> {
+    async fn write_bulk(&mut self, bulk: Bulk, frame: &[u8]) -> io::Result<()> {
         self.pace.resume(now());
         for chunk in frame.chunks(CHUNK_BYTES) {
             self.share.history.pass(chunk.len()).await;
@@ -124,7 +135,9 @@ impl Call<'_> {
             drop(turn);
             wire::write_frame(&mut self.socket, chunk).await?;
             self.node.meters.history_bytes.add(chunk.len());
-            sleep_until(self.pace.sent(chunk.len(), nanos(wire::round_trip(&self.socket)), now())).await;
+            if bulk == Bulk::File {
+                sleep_until(self.pace.sent(chunk.len(), nanos(wire::round_trip(&self.socket)), now())).await;
+            }
         }
         Ok(())
     }

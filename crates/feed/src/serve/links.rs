@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tickproof_core::{Nanos, Nonce};
-use tickproof_forest::SignedEpoch;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -18,7 +17,7 @@ use super::gate::{Caller, Gate, Share};
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Key, Output, Rank, Sender};
-use crate::wire::{self, MAX_REQUEST_BYTES, Refusal, Reply, Route, Time, Udp, Welcome, key_of};
+use crate::wire::{self, MAX_REQUEST_BYTES, Parcel, Refusal, Reply, Route, Time, Udp, Welcome, key_of};
 
 /// Frames that wait for a follower's stream: over ten seconds of them. One that takes none for so long is closed.
 const MAX_QUEUED_FRAMES: usize = 1024;
@@ -29,7 +28,7 @@ type Queued = (Bytes, bool);
 /// Each follower's requests are paced before they get here, which bounds the queue.
 enum Input {
     Bound(Udp),
-    Publish(Arc<SignedEpoch>),
+    Publish(Parcel),
     Open(Key, Link),
     Frame(Key, Bytes),
     Written(Key),
@@ -81,8 +80,8 @@ impl Links {
     }
 
     /// Offers a checked epoch to followers.
-    pub fn publish(&self, signed: Arc<SignedEpoch>) {
-        let _ = self.inputs.send(Input::Publish(signed));
+    pub fn publish(&self, parcel: Parcel) {
+        let _ = self.inputs.send(Input::Publish(parcel));
     }
 
     pub(super) fn open(&self, socket: std::net::TcpStream, caller: Caller, share: Arc<Share>) -> AbortHandle {
@@ -169,7 +168,7 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         match input {
             Input::Bound(udp) => self.udp = Some(udp),
-            Input::Publish(signed) => self.sender.publish(signed, now()),
+            Input::Publish(parcel) => self.sender.publish(parcel, now()),
             Input::Open(key, link) => self.open(key, link),
             Input::Frame(key, frame) => {
                 if self.sender.handle_frame(key, &frame, now()).is_err() {

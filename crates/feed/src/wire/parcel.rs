@@ -73,8 +73,16 @@ impl Parcel {
         Self { signed, packed: OnceLock::new(), pieces: OnceLock::new() }
     }
 
+    /// Reads a packed epoch, which is then passed on without being packed again. Nothing is checked.
+    pub fn read(packed: Bytes) -> Result<Self, Malformed> {
+        let bytes = unpack(&packed, MAX_EPOCH_BYTES)?;
+        // Padding would multiply what this node sends its own followers.
+        let packed = if packed.len() <= bytes.len() { packed.into() } else { OnceLock::new() };
+        Ok(Self { signed: Arc::new(SignedEpoch::from_bytes(&bytes)?), packed, pieces: OnceLock::new() })
+    }
+
     /// The epoch.
-    pub fn signed(&self) -> &SignedEpoch {
+    pub fn signed(&self) -> &Arc<SignedEpoch> {
         &self.signed
     }
 

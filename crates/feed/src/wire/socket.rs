@@ -1,11 +1,13 @@
 //! Frames on TCP connections, each under a deadline.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_core::Digest;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -89,6 +91,23 @@ pub(crate) fn tune(socket: &TcpStream) -> bool {
 /// The kernel's estimate of a connection's round trip, where it gives one.
 pub(crate) fn round_trip(socket: &TcpStream) -> Duration {
     tickproof_dial::TcpInfo::of(socket).round_trip
+}
+
+/// Acknowledges whatever it reads at once. The sender of a file would take a delayed acknowledgement for a queue,
+/// and the slower it then sent, the longer the delay would be.
+pub(crate) struct Acking<'a>(pub &'a mut TcpStream);
+
+impl AsyncRead for Acking<'_> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let read = Pin::new(&mut *self.0).poll_read(context, buffer);
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&*self.0).set_tcp_quickack(true);
+        read
+    }
 }
 
 /// The next frame, its length included, unless that is over `limit`. Not cancel-safe.

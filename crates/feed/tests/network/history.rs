@@ -128,8 +128,22 @@ fn an_upstream_that_trickles_does_not_keep_a_relay_from_one_that_recovers() {
         [Fault::Trickle, Fault::Freeze].map(|fault| Proxy::new(&exchange.file.upstreams[0], fault));
     let relay = Relay::of(&exchange, &[&slow.address, &mended.address]);
     eventually("it has been asked", || slow.spoiled() > 0);
+    // The other is asked meanwhile, and fails.
+    std::thread::sleep(Duration::from_secs(6));
     mended.set(Fault::None);
+    // The slow call would last over two minutes, which is longer than this waits.
     relay.passes(&exchange, 1);
+}
+
+#[test]
+fn an_upstream_that_trickles_files_holds_up_none() {
+    let exchange = old_exchange(Market::SMALL);
+    let genuine = &exchange.file.upstreams[0];
+    let [slow, honest] = [Fault::TrickleFiles, Fault::Freeze].map(|fault| Proxy::new(genuine, fault));
+    let relay = Relay::of(&exchange, &[&slow.address, &honest.address]);
+    eventually("it has been asked", || slow.spoiled() > 0);
+    honest.set(Fault::None);
+    comes_to_hold_everything(&relay, &exchange);
 }
 
 #[test]

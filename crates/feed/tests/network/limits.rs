@@ -1,14 +1,16 @@
 //! What strangers and rivals can take, and what they cannot.
 
 use std::net::UdpSocket;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tickproof_core::{Digest, Epoch};
-use tickproof_feed::wire::{self, Channel, Lack, Receipt, Refusal, Reply, Request};
+use tickproof_feed::wire::{self, Channel, Lack, Receipt, Refusal, Reply, Request, Welcome};
 use tickproof_feed::{CallError, Credentials, Holder, Limits, inspect};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::rig::{Exchange, MEMBERS_SECRET, Market, Relay, eventually, listener};
 
@@ -101,7 +103,7 @@ async fn datagrams_go_only_to_the_address_that_opened_the_link() {
 }
 
 #[tokio::test]
-async fn another_feed_another_version_and_a_misplaced_request_are_turned_away() {
+async fn another_feed_and_another_version_are_turned_away() {
     let exchange = Exchange::small(1);
     let (feed, node) = (exchange.file.feed, &exchange.file.upstreams[0]);
     let foreign = inspect(&tickproof_core::Feed { id: Digest([1; 32]), ..feed }, node).await;
@@ -112,12 +114,107 @@ async fn another_feed_another_version_and_a_misplaced_request_are_turned_away() 
         socket.read_to_end(&mut answer).await.unwrap();
         assert_eq!(answer, Reply::Refused(refusal).frame());
     }
-    for (link, request) in [(true, Request::Checkpoint), (false, Request::Follow(Some(Epoch(0))))] {
-        let mut socket = connect(&exchange, link, None).await;
-        socket.write_all(&request.frame()).await.unwrap();
-        while wire::read_reply(&mut socket, 4096).await.is_ok() {
-            let _ = socket.write_all(&Request::Receipt(Receipt::default()).frame()).await;
+}
+
+#[tokio::test]
+async fn a_bad_request_ends_its_connection_and_nothing_else() {
+    let exchange = Exchange::small(1);
+    let too_many_roots = Request::Nonces(vec![Digest::default(); wire::MAX_ROOTS + 1]).frame();
+    for link in [false, true] {
+        let (misplaced, alive) = if link {
+            (Request::Checkpoint, Request::Receipt(Receipt::default()))
+        } else {
+            (Request::Follow(Some(Epoch(0))), Request::Report)
+        };
+        for bytes in [&[0xff; 4][..], &[0; 4], &[1, 0, 0, 0, 99], &too_many_roots, &misplaced.frame()] {
+            let (mut socket, mut replies) = (connect(&exchange, link, None).await, 0);
+            socket.write_all(&alive.frame()).await.unwrap();
+            wire::read_reply(&mut socket, 4096).await.unwrap();
+            socket.write_all(bytes).await.unwrap();
+            while socket.write_all(&alive.frame()).await.is_ok()
+                && wire::read_reply(&mut socket, 4096).await.is_ok()
+            {
+                replies += 1;
+                assert!(replies < 30, "{bytes:?} was borne");
+            }
         }
     }
-    assert_eq!(exchange.total("followers"), 0.0);
+    let far_file = Request::File(FileId { kind: Kind::Trades, page: Epoch::MAX.0 });
+    for request in [Request::Epochs(Epoch(1 << 40)..Epoch::MAX), far_file] {
+        let mut socket = connect(&exchange, false, None).await;
+        socket.write_all(&request.frame()).await.unwrap();
+        assert_eq!(wire::read_reply(&mut socket, 4096).await.unwrap(), Reply::Lacking(Lack::Missing));
+    }
+    let (node, mut silent_link) = (&exchange.file.upstreams[0], connect(&exchange, true, None).await);
+    let mut silent = TcpStream::connect(node).await.unwrap();
+    for socket in [&mut silent, &mut silent_link] {
+        timeout(Duration::from_secs(30), socket.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+    }
+    assert_eq!(inspect(&exchange.file.feed, node).await.unwrap().depth, Some(0));
+}
+
+#[tokio::test]
+async fn opening_links_without_end_is_held_to_a_rate() {
+    let (exchange, started) = (Exchange::small(1), Instant::now());
+    for _ in 0..200 {
+        wire::read_reply(&mut connect(&exchange, true, None).await, 4096).await.unwrap();
+    }
+    // Strangers may open 80 a second, and a quarter of a second's at once.
+    assert!(started.elapsed() > Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn a_flood_from_an_upstream_is_read_slowly_and_the_more_so_the_longer_its_frames() {
+    let exchange = Exchange::small(1);
+    // The longer is no epoch that the relay wants, so it is not a lie.
+    let long = Reply::Epoch(Epoch::MAX, vec![0; 1 << 20].into());
+    for (frame, per_s) in [(Reply::Sent(Epoch(0)).frame(), 2000.0), (long.frame(), 120.0)] {
+        let upstream = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _relay = Relay::of(&exchange, &[&upstream.local_addr().unwrap().to_string()]);
+        let (mut socket, started) = (upstream.accept().await.unwrap().0, Instant::now());
+        let welcome = Reply::Welcome(Welcome { key: 1, port: 0, stranger: false });
+        // A quarter of a second's may pass at once. The refusal shows when all before it have been read.
+        let flood = [
+            welcome.frame().into(),
+            frame.repeat(per_s as usize),
+            Reply::Refused(Refusal::Full).frame().into(),
+        ];
+        socket.write_all(&flood.concat()).await.unwrap();
+        let _ = socket.read_to_end(&mut Vec::new()).await;
+        assert!(started.elapsed() > Duration::from_millis(700), "{per_s}: {:?}", started.elapsed());
+    }
+}
+
+#[tokio::test]
+async fn changed_and_cut_frames_decode_to_an_error_or_to_what_they_say() {
+    let exchange = Exchange::small(1);
+    let mut socket = connect(&exchange, true, None).await;
+    let requests = [
+        Request::Follow(Some(Epoch(0))),
+        Request::Repair(Epoch(0), 3),
+        Request::Nonces(vec![Digest([3; 32])]),
+    ];
+    let mut frames = Vec::from_iter(requests.iter().map(Request::frame));
+    socket.write_all(&frames.concat()).await.unwrap();
+    while !matches!(Reply::decode(frames.last().unwrap()), Ok(Reply::Time(_))) {
+        frames.push(wire::read_frame(&mut socket, usize::MAX).await.unwrap());
+    }
+    let report = inspect(&exchange.file.feed, &exchange.file.upstreams[0]).await.unwrap();
+    let answer = exchange.credentials("a:1", Holder::Company, 1).answer(&Digest([1; 32]), Default::default());
+    frames.extend([Reply::Report(Box::new(report)).frame(), Request::Answer(Box::new(answer)).frame()]);
+    for frame in &frames {
+        for (index, change) in
+            (4..frame.len()).flat_map(|index| [1, 0x80, 0xff].map(|change| (index, change)))
+        {
+            let mut changed = frame.to_vec();
+            changed[index] ^= change;
+            for bytes in [changed.into(), frame.slice(..index)] {
+                let again = [
+                    Reply::decode(&bytes).map(|it| it.frame()),
+                    Request::decode(&bytes).map(|it| it.frame()),
+                ];
+                assert!(again.iter().flatten().all(|again| again[4..] == bytes[4..]));
+            }
+        }
+    }
 }

@@ -121,6 +121,22 @@ fn sites_leave_a_slow_machine_and_return_once_it_keeps_up() {
 }
 
 #[test]
+fn machines_that_stall_by_turns_cost_a_round_trip_and_each_keeps_its_own_sites() {
+    for mut world in worlds(Conditions { round_trip: 2 * MS, loss: 0.0, ..FAR }) {
+        world.run(2 * SECOND + 50 * MS);
+        for machine in [0, 1].repeat(4) {
+            world.machines[machine].frozen = true;
+            world.run(200 * MS);
+            world.thaw(machine);
+            world.run(2300 * MS);
+            assert!(world.machines.iter().all(|machine| machine.sender.followers() == 2));
+        }
+        let [longest] = world.delays(0, [1.0]);
+        assert!(longest <= 30, "{longest}");
+    }
+}
+
+#[test]
 fn the_operators_line_is_full_for_five_seconds() {
     for seed in 0..3 {
         let mut world = World::new(seed, 3, 25_000_000, 12, FAR);

@@ -42,7 +42,7 @@ impl Relay {
     fn poll(&mut self) -> &mut Self {
         while let Some(output) = self.receiver.poll(self.now) {
             match output {
-                Output::Epoch(signed) => self.taken.push(signed.epoch().0),
+                Output::Epoch(parcel) => self.taken.push(parcel.signed().epoch().0),
                 Output::Time(_) => self.times += 1,
                 Output::Leave(from, fault) => self.left.push((from, fault)),
                 Output::Jump { oldest, held } => self.jumps.push((oldest, held)),

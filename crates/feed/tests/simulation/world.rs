@@ -10,7 +10,7 @@ use tickproof_core::codec::Encoded;
 use tickproof_core::*;
 use tickproof_feed::receiver::{self, Fault, Receiver, Transmit, home};
 use tickproof_feed::sender::{self, Line, Rank, Sender};
-use tickproof_feed::wire::{self, Channel, Request};
+use tickproof_feed::wire::{self, Channel, Parcel, Request};
 use tickproof_forest::{Body, Forest, Retention, SignedEpoch};
 
 use crate::net::{Bottleneck, Conditions};
@@ -263,7 +263,7 @@ impl World {
                 self.at(now + EPOCH, Event::Sign);
             }
             Event::Publish(machine, signed) => {
-                self.machines[machine].sender.publish(signed, now);
+                self.machines[machine].sender.publish(Parcel::new(signed), now);
                 self.poll_machine(machine);
             }
             Event::WakeMachine(machine) => {
@@ -399,8 +399,9 @@ impl World {
             let site = &mut self.sites[index];
             match output {
                 receiver::Output::Transmit(machine, transmit) => self.send_up((machine, index), transmit),
-                receiver::Output::Epoch(signed) => {
-                    assert!(signed == self.exchange.epochs[site.delays.len()]);
+                receiver::Output::Epoch(parcel) => {
+                    let signed = parcel.signed();
+                    assert!(*signed == self.exchange.epochs[site.delays.len()]);
                     site.delays.push(self.now - START - signed.epoch().0 as Nanos * EPOCH);
                     site.receiver.handle_rebuilt(signed.epoch().next());
                 }

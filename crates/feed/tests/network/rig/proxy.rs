@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::codec::Encoded;
 use tickproof_feed::wire::{self, Lack, Reply, Welcome, pack, unpack};
-use tickproof_forest::SignedEpoch;
+use tickproof_forest::{Checkpoint, SignedEpoch};
 use tickproof_ops::Background;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -34,6 +34,8 @@ pub enum Fault {
     Deny,
     /// Files and checkpoints are 200 MB of zeros, just fast enough to keep the connection alive.
     Trickle,
+    /// Only files are.
+    TrickleFiles,
     /// Time proofs do not come.
     LoseNonces,
     /// Time proofs have a step too few.
@@ -107,7 +109,10 @@ async fn carry(mut near: TcpStream, state: Arc<State>) -> io::Result<()> {
                 reply => reply,
             };
             let fault = *state.fault.lock();
-            if fault == Fault::Trickle && matches!(reply, Reply::Data(_)) {
+            let is_file = |packed| Checkpoint::from_bytes(&unpack(packed, usize::MAX).unwrap()).is_err();
+            if let Reply::Data(packed) = &reply
+                && (fault == Fault::Trickle || fault == Fault::TrickleFiles && is_file(packed))
+            {
                 state.spoiled.fetch_add(1, Relaxed);
                 let (now, zeros) = (Instant::now(), Bytes::from(vec![0; 100_000]));
                 let _ = line.send((now, Bytes::copy_from_slice(&200_000_000u32.to_le_bytes())));
