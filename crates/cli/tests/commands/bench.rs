@@ -75,6 +75,20 @@ fn honest_results_verify_through_bursts_and_prices_that_fall_below_zero() {
 }
 
 #[test]
+fn a_liar_is_caught_on_every_transport() {
+    let dir = tempfile::tempdir().unwrap();
+    let lying = WORKLOAD.replace("do = \"kill\"", "do = \"lie\"\nmode = \"forge\"");
+    std::fs::write(dir.path().join("lying.toml"), lying).unwrap();
+    let args = ["bench", "lying.toml", "--subscribers", "40", "--relays", "2", "--json"];
+    for transport in [&[][..], &["--no-datagrams"], &["--browsers"]] {
+        let run = tickproof(dir.path(), &[&args[..], transport].concat()).succeeds();
+        let report = checked_report(&run.stdout());
+        assert!(report["rejections"].as_u64() > Some(0), "{transport:?}: {report}");
+        assert_eq!(report["subscribers_by_relay"][1], 40, "{transport:?}: {report}");
+    }
+}
+
+#[test]
 fn a_run_whose_fault_hits_nobody_or_whose_liar_tells_no_lie_fails() {
     // Where no trade matches none can be dropped.
     let truthful = WORKLOAD.replace("{symbol}", "'NONE'").replace("{price -0.001 0.001}", "0");

@@ -11,14 +11,17 @@ use super::ledger::Ledger;
 use super::recovery::{Punctuality, TICK_NS};
 use super::run::{MS, Run, SECOND};
 use super::tally::{Cost, Tally};
+use super::unprompted::Unprompted;
 use super::waits::FOR_EVER_NS;
 use crate::oracle::{Delivery, Oracle};
-use crate::swarm::{Arrival, Crowd, Track, Visit};
+use crate::swarm::{Arrival, Crowd, Stint, Track, Visit};
 
 /// A class is held while its 99th percentile wait is within this.
 pub const HELD_NS: u64 = 250 * MS;
 /// The promised bound on a fresh result's age. It is also how long a subscriber may go unserved.
 const FRESH_NS: u64 = 2 * SECOND;
+/// A later result is no service, even if it is fresh. It is what a failover may take across a continent.
+const SERVED_NS: u64 = 750 * MS;
 
 /// What the judge must know besides the record.
 pub struct Judge<'a> {
@@ -53,6 +56,7 @@ impl Judge<'_> {
         let mut tally = Tally {
             groups: vec![Default::default(); workload.subscribers.len()],
             faults: vec![Default::default(); workload.fault.len()],
+            by_relay: vec![0; self.run.feed.relays.len()],
             late_by_second: vec![0; workload.duration.as_secs_f64().ceil() as usize],
             punctuality: vec![
                 Default::default();
@@ -105,6 +109,14 @@ impl Judge<'_> {
         tally.counts.switches += visit.stints.len().saturating_sub(1) as u64;
         for complaint in &visit.complaints {
             *tally.complaints.entry(complaint.clone()).or_default() += 1;
+        }
+        tally.unprompted += Unprompted::of(&visit.unprompted_ns, self.run.span());
+        if visit.until_ns == self.run.span().end {
+            let last = visit.stints.iter().rfind(|stint| stint.since_ns < visit.until_ns);
+            last.and_then(|stint| tally.by_relay.get_mut(stint.relay))
+                .into_iter()
+                .for_each(|count| *count += 1);
+            self.without_service_ns(visit).inspect(|span_ns| tally.without_service.record(*span_ns, 1));
         }
         let troubles = self.troubles(visit, tally);
         let timed = !self.run.workload.subscribers[visit.group].slow_reader;
@@ -160,6 +172,30 @@ impl Judge<'_> {
             }
         }
         troubles
+    }
+
+    /// From the first fault that struck this subscriber's relay until it had a sound one or the run ended, less what it
+    /// was served meanwhile.
+    fn without_service_ns(&self, visit: &Visit) -> Option<u64> {
+        let stint_at = |at_ns: u64| visit.stints.iter().rposition(|stint| stint.since_ns < at_ns);
+        let (struck, place) = self.hits.iter().find_map(|hit| {
+            Some(hit).zip(
+                stint_at(hit.span_ns.start).filter(|place| hit.relay == Some(visit.stints[*place].relay)),
+            )
+        })?;
+        let is_sound = |stint: &&Stint| {
+            !self
+                .hits
+                .iter()
+                .any(|hit| hit.relay == Some(stint.relay) && hit.span_ns.contains(&stint.since_ns))
+        };
+        let moved_ns =
+            visit.stints[place + 1..].iter().find(is_sound).map_or(visit.until_ns, |stint| stint.since_ns);
+        let search_ns = struck.span_ns.start..struck.span_ns.end.min(moved_ns);
+        let is_service = |result: &&Owed| search_ns.contains(&result.end_ns) && result.wait_ns <= SERVED_NS;
+        let served_ns =
+            |track| self.owed(visit, track).iter().filter(is_service).count() as u64 * self.step_ns(track);
+        Some((search_ns.end - search_ns.start).saturating_sub(visit.tracks.iter().map(served_ns).min()?))
     }
 
     /// Counts a track's results and their costs, and judges its start and its refusals.

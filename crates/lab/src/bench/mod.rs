@@ -19,4 +19,5 @@ pub mod run;
 pub mod spread;
 mod tally;
 mod text;
+mod unprompted;
 pub(crate) mod waits;

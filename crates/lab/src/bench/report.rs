@@ -42,8 +42,12 @@ pub struct Report {
     pub wait_ms: Quantiles,
     pub first_result_ms: Quantiles,
     pub failover_wait_ms: Option<Quantiles>,
+    pub without_service_ms: Quantiles,
     pub late_by_second: Vec<u64>,
     pub on_time_by_second: Vec<f64>,
+    pub unprompted_burst: f64,
+    pub unprompted_by_second: Vec<f64>,
+    pub subscribers_by_relay: Vec<u64>,
     pub groups: Vec<GroupReport>,
     pub faults: Vec<FaultReport>,
     pub relay_cpu_cores: f64,
@@ -142,6 +146,7 @@ impl Report {
             failover_wait_ms: tally.longest_waits.quantiles(),
             recovery_ms: recovery(fault),
         });
+        let for_each = |count: &u64| ratio(*count as f64, all.subscribers as f64);
         let mut complaints = Vec::from_iter(tally.complaints.clone());
         complaints.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
         let mut report = Self {
@@ -168,8 +173,12 @@ impl Report {
             wait_ms: all.waits.quantiles(),
             first_result_ms: all.first_results.quantiles(),
             failover_wait_ms: (!workload.fault.is_empty()).then(|| tally.failover.quantiles()),
+            without_service_ms: tally.without_service.quantiles(),
             late_by_second: tally.late_by_second.clone(),
             on_time_by_second: tally.punctuality.chunks(TICKS).map(on_time).map(rounded).collect(),
+            unprompted_burst: rounded(tally.unprompted.burst),
+            unprompted_by_second: tally.unprompted.by_second.iter().filter_map(for_each).collect(),
+            subscribers_by_relay: tally.by_relay.clone(),
             groups,
             faults: faults.collect(),
             relay_cpu_cores: cores(Role::Relay),

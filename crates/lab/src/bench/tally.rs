@@ -7,6 +7,7 @@ use derive_more::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use super::recovery::Punctuality;
+use super::unprompted::Unprompted;
 use super::waits::Waits;
 
 /// All that is kept of some subscribers.
@@ -20,10 +21,16 @@ pub struct Tally {
     pub faults: Vec<FaultTally>,
     /// Each displaced subscriber's longest wait, over all faults.
     pub failover: Waits,
+    /// For each whose relay a fault struck, the time without service until it had a sound one.
+    pub without_service: Waits,
     /// For each second of the run, by when windows ended: undisturbed waits past the limit.
     pub late_by_second: Vec<u64>,
     /// For each tenth of a second, by when windows ended.
     pub punctuality: Vec<Punctuality>,
+    /// What subscribers sent of their own accord.
+    pub unprompted: Unprompted,
+    /// For each relay, the subscribers that used it when the run ended.
+    pub by_relay: Vec<u64>,
     /// How many subscribers complained of each thing.
     pub complaints: BTreeMap<String, u64>,
     /// A few broken promises, in words.
@@ -102,6 +109,9 @@ impl AddAssign for Tally {
     fn add_assign(&mut self, other: Self) {
         self.counts += other.counts;
         self.failover += other.failover;
+        self.without_service += other.without_service;
+        self.unprompted += other.unprompted;
+        add_each(&mut self.by_relay, other.by_relay);
         add_each(&mut self.groups, other.groups);
         add_each(&mut self.faults, other.faults);
         add_each(&mut self.late_by_second, other.late_by_second);

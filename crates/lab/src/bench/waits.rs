@@ -21,6 +21,8 @@ pub struct Waits(Histogram<u64>);
 pub struct Quantiles {
     /// The median.
     pub p50: Option<f64>,
+    /// The 95th percentile.
+    pub p95: Option<f64>,
     /// The 99th percentile.
     pub p99: Option<f64>,
     /// The longest.
@@ -47,7 +49,7 @@ impl Waits {
                 self.0.value_at_quantile(quantile).min(FOR_EVER_NS / UNIT_NS) as f64 / (1e6 / UNIT_NS as f64)
             })
         };
-        Quantiles { p50: at(0.5), p99: at(0.99), max: at(1.0) }
+        Quantiles { p50: at(0.5), p95: at(0.95), p99: at(0.99), max: at(1.0) }
     }
 }
 
@@ -88,6 +90,9 @@ mod tests {
         quick.record(2_000_000, 98);
         lost.record(FOR_EVER_NS, 2);
         quick += serde_json::from_str::<Waits>(&serde_json::to_string(&lost).unwrap()).unwrap();
-        assert_eq!(quick.quantiles(), Quantiles { p50: Some(2.0), p99: Some(1e9), max: Some(1e9) });
+        assert_eq!(
+            quick.quantiles(),
+            Quantiles { p50: Some(2.0), p95: Some(2.0), p99: Some(1e9), max: Some(1e9) }
+        );
     }
 }

@@ -89,7 +89,7 @@ fn queues(name: &str) -> Result<Vec<Arc<SyncDevice>>> {
 
 fn carry(shared: Arc<Shared>, from: Arc<SyncDevice>, to: Arc<SyncDevice>, downstream: bool) {
     let (line, packets) = mpsc::channel::<(Instant, Vec<u8>)>();
-    thread::spawn(move || {
+    spawn_urgent(move || {
         let mut packet = [0; 2048];
         while let Ok(length) = from.recv(&mut packet) {
             if let Some(at) = shared.arrival(length, downstream, Instant::now()) {
@@ -97,12 +97,20 @@ fn carry(shared: Arc<Shared>, from: Arc<SyncDevice>, to: Arc<SyncDevice>, downst
             }
         }
     });
-    thread::spawn(move || {
+    spawn_urgent(move || {
         for (at, packet) in packets {
             thread::sleep(at.saturating_duration_since(Instant::now()));
             // It fails only while the device is down.
             let _ = to.send(&packet);
         }
+    });
+}
+
+/// A line waits for no processor, so its threads go before the servers' and subscribers' where that is allowed.
+fn spawn_urgent(work: impl FnOnce() + Send + 'static) {
+    thread::spawn(|| {
+        let _ = rustix::process::nice(-20);
+        work()
     });
 }
 

@@ -15,6 +15,8 @@ use crate::cluster::lifeline;
 
 /// Files that a subscriber may hold at once, on average: a datagram socket and two connections.
 const FILES_PER_SEAT: u64 = 3;
+/// The connections that one without datagrams holds while it searches a long list.
+const FILES_PER_SEARCH: u64 = 9;
 
 /// Running swarm processes, which end with this process.
 pub struct Swarm {
@@ -26,7 +28,9 @@ impl Swarm {
     /// Starts `program bench seats ORDERS` for each share of the crowd. Their files go in `scratch`.
     pub fn start(program: &Path, scratch: &Path, run: &Run, crowd: &Crowd) -> Result<Self> {
         let dir = tempfile::tempdir_in(scratch)?;
-        let processes = (crowd.seats().count() as u64).div_ceil(seats_per_process()).max(1);
+        let asked = if crowd.datagrams { 0 } else { run.feed.relays.len() as u64 };
+        let seats = seats_per_process(asked.clamp(FILES_PER_SEAT, FILES_PER_SEARCH));
+        let processes = (crowd.seats().count() as u64).div_ceil(seats).max(1);
         let start = |share: Crowd| {
             let orders = dir.path().join(format!("{}.json", share.part));
             fs::write(&orders, serde_json::to_vec(&(run, &share))?)?;
@@ -68,7 +72,7 @@ fn visits_path(orders: &Path) -> PathBuf {
 }
 
 /// The limit on open files is taken as it is.
-fn seats_per_process() -> u64 {
+fn seats_per_process(files_per_seat: u64) -> u64 {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(1 << 20);
-    (files.saturating_sub(100) / FILES_PER_SEAT).max(1)
+    (files.saturating_sub(100) / files_per_seat).max(1)
 }

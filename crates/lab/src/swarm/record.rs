@@ -22,6 +22,8 @@ pub struct Visit {
     pub stints: Vec<Stint>,
     /// When relays refused it.
     pub refusals_ns: Vec<u64>,
+    /// When it sent a packet though none had just come.
+    pub unprompted_ns: Vec<u64>,
     /// How many messages failed verification.
     pub rejections: u64,
     /// The first few things that it complained of, in words that are the same for the same trouble.

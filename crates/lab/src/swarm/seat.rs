@@ -20,7 +20,7 @@ use crate::bench::run::{Clock, SECOND};
 use crate::market::Random;
 use crate::oracle::Seen;
 
-/// How long a subscriber that is due to leave waits for the results that it is owed.
+/// How long after the run a subscriber waits for the results that it is owed.
 const PATIENCE_NS: u64 = 15 * SECOND;
 /// How long one that joins just before the end keeps trying after a refusal, as any other would.
 const LEAST_STAY_NS: u64 = 2 * SECOND;
@@ -69,6 +69,8 @@ struct Guest {
     /// Spent since the last result.
     bytes: u64,
     verify_ns: u64,
+    /// Whether something has come in this turn.
+    is_prompted: bool,
     /// A slow reader's next or present spell of not reading.
     nap_ns: std::ops::Range<u64>,
 }
@@ -98,7 +100,8 @@ impl Seat {
         if guest.nap_ns.contains(&now_ns) {
             return Some(guest.nap_ns.end);
         }
-        let leave_ns = guest.visit.until_ns + if now_ns < guest.visit.until_ns { 0 } else { PATIENCE_NS };
+        let until_ns = guest.visit.until_ns;
+        let leave_ns = if now_ns < until_ns { until_ns } else { scene.run.span().end + PATIENCE_NS };
         Some(guest.subscriber.poll_timeout().map_or(leave_ns, |at| leave_ns.min(at.as_nanos() as u64)))
     }
 
@@ -136,6 +139,7 @@ impl Seat {
             guest.subscriber.handle_timeout(Duration::from_nanos(scene.clock.now_ns()));
         }
         guest.drain(turn)?;
+        guest.is_prompted = false;
         if guest.may_leave(scene, now_ns) {
             self.join_ns = if guest.visit.until_ns < scene.run.span().end { now_ns } else { u64::MAX };
             visits.extend(self.guest.take().map(|guest| guest.visit));
@@ -170,6 +174,7 @@ impl Seat {
             unanswered,
             bytes: 0,
             verify_ns: 0,
+            is_prompted: false,
             nap_ns: next_nap(random, now_ns, if group.slow_reader { until_ns } else { 0 }),
         })
     }
@@ -218,10 +223,12 @@ impl Guest {
         }
         self.verify_ns += clock.now_ns() - before_ns;
         self.bytes += bytes.len() as u64;
+        self.is_prompted = true;
     }
 
     /// Records every event and carries out every action.
     fn drain(&mut self, turn: &Turn<'_>) -> Result<()> {
+        let mut opened = Vec::new();
         loop {
             let now_ns = turn.scene.clock.now_ns();
             while let Some(event) = self.subscriber.poll_event(Duration::from_nanos(now_ns)) {
@@ -233,17 +240,25 @@ impl Guest {
                 self.visit.stints.push(Stint { relay: place, since_ns: now_ns });
                 self.relay = Some(relay.clone());
             }
-            let (id, outcome) = match self.subscriber.poll_action() {
-                None => return Ok(()),
-                Some(Action::Connect { link, relay }) => (link, self.connect(link, &relay, turn)),
-                Some(Action::Send { link, bytes }) => {
+            let Some(action) = self.subscriber.poll_action() else { return Ok(()) };
+            // A connection's first write waits for the handshake, whose answer prompts it.
+            let is_first_write = matches!(action, Action::Send { link, .. } if opened.contains(&link));
+            if !self.is_prompted && !is_first_write {
+                self.visit.unprompted_ns.push(now_ns);
+            }
+            let (id, outcome) = match action {
+                Action::Connect { link, relay } => {
+                    opened.push(link);
+                    (link, self.connect(link, &relay, turn))
+                }
+                Action::Send { link, bytes } => {
                     (link, self.link(link).map_or(Ok(()), |link| link.send(&bytes)))
                 }
-                Some(Action::Datagram { relay, bytes }) => {
+                Action::Datagram { relay, bytes } => {
                     turn.scene.relays.get(&relay).map_or(Ok(()), |(_, to)| self.send(*to, &bytes, turn))?;
                     continue;
                 }
-                Some(Action::Close { link }) => {
+                Action::Close { link } => {
                     self.links.retain(|(id, _)| *id != link);
                     continue;
                 }
@@ -281,6 +296,7 @@ impl Guest {
     fn lose(&mut self, id: LinkId, error: &io::Error, now_ns: u64) -> Result<()> {
         anyhow::ensure!(error.raw_os_error() != Some(libc::EMFILE), "a swarm process ran out of files");
         self.links.retain(|(link, _)| *link != id);
+        self.is_prompted = true;
         self.subscriber.handle_closed(id, &error.to_string(), Duration::from_nanos(now_ns));
         Ok(())
     }
@@ -330,6 +346,7 @@ impl Guest {
             Some(last) => feed.end_ns(Epoch(last.epoch.0 + track.step)) >= until_ns,
             None => !self.visit.refusals_ns.is_empty() && now_ns >= self.visit.joined_ns + LEAST_STAY_NS,
         };
-        now_ns >= until_ns && (now_ns >= until_ns + PATIENCE_NS || self.visit.tracks.iter().all(paid))
+        now_ns >= until_ns
+            && (now_ns >= scene.run.span().end + PATIENCE_NS || self.visit.tracks.iter().all(paid))
     }
 }

@@ -2,6 +2,7 @@
 
 mod template;
 
+use std::collections::HashSet;
 use std::time::Duration;
 use std::{fs, path::Path, str::FromStr};
 
@@ -142,7 +143,9 @@ impl Workload {
             table().with_context(|| format!("cannot read {}", path.display()))
         };
         let mut table = read(path)?;
-        if let Some(base) = table.remove("base") {
+        let mut bases = HashSet::new();
+        while let Some(base) = table.remove("base") {
+            ensure!(bases.insert(base.to_string()), "{base} is a base of itself");
             let base = read(&path.with_file_name(base.as_str().context("base must be a file's name")?))?;
             table = base.into_iter().chain(table).collect();
         }

@@ -5,7 +5,6 @@ use crate::bench::ledger::Entry;
 use crate::bench::publish::Published;
 use crate::bench::report::Report;
 use crate::oracle::Seen;
-use crate::swarm::Stint;
 
 const QUERY: &str = "SELECT count, vwap FROM trades WINDOW 1s";
 
@@ -152,6 +151,18 @@ fn only_a_fault_on_its_own_relay_excuses_a_wait() {
 
     let undisturbed = report(&hit(2), |visit| fail_over(visit, true));
     assert_eq!((undisturbed.held, undisturbed.faults[0].displaced), (0, 0));
+}
+
+#[test]
+fn time_without_service_ends_at_a_sound_relay() {
+    let longest_ms = |hits: &[Hit]| {
+        let report = report(hits, |visit| fail_over(visit, true));
+        report.without_service_ms.max.map(|ms| ms as u64)
+    };
+    assert_eq!(longest_ms(&hit(0)), Some(300), "it moved after 500 ms, and two results of five were service");
+    let never_served = report(&[hit(0), hit(1)].concat(), |visit| fail_over(visit, false));
+    assert_eq!(never_served.without_service_ms.max.map(|ms| ms as u64 / 100), Some(50));
+    assert_eq!(longest_ms(&hit(1)), None);
 }
 
 #[test]
