@@ -79,6 +79,16 @@ fn the_refused_wait_cheaply_and_come_in_when_there_is_room() {
     assert_well(&world);
 }
 
+/// A joiner that meets full relays asks one in ten seconds at the least.
+#[test]
+fn the_one_relay_with_room_is_found_within_a_round_of_the_list() {
+    let mut world = full_network(12);
+    world.run(5000);
+    set_full(&mut world, 7, false);
+    world.run(120_000);
+    assert_well(&world);
+}
+
 #[test]
 fn a_subscriber_with_results_to_lose_finds_room_within_eight_seconds() {
     let mut world = started(DATAGRAMS, 20);

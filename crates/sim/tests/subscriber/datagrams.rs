@@ -76,7 +76,7 @@ fn where_no_datagram_gets_through_all_goes_by_stream_and_failover_is_as_quick() 
 /// With a relay that answers and withholds among them, and without.
 #[test]
 fn the_only_good_relay_is_found_although_it_takes_no_datagrams() {
-    for (relays, withholds, longest) in [(3, true, 7000), (8, false, 9000), (8, true, 9000)] {
+    for (relays, withholds, longest) in [(3, true, 7000), (8, false, 3500), (8, true, 9000)] {
         let mut world = crowd(true, relays, 40, Choice::InOrder);
         (1..relays - 1).for_each(|relay| world.kill(relay));
         if withholds {

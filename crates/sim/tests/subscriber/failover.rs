@@ -132,7 +132,26 @@ fn a_displaced_subscriber_passes_one_full_relay_without_a_pause() {
     world.kill(0);
     world.run(1000);
     assert_well(&world);
-    assert!(longest_wait(&world) < ms(if DATAGRAMS { 400 } else { 150 }), "{:?}", longest_wait(&world));
+    assert!(longest_wait(&world) < ms(150), "{:?}", longest_wait(&world));
+}
+
+/// As after an outage, when the site that has come back is the only one with room. A subscriber asks four a second.
+#[test]
+fn the_last_relay_of_a_long_list_is_reached_past_full_dead_and_lying_ones() {
+    for relays in [16, 120] {
+        let mut world = crowd(DATAGRAMS, relays, 40, Choice::InOrder);
+        for relay in 0..relays - 1 {
+            match relay {
+                _ if relay % 15 == 0 => freeze(&mut world, [relay]),
+                _ if relay % 20 == 7 => world.conduct(relay).lie = Some(Mode::Forge),
+                _ => set_full(&mut world, relay, true),
+            }
+        }
+        let longest = relays as u64 * if DATAGRAMS { 250 } else { 1000 };
+        world.run(longest + 15_000);
+        assert_well(&world);
+        assert!(longest_wait(&world) < ms(longest), "{relays}: {:?}", longest_wait(&world));
+    }
 }
 
 #[test]
@@ -158,8 +177,7 @@ fn a_joiner_leaves_a_silent_relay_quickly_but_waits_out_an_election() {
     join(&mut world, 20, &[VWAP]);
     world.run(2000);
     let first = world.users.iter().map(|user| user.results(0)[0].at - joined_at).max().unwrap();
-    // It may be only datagrams that the first relay does not take, so a stream to it is tried before the next.
-    assert!(first < ms(if DATAGRAMS { 1150 } else { 600 }), "{first:?}");
+    assert!(first < ms(600), "{first:?}");
 
     let mut world = started(DATAGRAMS, 2);
     world.exchange.down = true;

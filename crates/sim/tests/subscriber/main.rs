@@ -3,6 +3,7 @@
 
 mod datagrams;
 mod storms;
+mod strangers;
 mod support;
 
 #[path = "."]

@@ -33,12 +33,12 @@ fn slow_first_window(trades: u64, before: fn(&mut World)) -> World {
 #[test]
 fn a_relay_may_die_at_any_point_of_a_first_window_a_catch_up_or_a_message() {
     let mut world = started(DATAGRAMS, 2);
-    world.exchange.trading = Trading::Few(200);
+    world.exchange.trading = Trading::Few(600);
     world.run(7000);
     for _ in 0..60 {
         let (user, first) = (world.join(NO_QUERY), Epoch(world.exchange.end().0 - 30));
         world.net.accesses[user].link =
-            Some(world.net.add_link(Link::queueing(Unit::Bytes, 500e3, ms(1000))));
+            Some(world.net.add_link(Link::queueing(Unit::Bytes, 1500e3, ms(1000))));
         QUERIES.iter().for_each(|query| _ = world.subscribe(user, query, Start::At(first)));
         world.run(5);
     }
@@ -147,7 +147,7 @@ fn trades_that_enter_and_expire_during_an_outage_are_all_delivered() {
     assert!((0..4).all(|id| world.users[0].stales(id).len() == 1));
     world.restart(2);
     // A long search asks two relays in three seconds.
-    world.run(if DATAGRAMS { 9000 } else { 4500 });
+    world.run(if DATAGRAMS { 9000 } else { 2500 });
     assert_well(&world);
     assert_eq!(world.users[0].switches(), [(0, 2)]);
 }
