@@ -91,10 +91,12 @@ fn cases() -> Vec<Case> {
         case("hiccups: recovery, s", LIMITS, |setup| recovery(passing::hiccups(setup))),
         case("stalls: recovery, s", LIMITS, |setup| recovery(passing::stalls(setup))),
         case("relay off: longest wait p99, s", LIMITS, |setup| {
-            seconds(passing::lose(setup, 1, World::switch_off).p99)
+            seconds(passing::lose(Crowd::settle(setup), 1, World::switch_off).p99)
         }),
         case("near relay of four off: longest wait p99, s", NO_LIMIT, move |setup| {
-            seconds(passing::lose(Setup { relays: 4, ..near(setup) }, 1, World::switch_off).p99)
+            seconds(
+                passing::lose(Crowd::settle(Setup { relays: 4, ..near(setup) }), 1, World::switch_off).p99,
+            )
         }),
         case("twice, slowly: link held, %", LINKS, |setup| 100.0 * overload::twice(setup, 15_000).held),
         case("twice, in 2 s: link held, %", LINKS, |setup| 100.0 * overload::twice(setup, 2000).held),

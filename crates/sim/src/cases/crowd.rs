@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tickproof_delivery::Choice;
-use tickproof_market::{Market, MarketSpec};
+use tickproof_market::{Burst, Market, MarketSpec};
 
 use crate::judge::{Waits, assert_safe};
 use crate::net::{End, Link, Paths, Unit};
@@ -70,14 +70,16 @@ impl Crowd {
         Self::settle_in(setup, |_| {})
     }
 
+    /// The same, with three times the trades from a second before the trouble until two seconds after.
+    pub fn settle_before_burst(setup: Setup) -> Self {
+        let (at, lasts) = (Self::SETTLED_AT - ms(1000), ms(3000));
+        let burst = Burst { at, lasts, factor: 3.0, symbol_rank: None, price_move: 0.002 };
+        Self::settle_in(setup, |world| world.exchange.trading = Trading::Market(market(setup, vec![burst])))
+    }
+
     /// The same, in a world that `prepare` has seen before anybody joined.
     pub fn settle_in(setup: Setup, prepare: impl FnOnce(&mut World)) -> Self {
-        let spec = MarketSpec {
-            rate: 20 * u64::from(setup.symbols),
-            symbols: setup.symbols,
-            ..MarketSpec::default()
-        };
-        let market = Arc::new(Market::new(&spec, setup.seed).expect("the market is sound"));
+        let market = market(setup, Vec::new());
         let mut world = World::new(setup.paths, setup.relays, setup.seed);
         world.exchange.trading = Trading::Market(market.clone());
         (world.options.choice, world.options.datagrams) = (Choice::Spread, setup.datagrams);
@@ -168,4 +170,9 @@ impl Crowd {
             net.lines[number].link = Some(net.add_link(link));
         }
     }
+}
+
+fn market(Setup { symbols, seed, .. }: Setup, burst: Vec<Burst>) -> Arc<Market> {
+    let spec = MarketSpec { rate: 20 * u64::from(symbols), symbols, burst, ..MarketSpec::default() };
+    Arc::new(Market::new(&spec, seed).expect("the market is sound"))
 }

@@ -148,8 +148,7 @@ pub fn hiccups(setup: Setup) -> Aftermath {
 }
 
 /// A relay is lost just as an epoch with `ALIGNED` queries is about to leave, and a second later the next, `count` in all.
-pub fn lose(setup: Setup, count: usize, strike: fn(&mut World, usize)) -> Failover {
-    let mut crowd = Crowd::settle(setup);
+pub fn lose(mut crowd: Crowd, count: usize, strike: fn(&mut World, usize)) -> Failover {
     let displaced = crowd.served_by(0..count);
     crowd.world.run(20);
     for relay in 0..count {

@@ -23,6 +23,8 @@ pub struct Conduct {
     pub lag: Duration,
     /// It has no epoch that was signed after this time.
     pub cut_off_at: Option<Duration>,
+    /// Its disk is damaged, so whatever needs history waits for files to be fetched again.
+    pub lacks_files: bool,
     /// How long it keeps a nonce before passing it on.
     pub holds_nonces: Duration,
     /// It answers each nonce with the proof for another.

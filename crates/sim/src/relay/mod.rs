@@ -212,14 +212,14 @@ impl Relay {
                 self.processor.interrupt(cost::SEND * new_sent + cost::RECEIVE * new_received, now);
             }
             let is_due = process.wake_at.is_some_and(|at| at <= nanos(now));
-            if (!is_due && process.socket.is_empty() && process.tasks.is_empty())
-                || !self.processor.is_free(now + TICK)
-            {
+            let can_prove = !process.tasks.is_empty() && !self.conduct.lacks_files;
+            if (!is_due && process.socket.is_empty() && !can_prove) || !self.processor.is_free(now + TICK) {
                 return;
             }
             let (before, mut spent) = (process.machine.stats(), process.read(net));
             // Threads that prove have a lower priority, and get a third of a processor that is short.
-            if (!is_due && spent.is_zero()) || process.proving <= process.serving / 2 {
+            let is_its_turn = (!is_due && spent.is_zero()) || process.proving <= process.serving / 2;
+            if is_its_turn && !self.conduct.lacks_files {
                 let proving = process.run_task(now);
                 (spent, process.proving, process.serving) = (spent + proving, proving, Duration::ZERO);
             }

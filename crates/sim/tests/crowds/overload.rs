@@ -87,6 +87,21 @@ fn a_relays_own_feed_lags_and_its_subscribers_leave() {
 }
 
 #[test]
+fn damaged_disks_harm_nobody_who_is_served_and_send_joiners_elsewhere() {
+    each(600, LIMITS, |setup| {
+        let mut crowd = Crowd::settle(Setup { relays: 6, load: 0.4, ..setup });
+        (0..2).for_each(|relay| crowd.world.conduct(relay).lacks_files = true);
+        let joiners = crowd.join(100, 1000);
+        assert_normal(&crowd.waits(7000));
+        let joiners = || crowd.world.users[joiners.clone()].iter();
+        let longest = joiners().map(|user| user.queries[0].first_wait()).max().unwrap();
+        assert!(longest <= ms(5000), "{longest:?}");
+        let at_damaged = joiners().filter(|user| user.results(0)[0].relay < 2).count();
+        assert!(at_damaged < 15, "the damage hit nothing: {at_damaged} first results came from there");
+    });
+}
+
+#[test]
 fn readers_stop_huge_queries_come_and_connections_say_nothing() {
     each(600, &[Limit::Bytes, Limit::Processor], |setup| {
         let limits = Limits { buffered_bytes: 1 << 20, ..Limits::default() };

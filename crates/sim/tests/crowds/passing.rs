@@ -27,6 +27,11 @@ fn after_a_cut(setup: Setup) -> u64 {
     if setup.datagrams { 4500 } else { 6000 }
 }
 
+/// Shares out two variants of a case so that each meets both networks and both transports. The next seed swaps them.
+fn draws_first(setup: Setup) -> bool {
+    setup.seed.is_multiple_of(2) == (setup.datagrams == (setup.paths == Paths::Far))
+}
+
 #[test]
 fn undisturbed_results_wait_little() {
     each(CROWD, LIMITS, |setup| {
@@ -67,10 +72,26 @@ fn nothing_reaches_the_subscribers_for_five_seconds() {
 }
 
 #[test]
+fn one_way_is_cut_for_a_second() {
+    each(CROWD / 2, LIMITS, |setup| {
+        for ways in [(true, false), (false, true)] {
+            assert_recovers(passing::cut(setup, 1000, ways), after_a_cut(setup));
+        }
+    });
+}
+
+#[test]
+fn one_way_is_cut_for_half_a_minute() {
+    each(CROWD / 2, LIMITS, |setup| {
+        let is_up = draws_first(setup);
+        assert_recovers(passing::cut(setup, 30_000, (is_up, !is_up)), 15_000);
+    });
+}
+
+#[test]
 fn a_tenth_are_cut_off_or_behind_a_narrow_link_and_the_others_do_not_notice() {
     each(CROWD, LIMITS, |setup| {
-        let is_cut = (setup.seed % 2 == 0) == (setup.datagrams == (setup.paths == Paths::Far));
-        let (aftermath, others) = passing::tenth(setup, if is_cut { 0.0 } else { 1.0 / 3.0 });
+        let (aftermath, others) = passing::tenth(setup, if draws_first(setup) { 0.0 } else { 1.0 / 3.0 });
         assert_normal(&others);
         assert_recovers(aftermath, 10_000);
     });
@@ -110,7 +131,7 @@ fn a_relay_dies_or_freezes_at_the_peak_and_then_a_second() {
         let strike = |world: &mut World, relay| {
             if relay == 0 { world.switch_off(0) } else { world.conduct(relay).frozen = true }
         };
-        let failover = passing::lose(setup, 2, strike);
+        let failover = passing::lose(Crowd::settle_before_burst(setup), 2, strike);
         // One in 59 asks the other lost relay first. The farthest need three round trips, and turn stale.
         let (p99, stale) = if setup.paths == Paths::Far { (750, 0.0) } else { (1500, 0.3) };
         assert!(failover.p99 <= ms(p99) && failover.stale <= stale, "{failover:?}");
@@ -120,7 +141,7 @@ fn a_relay_dies_or_freezes_at_the_peak_and_then_a_second() {
 #[test]
 fn the_subscribers_of_a_lost_relay_wait_half_a_second() {
     each(CROWD, LIMITS, |setup| {
-        let failover = passing::lose(Setup { relays: 6, ..setup }, 1, World::switch_off);
+        let failover = passing::lose(Crowd::settle(Setup { relays: 6, ..setup }), 1, World::switch_off);
         let (p99, stale) = if setup.paths == Paths::Far { (500, 0.0) } else { (1250, 0.3) };
         assert!(failover.p99 <= ms(p99) && failover.stale <= stale, "{failover:?}");
     });

@@ -73,6 +73,21 @@ fn relays_that_slip_by_20_ms_a_second_are_left_before_anything_is_stale() {
 }
 
 #[test]
+fn all_relays_but_one_slip_by_20_ms_a_second() {
+    each(CROWD, NO_LIMIT, |setup| {
+        let mut crowd = Crowd::settle(Setup { symbols: 30, ..setup });
+        // Half a second late after 25 s, and then the search has its usual time.
+        for tenths in 0..if setup.datagrams { 250 + 450 } else { 250 + 900 } {
+            (1..60).for_each(|relay| crowd.world.conduct(relay).lag = ms(2 * tenths));
+            crowd.world.run(100);
+        }
+        crowd.waits(0);
+        let found = crowd.served_by(0..1).len();
+        assert!(found * 100 >= setup.subscribers * 99, "{found}");
+    });
+}
+
+#[test]
 fn relays_that_hold_nonces_make_nobody_stale() {
     each(60, NO_LIMIT, |setup| {
         for honest in [30, 1] {
