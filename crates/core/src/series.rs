@@ -30,6 +30,14 @@ impl Series {
         self.subscription.as_ref()
     }
 
+    /// The epoch of the result that follows the one for `epoch`, unless that was the last.
+    pub fn after(&self, epoch: Epoch) -> Option<Epoch> {
+        match self.irregular.as_deref() {
+            Some((.., timetable)) => timetable.after(epoch),
+            None => Some(Epoch(epoch.0 + self.subscription.as_ref()?.plan().step)),
+        }
+    }
+
     /// See [`Subscription::accept`]. With a first result come the symbols that have never traded.
     pub fn accept(
         &mut self,

@@ -150,13 +150,24 @@ impl Verifier {
 
     /// The next event. A result's freshness is judged at this `now`, so call it only when the application is
     /// about to use the result.
+    ///
+    /// Events come in order, except that the news that a fresh result has grown too old waits behind no other query's.
     pub fn poll_event(&mut self, now: Nanos) -> Option<Event> {
-        if self.queue.is_empty() {
-            self.handle_timeout(now);
-        }
-        let mut event = self.queue.pop()?;
+        let now = self.clock.advance(now);
+        let mut event = loop {
+            if self.queue.is_empty() {
+                self.handle_timeout(now);
+            }
+            let next = self.queue.first()?.query();
+            let outlived = self.queries.outlived(now).filter(|query| next != Some(*query));
+            match outlived.map(|query| Event::Stale { query }).or_else(|| self.queue.pop())? {
+                Event::Stale { query } if !self.queries.took_stale(query) => {}
+                event => break event,
+            }
+        };
         if let Event::Result { query, answer, fresh, .. } = &mut event {
             *fresh = self.clock.is_fresh(answer.epoch(), now);
+            self.queries.took_result(*query, fresh.then(|| answer.epoch()), &self.clock, now);
             if let Some(recorder) = &mut self.recorder {
                 recorder.delivered(query.0, answer.epoch());
             }

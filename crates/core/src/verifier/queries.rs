@@ -43,6 +43,17 @@ pub(super) struct Slot {
     pub bytes: u32,
     added_at: Nanos,
     stale_at: Nanos,
+    known: Known,
+}
+
+/// What the application knows of a query, from the events that it has taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Known {
+    /// Its last result was fresh, and is too old at this time.
+    FreshUntil(Nanos),
+    /// It has been told since its last result that the query is stale.
+    Stale,
+    Neither,
 }
 
 impl Slot {
@@ -58,11 +69,15 @@ impl Slot {
         self.series.is_none() && self.added_at - made <= FRESH_FOR
     }
 
+    /// When it is stale for want of the result for `due`.
+    fn overdue_at(&self, due: Epoch, clock: &Clock, now: Nanos) -> Nanos {
+        let allowed = (FRESH_FOR - clock.span(self.step)).max(STALE_PAST_STEP);
+        clock.earliest_end(due, now).map_or(0, |end| (end + allowed).min(clock.expiry()))
+    }
+
     fn turns_stale(&self, clock: &Clock, now: Nanos) -> Nanos {
         let progress = self.progress();
-        let due_end = progress.and_then(|progress| clock.earliest_end(progress.due, now));
-        let allowed = (FRESH_FOR - clock.span(self.step)).max(STALE_PAST_STEP);
-        let at = due_end.map_or(0, |end| (end + allowed).min(clock.expiry()));
+        let at = progress.map_or(0, |progress| self.overdue_at(progress.due, clock, now));
         let is_joining = progress.is_none_or(|progress| progress.is_joining());
         if is_joining { at.max(self.added_at + FRESH_FOR) } else { at }
     }
@@ -73,6 +88,8 @@ pub(super) struct Queries {
     slots: BTreeMap<QueryId, Box<Slot>>,
     /// Each query that has not been reported as stale, by its `stale_at`.
     timers: BTreeSet<(Nanos, QueryId)>,
+    /// Each query whose last taken result was fresh, by when that is too old.
+    lives: BTreeSet<(Nanos, QueryId)>,
     added: u32,
 }
 
@@ -82,7 +99,16 @@ impl Queries {
         self.added = self.added.checked_add(1).expect("no subscriber adds four billion queries");
         self.slots.insert(
             id,
-            Box::new(Slot { query, series: None, step, looks_back, bytes: 0, added_at: now, stale_at }),
+            Box::new(Slot {
+                query,
+                series: None,
+                step,
+                looks_back,
+                bytes: 0,
+                added_at: now,
+                stale_at,
+                known: Known::Neither,
+            }),
         );
         self.timers.insert((stale_at, id));
         id
@@ -90,6 +116,7 @@ impl Queries {
 
     /// Returns whether there was such a query.
     pub fn remove(&mut self, id: QueryId) -> bool {
+        self.learn(id, Known::Neither);
         self.slots.remove(&id).inspect(|slot| _ = self.timers.remove(&(slot.stale_at, id))).is_some()
     }
 
@@ -113,6 +140,34 @@ impl Queries {
         if was_set || now < slot.stale_at {
             self.timers.insert((slot.stale_at, id));
         }
+    }
+
+    /// Notes that the application has taken a query's result, and its epoch if it was fresh.
+    pub fn took_result(&mut self, id: QueryId, fresh: Option<Epoch>, clock: &Clock, now: Nanos) {
+        let life = |slot: &Slot| Some(slot.overdue_at(slot.series.as_ref()?.after(fresh?)?, clock, now));
+        self.learn(id, self.get(id).and_then(life).map_or(Known::Neither, Known::FreshUntil));
+    }
+
+    /// Notes that it is being told that a query is stale. Returns whether that is news.
+    pub fn took_stale(&mut self, id: QueryId) -> bool {
+        self.learn(id, Known::Stale) != Some(Known::Stale)
+    }
+
+    /// The query whose last taken result was fresh, and has been too old for longest.
+    pub fn outlived(&self, now: Nanos) -> Option<QueryId> {
+        self.lives.first().filter(|(until, _)| *until <= now).map(|(_, id)| *id)
+    }
+
+    /// Returns what was known before.
+    fn learn(&mut self, id: QueryId, known: Known) -> Option<Known> {
+        let before = std::mem::replace(&mut self.slots.get_mut(&id)?.known, known);
+        if let Known::FreshUntil(until) = before {
+            self.lives.remove(&(until, id));
+        }
+        if let Known::FreshUntil(until) = known {
+            self.lives.insert((until, id));
+        }
+        Some(before)
     }
 
     pub fn next_timer(&self) -> Option<Nanos> {

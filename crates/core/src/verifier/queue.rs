@@ -41,6 +41,10 @@ impl Queue {
         self.newest = count;
     }
 
+    pub fn first(&self) -> Option<&Event> {
+        self.events.front()
+    }
+
     pub fn pop(&mut self) -> Option<Event> {
         self.events.pop_front().inspect(|event| self.lighten(weight(event)))
     }

@@ -225,7 +225,7 @@ fn a_head_that_comes_again_casts_no_doubt_and_a_query_turns_stale_only_once() {
     user.now = user.verifier.progress(first).unwrap().stale_at;
     user.hear(&exchange, second, 10);
     assert!(!user.verifier.clock().is_doubtful(user.now));
-    assert_eq!(user.told(), "10 10 stale stale");
+    assert_eq!(user.told(), "10 stale 10 stale");
     // This nonce leaves the bound as it was.
     exchange.run(19);
     user.renew(&mut exchange, 0);
