@@ -12,11 +12,12 @@ from pathlib import Path
 from audit.check.history import History
 from audit.check.judge import judge
 from audit.faults import sandbox
-from audit.faults.cluster import CERTIFICATE, local_cluster
+from audit.faults.cluster import CERTIFICATE, taken_over, up
 from audit.faults.schedule import Schedule
 from audit.folder import MILLISECOND
 from audit.processes import AuditError, Children
-from audit.record.recorder import Plan, Recorder
+from audit.record.plan import Plan
+from audit.record.recorder import Recorder
 
 BUILT = Path(__file__).parent.parent / "target/release/tickproof"
 
@@ -44,12 +45,13 @@ def _parser() -> argparse.ArgumentParser:
     )
     add("--dir", type=Path, help="the record; without it, a temporary one, kept only on failure")
     add("--program", type=Path, default=BUILT, help="the tickproof command")
+    add("--old", type=Path, help="run: an old release that starts the feed, and is then upgraded")
     add("--seed", type=int, default=random.randrange(10**6), help="picks trades, queries, faults")
     add("--seconds", type=_positive, default=60, help="how long to load it")
     add("--rate", type=_positive, default=20_000, help="background trades a second")
     add("--subscribers", type=_positive, default=24, help="how many stay for the whole run")
     add("--exchange", type=int, choices=[3, 5], default=3, help="run: the exchange's nodes")
-    add("--plain", action="store_true", help="without partitions, full disks and wrong clocks")
+    add("--plain", action="store_true", help="without the faults that need root")
     add("--python", type=Path, help="also subscribe with this Python, which has the package")
     add("--js", type=Path, help="also subscribe with the JavaScript package built in this folder")
     add("--tls-ca", type=Path, help="record: also subscribe over TLS, and trust this file")
@@ -62,6 +64,7 @@ def _parser() -> argparse.ArgumentParser:
 def _plan(args: argparse.Namespace, folder: Path, cluster: Path, liars: list[str]) -> Plan:
     return Plan(
         args.program,
+        args.old and args.old.resolve(),
         cluster,
         folder,
         args.seed,
@@ -71,6 +74,7 @@ def _plan(args: argparse.Namespace, folder: Path, cluster: Path, liars: list[str
         liars,
         args.clock_error_ms * MILLISECOND,
         false_clocks=not args.plain,
+        sandboxed=args.command == "run" and not args.plain,
         tls_ca=args.tls_ca if args.command == "record" else folder / CERTIFICATE,
         python=args.python,
         js=args.js,
@@ -83,17 +87,23 @@ def _record(args: argparse.Namespace, folder: Path) -> None:
         raise AuditError(f"{folder} is not empty")
     print(f"seed {args.seed}", flush=True)
     if args.plain:
-        print("--plain: no partitions, full disks or wrong clocks", flush=True)
+        print(
+            "--plain: no faults of the network, slow or full disks, wrong clocks or restores",
+            flush=True,
+        )
     with Children() as children:
         if args.command == "record":
             Recorder(_plan(args, folder, args.cluster, args.liar), children).run()
             return
-        home, sandboxed = folder / "cluster", not args.plain
-        with local_cluster(args.program, home, args.exchange, sandboxed, children) as nodes:
-            plan = _plan(args, folder, home, [nodes[-1].feed_address])
+        home = folder / "cluster"
+        with up(args.old or args.program, home, args.exchange, children) as liars:
+            plan = _plan(args, folder, home, liars)
             recorder = Recorder(plan, children)
-            schedule = Schedule(plan, nodes, recorder, sandboxed)
-            recorder.run(schedule.lanes(), schedule.last)
+            if args.old:
+                recorder.run_old_release()
+        with taken_over(plan, children) as nodes:
+            schedule = Schedule(plan, nodes, recorder)
+            recorder.run(schedule.lanes(), schedule.then, schedule.last)
 
 
 def _audit(args: argparse.Namespace) -> int:
@@ -121,6 +131,8 @@ def main() -> int:
         parser.error(f"{args.command} needs --dir")
     if args.command == "record" and args.cluster is None:
         parser.error("record needs --cluster")
+    if args.command != "run" and args.old:
+        parser.error("only run takes --old")
     args.program = args.program.resolve()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:

@@ -6,6 +6,8 @@
 | `NAME.N.out`   | What `watch --json` printed; `NAME.err` is its stderr            |
 | `NAME.rec`     | Its recording, if it made one                                    |
 | `NAME.proven`  | What `verify --json` printed for that, if it was asked           |
+| `NAME.receipt` | One from `query`, which printed `NAME.answer`                    |
+| `NAME.forged`  | What `verify --json` printed for it with one bit flipped         |
 | `market.rows`  | The generator's trades that the checker reads                    |
 | `NAME.csv`     | A publisher's trades; `NAME.acks` has their acknowledgements     |
 """
@@ -28,6 +30,8 @@ EXCERPT = "market.rows"
 WHOLE_ROWS = 2_000_000
 """How many trades of untracked symbols are read, since Python cannot hold all of a fast run."""
 WHOLE_SPAN_S = 0.6
+LARGE_DIGITS = 3
+"""Every trade is read whose quantity has so many digits before the point."""
 
 Json = dict[str, Any]
 
@@ -38,7 +42,7 @@ class Place(StrEnum):
     NONE = "is never restarted"
     NEW_FILE = "a cursor, and a new file for each run"
     SAME_FILE = "a cursor, and one file"
-    READER = "a pipe, whose reader passes --after"
+    READER = "a pipe, whose reader keeps the place"
     PIPE = "a cursor, and a pipe"
 
     @property
@@ -49,12 +53,12 @@ class Place(StrEnum):
 @dataclass(frozen=True)
 class Settings:
     seed: int
-    seconds: int
+    parts_s: list[int]
+    """How long the generator ran, each time that it did."""
     rate: int
     genesis_ns: int
     epoch_ns: int
     liars: list[str]
-    publishers: list[str]
     tracked: list[str]
     """The generator's symbols whose every trade the checker works out."""
     clock_error_ns: int
@@ -68,7 +72,7 @@ class Settings:
 
     def whole_spans(self) -> list[range]:
         """The generator's rows that are read whatever their symbol: all, or spans spread evenly."""
-        total = self.rate * self.seconds
+        total = self.rate * sum(self.parts_s)
         if total <= WHOLE_ROWS:
             return [range(total)]
         length = int(self.rate * WHOLE_SPAN_S)

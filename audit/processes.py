@@ -7,6 +7,8 @@ from pathlib import Path
 
 Process = subprocess.Popen[bytes]
 STOP_TIMEOUT_S = 30
+SUBSCRIBERS, DATAGRAMS_ONLY = 61_030, 61_031
+"""Group ids, by which a sandbox cuts subscribers off, and keeps some from opening any stream."""
 FAKETIME_PATTERN = "*/faketime/libfaketimeMT.so.1"
 
 

@@ -77,8 +77,10 @@ class Query:
             and all(bound.holds(trade) for bound in self.bounds)
         )
 
-    def text(self, epoch_ns: int) -> str:
-        names = ["'" + symbol.replace("'", "''") + "'" for symbol in self.symbols]
+    def selection(self, respelt: bool = False) -> str:
+        """Its text without a window. `respelt` gives other words for the same."""
+        order, case = (-1, str.lower) if respelt else (1, str)
+        names = ["'" + symbol.replace("'", "''") + "'" for symbol in self.symbols[::order]]
         conditions = [bound.text() for bound in self.bounds]
         if names:
             among = f"= {names[0]}" if len(names) == 1 else f"IN ({', '.join(names)})"
@@ -86,13 +88,17 @@ class Query:
         if self.side:
             conditions.append(f"side = '{self.side}'")
         columns = ("symbol", *self.columns) if self.grouped else self.columns
-        epoch_ms = epoch_ns // 10**6
-        text = f"SELECT {', '.join(columns) or '*'} FROM trades"
+        text = case(f"SELECT {', '.join(columns) or '*'} FROM trades")
         if conditions:
-            text += " WHERE " + " AND ".join(conditions)
-        if self.grouped:
-            text += " GROUP BY symbol"
-        text += f" WINDOW {self.window * epoch_ms}ms"
+            text += " WHERE " + " AND ".join(conditions[::order])
+        return text + " GROUP BY symbol" * self.grouped
+
+    def text(self, epoch_ns: int, respelt: bool = False) -> str:
+        def duration(epochs: int) -> str:
+            ns = epochs * epoch_ns
+            return f"{decimals.show(ns)}s" if respelt else f"{ns // 10**6}ms"
+
+        text = f"{self.selection(respelt)} WINDOW {duration(self.window)}"
         if self.step > 1:
-            text += f" EVERY {self.step * epoch_ms}ms" + " ALIGNED" * self.aligned
+            text += f" EVERY {duration(self.step)}" + " ALIGNED" * self.aligned
         return text

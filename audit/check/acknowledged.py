@@ -2,30 +2,30 @@
 
 from bisect import bisect_left
 from collections import Counter
+from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
 from audit import wire
-from audit.check.history import History, Subscriber
+from audit.check.history import History, Publication
 from audit.check.oracle import printed
 from audit.check.tape import Tape
 from audit.check.verdict import Promise, Verdict
 from audit.folder import MILLISECOND
+from audit.query import Trade
 
 
-def check_kept(history: History, census: Subscriber, tape: Tape, verdict: Verdict) -> None:
+def check_kept(history: History, tape: Tape, verdict: Verdict) -> None:
     def broken(evidence: str) -> None:
         verdict.broken(Promise.KEPT, evidence)
 
     for each in history.publications:
-        if [ack.fields["row"] for ack in each.acks] != list(range(1, each.rows + 1)):
-            broken(f"{each.name} has {len(each.acks)} acknowledgements, not rows 1 to {each.rows}")
-        if each.trades != sorted(each.trades):
-            broken(f"{each.name}'s rows were sequenced out of order")
+        for problem in _mishaps(each, tape.published[each.name]):
+            broken(f"{each.name} {problem}")
     for one, other in pairwise(tape.own):
         if one.seq == other.seq or (one.time_ns or 0) > (other.time_ns or 0):
             broken(f"these acknowledgements conflict: {one} and {other}")
 
-    listed = [fields for result in census.results(1) for fields in result["added"]]
+    listed = tape.listed
     by_seq = {fields["seq"]: fields for fields in listed}
     for seq, times in Counter(fields["seq"] for fields in listed).items():
         if times > 1:
@@ -43,11 +43,32 @@ def check_kept(history: History, census: Subscriber, tape: Tape, verdict: Verdic
     for fields in by_seq.values():
         broken(f"the feed has {fields}, which nobody was told of")
 
-    sent = tape.generated + sum(each.rows for each in history.publications)
+    sent = tape.generated + len(tape.own)
     if tape.edges[-1] != sent:
         broken(f"{sent} trades were published, and the feed has {tape.edges[-1]}")
     verdict.counts["trades published"] = sent
-    verdict.counts["trades with their acknowledgements checked"] = len(tape.own)
+    verdict.counts["trades with their acknowledgements checked"] = sum(
+        len(each.acks) for each in history.publications
+    )
+
+
+def _mishaps(publication: Publication, trades: dict[int, Trade]) -> Iterator[str]:
+    """The feed has its rows in order: all of them, or after a disaster the first so many."""
+    count, acked = len(publication.rows), [ack.fields["row"] for ack in publication.acks]
+    if list(trades) != list(range(1, 1 + (count if publication.finished else len(trades)))):
+        yield f"has {count} rows, and the feed lacks some: it has {len(trades)}"
+    if list(trades.values()) != sorted(trades.values()):
+        yield "had its rows sequenced out of order"
+    if acked != sorted(set(acked) & trades.keys()):
+        yield "had a row acknowledged twice, out of order or without sending it"
+    # Only the command asks again for the acknowledgements that a killed run missed.
+    if publication.finished and not publication.endings[0]["library"] and len(acked) != count:
+        yield f"has {len(acked)} acknowledgements of {count} rows"
+    for ending in publication.endings:
+        if ending["exit_code"] != 0 and not (
+            ending["in_disaster"] and "restored" in ending["said"]
+        ):
+            yield f"ended with {ending['exit_code']}: {ending['said']}"
 
 
 def check_signed_first(history: History, verdict: Verdict) -> None:

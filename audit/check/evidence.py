@@ -1,12 +1,13 @@
 """What lasts beyond a subscription: recordings, withdrawn credentials and stored history."""
 
 import json
+import re
 from itertools import zip_longest
 
 from audit import wire
 from audit.check.history import History, Subscriber
 from audit.check.verdict import Promise, Verdict
-from audit.folder import Json
+from audit.folder import Json, bare
 
 
 def check_recording(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
@@ -17,7 +18,7 @@ def check_recording(subscriber: Subscriber, history: History, verdict: Verdict) 
             verdict.broken(Promise.RECORDED, f"{event['name']}: exit code {event['exit_code']}")
             continue
         lines = (history.folder / f"{subscriber.name}.proven").read_bytes().splitlines()
-        printed = (_offline(one) for one, _, _ in subscriber.runs[0].lines if "epoch" in one)
+        printed = (_offline(one) for one, _, _ in subscriber.runs[0].lines if "end_ns" in one)
         for proven, result in zip_longest(map(json.loads, lines), printed):
             if proven != result:
                 verdict.broken(Promise.RECORDED, f"{subscriber.name}: {proven} for {result}")
@@ -26,14 +27,16 @@ def check_recording(subscriber: Subscriber, history: History, verdict: Verdict) 
 
 
 def _offline(result: Json) -> Json:
-    return {key: value for key, value in result.items() if key != "relay"} | {"fresh": False}
+    return {key: value for key, value in result.items() if key not in ("relay", "repeated")} | {
+        "fresh": False
+    }
 
 
 def check_retired(subscriber: Subscriber, history: History, verdict: Verdict) -> None:
     """A `barred` relay was cut off before the oldest key that this subscriber accepts was made."""
     barred = {e["relay"] for e in history.events["barred"] if e["name"] == subscriber.name}
     for event, _, _ in subscriber.runs[0].lines:
-        if event["event"] == "result" and event["relay"] in barred:
+        if event["event"] == "result" and bare(event["relay"]) in barred:
             verdict.broken(Promise.RETIRED, f"{subscriber.name} accepted {event}")
 
 
@@ -46,6 +49,12 @@ def check_shut_out(history: History, verdict: Verdict) -> None:
         epoch = wire.varint(bytes.fromhex(event["head"]))[0]
         if epoch > replaced.get(event["node"], epoch):
             verdict.broken(Promise.SHUT_OUT, f"{event['node']} went on to sign epoch {epoch}")
+
+
+def check_old_client(history: History, verdict: Verdict) -> None:
+    for event in history.events["old client"]:
+        if '"result"' in event["said"] or not re.search("upgrade|version", event["said"]):
+            verdict.broken(Promise.OLD_CLIENT, f"it said: {event['said']}")
 
 
 def check_stored(history: History, verdict: Verdict) -> None:

@@ -20,30 +20,56 @@ Opinions = dict[tuple[Query, int], bytes]
 def check(subscriber: Subscriber, tape: Tape, settings: Settings, verdict: Verdict) -> Opinions:
     opinions: Opinions = {}
     for number, query in enumerate(subscriber.queries):
-        results = list(subscriber.results(number))
-        if not results:
-            continue
-        epochs = [result["epoch"] for result in results]
-        matching = tape.matching(query, range(window(query, min(epochs)).start, max(epochs) + 1))
-        if query.columns:
-            errors = _aggregates(query, results, matching, tape)
-        else:
-            errors = _listings(query, results, matching, settings)
-        for result, error in zip(results, errors, strict=True):
-            epoch = result["epoch"]
-            if int(result["end_ns"]) != settings.end_ns(epoch):
-                error = f"end_ns is {result['end_ns']}"
-            if error:
-                where = f"{subscriber.name} query {number} epoch {epoch} from {result['relay']}"
-                verdict.broken(Promise.EXACT, f"{where}: {error}; {query.text(settings.epoch_ns)}")
-            if tape.settles(query, window(query, epoch)):
-                verdict.counts[IN_FULL] += 1
-            else:
-                verdict.counts["results checked in part"] += 1
-                text = json.dumps(result["rows"], sort_keys=True)
-                opinions[query, epoch] = hashlib.sha256(text.encode()).digest()
-            verdict.counts["trades listed in results"] += len(result.get("added", ()))
+        if results := list(subscriber.results(number)):
+            name = f"{subscriber.name} query {number}"
+            opinions |= check_query(name, query, results, tape, settings, verdict)
+    _check_never_traded(subscriber, tape, verdict)
     return opinions
+
+
+def check_query(
+    name: str, query: Query, results: list[Json], tape: Tape, settings: Settings, verdict: Verdict
+) -> Opinions:
+    opinions: Opinions = {}
+    epochs = [result["epoch"] for result in results]
+    matching = tape.matching(query, range(window(query, min(epochs)).start, max(epochs) + 1))
+    if query.columns:
+        errors = _aggregates(query, results, matching, tape)
+    else:
+        errors = _listings(query, results, matching, settings)
+    for result, error in zip(results, errors, strict=True):
+        epoch = result["epoch"]
+        if int(result["end_ns"]) != settings.end_ns(epoch):
+            error = f"end_ns is {result['end_ns']}"
+        if error:
+            where = f"{name} epoch {epoch} from {result['relay']}"
+            verdict.broken(Promise.EXACT, f"{where}: {error}; {query.text(settings.epoch_ns)}")
+        if tape.settles(query, window(query, epoch)):
+            verdict.counts[IN_FULL] += 1
+        else:
+            verdict.counts["results checked in part"] += 1
+            text = json.dumps(result["rows"], sort_keys=True)
+            opinions[query, epoch] = hashlib.sha256(text.encode()).digest()
+        if "added" in result:
+            verdict.counts["trades listed in results"] += len(result["added"])
+            verdict.peak("trades: the largest window listed", result["size"])
+    return opinions
+
+
+def _check_never_traded(subscriber: Subscriber, tape: Tape, verdict: Verdict) -> None:
+    """The notice must hold for the result that it comes before."""
+    for run in subscriber.runs:
+        claims: dict[int, list[str]] = {}
+        for event, _, _ in run.lines:
+            if event["event"] == "never_traded":
+                claims[event["query"]] = event["symbols"]
+            elif event["event"] == "result":
+                for symbol in claims.pop(event["query"], ()):
+                    if tape.has_traded(symbol, event["epoch"]):
+                        verdict.broken(
+                            Promise.EXACT,
+                            f"{subscriber.name}: {symbol} had traded by epoch {event['epoch']}",
+                        )
 
 
 def _aggregates(
@@ -83,6 +109,12 @@ def _listings(
             expired = min(start, held[1]) - held[0]
             if result["expired"] != expired:
                 yield f"{result['expired']} expired, and {expired} should have"
+                continue
+        elif held and "repeated" in result:
+            repeated = max(0, series.span(window(query, result["epoch"] - query.step))[1] - start)
+            # A first result that a pipe repeats follows no other.
+            if result["repeated"] != repeated and result["epoch"] != results[0]["epoch"]:
+                yield f"{result['repeated']} are said to be repeated, and {repeated} are"
                 continue
         new = matching[start if result.get("reset") or not held else max(start, held[1]) : stop]
         added = [dict(fields) for fields in result["added"]]

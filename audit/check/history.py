@@ -56,10 +56,14 @@ class Subscriber:
 @dataclass(frozen=True)
 class Publication:
     name: str
-    rows: int
+    rows: list[list[str]]
     acks: list[Line]
-    trades: list[Trade]
-    """The acknowledged rows, as their acknowledgements place them."""
+    endings: list[Json]
+    """How it ended, each time that it was run to its end."""
+
+    @property
+    def finished(self) -> bool:
+        return any(ending["exit_code"] == 0 for ending in self.endings)
 
 
 class History:
@@ -77,7 +81,9 @@ class History:
         for line in (folder / "growth.jsonl").read_text().splitlines():
             name, size, absent_at, present_at = json.loads(line)
             self._growth[name].append((size, absent_at, present_at))
-        self.publications = [self._publication(name) for name in self.settings.publishers]
+        self.upgraded_at: int = max((event["at"] for event in self.events["upgrade"]), default=0)
+        publishers = dict.fromkeys(event["name"] for event in self.events["published"])
+        self.publications = [self._publication(name) for name in publishers]
         self.subscriber_names: list[str] = [event["name"] for event in self.events["subscriber"]]
 
     def subscriber(self, name: str) -> Subscriber:
@@ -100,6 +106,11 @@ class History:
     def _run(self, stop: Json, following: Json | None) -> Run:
         limit = following["start"] if following and following["file"] == stop["file"] else None
         lines, torn, end = self._lines(stop["file"], stop["label"], stop["start"], limit)
+        for fields, _, _ in lines:
+            if fields.get("query") is not None:  # a run numbers only the queries that it has
+                fields["query"] = stop["asked"][fields["query"]]
+            if fields.get("reset") and stop["at"] > self.upgraded_at:
+                fields.setdefault("repeated", 0)  # the first release does not say
         heard_until = stop["at"]
         if stop["lost_bytes"]:
             heard_until = min(heard_until, self._dates(stop["label"], end + 1)[0])
@@ -134,11 +145,8 @@ class History:
         with (self.folder / f"{name}.csv").open(newline="", encoding="utf-8") as file:
             rows = list(csv.reader(file))[1:]
         acks, _, _ = self._lines(f"{name}.acks", f"{name}.acks")
-        trades = [
-            trade_from_row(row, ack["seq"], ack["epoch"], int(ack["time_ns"]))
-            for row, (ack, _, _) in zip(rows, acks, strict=False)
-        ]
-        return Publication(name, len(rows), acks, trades)
+        endings = [event for event in self.events["published"] if event["name"] == name]
+        return Publication(name, rows, acks, endings)
 
 
 def _parsed(line: bytes) -> Json | None:

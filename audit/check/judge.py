@@ -4,11 +4,21 @@ import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
 
-from audit.check import acknowledged, evidence, exact, freshness, heads, leaving, order
+from audit.check import (
+    acknowledged,
+    evidence,
+    exact,
+    freshness,
+    heads,
+    leaving,
+    order,
+    punctual,
+    receipts,
+)
 from audit.check.history import History
 from audit.check.tape import Tape
 from audit.check.verdict import Promise, Verdict
-from audit.folder import CENSUS
+from audit.folder import CENSUS, Json
 
 MAX_WORKERS = 5
 """Each ends up with its own copy of much of the tape."""
@@ -17,6 +27,9 @@ OCCASIONS = {
     Promise.SHUT_OUT: ["replaced", "revoked"],
     Promise.LEAVES: ["departure"],
     Promise.RECORDED: ["verify"],
+    Promise.RECEIPT: ["receipt"],
+    Promise.ON_TIME: ["owed"],
+    Promise.OLD_CLIENT: ["old client"],
     Promise.MENDED: ["stored"],
 }
 """The events without which a promise was not put to the test."""
@@ -27,12 +40,14 @@ def judge(history: History) -> Verdict:
     verdict = Verdict()
     census = history.subscriber(CENSUS)
     tape = Tape(history, census)
-    acknowledged.check_kept(history, census, tape, verdict)
+    acknowledged.check_kept(history, tape, verdict)
     acknowledged.check_signed_first(history, verdict)
     heads.check(history, verdict)
     evidence.check_stored(history, verdict)
     evidence.check_shut_out(history, verdict)
+    evidence.check_old_client(history, verdict)
     leaving.check(history, verdict)
+    punctual.check(history, verdict)
     _check_subscribers(history, tape, verdict)
     for event in history.events["stuck"]:
         epoch = history.settings.epoch_at(event["at"])
@@ -62,11 +77,19 @@ def _check_subscribers(history: History, tape: Tape, verdict: Verdict) -> None:
                 if agreed.setdefault((query, epoch), digest) != digest:
                     text = query.text(history.settings.epoch_ns)
                     verdict.broken(Promise.EXACT, f"{name} disagrees at epoch {epoch} on {text}")
+        for part in pool.map(_check_receipt, history.events["receipt"]):
+            verdict.absorb(part)
 
 
 def _inherit(history: History, tape: Tape) -> None:
     global _inherited
     _inherited = history, tape
+
+
+def _check_receipt(event: Json) -> Verdict:
+    verdict = Verdict()
+    receipts.check(event, *_inherited, verdict)
+    return verdict
 
 
 def _check_subscriber(name: str) -> tuple[Verdict, exact.Opinions]:
@@ -104,13 +127,13 @@ def _check_tested(history: History, verdict: Verdict) -> None:
     )
     needs = {
         "no fault was seen to hit a node": troubled,
-        "no lie reached a subscriber": verdict.counts["notices: rejected"],
         "no subscriber changed relays": verdict.counts["notices: switched"],
         "no heads were compared": verdict.counts[heads.COMPARED],
         "no result was checked": verdict.counts[exact.IN_FULL],
     }
     for client in {event["client"] for event in history.events["subscriber"]}:
         needs[f"no result came through {client}"] = verdict.counts[f"results through: {client}"]
+        needs[f"no lie reached {client}"] = verdict.counts[f"lies rejected through: {client}"]
     for complaint, count in needs.items():
         if not count:
             verdict.broken(Promise.TESTED, complaint)

@@ -57,6 +57,8 @@ def check_notices(subscriber: Subscriber, history: History, verdict: Verdict) ->
             evidence = f"{subscriber.name} in epoch {history.settings.epoch_at(at)}: {event}"
             if kind == "rejected" and bare(event["relay"]) not in history.settings.liars:
                 verdict.broken(Promise.HONEST, evidence)
+            elif kind == "rejected":
+                verdict.counts[f"lies rejected through: {subscriber.client}"] += 1
             elif kind == "ended":
                 verdict.broken(Promise.PROGRESS, evidence)
             else:

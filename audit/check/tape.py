@@ -10,20 +10,42 @@ import itertools
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
-from audit.check.history import History, Subscriber, trade_from_row
-from audit.folder import EXCERPT
+from audit.check.history import History, Publication, Subscriber, trade_from_row
+from audit.decimals import UNIT
+from audit.folder import EXCERPT, LARGE_DIGITS, Json
 from audit.query import Query, Trade
+
+LARGE = 10 ** (LARGE_DIGITS - 1) * UNIT
+
+
+def _only_large(query: Query) -> bool:
+    return any(
+        b.column == "qty" and "<" not in b.comparison and b.value >= LARGE for b in query.bounds
+    )
+
+
+def _only_negative(query: Query) -> bool:
+    return any(b[:2] == ("price", "<") and b.value <= 0 for b in query.bounds)
 
 
 class Tape:
-    """Every trade of a known symbol, at a negative price, or in a *whole* epoch."""
+    """Every trade that is of a known symbol, at a negative price, large, or in a *whole* epoch."""
 
     def __init__(self, history: History, census: Subscriber) -> None:
         counts = {result["epoch"]: result["rows"][0]["count"] for result in census.results(0)}
         epochs = range(max(counts, default=-1) + 1)
         self.edges = [0, *itertools.accumulate(counts.get(epoch, 0) for epoch in epochs)]
         """The number of trades before each epoch."""
-        self.own = sorted(trade for each in history.publications for trade in each.trades)
+        self.listed = [
+            fields
+            for result in census.results(1)
+            for fields in result["added"][result.get("repeated", 0) :]
+        ]
+        """The audit's own trades, as the feed has them."""
+        by_ref = {fields.get("ref"): fields for fields in self.listed}
+        self.published = {each.name: self._placed(each, by_ref) for each in history.publications}
+        """Each publisher's trades by row, from 1."""
+        self.own = sorted(trade for rows in self.published.values() for trade in rows.values())
         self._generated_before = [trade.seq - 1 - n for n, trade in enumerate(self.own)]
         self.known = set(history.settings.tracked) | {trade.symbol for trade in self.own}
         spans = history.settings.whole_spans()
@@ -34,6 +56,8 @@ class Tape:
         self._by_symbol: dict[str, list[Trade]] = defaultdict(list)
         for trade in self._trades:
             self._by_symbol[trade.symbol].append(trade)
+        self._large = [trade for trade in self._trades if trade.qty >= LARGE]
+        self._negative = [trade for trade in self._trades if trade.price < 0]
 
     def epoch_of(self, seq: int) -> int:
         return bisect_left(self.edges, seq) - 1
@@ -46,18 +70,40 @@ class Tape:
         """Whether the tape has every trade that the query could match in those epochs."""
         return (
             bool(query.symbols)  # the recorder names only its own symbols and tracked ones
-            or any(b[:2] == ("price", "<") and b.value <= 0 for b in query.bounds)
+            or _only_large(query)
+            or _only_negative(query)
             or all(epoch in self._whole or epoch >= len(self.edges) - 1 for epoch in epochs)
         )
 
     def matching(self, query: Query, epochs: range) -> list[Trade]:
-        sources = [self._by_symbol[symbol] for symbol in set(query.symbols)] or [self._trades]
+        sources = [self._by_symbol[symbol] for symbol in set(query.symbols)] or [
+            self._large
+            if _only_large(query)
+            else self._negative
+            if _only_negative(query)
+            else self._trades
+        ]
         found: list[Trade] = []
         for trades in sources:
             start = bisect_left(trades, epochs.start, key=lambda trade: trade.epoch)
             stop = bisect_left(trades, epochs.stop, key=lambda trade: trade.epoch)
             found += filter(query.matches, trades[start:stop])
         return sorted(found)
+
+    def has_traded(self, symbol: str, epoch: int) -> bool:
+        return any(trade.epoch <= epoch for trade in self._by_symbol[symbol][:1])
+
+    def _placed(self, publication: Publication, by_ref: dict[str | None, Json]) -> dict[int, Trade]:
+        """A row whose acknowledgement nobody heard is looked for in the feed, by its ref."""
+        acks = {ack.fields["row"]: ack.fields for ack in publication.acks}
+        trades = {}
+        for number, row in enumerate(publication.rows, 1):
+            if found := acks.get(number) or by_ref.get(f"{publication.name}-{number}"):
+                seq, time_ns = found["seq"], int(found["time_ns"])
+                trades[number] = trade_from_row(
+                    row, seq, found.get("epoch", self.epoch_of(seq)), time_ns
+                )
+        return trades
 
     def _lies_within(self, epoch: int, spans: list[range]) -> bool:
         start, stop = self._rows_before(epoch), self._rows_before(epoch + 1)

@@ -10,11 +10,12 @@ import time
 import tomllib
 
 from audit.faults import disks
-from audit.faults.cluster import Node
+from audit.faults.cluster import BACKUPS, Node
 from audit.faults.kinds import Blow
 from audit.folder import Json
 from audit.processes import AuditError
-from audit.record.recorder import Plan, Recorder
+from audit.record.plan import Plan
+from audit.record.recorder import Recorder
 
 ATTEMPT_S = 20
 SHUT_OUT_S = 3
@@ -32,6 +33,7 @@ class Changes:
         self._plan = plan
         self._recorder = recorder
         self._numbers = itertools.count()
+        self.backup = plan.cluster / BACKUPS / "exchange"
         self._turn = threading.Lock()
         """There is one operator, whose commands rewrite the same files."""
 
@@ -51,6 +53,12 @@ class Changes:
     def rotate(self, *flags: str) -> bool:
         self._recorder.log.add("rotation")
         return self._succeeds("keys", "rotate", *flags)
+
+    def back_up(self) -> bool:
+        """Adds to the same copy each time, also after an attempt that was cut short."""
+        done = self._succeeds("backup", "--to", str(self.backup))
+        self._recorder.log.add("backup", done=done)
+        return done
 
     def relist(self, relays: list[Node]) -> None:
         """Makes these the signed list."""

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -18,9 +19,15 @@ from audit import processes
 from audit.faults import sandbox
 from audit.folder import Json
 from audit.processes import AuditError, Children
+from audit.record.plan import Plan
 
 RELAYS = 5
 SMALL_RELAY = "relay-3"
+FEEDERS = ("feeder-0", "feeder-1")
+"""The operator's own relays, which are not listed."""
+FED = ("relay-2", SMALL_RELAY)
+"""These have the feeders as their upstreams."""
+BACKUPS = "backups"
 ONE_THREAD = ("relay-1", "relay-2")
 """Each thread measures the link by itself, which takes a few dozen subscribers."""
 FLAGS = {
@@ -29,26 +36,29 @@ FLAGS = {
     SMALL_RELAY: ["--max-subscribers", "4", "--max-bytes", "150KB"],  # always overloaded
 }
 LIAR = RELAYS - 1
-RETENTION_S = 120
+RETENTION_S = 480
 """Room for the longest window of single trades, a start in the past and an outage."""
 START_TIMEOUT_S = 120
-SPARE_PORTS = range(7000, 10_000, 500)
-"""Each seat's block, for new members. `up` takes higher ports."""
+SPARE_PORTS = range(3000, 10_000, 500)
+"""Each seat's block, for new members and for datagrams of the feed. `up` takes higher ports."""
+FEEDER_PORTS = (2900, 2901)
 CERTIFICATE = "relays.pem"
 """It lies beside the cluster's folder."""
 
 
 class Node:
-    def __init__(self, entry: Json, feed_address: str, group: int, children: Children) -> None:
+    def __init__(
+        self, entry: Json, feed_address: str, group: int, plan: Plan, children: Children
+    ) -> None:
         self.role: str = entry["role"]
-        self.can_fill = False
+        self.trades_per_s = plan.rate
         self.busy = threading.Lock()
         """Held while a fault has this node."""
-        self._sandboxed = False
+        self._sandboxed = plan.sandboxed
         self._env = dict(os.environ)
-        self._children = children
+        self.children = children
         first = SPARE_PORTS.start + (group - sandbox.GROUPS.start) * SPARE_PORTS.step
-        self._spare = list(range(first, first + SPARE_PORTS.step)) * (self.role == "exchange")
+        self._spare = list(range(first, first + SPARE_PORTS.step))
         ports = {int(address.rpartition(":")[2]) for address in (entry["address"], feed_address)}
         self.host = sandbox.Host(group, (*ports, *self._spare))
         """It covers every member that ever has this seat, so no replacement leaks through a cut."""
@@ -63,6 +73,8 @@ class Node:
         self.backup = self.disk / "backup"
         self.clock = self.home / "clock"
         self.argv: list[str] = entry["argv"] + FLAGS.get(self.name, [])
+        if self.role == "feeder":
+            self.argv += ["--feed-port", self.new_address().rpartition(":")[2]]
 
     def new_address(self) -> str:
         while self._spare:
@@ -78,51 +90,94 @@ class Node:
         argv = [*self.argv[:-1], f"{home}/node.toml"]
         entry = {"name": data.parent.name, "data_dir": data, "argv": argv}
         self._become(entry, feed_address)
-        self.move_in(self._sandboxed, self.can_fill, self._cleanup)
+        self.move_in(self._cleanup)
         self.start()
 
-    def move_in(self, sandboxed: bool, in_memory: bool, cleanup: ExitStack) -> None:
+    def move_in(self, cleanup: ExitStack) -> None:
         """Puts its data on a disk of its own, and gives it a clock of its own."""
-        self.disk.mkdir()
-        cleanup.callback(shutil.rmtree, self.disk, ignore_errors=True)
-        self._sandboxed, self._cleanup = sandboxed, cleanup
-        self.can_fill = sandboxed and in_memory
-        if self.can_fill:
-            sandbox.mount_disk(self.disk)
-            cleanup.callback(sandbox.unmount_disk, self.disk)
+        self._cleanup = cleanup
+        _make_disk(self.disk, self._sandboxed, cleanup)
         shutil.move(self.home / "data", self.data)
         (self.home / "data").symlink_to(self.data)
-        if sandboxed and self.role == "exchange":
+        if self._sandboxed and self.role == "exchange":
             processes.replace_text(self.clock, "+0")
             self._env = self._env | processes.false_clock(self.clock)
 
+    def shorten_history(self, seconds: int) -> None:
+        """It takes effect at the next start."""
+        if self.role == "exchange":
+            config = Path(self.argv[-1])
+            config.write_text(
+                re.sub(r"retention_s = \d+", f"retention_s = {seconds}", config.read_text())
+            )
+        else:
+            self.argv[self.argv.index("--keep-trades") + 1] = f"{seconds}s"
+
     def start(self) -> None:
         group = self.host.group if self._sandboxed else None
-        self.process = self._children.start(self.argv, self.home / "log", None, self._env, group)
+        self.process = self.children.start(self.argv, self.home / "log", None, self._env, group)
 
     def kill(self) -> None:
         self.process.kill()
         self.process.wait()
 
 
+def _make_disk(path: Path, sandboxed: bool, cleanup: ExitStack) -> None:
+    path.mkdir()
+    cleanup.callback(shutil.rmtree, path, ignore_errors=True)
+    if sandboxed:
+        sandbox.mount_disk(path)
+        cleanup.callback(sandbox.unmount_disk, path)
+
+
 @contextmanager
-def local_cluster(
-    program: Path, folder: Path, members: int, sandboxed: bool, children: Children
-) -> Iterator[list[Node]]:
-    """Yields the running nodes. Afterwards their data is gone, and their logs remain."""
-    _create(program, folder, members, children)
+def taken_over(plan: Plan, children: Children) -> Iterator[list[Node]]:
+    """Runs the nodes that `up` left, the liar last. Afterwards their logs remain, and no data."""
+    folder = plan.cluster
     upstreams = tomllib.loads((folder / "feed.toml").read_text())["upstreams"]
+    entries = json.loads((folder / "nodes.json").read_text())
+    feeders = [_feeder(plan, name, port) for name, port in zip(FEEDERS, FEEDER_PORTS, strict=True)]
+    entries[len(upstreams) : len(upstreams)] = feeders
     nodes: list[Node] = []
     with ExitStack() as cleanup, ExitStack() as running:
-        for number, entry in enumerate(json.loads((folder / "nodes.json").read_text())):
+        _make_disk(folder / BACKUPS, plan.sandboxed, cleanup)
+        for number, entry in enumerate(entries):
+            entry["argv"][0] = str(plan.program)
+            if plan.old and entry["role"] == "relay":
+                entry["argv"] += _credentials(plan, entry["name"], entry["address"])
+            for feeder in feeders if entry["name"] in FED else ():
+                entry["argv"] += ["--upstream", feeder["address"]]
             address = upstreams[number] if entry["role"] == "exchange" else entry["address"]
-            nodes.append(Node(entry, address, sandbox.GROUPS[number], children))
-            nodes[-1].move_in(sandboxed, number % 2 == 0, cleanup)
+            nodes.append(Node(entry, address, sandbox.GROUPS[number], plan, children))
+            nodes[-1].move_in(cleanup)
         processes.replace_text(nodes[-1].home / "orders", "honest")
         for node in nodes:
             node.start()
             running.callback(node.kill)
         yield nodes
+
+
+def _feeder(plan: Plan, name: str, port: int) -> Json:
+    address, data = f"127.0.0.1:{port}", plan.cluster / name / "data"
+    data.mkdir(parents=True)
+    argv = [
+        str(plan.program),
+        "relay",
+        "--feed",
+        str(plan.cluster / "feed.toml"),
+        "--dir",
+        str(data),
+    ]
+    argv += ["--listen", address, "--keep-trades", f"{RETENTION_S}s", "--threads", "1"]
+    argv += _credentials(plan, name, address, "--own")
+    return {"name": name, "role": "feeder", "address": address, "data_dir": data, "argv": argv}
+
+
+def _credentials(plan: Plan, name: str, address: str, *flags: str) -> list[str]:
+    file = str(plan.cluster / f"{name}.toml")
+    argv = [str(plan.program), "relays", "issue", "--operator", str(plan.cluster / "operator.toml")]
+    subprocess.run([*argv, "--out", file, *flags, address], stdout=subprocess.DEVNULL, check=True)
+    return ["--credentials", file]
 
 
 def _certify(certificate: Path) -> list[str]:
@@ -135,16 +190,19 @@ def _certify(certificate: Path) -> list[str]:
     return ["--tls-cert", str(certificate), "--tls-key", str(key)]
 
 
-def _create(program: Path, folder: Path, members: int, children: Children) -> None:
+@contextmanager
+def up(program: Path, folder: Path, members: int, children: Children) -> Iterator[list[str]]:
+    """Makes a cluster, which runs meanwhile. Yields its liar's address."""
     log = folder.with_name("up.log")
     argv = [str(program), "up", "--dir", str(folder), "--exchange", str(members)]
     argv += ["--relays", str(RELAYS), "--lie", f"{LIAR}=any", "--retention-s", str(RETENTION_S)]
     argv += ["--", "--keep-trades", f"{RETENTION_S}s", *_certify(folder.with_name(CERTIFICATE))]
-    up = children.start(argv, log)
+    process = children.start(argv, log)
     deadline = time.monotonic() + START_TIMEOUT_S
     while "\nready" not in log.read_text():
-        if up.poll() is not None or time.monotonic() > deadline:
+        if process.poll() is not None or time.monotonic() > deadline:
             raise AuditError(f"the cluster did not start:\n{log.read_text()}")
         time.sleep(0.1)
-    up.send_signal(signal.SIGINT)
-    processes.wait(up)
+    yield [tomllib.loads((folder / "feed.toml").read_text())["relays"][LIAR]]
+    process.send_signal(signal.SIGINT)
+    processes.wait(process)

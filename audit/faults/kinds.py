@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from audit import processes
-from audit.faults import disks, sandbox
+from audit.faults import disks, sandbox, slow
 from audit.faults.cluster import Node
 from audit.folder import Json
 
@@ -18,7 +18,7 @@ from audit.folder import Json
 class Blow:
     node: Node
     peers: list[Node]
-    """The exchange's other nodes."""
+    """The exchange's other nodes, and for a relay the operator's relays too."""
     rng: random.Random
     lasts_s: float
     spared: list[Node]
@@ -155,6 +155,26 @@ def full_disk(blow: Blow) -> Json:
     node.kill()
     node.start()
     return {"hit": full, "exit_code": code}
+
+
+def failed_fsync(blow: Blow) -> Json:
+    with slow.tampered_syncs(blow.node, "error=EIO") as outcome:
+        time.sleep(blow.lasts_s + 1)
+    time.sleep(0.5)
+    code = blow.node.process.poll()
+    blow.node.kill()
+    blow.node.start()
+    return outcome | {"exit_code": code}
+
+
+def slowed(slowness: slow.Slowness) -> "Kind":
+    def kind(blow: Blow) -> Json:
+        with slowness(blow.node, blow.rng) as outcome:
+            time.sleep(blow.lasts_s + 1.5)
+        return outcome
+
+    kind.__name__ = slowness.__name__
+    return kind
 
 
 @contextmanager

@@ -9,7 +9,8 @@ from audit.faults.cluster import Node
 from audit.faults.kinds import Blow
 from audit.folder import Json
 from audit.record import questions
-from audit.record.recorder import Plan, Recorder
+from audit.record.plan import Plan
+from audit.record.recorder import Recorder
 from audit.record.watcher import Watcher
 
 CROWD_PER_SUBSCRIBER = 4
@@ -34,7 +35,7 @@ class Scenes:
             node.start()
         refusals = 0
         if self._changes.rotate("--retire"):
-            first = max(0, recorder.settings.epoch_at(time.time_ns()) - 100)
+            first = max(0, recorder.now() - 100)
             guest = recorder.guest([questions.BAIT], [node.feed_address], first)
             recorder.log.add("barred", name=guest.name, relay=node.feed_address)
             time.sleep(2)
@@ -45,7 +46,7 @@ class Scenes:
     def spoil_datagrams(self, blow: Blow) -> Json:
         """Hits the short and the long datagrams of subscribers that cannot leave."""
         node, rng, name = blow.node, blow.rng, f"cut{blow.node.host.group}"
-        offsets = [8 + rng.randrange(span) for span in (16, 200, 600, 3000)]  # past UDP's header
+        offsets = [8 + rng.randrange(span) for span in (16, 200, 600, 1400)]  # past UDP's header
         ways = {
             "damaged": [
                 f"udp length > {offset} numgen random mod 8 0 "
@@ -54,7 +55,7 @@ class Scenes:
             ],
             "repeated": ["counter dup to 127.0.0.1 device lo"],
             "dropped": ["counter drop"],
-            "dropped if long": ["udp length > 1480 counter drop"],
+            "dropped if long": ["udp length > 1300 counter drop"],
         }
         way = rng.choice(["damaged", *ways])
         guests = [
@@ -62,7 +63,9 @@ class Scenes:
             for queries in ([questions.BAIT], questions.RESTART_QUERIES) * 2
         ]
         time.sleep(1)
-        sandbox.spoil_datagrams(name, node.host, ways[way])
+        sandbox.spoil_datagrams(
+            name, node.host, ways[way], "postrouting" if way == "repeated" else "input"
+        )
         time.sleep(1 + blow.lasts_s)
         packets = sandbox.mend(name)
         for guest in guests:

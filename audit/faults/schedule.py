@@ -8,20 +8,25 @@ import random
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from itertools import chain
 from typing import TypeVar
 
 from audit import processes
-from audit.faults import kinds
+from audit.faults import kinds, slow
 from audit.faults.changes import Changes
 from audit.faults.clocks import Clocks
-from audit.faults.cluster import ONE_THREAD, SMALL_RELAY, Node
+from audit.faults.cluster import FED, ONE_THREAD, SMALL_RELAY, Node
 from audit.faults.departures import Departures
+from audit.faults.disasters import Disasters
 from audit.faults.kinds import Blow, Kind
+from audit.faults.punctual import Punctual
 from audit.faults.scenes import Scenes
 from audit.faults.scrub import scrub
-from audit.record.recorder import Plan, Recorder
+from audit.record.plan import Plan
+from audit.record.recorder import Recorder
 
-LYING_MODES = "drop forge alter replay swap skip lag stall garbage any".split()  # noqa: SIM905
+FORGERIES = ["drop", "forge", "alter", "swap", "garbage"]
+TRICKS = "replay skip lag stall any full heads late slip refuse hold-nonces old-list".split()  # noqa: SIM905
 LIE_S = 3.5
 T = TypeVar("T")
 
@@ -33,7 +38,7 @@ def _deal(rng: random.Random, cards: Sequence[T]) -> Iterator[T]:
 
 
 class Schedule:
-    def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder, sandboxed: bool) -> None:
+    def __init__(self, plan: Plan, nodes: list[Node], recorder: Recorder) -> None:
         self._members = [node for node in nodes if node.role == "exchange"]
         *self._relays, self._liar = [node for node in nodes if node.role == "relay"]
         self._nodes = nodes
@@ -41,14 +46,17 @@ class Schedule:
         self._scenes = Scenes(plan, nodes, recorder, self._changes)
         self._departures = Departures(nodes, recorder, self._changes)
         self._recorder = recorder
-        self._sandboxed = sandboxed
+        self._sandboxed = plan.sandboxed
+        self._feeders = [node for node in nodes if node.role == "feeder"]
+        self._rng = plan.rng
 
     def lanes(self) -> list[Callable[[], None]]:
         mild = (
             kinds.HARMLESS
             + [kinds.partition, kinds.partition, kinds.lose_packets] * self._sandboxed
         )
-        severe = mild + kinds.LOSING_DATA + [kinds.full_disk] * self._sandboxed
+        mild += [kinds.slowed(slowness) for slowness in slow.EVERY_WAY] * self._sandboxed
+        severe = mild + kinds.LOSING_DATA + [kinds.full_disk, kinds.failed_fsync] * self._sandboxed
         special = [kinds.step_clock, kinds.forget_a_commit] * self._sandboxed
         special += [self._changes.replace_member, self._changes.revoke_publisher]
         go = self._departures
@@ -62,6 +70,7 @@ class Schedule:
             lambda: self._lane("scenes", roomy, scenes, (2, 12)),
             lambda: self._lane("full links", simple, [self._scenes.full_link], (10, 60)),
             lambda: self._last_relay(roomy),
+            lambda: self._punctual(roomy),
         ]
         return [
             *of_the_network * self._sandboxed,
@@ -70,13 +79,20 @@ class Schedule:
             lambda: self._lane("exchange again", self._members, mild, (8, 25)),
             lambda: self._lane("relays", self._relays, of_relays, (0.5, 3)),
             lambda: self._lane("relays again", self._relays, of_relays, (0.5, 3)),
+            lambda: self._lane("feeders", self._feeders, of_relays, (3, 10)),
             lambda: self._lane("departures", roomy, departures, (5, 25), spare=1),
             lambda: self._lane("starved", roomy, [self._scenes.starve], (10, 60)),
             self._blackouts,
             self._lies,
             self._rotations,
+            self._backups,
             self._watch_for_crashes,
         ]
+
+    def then(self) -> None:
+        """The faults that end every publisher's stream."""
+        if self._sandboxed:
+            Disasters(self._members, self._recorder, self._changes).play(self._rng("disasters"))
 
     def last(self) -> None:
         """The fault that needs a cluster with no client."""
@@ -85,9 +101,6 @@ class Schedule:
         scrub(self._nodes, self._rng("scrub"), self._recorder.log)
         for node in self._nodes:
             self._note_crash(node)
-
-    def _rng(self, lane: str) -> random.Random:
-        return random.Random(f"{self._recorder.settings.seed} {lane}")
 
     def _lane(
         self,
@@ -103,7 +116,7 @@ class Schedule:
                 return
             own_rng = random.Random(rng.random())  # keeps later draws independent of the outcome
             leader = recorder.prober.leader()
-            able = [node for node in nodes if node.can_fill or kind is not kinds.full_disk]
+            able = list(nodes)
             if replaces := kind == self._changes.replace_member:
                 able = able[1:]  # `publisher.toml` is not rewritten, and must name some member
             own_rng.shuffle(able)
@@ -112,6 +125,7 @@ class Schedule:
             node = next((node for node in able if not node.busy.locked()), able[0])
             role = "leader" if node.name == leader else node.role.replace("exchange", "follower")
             peers = [member for member in self._members if member is not node]
+            peers += self._feeders * (node.name in FED)
             forgets = kind is kinds.forget_a_commit
             spared = peers if forgets else [other for other in able if other is not node][:spare]
             with self._holding([node, *spared]):
@@ -137,10 +151,7 @@ class Schedule:
             yield
 
     def _recovers(self, node: Node) -> bool:
-        recorder, since = self._recorder, time.time_ns()
-        return recorder.wait_for(
-            lambda: recorder.prober.whole(since, node.feed_address), f"{node.name} to recover"
-        )
+        return self._recorder.wait_until_whole(f"{node.name} to recover", node.feed_address)
 
     def _blackouts(self) -> None:
         """Kills every member of the exchange at once, or every honest relay."""
@@ -166,12 +177,38 @@ class Schedule:
         rng = self._rng("last relay")
         while not self._recorder.over.wait(rng.uniform(60, 240)):
             node, *spared = rng.sample(relays, 3)
-            with self._holding([*self._members, *relays]):
+            with self._holding([*self._members, *self._feeders, *relays]):
                 started = time.time_ns()
                 blow = Blow(node, self._members, rng, rng.uniform(0.1, 3.5), spared)
                 outcome = self._departures.leave_one_relay(blow)
             self._recorder.log.add(
                 "fault", what="leave one relay", role="relay", started=started, **outcome
+            )
+
+    def _punctual(self, relays: list[Node]) -> None:
+        recorder, rng = self._recorder, self._rng("punctual")
+        scenes = Punctual(recorder, self._feeders)
+        of_members = [
+            scenes.beside(way) for way in (slow.slow_disk, slow.slow_processor, slow.narrow_link)
+        ]
+        others: list[Kind] = [scenes.cut_off_every_subscriber, scenes.halt_the_exchange]
+        others += [scenes.far_relay, scenes.narrow_relay, scenes.empty_relay]
+        for kind in _deal(rng, [*of_members, *others, scenes.feeders_fail_in_turn]):
+            if recorder.over.wait(rng.uniform(15, 45)):
+                return
+            own_rng = random.Random(rng.random())
+            fed = kind == scenes.feeders_fail_in_turn
+            used = [relay for relay in relays if (relay.name in FED) == fed]
+            with self._holding([*self._members, *used, *self._feeders * fed]):
+                if (leader := self._settled_leader()) is None or not all(map(self._recovers, used)):
+                    return
+                node = own_rng.choice([leader, *self._members] if kind in of_members else used)
+                started = time.time_ns()
+                outcome = kind(Blow(node, self._members, own_rng, own_rng.uniform(0.1, 3.5), used))
+            role = "leader" if node is leader else node.role.replace("exchange", "follower")
+            what = kind.__name__.replace("_", " ")
+            recorder.log.add(
+                "fault", what=what, role=role, name=node.name, started=started, **outcome
             )
 
     def _clocks(self, clocks: Clocks) -> None:
@@ -207,7 +244,9 @@ class Schedule:
     def _lies(self) -> None:
         recorder, rng = self._recorder, self._rng("lies")
         orders = self._liar.home / "orders"
-        for mode in _deal(rng, LYING_MODES):
+        for mode in chain.from_iterable(
+            zip(_deal(rng, FORGERIES), _deal(rng, TRICKS), strict=True)
+        ):
             if recorder.over.wait(rng.uniform(0.2, 1)):
                 return
             started, told = time.time_ns(), self._told()
@@ -226,6 +265,11 @@ class Schedule:
         rng = self._rng("rotations")
         while not self._recorder.over.wait(rng.uniform(15, 90)):
             self._changes.rotate()
+
+    def _backups(self) -> None:
+        rng = self._rng("backups")
+        while not self._recorder.over.wait(rng.uniform(15, 60)):
+            self._changes.back_up()
 
     def _told(self) -> int:
         path = self._liar.home / "orders.told"

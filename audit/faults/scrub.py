@@ -14,8 +14,10 @@ from audit.record.recorder import PROGRESS_TIMEOUT_S
 
 SCAN_BYTES_PER_S = 4 << 20
 """docs/feed.md: how fast a node reads its history back."""
-RECENT_PAGES = 200
-"""These outlast the wait."""
+KEEP_S = 60
+"""The trades that nodes keep from now on, so that a scan is short."""
+RECENT_PAGES = {".trades": 8, ".page": 200}
+"""Where the damage goes. Those pages outlast the wait."""
 
 
 def scrub(nodes: list[Node], rng: random.Random, log: EventLog) -> None:
@@ -27,10 +29,11 @@ def scrub(nodes: list[Node], rng: random.Random, log: EventLog) -> None:
         files = disks.history(node.data)
         most_bytes = max(most_bytes, sum(file.length for file in files))
         for kind in disks.KINDS if node in victims else ():
-            recent = [file for file in files if file.name.endswith(kind)][-RECENT_PAGES:]
+            recent = [file for file in files if file.name.endswith(kind)][-RECENT_PAGES[kind] :]
             for file in rng.sample(recent, min(len(recent), 3)):
                 disks.flip_in_place(file, rng)
                 damaged.append([node.name, file.name])
+        node.shorten_history(KEEP_S)
         node.start()
     started = time.monotonic()
     deadline = started + most_bytes / SCAN_BYTES_PER_S + PROGRESS_TIMEOUT_S

@@ -27,14 +27,17 @@ SYMBOLS = tuple(PRICES)
 REFS = ["", "", 'a "quoted", ref', "銅\u202e", "r" * 64]
 
 
-def write_trades(path: Path, rng: random.Random, rate: int, seconds: int) -> None:
+def write_trades(
+    path: Path, rng: random.Random, rate: int, seconds: int, unique_refs: bool
+) -> None:
     with path.open("w", newline="", encoding="utf-8") as file:
         rows = csv.writer(file, lineterminator="\n")
         rows.writerow(["symbol", "price", "qty", "side", "ref"])
         for row in range(rate * seconds):
             symbol = _symbol(rng, row / rate, seconds)
             qty = {"AU.ZERO": 0, FLICKER: UNIT}.get(symbol, rng.choice(QUANTITIES))
-            ref = rng.choice(REFS) if rng.random() < 0.3 else f"{path.stem}-{row + 1}"
+            odd = rng.random() < 0.3 and not unique_refs
+            ref = rng.choice(REFS) if odd else f"{path.stem}-{row + 1}"
             side = rng.choice(["buy", "sell", ""])
             rows.writerow([symbol, show(rng.choice(PRICES[symbol])), show(qty), side, ref])
 

@@ -1,23 +1,67 @@
-"""What every client needs, and the `publish` process, which can be stopped and resumed."""
+"""The ways to subscribe and publish, and what each of them needs."""
 
-import signal
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from audit import processes
 from audit.folder import EventLog
-from audit.processes import Children
+from audit.processes import DATAGRAMS_ONLY, SUBSCRIBERS, Children
 from audit.record.growth import Growth
 
 ADAPTERS = Path(__file__).parent.parent / "adapters"
+
+
+class Client(NamedTuple):
+    """A program that takes the command's words and prints as it does, and its way to a relay."""
+
+    name: str
+    argv: list[str]
+    scheme: str = ""
+    flags: tuple[str, ...] = ()
+    group: int = SUBSCRIBERS
+    library: bool = False
+
+    def command(self, verb: str, feed: Path, relays: Sequence[str]) -> list[str]:
+        """With no `relays` it uses the feed's list, where each is named without a scheme."""
+        named = [word for relay in relays for word in ("--relay", self.scheme + relay)]
+        return [*self.argv, verb, "--json", "--feed", str(feed), *self.flags, *named]
+
+
+def every_client(
+    program: Path, python: Path | None, js: Path | None, tls_ca: Path | None
+) -> dict[str, Client]:
+    command, trust = [str(program)], ("--tls-ca", str(tls_ca))
+    clients = [
+        Client("command", command),
+        Client("command-udp", command, group=DATAGRAMS_ONLY),
+        Client("command-tcp", command, flags=("--no-datagrams",)),
+        Client("command-ws", command, "ws://"),
+        Client("command-tls", command, "tls://", trust),
+        Client("command-wss", command, "wss://", trust),
+    ]
+    if python:
+        argv = [str(python), str(ADAPTERS / "client.py")]
+        clients += [
+            Client("python", argv, library=True),
+            Client("asyncio", [*argv, "--asyncio"], library=True),
+            Client("asyncio-tls", [*argv, "--asyncio"], "tls://", trust, library=True),
+        ]
+    if js:
+        argv = ["env", f"NODE_EXTRA_CA_CERTS={tls_ca}"] if tls_ca else []
+        argv += ["node", str(ADAPTERS / "client.mjs"), str(js.resolve())]
+        clients += [
+            Client("js", argv, library=True),
+            Client("js-tls", argv, "tls://", trust, library=True),
+        ]
+    return {client.name: client for client in clients if tls_ca or client.flags != trust}
 
 
 @dataclass(frozen=True)
 class Desk:
     """What every client needs."""
 
-    program: Path
+    clients: dict[str, Client]
     feed: Path
     publisher: Path
     folder: Path
@@ -25,61 +69,5 @@ class Desk:
     children: Children
     log: EventLog
     growth: Growth
-
-    @property
-    def watch(self) -> "Client":
-        return Client("watch", [str(self.program), "watch", "--json"])
-
-
-class Client(NamedTuple):
-    """A way to subscribe: a command that takes `watch`'s flags and prints as it does."""
-
-    name: str
-    argv: list[str]
-
-
-def libraries(python: Path | None, js: Path | None, tls_ca: Path | None) -> list[Client]:
-    clients = []
-    if python:
-        clients.append(Client("python", [str(python), str(ADAPTERS / "watch.py")]))
-    if js:
-        trust = ["env", f"NODE_EXTRA_CA_CERTS={tls_ca}"] if tls_ca else []
-        clients.append(
-            Client("js", [*trust, "node", str(ADAPTERS / "watch.mjs"), str(js.resolve())])
-        )
-    return clients
-
-
-class Publisher:
-    """Publishes `NAME.csv` at a steady rate."""
-
-    def __init__(self, desk: Desk, name: str, rate: int) -> None:
-        self.name = name
-        self._desk = desk
-        self._rate = rate
-        self._acks = desk.folder / f"{name}.acks"
-        desk.growth.follow(self._acks, self._acks.name)
-        self._start("--rate", str(rate))
-
-    def _start(self, *flags: str) -> None:
-        desk = self._desk
-        argv = [str(desk.program), "publish", "--to", str(desk.publisher), "--decimal", "point"]
-        argv += ["--acks", str(self._acks), *flags, str(desk.folder / f"{self.name}.csv")]
-        self._process = desk.children.start(argv, desk.folder / f"{self.name}.err")
-
-    def stop(self, how: signal.Signals) -> None:
-        if code := self._process.poll():
-            self._desk.log.add("stuck", what=f"{self.name} exited by itself with {code}")
-        self._process.send_signal(how)
-        processes.wait(self._process)
-
-    def resume(self) -> None:
-        self._start("--resume", "--rate", str(self._rate))
-
-    def finish(self, timeout_s: float) -> None:
-        """Sends at once whatever outages have left over."""
-        self.stop(signal.SIGTERM)
-        self._start("--resume")
-        if (code := processes.wait(self._process, timeout_s)) != 0:
-            self._desk.log.add("stuck", what=f"{self.name} did not finish: exit code {code}")
-        self._desk.growth.drop(self._acks)
+    grouped: bool
+    """Whether subscribers run under their clients' group ids, by which faults find them."""

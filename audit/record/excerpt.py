@@ -4,24 +4,28 @@ It runs as a process of its own beside the recording, since a fast market takes 
 Each line that it prints is a row's number, from 0, and the row. The last is the number of rows.
 """
 
+import os
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from audit.folder import Settings, market_arguments
+from audit.folder import LARGE_DIGITS, Settings, market_arguments
 
-CHUNK_BYTES = 1 << 22
+CHUNK_BYTES = 1 << 24
 
 
 def excerpt(chunks: Iterable[bytes], settings: Settings) -> Iterator[bytes]:
-    """`chunks` hold whole rows. It keeps tracked symbols, negative prices and the whole spans."""
-    needles = [f"\n{symbol},".encode() for symbol in settings.tracked] + [b",-"]
+    """Keeps tracked symbols, negative prices, large trades and the whole spans.
+
+    `chunks` hold whole rows.
+    """
+    pattern = f"^({'|'.join(settings.tracked)}),|,-|^[^,]*,[^,]*,[0-9]{{{LARGE_DIGITS}}}"
     spans = settings.whole_spans()
     total = 0
     for chunk in chunks:
         first, total = total, total + chunk.count(b"\n")
-        kept = dict(_lines_with(b"\n" + chunk, needles))
+        kept = dict(_lines_matching(chunk, pattern))
         if inside := [span for span in spans if span.start < total and span.stop > first]:
             lines = chunk.splitlines()
             for span in inside:
@@ -31,23 +35,19 @@ def excerpt(chunks: Iterable[bytes], settings: Settings) -> Iterator[bytes]:
     yield b"%d\n" % total
 
 
-def _lines_with(text: bytes, needles: list[bytes]) -> Iterator[tuple[int, bytes]]:
-    """The number and contents of each line with a needle. `text` starts with a line break."""
-    starts = set()
-    for needle in needles:
-        at = text.find(needle)
-        while at >= 0:
-            starts.add(text.rfind(b"\n", 0, at + 1))
-            at = text.find(needle, at + 1)
-    number = counted_to = 0
-    for start in sorted(starts):
-        number += text.count(b"\n", counted_to, start)
-        counted_to = start
-        yield number, text[start + 1 : text.index(b"\n", start + 1)]
+def _lines_matching(text: bytes, pattern: str) -> Iterator[tuple[int, bytes]]:
+    """Each such line, and its number from 0. Python's own expressions are too slow for this."""
+    argv, env = ["grep", "-naE", pattern], os.environ | {"LC_ALL": "C"}
+    found = subprocess.run(argv, input=text, stdout=subprocess.PIPE, env=env, check=False)
+    if found.returncode not in (0, 1):
+        found.check_returncode()
+    for line in found.stdout.splitlines():
+        number, _, row = line.partition(b":")
+        yield int(number) - 1, row
 
 
-def _generated(program: str, settings: Settings) -> Iterator[bytes]:
-    argv = [program, *market_arguments(settings.seed, settings.rate, settings.seconds)]
+def _generated(program: str, settings: Settings, seconds: int) -> Iterator[bytes]:
+    argv = [program, *market_arguments(settings.seed, settings.rate, seconds)]
     with subprocess.Popen(argv, stdout=subprocess.PIPE) as process:
         assert process.stdout
         process.stdout.readline()  # the header
@@ -57,9 +57,14 @@ def _generated(program: str, settings: Settings) -> Iterator[bytes]:
         raise subprocess.CalledProcessError(process.returncode, argv)
 
 
-def main(program: str, folder: str) -> None:
+def main(folder: str, *programs: str) -> None:
+    """`programs` are those that published each part of the market."""
     settings = Settings.load(Path(folder))
-    sys.stdout.buffer.writelines(excerpt(_generated(program, settings), settings))
+    parts = zip(programs, settings.parts_s, strict=True)
+    chunks = (
+        chunk for program, seconds in parts for chunk in _generated(program, settings, seconds)
+    )
+    sys.stdout.buffer.writelines(excerpt(chunks, settings))
 
 
 if __name__ == "__main__":

@@ -13,14 +13,27 @@ from audit.record import awkward
 
 SUMS = ("count", "volume", "turnover", "vwap")
 COLUMNS = (*SUMS, "open", "high", "low", "close")
-TRACKED_RANKS = (60, 200, 600)
+TRACKED_RANKS = (60, *range(100, 1000, 30))
+LONGEST_WINDOW = 3000
+LARGE_SIZES = [100 * UNIT, 128 * UNIT, 180 * UNIT + 1, 1000 * UNIT]
+"""The checker has every trade from the first of these up."""
+COPPER = Query((), LONGEST_WINDOW, symbols=("COPPER",), bounds=(Bound("price", ">", 9100 * UNIT),))
 
 CENSUS_QUERIES = [Query(("count",), 1), Query((), 10, symbols=awkward.SYMBOLS)]
 BAIT = Query(COLUMNS, 20, symbols=("AU.EDGE", "AU.CROSS"), grouped=True)
 """Has matching trades in every epoch, so a liar always has something to lie about."""
 
+SMALL_BAIT = Query(SUMS, 20, symbols=("AU.EDGE",))
+"""The same, with updates that always fit in datagrams."""
+
 RESTART_QUERIES = [BAIT, Query((), 20, symbols=awkward.SYMBOLS), Query(("count",), 5, 3)]
 """Two results an epoch to be killed between, and a first one that is too long for a pipe."""
+
+PASSING_QUERIES = [
+    Query((), 7, 3, symbols=("AU.EDGE",)),
+    Query(COLUMNS, 20, 20, aligned=True, symbols=("COPPER",)),
+]
+"""More for a subscriber that changes its queries between runs."""
 
 MARKET_QUERIES = [
     Query(SUMS, 600, 10, grouped=True),
@@ -30,12 +43,18 @@ MARKET_QUERIES = [
     Query(SUMS, 3000, 10, aligned=True),
     Query(COLUMNS, 2, 3, bounds=(Bound("qty", ">=", 500 * UNIT),), side="buy"),
     Query(COLUMNS, 2, 4, grouped=True, bounds=(Bound("price", ">", 9100 * UNIT),)),
+    Query(("close", "volume"), LONGEST_WINDOW, 20, grouped=True),
+    Query(COLUMNS, 100, 100, aligned=True, grouped=True),
+    Query(COLUMNS, 600, 30, grouped=True, bounds=(Bound("qty", ">=", LARGE_SIZES[0]),)),
+    Query(SUMS, LONGEST_WINDOW, 10, bounds=(Bound("qty", ">", LARGE_SIZES[2]),), side="sell"),
+    Query((), 50, 5, bounds=(Bound("qty", "BETWEEN", LARGE_SIZES[3], 10**6 * UNIT),)),
+    Query(SUMS, 100, 50, grouped=True, bounds=(Bound("qty", ">=", 5 * UNIT),)),
 ]
 """These match trades of untracked symbols. They are few, so that subscribers can be compared."""
 
 
 def sample_prices(program: Path, seed: int, rate: int) -> dict[str, list[int]]:
-    """COPPER and a few quieter symbols of the background market, with their first prices."""
+    """COPPER and some quieter symbols of the background market, with their first prices."""
     argv = [str(program), *market_arguments(seed, rate, 1)]
     text = subprocess.run(argv, capture_output=True, text=True, check=True).stdout
     rows = [line.split(",") for line in text.splitlines()[1:]]
@@ -46,6 +65,10 @@ def sample_prices(program: Path, seed: int, rate: int) -> dict[str, list[int]]:
         if symbol in prices:
             prices[symbol].append(decimals.parse(price))
     return prices
+
+
+def draw_some(rng: random.Random, tracked: dict[str, list[int]], brief: bool) -> list[Query]:
+    return [draw(rng, tracked, brief) for _ in range(rng.randint(1, 4))]
 
 
 def draw(rng: random.Random, tracked: dict[str, list[int]], brief: bool) -> Query:
@@ -60,16 +83,20 @@ def draw(rng: random.Random, tracked: dict[str, list[int]], brief: bool) -> Quer
         symbols: tuple[str, ...] = ()
         bounds.append(Bound("price", "<", rng.choice([0, -1, -2, -4 * UNIT])))
     else:
-        symbols = tuple(rng.choices(names, k=rng.choice([1, 1, 1, 2, 3, 8])))
+        # The busy symbols weigh as much as the many quiet ones.
+        weights = [5 if name in awkward.PRICES or name == "COPPER" else 1 for name in names]
+        symbols = tuple(rng.choices(names, weights, k=rng.choice([1, 1, 1, 2, 3, 8, 20, 60])))
         while rng.random() < 0.35:
             bounds.append(_bound(rng, "price", prices[rng.choice(symbols)]))
-    if rng.random() < 0.25:
-        bounds.append(_bound(rng, "qty", awkward.QUANTITIES))
+    if rng.random() < 0.35:
+        sizes = [size * UNIT for size in (1, 2, 5, 10, 16, 31)] + LARGE_SIZES
+        bounds.append(_bound(rng, "qty", rng.choice([awkward.QUANTITIES, sizes])))
     kinds = rng.choice([SUMS, COLUMNS])
-    step = rng.choice([1, 1, 1, 2, 3, 7, 10, 10, 20, 33])
+    step = rng.choice([1, 1, 1, 2, 3, 7, 10, 10, 20, 33, 64, 100, 150])
+    long = [600, 1025, LONGEST_WINDOW] * (step >= 7 and not listing)
     return Query(
         columns=() if listing else tuple(rng.sample(kinds, rng.randint(1, len(kinds)))),
-        window=rng.choice([1, 2, 5, 10, 31, 32, 33, 64, 100, 257]),
+        window=rng.choice([1, 2, 5, 10, 31, 32, 33, 64, 100, 257, *long]),
         step=step,
         aligned=step > 1 and rng.random() < 0.3,
         grouped=not listing and rng.random() < 0.4,

@@ -4,53 +4,39 @@ import itertools
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import threading
 import time
 import tomllib
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from audit import processes
-from audit.folder import CENSUS, EXCERPT, EventLog, Place, Settings, market_arguments
+from audit.folder import EXCERPT, EventLog, Place, Settings, market_arguments
 from audit.processes import Children
 from audit.query import Query
-from audit.record import awkward, questions
-from audit.record.clients import Client, Desk, Publisher, libraries
+from audit.record import cast, questions
+from audit.record.clients import Client, Desk, every_client
 from audit.record.growth import Growth
+from audit.record.plan import OLD_RELEASE_S, Plan
 from audit.record.probes import Prober
+from audit.record.publisher import Publisher
+from audit.record.receipts import Receipt
 from audit.record.watcher import Watcher
 from audit.record.witness import witness
 
 PUBLISHER_RATES = {"steady": 400, "trickle": 23}
+LIBRARY_RATE = 100
 PROGRESS_TIMEOUT_S = 120
 """How long a healed cluster may take over each step of catching up, on a busy machine."""
 VERIFY_EVERY = 5
 """One in so many recordings goes through `verify`, whose output is as large as `watch`'s."""
+OPEN_RECEIPTS = 4
+OLD_CLIENT_S = 4
 
-
-@dataclass(frozen=True)
-class Plan:
-    program: Path
-    cluster: Path
-    """Holds `feed.toml`, `publisher.toml` and `operator.toml`."""
-    folder: Path
-    seed: int
-    seconds: int
-    rate: int
-    subscribers: int
-    liars: list[str]
-    clock_error_ns: int
-    false_clocks: bool
-    tls_ca: Path | None
-    python: Path | None
-    js: Path | None
-
-
-def _relay_flags(relays: list[str]) -> list[str]:
-    return [word for relay in relays for word in ("--relay", relay)]
+Work = Callable[[], None]
 
 
 class Recorder:
@@ -58,24 +44,22 @@ class Recorder:
         feed_file = plan.cluster / "feed.toml"
         self._feed = tomllib.loads(feed_file.read_text())
         # Retiring a key changes the cluster's file, which then refuses older recordings.
-        self._first_feed = shutil.copy(feed_file, plan.folder)
+        self._first_feed = Path(shutil.copy(feed_file, plan.folder))
         self._plan = plan
         self._children = children
         self._prices = questions.sample_prices(plan.program, plan.seed, plan.rate)
         self._numbers = itertools.count()
         self._quiet = threading.Event()
         self._watchers: list[Watcher] = []
-        self._guests: list[str] = []
+        self._recorded: list[str] = []
         self._publishers: list[Publisher] = []
-        self._observers: list[threading.Thread] = []
         self.settings = Settings(
             plan.seed,
-            plan.seconds,
+            [seconds for _, seconds in plan.parts],
             plan.rate,
             self._feed["genesis_ns"],
             self._feed["epoch_ns"],
             plan.liars,
-            list(PUBLISHER_RATES),
             list(self._prices),
             plan.clock_error_ns,
         )
@@ -84,8 +68,12 @@ class Recorder:
         self.prober = Prober(plan.program, plan.cluster / "operator.toml", self.log)
         self.over = threading.Event()
         """Set when the time for faults is up."""
+        self._installed = plan.folder / "tickproof"
+        """The clients' command: a link, which an upgrade changes."""
+        self._installed.symlink_to(plan.old or plan.program)
+        self.clients = every_client(self._installed, plan.python, plan.js, plan.tls_ca)
         self._desk = Desk(
-            plan.program,
+            self.clients,
             feed_file,
             plan.cluster / "publisher.toml",
             plan.folder,
@@ -93,42 +81,63 @@ class Recorder:
             children,
             self.log,
             Growth(plan.folder),
+            plan.sandboxed,
         )
+        self._observers = [children.thread(lambda: self._desk.growth.run(self._quiet))]
+
+    def run_old_release(self) -> None:
+        """Loads the cluster with the old clients, stops them amid their work, and upgrades them."""
+        plan, rng = self._plan, self._plan.rng("upgrade")
+        self._start_founders()
+        market = self._start_market(OLD_RELEASE_S)
+        guests = [
+            self.visitor(rng, client=self.clients["command"]) for _ in range(VERIFY_EVERY + 1)
+        ]
+        self._await_market(market)
+        for guest in guests:
+            guest.stop()
+        clients: list[Watcher | Publisher] = [*self._watchers, *self._publishers]
+        for client in clients:
+            client.stop(rng.choice([signal.SIGKILL, signal.SIGTERM]))
+        self._installed.unlink()
+        self._installed.symlink_to(plan.program)
+        self.log.add("upgrade")
 
     def run(
-        self, faults: Sequence[Callable[[], None]] = (), last: Callable[[], None] | None = None
+        self, faults: Sequence[Work] = (), then: Work | None = None, last: Work | None = None
     ) -> None:
         """Records for the planned time. Each of `faults` runs until `over`, and heals its own.
 
-        `last` runs when every client has left.
+        `then` runs once the publishers have finished, and `last` when every client has left.
         """
         plan, children = self._plan, self._children
-        self._observers += [
-            children.thread(lambda: self._desk.growth.run(self._quiet)),
-            children.thread(lambda: self.prober.run(self._quiet)),
-        ]
+        self._observers.append(children.thread(lambda: self.prober.run(self._quiet)))
         for node in {*self._feed["upstreams"], *self._feed["relays"]} - {*plan.liars}:
             self.listen(node)
-        if not self.wait_for(lambda: self.prober.whole(0), "the cluster to be ready"):
+        if not self.wait_until_whole("the cluster to be ready"):
             raise processes.AuditError(f"the cluster is not ready: {self.prober.latest}")
-        self._start_subscribers()
-        self._start_publishers()
-        argv = [str(plan.program), *market_arguments(plan.seed, plan.rate, plan.seconds)]
-        market = children.start([*argv, "--to", self._desk.publisher], plan.folder / "market.err")
-        argv = [sys.executable, "-m", "audit.record.excerpt", str(plan.program), str(plan.folder)]
+        self._start_clients()
+        market = self._start_market(plan.seconds)
+        argv = [sys.executable, "-m", "audit.record.excerpt", str(plan.folder)]
+        argv += [str(program) for program, _ in plan.parts]
         excerpt = children.start(argv, plan.folder / "excerpt.err", plan.folder / EXCERPT)
         self.log.add("begin")
         print(f"recording for {plan.seconds} s in {plan.folder}", flush=True)
-        restarts = [partial(self._restarts, one) for one in self._named("restarter")]
-        works: list[Callable[[], None]] = [self._visits, self._client_faults, *restarts, *faults]
-        lanes = [children.thread(work) for work in works]
+        works: list[Work] = [self._visits, self._receipts, self._copper, self._client_faults]
+        works += [partial(self._restarts, one) for one in self._named(cast.RESTARTER)]
+        lanes = [children.thread(work) for work in (*works, self._publisher_faults, *faults)]
         for _ in range(plan.seconds):
             time.sleep(1)
             children.raise_failures()
         self.over.set()
         for lane in lanes:
             lane.join()
-        self._require_progress(market)
+        self.wait_until_whole("every node to recover")
+        self.finish_publishers()
+        self._await_market(market)
+        if then:
+            then()
+        self._dismiss_subscribers()
         self._verify_recordings()
         if last:
             last()
@@ -147,15 +156,25 @@ class Recorder:
         work = partial(witness, node, bytes.fromhex(self._feed["id"]), self.log, self._quiet)
         self._observers.append(self._children.thread(work))
 
+    def now(self) -> int:
+        """The present epoch."""
+        return self.settings.epoch_at(time.time_ns())
+
+    def wait_until_whole(self, what: str, address: str | None = None) -> bool:
+        """Waits until `status` finds nothing amiss with that node, or with any."""
+        since = time.time_ns()
+        return self.wait_for(lambda: self.prober.whole(since, address), what)
+
     def wait_until_fresh(self, watchers: list[Watcher], epoch: int | None = None) -> None:
         """Waits until each has a fresh result of that epoch, or the present one, or a later."""
-        due = self.settings.epoch_at(time.time_ns()) if epoch is None else epoch
+        due = self.now() if epoch is None else epoch
         for watcher in watchers:
             watcher.skip_output()
-        self.wait_for(
-            lambda: all(watcher.has_reached(due) for watcher in watchers),
-            f"{len(watchers)} subscribers, from {watchers[0].name} on, to be fresh",
-        )
+        if not self.wait_for(
+            lambda: all(one.has_reached(due) for one in watchers), "fresh results"
+        ):
+            late = [watcher.name for watcher in watchers if not watcher.has_reached(due)]
+            self.log.add("stuck", what=f"no fresh result since epoch {due}: {late}")
 
     def wait_for(self, done: Callable[[], bool], what: str) -> bool:
         """Waits for something that the cluster owes, and records it if it never comes."""
@@ -168,92 +187,96 @@ class Recorder:
             time.sleep(0.1)
         return True
 
-    def visitor(self, rng: random.Random, first_relay: str | None = None) -> Watcher:
+    def visitor(
+        self, rng: random.Random, first_relay: str | None = None, client: Client | None = None
+    ) -> Watcher:
         """Starts a short-lived subscriber, which the caller stops."""
-        queries = self._draw(rng, brief=True)
-        relays = rng.sample(self._feed["relays"], len(self._feed["relays"]))
-        if first_relay:
-            relays.sort(key=lambda relay: relay != first_relay)
+        queries = questions.draw_some(rng, self._prices, brief=True)
+        relays = sorted(self._shuffled_relays(rng), key=lambda relay: relay != first_relay)
         if relays[0] in self._plan.liars:
             queries.append(questions.BAIT)
-        now = self.settings.epoch_at(time.time_ns())
-        first = max(0, now - rng.randrange(200)) if rng.random() < 0.3 else None
-        return self.guest(queries, relays, first)
+        first = max(0, self.now() - rng.randrange(200)) if rng.random() < 0.3 else None
+        client = client or rng.choice([one for one in self._roaming() if not one.library])
+        return self.guest(queries, relays, first, client)
 
-    def guest(self, queries: list[Query], relays: list[str], first: int | None = None) -> Watcher:
+    def guest(
+        self,
+        queries: list[Query],
+        relays: list[str],
+        first: int | None = None,
+        client: Client | None = None,
+    ) -> Watcher:
         """Starts a subscriber of those relays, or with none of the list. The caller stops it."""
-        flags = _relay_flags(relays)
         name = f"visitor-{next(self._numbers)}"
-        self._guests.append(name)
-        return Watcher(self._desk, name, queries, flags, first_epoch=first, recording=True)
+        self._recorded.append(name)
+        return Watcher(
+            self._desk, name, queries, relays, first_epoch=first, recording=True, client=client
+        )
+
+    def publisher(
+        self, name: str, rate: int, seconds: int, kind: str = "command", in_disaster: bool = False
+    ) -> Publisher:
+        rng, client = self._plan.rng(name), self.clients[kind]
+        self._publishers.append(
+            Publisher(self._desk, name, rng, rate, seconds, client, in_disaster)
+        )
+        return self._publishers[-1]
+
+    def finish_publishers(self, after_disaster: bool = False) -> None:
+        """Those that had finished are run again too."""
+        for publisher in self._publishers:
+            publisher.in_disaster |= after_disaster
+            publisher.finish(PROGRESS_TIMEOUT_S)
+
+    def _roaming(self) -> list[Client]:
+        """The clients that can have any query."""
+        return [client for client in self.clients.values() if client.name != "command-udp"]
+
+    def _shuffled_relays(self, rng: random.Random) -> list[str]:
+        return rng.sample(self._feed["relays"], len(self._feed["relays"]))
 
     def _named(self, prefix: str) -> list[Watcher]:
         return [watcher for watcher in self._watchers if watcher.name.startswith(prefix)]
 
-    def _draw(self, rng: random.Random, brief: bool) -> list[Query]:
-        return [questions.draw(rng, self._prices, brief) for _ in range(rng.randint(1, 4))]
-
-    def _rng(self, purpose: str) -> random.Random:
-        return random.Random(f"{self._plan.seed} {purpose}")
-
-    def _start_subscribers(self) -> None:
-        desk, plan, rng = self._desk, self._plan, self._rng("subscribers")
-        self._watchers = [Watcher(desk, CENSUS, questions.CENSUS_QUERIES, first_epoch=0)]
-        self._watchers += [Watcher(desk, f"market-{n}", questions.MARKET_QUERIES) for n in (0, 1)]
-        for number, liar in enumerate(plan.liars):  # has nowhere else to go
-            queries = [questions.BAIT, *self._draw(rng, brief=False)]
-            self._watchers.append(Watcher(desk, f"captive-{number}", queries, ["--relay", liar]))
-        for number in range(plan.subscribers):
-            offset = rng.choice([0, 0, -3600, -5, 300]) if plan.false_clocks else 0
-            watcher = Watcher(
-                desk,
-                f"resident-{number}",
-                self._draw(rng, brief=False),
-                ["--no-datagrams"] * (number % 2),
-                place=Place.NONE if number % 3 else Place.NEW_FILE,
-                clock_offset_s=offset,
-            )
-            self._watchers.append(watcher)
-        self._watchers += [
-            Watcher(desk, f"restarter-{place.name.lower()}", questions.RESTART_QUERIES, place=place)
-            for place in Place
-            if place is not Place.NONE
-        ]
-        others = libraries(plan.python, plan.js, plan.tls_ca)
-        for client in others:
-            self._start_library(client, rng)
-        for client in [desk.watch, *others] if plan.tls_ca else []:
-            relays = rng.sample(self._feed["relays"], len(self._feed["relays"]))
-            flags = ["--tls-ca", str(plan.tls_ca), *_relay_flags([f"tls://{r}" for r in relays])]
-            self._start_client("resident", client._replace(name=f"{client.name}-tls"), rng, flags)
-
-    def _start_library(self, client: Client, rng: random.Random) -> None:
-        self._start_client("resident", client, rng, [])
-        self._start_client("restarter", client, rng, [], Place.PIPE)
-        if liars := self._plan.liars:
-            self._start_client("captive", client, rng, _relay_flags(liars))
-
-    def _start_client(
-        self,
-        role: str,
-        client: Client,
-        rng: random.Random,
-        flags: list[str],
-        place: Place = Place.NONE,
-    ) -> None:
-        name, queries = f"{role}-{client.name}", list(questions.RESTART_QUERIES)
-        if place is Place.NONE:
-            queries += self._draw(rng, brief=False)
-        self._watchers.append(Watcher(self._desk, name, queries, flags, place=place, client=client))
-
-    def _start_publishers(self) -> None:
+    def _start_founders(self) -> None:
+        self._watchers = cast.founders(self._desk, self._plan, self._prices)
         for name, rate in PUBLISHER_RATES.items():
-            path = self._plan.folder / f"{name}.csv"
-            awkward.write_trades(path, self._rng(name), rate, self._plan.seconds)
-            self._publishers.append(Publisher(self._desk, name, rate))
+            self.publisher(name, rate, sum(self.settings.parts_s))
+
+    def _start_clients(self) -> None:
+        plan = self._plan
+        if plan.old:
+            self._try_old_client(plan.old)
+            for watcher in self._watchers:
+                watcher.start()
+            for publisher in self._publishers:
+                publisher.resume()
+        else:
+            self._start_founders()
+        self._watchers += cast.others(self._desk, plan, self._prices, self._feed["relays"])
+        if plan.python:
+            self.publisher("python", LIBRARY_RATE, plan.seconds, "python")
+
+    def _try_old_client(self, old: Path) -> None:
+        argv = Client("old", [str(old)]).command("watch", self._first_feed, [])
+        argv = ["timeout", str(OLD_CLIENT_S), *argv, questions.BAIT.text(self.settings.epoch_ns)]
+        done = subprocess.run(argv, capture_output=True, text=True, check=False)
+        self.log.add("old client", said=done.stdout + done.stderr)
+
+    def _start_market(self, seconds: int) -> processes.Process:
+        plan = self._plan
+        argv = [str(self._installed), *market_arguments(plan.seed, plan.rate, seconds)]
+        return self._children.start(
+            [*argv, "--to", self._desk.publisher], plan.folder / "market.err"
+        )
+
+    def _await_market(self, market: processes.Process) -> None:
+        # The generator need not make up for outages, which can have lasted the whole run.
+        if (code := processes.wait(market, PROGRESS_TIMEOUT_S + self._plan.seconds)) != 0:
+            self.log.add("stuck", what=f"the generator did not finish: exit code {code}")
 
     def _visits(self) -> None:
-        rng = self._rng("visits")
+        rng = self._plan.rng("visits")
         present: list[Watcher] = []
         while not self.over.wait(rng.uniform(0.5, 3)):
             present.append(self.visitor(rng))
@@ -262,17 +285,65 @@ class Recorder:
         for watcher in present:
             watcher.stop()
 
+    def _copper(self) -> None:
+        """Has each kind of client join with five minutes of trades, and follow them a while."""
+        rng = self._plan.rng("copper")
+        kinds = [
+            self.clients[kind]
+            for kind in ("js", "asyncio", "command", "python")
+            if kind in self.clients
+        ]
+        for number, client in enumerate(itertools.cycle(kinds)):
+            if self.over.wait(rng.uniform(0.1, 0.2) * self._plan.seconds):
+                return
+            # A pipe is not timed, and an adapter takes seconds to print so many trades.
+            watcher = Watcher(
+                self._desk, f"copper-{number}", [questions.COPPER], place=Place.PIPE, client=client
+            )
+            self.wait_until_fresh([watcher])
+            self.over.wait(5)
+            watcher.stop()
+
+    def _receipts(self) -> None:
+        rng, timeout_s = self._plan.rng("receipts"), PROGRESS_TIMEOUT_S
+        unsettled: list[Receipt] = []
+        while not self.over.wait(rng.uniform(1, 3)) or unsettled:
+            for receipt in list(unsettled):
+                if self.over.is_set() or len(unsettled) >= OPEN_RECEIPTS or not receipt.waiting():
+                    receipt.settle(rng.choice(self._roaming()), self._first_feed, rng, timeout_s)
+                    unsettled.remove(receipt)
+            if not self.over.is_set():
+                query, client = (
+                    questions.draw(rng, self._prices, False),
+                    rng.choice(self._roaming()),
+                )
+                ago = rng.choice(
+                    [-20, 0, rng.randrange(questions.LONGEST_WINDOW + 1 - query.window)]
+                )
+                name, epoch = f"receipt-{next(self._numbers)}", max(0, self.now() - ago)
+                relays = self._shuffled_relays(rng)
+                unsettled.append(
+                    Receipt(self._desk, self.settings, name, query, epoch, client, relays)
+                )
+
+    def _publisher_faults(self) -> None:
+        rng = self._plan.rng("publisher faults")
+        while not self.over.wait(rng.uniform(1, 7)):
+            how, publisher = (
+                rng.choice([signal.SIGKILL, signal.SIGTERM]),
+                rng.choice(self._publishers),
+            )
+            self.log.add("client fault", what=f"{how.name} a publisher", name=publisher.name)
+            publisher.stop(how)
+            publisher.resume()
+
     def _client_faults(self) -> None:
-        rng = self._rng("client faults")
-        residents = self._named("resident")
+        rng = self._plan.rng("client faults")
+        residents = self._named(cast.RESIDENT)
         while not self.over.wait(rng.uniform(1, 3)):
             how, lasts_s = rng.choice([signal.SIGKILL, signal.SIGTERM]), rng.uniform(0, 4)
-            watcher, publisher = rng.choice(residents), rng.choice(self._publishers)
-            if rng.random() < 0.25:
-                self.log.add("client fault", what=f"{how.name} a publisher", name=publisher.name)
-                publisher.stop(how)
-                publisher.resume()
-            elif watcher.place is not Place.NONE:
+            watcher = rng.choice(residents)
+            if watcher.place is not Place.NONE:
                 self.log.add("client fault", what=f"{how.name} a subscriber", name=watcher.name)
                 watcher.stop(how)
                 time.sleep(lasts_s)
@@ -284,7 +355,7 @@ class Recorder:
 
     def _restarts(self, watcher: Watcher) -> None:
         """Stops one subscriber again and again, often amid the burst with which it catches up."""
-        rng = self._rng(watcher.name)
+        rng = self._plan.rng(watcher.name)
         while not self.over.is_set():
             deadline = time.monotonic() + rng.uniform(0, 3)
             in_burst, delay_s = rng.random() < 0.5, rng.uniform(0, 0.01)
@@ -297,23 +368,18 @@ class Recorder:
             watcher.stop(how, losing=random.Random(rng.random()) if loses else None)
             time.sleep(rng.uniform(0, 2))
             watcher.start()
+        watcher.stop()
+        watcher.start(every_query=True)
 
     def _verify_recordings(self) -> None:
         folder = self._plan.folder
         argv = [str(self._plan.program), "verify", "--json", "--feed", str(self._first_feed)]
-        for name in self._guests[::VERIFY_EVERY]:
+        for name in self._recorded[::VERIFY_EVERY]:
             files = folder / f"{name}.err", folder / f"{name}.proven"
             process = self._children.start([*argv, folder / f"{name}.rec"], *files)
             self.log.add("verify", name=name, exit_code=processes.wait(process, PROGRESS_TIMEOUT_S))
 
-    def _require_progress(self, market: processes.Process) -> None:
-        healed = time.time_ns()
-        self.wait_for(lambda: self.prober.whole(healed), "every node to recover")
-        for publisher in self._publishers:
-            publisher.finish(PROGRESS_TIMEOUT_S)
-        # The generator need not make up for outages, which can have lasted the whole run.
-        if (code := processes.wait(market, PROGRESS_TIMEOUT_S + self._plan.seconds)) != 0:
-            self.log.add("stuck", what=f"the generator did not finish: exit code {code}")
+    def _dismiss_subscribers(self) -> None:
         last = self.settings.epoch_at(time.time_ns() + self._plan.clock_error_ns) + 1
         self.log.add("last epoch", epoch=last)
         self.wait_until_fresh(self._watchers, last)

@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import asdict
 
 from audit import processes
-from audit.folder import Json, Place
+from audit.folder import Json, Place, bare
 from audit.query import Query
 from audit.record.clients import Client, Desk
 
@@ -26,15 +26,20 @@ class Watcher:
         desk: Desk,
         name: str,
         queries: Sequence[Query],
-        flags: Sequence[str] = (),
+        relays: Sequence[str] = (),
         *,
         first_epoch: int | None = None,
         place: Place = Place.NONE,
         recording: bool = False,
         clock_offset_s: int = 0,
         client: Client | None = None,
+        varying: random.Random | None = None,
     ) -> None:
-        client = client or desk.watch
+        """With `varying`, each run has the first query and some others, shuffled and respelt."""
+        self._client = client = client or desk.clients["command"]
+        self._varying = varying
+        self._own_place: str | None = None
+        """The place that a library gave with the last line that was kept."""
         self.name = name
         self.place = place
         self._desk = desk
@@ -48,15 +53,16 @@ class Watcher:
         """Each query's last epoch, as a reader that passes `--after` knows it."""
         self._read_to = 0
         self._reached = [-1] * len(queries)
-        self._argv = [*client.argv, "--feed", str(desk.feed), *flags]
+        self._argv = client.command("watch", desk.feed, relays)
         if first_epoch is not None:
             self._argv += ["--from", str(first_epoch)]
-        if place is not Place.NONE:
+        if place is Place.READER and client.library:
+            self._argv += ["--own-place"]
+        elif place is not Place.NONE:
             self._argv += ["--cursor", str(self._cursor)]
         self._recording = desk.folder / f"{name}.rec" if recording else None
         if recording:
             self._argv += ["--record", str(self._recording)]
-        self._argv += [query.text(desk.epoch_ns) for query in queries]
         self._env = dict(os.environ)
         if clock_offset_s:
             offset = desk.folder / f"{name}.clock"
@@ -73,8 +79,13 @@ class Watcher:
         )
         self.start()
 
-    def start(self) -> None:
-        desk = self._desk
+    def start(self, every_query: bool = False) -> None:
+        desk, count = self._desk, len(self._queries)
+        self._asked, respelt = list(range(count)), False
+        if rng := self._varying:
+            self._asked = [n for n in range(count) if n == 0 or every_query or rng.random() < 0.6]
+            rng.shuffle(self._asked)
+            respelt = rng.random() < 0.5
         self._label = f"{self.name}.{self._runs}"
         if self.place is not Place.SAME_FILE:
             self._out = desk.folder / f"{self._label}.out"
@@ -87,10 +98,19 @@ class Watcher:
             out = desk.folder / f"{self.name}.pipe"
             os.mkfifo(out)
             self._reader = desk.children.start(["cat", out], errors, self._out)
-        after = [f"--after={query}={epoch}" for query, epoch in self._kept.items()]
-        self._process = desk.children.start(self._argv + after, errors, out, self._env)
+        argv = self._argv + self._kept_place()
+        argv += [self._queries[n].text(desk.epoch_ns, respelt) for n in self._asked]
+        group = self._client.group if desk.grouped else None
+        self._process = desk.children.start(argv, errors, out, self._env, group)
         if self.place.piped:
             out.unlink()
+
+    def _kept_place(self) -> list[str]:
+        if self._client.library:
+            return ["--place", self._own_place] if self._own_place else []
+        return [
+            f"--after={at}={self._kept[n]}" for at, n in enumerate(self._asked) if n in self._kept
+        ]
 
     def stop(
         self,
@@ -117,14 +137,16 @@ class Watcher:
             label=self._label,
             file=self._out.name,
             start=self._start,
+            asked=self._asked,
             killed=how == signal.SIGKILL,
             lost_bytes=self._lose_output(losing) if losing else 0,
             final=final,
             exited=exited,
         )
-        if self.place is Place.READER:
-            results = (event for event in self.events() if event["event"] == "result")
-            self._kept.update((result["query"], result["epoch"]) for result in results)
+        for event in self.events() if self.place is Place.READER else ():
+            self._own_place = event.get("place")
+            if event["event"] == "result":
+                self._kept[self._asked[event["query"]]] = event["epoch"]
 
     def _await_recording(self) -> None:
         """A signal that comes before a program's first line leaves no file, whatever it does."""
@@ -163,7 +185,7 @@ class Watcher:
         return self._out.stat().st_size > self._start
 
     def has_used(self, relay: str) -> bool:
-        return any("epoch" in event and event["relay"] == relay for event in self.events())
+        return any("rows" in event and bare(event["relay"]) == relay for event in self.events())
 
     @contextmanager
     def paused(self) -> Iterator[None]:

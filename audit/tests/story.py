@@ -20,9 +20,9 @@ from audit.folder import CENSUS, EXCERPT, MILLISECOND, SECOND, Json, Place, Sett
 from audit.query import Query
 from audit.record.excerpt import excerpt
 
-SETTINGS = Settings(1, 1, 3, 0, 100 * MILLISECOND, ["liar"], ["ours"], ["COPPER"], 0)
+SETTINGS = Settings(1, [1], 3, 0, 100 * MILLISECOND, ["liar"], ["COPPER"], 0)
 MARKET = b"COPPER,9100,2,buy,\nZINC,3,4,sell,\nCOPPER,9101,1,sell,\n"
-OURS = "symbol,price,qty,side,ref\nA,-1.5,1,,first\nA,0.000000002,1,buy,\n"
+OURS = "symbol,price,qty,side,ref\nA,-1.5,1,,ours-1\nA,0.000000002,1,buy,\n"
 QUERIES = {
     CENSUS: [Query(("count",), 1), Query((), 2, symbols=("A",))],
     "desk": [
@@ -31,6 +31,7 @@ QUERIES = {
     ],
     "latecomer": [Query(("count",), 1)],
 }
+RECEIPT_QUERY = Query(("volume",), 3, symbols=("COPPER",))
 HEAD = b"\x01 and the rest of a head"
 PROBES = [(190, 0), (260, 1), (360, 2)]  # when each starts, in ms, and the epoch that it finds
 
@@ -50,7 +51,7 @@ def _trade(seq: int, ms: int, symbol: str, price: str, qty: str, side: str | Non
 
 
 def _census() -> list[Timed]:
-    first = _trade(2, 150, "A", "-1.5", "1", None) | {"ref": "first"}
+    first = _trade(2, 150, "A", "-1.5", "1", None) | {"ref": "ours-1"}
     second = _trade(4, 200, "A", "0.000000002", "1", "buy")
     return [
         *(result(0, epoch, rows=[{"count": n}]) for epoch, n in enumerate([0, 2, 2, 1, 0])),
@@ -121,12 +122,40 @@ def _events() -> list[Json]:
             "exit_code": 0,
             "latecomer": "latecomer",
         },
+        {"kind": "owed", "trouble": "a cut", "names": ["desk"], "first": 3, "last": 5},
+        {"kind": "old client", "said": "it speaks another version"},
+        {
+            "kind": "published",
+            "name": "ours",
+            "exit_code": 0,
+            "said": "",
+            "library": False,
+            "in_disaster": False,
+        },
+        {
+            "kind": "receipt",
+            "name": "deal",
+            "query": asdict(RECEIPT_QUERY),
+            "epoch": 3,
+            "exit_codes": [0, 0, 1],
+            "client": "watch",
+            "checker": "watch",
+        },
     ]
 
 
 def _proven() -> list[Json]:
     lines = [fields | {"fresh": False} for _, fields in sorted(_census(), key=lambda line: line[0])]
     return [{key: fields[key] for key in fields.keys() - {"relay"}} for fields in lines]
+
+
+def _receipt() -> dict[str, list[Json]]:
+    """What `query` printed, and `verify` for the receipt and for an altered one."""
+    text = "SELECT volume FROM trades WHERE symbol = 'COPPER' DURING 'then' TO 'now'"
+    answer, proven = (
+        result(0, 3, rows=[{"volume": "3"}], text=text, start_ns="100000000")[1] for _ in range(2)
+    )
+    return {"answer": [answer], "proven": [proven], "forged": []}
 
 
 def _stored() -> Json:
@@ -145,6 +174,8 @@ class Restart:
     """What the first run leaves after its last whole line."""
     lost_bytes: int = 0
     at_ms: int = 350
+    asked: tuple[int, ...] = (0, 1)
+    """The order in which the second run has the queries."""
 
 
 @dataclass
@@ -157,6 +188,7 @@ class Story:
     stop_ms: int = 600
     proven: list[Json] = field(default_factory=_proven)
     stored: Json = field(default_factory=_stored)
+    receipt: dict[str, list[Json]] = field(default_factory=_receipt)
     restart: Restart | None = None
     clients: dict[str, str] = field(default_factory=lambda: dict.fromkeys(QUERIES, "watch"))
 
@@ -167,6 +199,8 @@ class Story:
         SETTINGS.save(folder)
         (folder / "ours.csv").write_text(OURS)
         (folder / f"{CENSUS}.proven").write_text("\n".join(map(json.dumps, self.proven)))
+        for suffix, printed in self.receipt.items():
+            (folder / f"deal.{suffix}").write_text("\n".join(map(json.dumps, printed)))
         growth: list[list[object]] = []
         events = [*self.events, self.stored]
 
@@ -187,6 +221,7 @@ class Story:
                 "file": name,
                 "label": label,
                 "exited": None,
+                "asked": [0, 1],
             }
             stop |= {"start": write(name, label, lines), "at": at_ms * MILLISECOND}
             events.append(stop | {"killed": False, "final": True, "lost_bytes": 0} | how)
@@ -204,7 +239,7 @@ class Story:
             with (folder / "desk").open("a") as file:
                 file.write(restart.torn)
                 growth.append(["first", file.tell() + restart.lost_bytes, 349 * MILLISECOND, 0])
-        run("desk", "desk", desk, self.stop_ms)
+        run("desk", "desk", desk, self.stop_ms, asked=restart.asked if restart else (0, 1))
         for name, queries in QUERIES.items():
             asked = {"queries": [asdict(query) for query in queries], "first_epoch": None}
             how = {"place": places[name], "client": self.clients[name]}

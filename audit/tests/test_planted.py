@@ -47,6 +47,63 @@ def restarted(restart: Restart, repeat: int | None = None, reset: bool = True) -
     return plant
 
 
+def reordered(story: Story) -> None:
+    restarted(Restart(asked=(1, 0)))(story)
+    for ms, fields in story.desk:
+        if ms >= 350:
+            fields["query"] = 1 - fields["query"]
+
+
+def skip_when_reordered(story: Story) -> None:
+    reordered(story)
+    story.desk.pop(2)
+
+
+def census_resets(repeated: int) -> Plant:
+    """Epoch 3 brings its whole window, whose one trade the result before had too."""
+
+    def plant(story: Story) -> None:
+        added = story.census[7][1]["added"]
+        story.census[8][1].update(reset=True, expired=0, added=added, repeated=repeated)
+        story.events.remove(story.event("verify"))
+
+    return plant
+
+
+def unheard(story: Story) -> None:
+    """A library's publisher is killed before it hears that its first row is a trade."""
+    story.event("published").update(library=True)
+    story.acks.pop(0)
+
+
+def lose_unheard(story: Story) -> None:
+    unheard(story)
+    story.census[6][1]["added"].pop()
+
+
+def repeat_unheard(story: Story) -> None:
+    unheard(story)
+    story.census[7][1]["added"].append(story.census[6][1]["added"][0] | {"seq": 6})
+
+
+def forgotten(said: str) -> Plant:
+    return lambda s: s.event("published").update(exit_code=1, in_disaster=True, said=said)
+
+
+def lose_in_a_restore(story: Story) -> None:
+    forgotten("the exchange was restored")(story)
+    story.census[7][1]["added"].pop()
+
+
+def never_traded(symbol: str) -> Plant:
+    return lambda s: s.desk.append((1, {"event": "never_traded", "query": 1, "symbols": [symbol]}))
+
+
+def wrong_receipt(story: Story) -> None:
+    for suffix in "answer", "proven":
+        story.receipt[suffix][0]["rows"] = [{"volume": "2"}]
+
+
 def skip_at_restart(story: Story) -> None:
     restarted(Restart(Place.PIPE))(story)
     story.desk.pop(2)
@@ -66,10 +123,15 @@ def move_late(story: Story, ms: int = 5100, backoff_s: int = 0) -> None:
     story.desk[3] = (ms, story.desk[3][1] | {"relay": "refuge"})
 
 
-SOUND_RESTARTS: dict[str, Plant] = {
+SOUND: dict[str, Plant] = {
     "into a file": restarted(Restart()),
     "into a pipe, which repeats the last result": restarted(Restart(Place.PIPE), repeat=1),
     "into a pipe, amid a line": restarted(Restart(Place.READER, torn='{"ev\n')),
+    "with its queries in another order": reordered,
+    "a whole window that says what it repeats": census_resets(1),
+    "an acknowledgement that a library missed": unheard,
+    "a stream that a restore ends": forgotten("the exchange was restored"),
+    "a symbol that has never traded": never_traded("TIN"),
     "with its stale marks lost": restarted(Restart(at_ms=9000, lost_bytes=50)),
 }
 
@@ -164,6 +226,42 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
             }
         ),
     ),
+    "a trade given twice by a resume": (Promise.EXACT, census_resets(0)),
+    "a symbol denied": (Promise.EXACT, never_traded("COPPER")),
+    "places mixed up": (Promise.IN_ORDER, skip_when_reordered),
+    "a library's row lost": (Promise.KEPT, lose_unheard),
+    "a library's row made twice": (Promise.KEPT, repeat_unheard),
+    "a trade lost in a restore": (Promise.KEPT, lose_in_a_restore),
+    "a stream ended with no reason": (Promise.KEPT, forgotten("timed out")),
+    "a wrong result with its receipt": (Promise.EXACT, wrong_receipt),
+    "a receipt refused": (
+        Promise.RECEIPT,
+        lambda s: s.event("receipt").update(exit_codes=[0, 1, 1]),
+    ),
+    "a receipt for another result": (
+        Promise.RECEIPT,
+        lambda s: s.receipt["proven"][0].update(rows=[]),
+    ),
+    "a receipt from another time": (
+        Promise.RECEIPT,
+        lambda s: s.receipt["proven"][0].update(start_ns="0"),
+    ),
+    "a receipt to another time": (Promise.RECEIPT, lambda s: s.event("receipt").update(epoch=4)),
+    "a receipt for another query": (
+        Promise.RECEIPT,
+        lambda s: s.receipt["proven"][0].update(text=""),
+    ),
+    "an altered receipt believed": (
+        Promise.RECEIPT,
+        lambda s: s.receipt["forged"].append(s.receipt["proven"][0] | {"rows": []}),
+    ),
+    "late after a cut": (Promise.ON_TIME, lambda s: delay(s, 3, 1990)),
+    "nothing after a cut": (Promise.ON_TIME, lambda s: s.event("owed").update(last=6)),
+    "an old client left guessing": (
+        Promise.OLD_CLIENT,
+        lambda s: s.event("old client").update(said=""),
+    ),
+    "a client that met no lie": (Promise.TESTED, lambda s: s.clients.update(census="python")),
     "no lie": (Promise.TESTED, lambda s: s.desk.pop(6)),
     "no fault": (Promise.TESTED, lambda s: s.events.pop(4)),
     "a library with no result": (Promise.TESTED, lambda s: s.clients.update(latecomer="js")),
@@ -182,16 +280,16 @@ class Planted(unittest.TestCase):
     def test_the_sound_history_passes(self) -> None:
         verdict = judged(lambda _: None)
         self.assertFalse(verdict.violations, verdict.report())
-        self.assertEqual(verdict.counts["results checked in full"], 16)
+        self.assertEqual(verdict.counts["results checked in full"], 17)
 
     def test_a_promise_that_was_not_put_to_the_test_has_not_passed(self) -> None:
-        self.assertIn("15 passed, 0 failed", judged(lambda _: None).report())
+        self.assertIn("18 passed, 0 failed", judged(lambda _: None).report())
         self.assertIn(
-            "14 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
+            "17 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
         )
 
-    def test_sound_restarts_pass(self) -> None:
-        for name, plant in SOUND_RESTARTS.items():
+    def test_sound_variations_pass(self) -> None:
+        for name, plant in SOUND.items():
             with self.subTest(name):
                 verdict = judged(plant)
                 self.assertFalse(verdict.violations, verdict.report())

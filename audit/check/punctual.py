@@ -1,0 +1,25 @@
+"""Results are on time in spite of trouble that should cost little, and soon after other trouble."""
+
+from audit.check.freshness import FRESH_NS
+from audit.check.history import History
+from audit.check.verdict import Promise, Verdict
+from audit.folder import MILLISECOND
+
+
+def check(history: History, verdict: Verdict) -> None:
+    for event in history.events["owed"]:
+        for name in event["names"]:
+            waits = {
+                fields["epoch"]: absent_at - history.settings.end_ns(fields["epoch"])
+                for run in history.subscriber(name).runs
+                for fields, absent_at, _ in run.lines
+                if fields["event"] == "result"
+            }
+            owed = range(event["first"], event["last"])
+            if missing := [epoch for epoch in owed if epoch not in waits]:
+                verdict.broken(Promise.ON_TIME, f"{name} never got epoch {missing[0]}: {event}")
+                continue
+            worst_ms = max(waits[epoch] for epoch in owed) // MILLISECOND
+            verdict.peak(f"ms: the longest wait judged for {event['trouble']}", worst_ms)
+            if worst_ms * MILLISECOND > FRESH_NS:
+                verdict.broken(Promise.ON_TIME, f"{name} waited {worst_ms} ms: {event}")

@@ -1,0 +1,120 @@
+"""Trouble during which, or soon after which, results must be on time.
+
+No other fault may hit the exchange or the relays in use meanwhile, since it could excuse a delay.
+"""
+
+import math
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from audit.faults import disks, kinds, sandbox, slow
+from audit.faults.cluster import Node
+from audit.faults.kinds import Blow
+from audit.folder import Json
+from audit.record import questions
+from audit.record.recorder import Recorder
+
+JUDGED_S = 4
+HAND_OVER_S = 4
+"""The 2 s in which a slow leader must give way, and as long to catch up."""
+AFTER_A_CUT_S = 6
+AFTER_A_NARROW_LINK_S = AFTER_A_WIPE_S = 10
+
+
+class Punctual:
+    """A blow's `spared` are the relays in use."""
+
+    def __init__(self, recorder: Recorder, feeders: list[Node]) -> None:
+        self._recorder = recorder
+        self._feeders = feeders
+
+    def beside(self, slowness: slow.Slowness) -> kinds.Kind:
+        """A slow member costs no more than a dead one."""
+
+        def kind(blow: Blow) -> Json:
+            with self._served(blow.spared) as judge, slowness(blow.node, blow.rng) as outcome:
+                judge(kind.__name__, HAND_OVER_S)
+            return outcome
+
+        kind.__name__ = f"{slowness.__name__} at one member alone"
+        return kind
+
+    def cut_off_every_subscriber(self, blow: Blow) -> Json:
+        with self._served(blow.spared) as judge:
+            sandbox.cut_subscribers("subscribers")
+            time.sleep(lasts_s := blow.rng.choice([1, 5, 5, 12]))
+            packets = sandbox.mend("subscribers")
+            judge("a cut of every subscriber", AFTER_A_CUT_S)
+        return {"hit": packets > 0, "lasts_s": lasts_s}
+
+    def halt_the_exchange(self, blow: Blow) -> Json:
+        with self._served(blow.spared) as judge:
+            for how, lasts_s in (signal.SIGSTOP, 3), (signal.SIGCONT, 0):
+                for member in blow.peers:
+                    member.process.send_signal(how)
+                time.sleep(lasts_s)
+            judge("a halt of the exchange", AFTER_A_CUT_S)
+        return {"hit": True}
+
+    def far_relay(self, blow: Blow) -> Json:
+        """Both its hops have round trips of 40 ms, and lose 0.5% each way."""
+        far = sandbox.line(blow.node.host, 0.02, 0.005, math.inf)
+        with self._served([blow.node]) as judge, far as outcome:
+            judge("a far relay", 0, 2 * JUDGED_S)
+        return outcome
+
+    def narrow_relay(self, blow: Blow) -> Json:
+        with self._served([blow.node]) as judge:
+            with slow.narrow_link(blow.node, blow.rng) as outcome:
+                time.sleep(5 + blow.lasts_s)
+            judge("a narrow link", AFTER_A_NARROW_LINK_S)
+        return outcome
+
+    def empty_relay(self, blow: Blow) -> Json:
+        """Its subscribers have no other, and are owed the results that it missed."""
+        with self._served([blow.node]) as judge:
+            blow.node.kill()
+            disks.wipe(blow.node.data)
+            time.sleep(blow.lasts_s)
+            blow.node.start()
+            judge("a relay that returns empty", AFTER_A_WIPE_S)
+        return {"hit": True}
+
+    def feeders_fail_in_turn(self, blow: Blow) -> Json:
+        """Each of the operator's relays dies or freezes, so the one that feeds this relay does."""
+        with self._served([blow.node]) as judge:
+            for feeder in self._feeders:
+                dies = blow.rng.random() < 0.5
+                feeder.process.send_signal(signal.SIGKILL if dies else signal.SIGSTOP)
+                judge("the loss of an operator's relay", 0)
+                feeder.kill()
+                feeder.start()
+                time.sleep(JUDGED_S)
+        return {"hit": True}
+
+    @contextmanager
+    def _served(self, relays: list[Node]) -> Iterator[Callable[..., None]]:
+        """Starts a subscriber on each transport, and yields what to call to hold them to time."""
+        recorder = self._recorder
+        addresses = [relay.feed_address for relay in relays]
+        guests = [
+            recorder.guest([questions.BAIT], addresses[::order], client=recorder.clients[kind])
+            for kind in ("command", "command-tcp", "command-wss")
+            for order in (1, -1)
+        ]
+        recorder.wait_until_fresh(guests)
+        time.sleep(2)
+
+        def judge(trouble: str, grace_s: float, judged_s: float = JUDGED_S) -> None:
+            time.sleep(grace_s)
+            first = recorder.now()
+            time.sleep(judged_s)
+            names = [guest.name for guest in guests]
+            recorder.log.add("owed", trouble=trouble, names=names, first=first, last=recorder.now())
+
+        yield judge
+        recorder.wait_until_fresh(guests)
+        for guest in guests:
+            guest.stop()

@@ -1,0 +1,73 @@
+"""The subscribers that stay for the whole run."""
+
+from audit.folder import CENSUS, Place
+from audit.query import Query
+from audit.record import questions
+from audit.record.clients import Desk
+from audit.record.plan import Plan
+from audit.record.watcher import Watcher
+
+CAPTIVE, RESIDENT, RESTARTER = "captive", "resident", "restarter"
+
+
+def founders(desk: Desk, plan: Plan, prices: dict[str, list[int]]) -> list[Watcher]:
+    """Those that an old release can run too. Their cursors take them through an upgrade."""
+    rng, kept = plan.rng("founders"), Place.NEW_FILE
+    watchers = [
+        Watcher(desk, CENSUS, questions.CENSUS_QUERIES, first_epoch=0, place=kept),
+        Watcher(desk, "copper", [questions.COPPER], place=kept),
+        Watcher(desk, "market-0", questions.MARKET_QUERIES, place=kept),
+    ]
+    for number in range(plan.subscribers // 3):
+        queries = questions.draw_some(rng, prices, brief=False)
+        watchers.append(Watcher(desk, f"{RESIDENT}-c{number}", queries, place=kept))
+    return watchers + [
+        Watcher(desk, f"{RESTARTER}-{place.name.lower()}", questions.RESTART_QUERIES, place=place)
+        for place in Place
+        if place is not Place.NONE
+    ]
+
+
+def others(
+    desk: Desk, plan: Plan, prices: dict[str, list[int]], relays: list[str]
+) -> list[Watcher]:
+    rng = plan.rng("subscribers")
+
+    def drawn() -> list[Query]:
+        return questions.draw_some(rng, prices, brief=False)
+
+    watchers = [Watcher(desk, "market-1", questions.MARKET_QUERIES)]
+    for number in range(plan.subscribers - plan.subscribers // 3):
+        client = desk.clients["command-tcp" if number % 2 else "command"]
+        offset = rng.choice([0, 0, -3600, -5, 300]) if plan.false_clocks else 0
+        name = f"{RESIDENT}-{number}"
+        watchers.append(Watcher(desk, name, drawn(), client=client, clock_offset_s=offset))
+    for client in desk.clients.values():
+        small = client.name == "command-udp"  # a large update would need a stream
+        if plan.liars:  # it has nowhere else to go
+            name, queries = f"{CAPTIVE}-{client.name}", questions.RESTART_QUERIES + drawn()
+            queries = [questions.SMALL_BAIT] if small else queries
+            watchers.append(Watcher(desk, name, queries, plan.liars, client=client))
+        if client.scheme or client.library:
+            name, queries = f"{RESIDENT}-{client.name}", questions.RESTART_QUERIES + drawn()
+            named = rng.sample(relays, len(relays)) if client.scheme else []
+            watchers.append(Watcher(desk, name, queries, named, client=client))
+    restarts = [
+        ("command", Place.SAME_FILE, True),
+        ("command", Place.NEW_FILE, True),
+        ("command", Place.READER, True),
+        ("python", Place.PIPE, True),
+        ("asyncio", Place.PIPE, False),
+        ("python", Place.READER, False),
+        ("asyncio", Place.READER, True),
+        ("js", Place.READER, True),
+    ]
+    for kind, place, varies in restarts:
+        if kind in desk.clients:
+            name = f"{RESTARTER}-{kind}-{place.name.lower()}"
+            queries = questions.RESTART_QUERIES + questions.PASSING_QUERIES * varies
+            client, varying = desk.clients[kind], plan.rng(f"{name} queries") if varies else None
+            watchers.append(
+                Watcher(desk, name, queries, place=place, client=client, varying=varying)
+            )
+    return watchers
