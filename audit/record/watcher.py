@@ -141,12 +141,15 @@ class Watcher:
             killed=how == signal.SIGKILL,
             lost_bytes=self._lose_output(losing) if losing else 0,
             final=final,
-            exited=exited,
+            exited=None if exited is None else f"{exited}: {self._last_words()}",
         )
         for event in self.events() if self.place is Place.READER else ():
             self._own_place = event.get("place")
             if event["event"] == "result":
                 self._kept[self._asked[event["query"]]] = event["epoch"]
+
+    def _last_words(self) -> str:
+        return (self._desk.folder / f"{self.name}.err").read_text(errors="replace")[-500:]
 
     def _await_recording(self) -> None:
         """A signal that comes before a program's first line leaves no file, whatever it does."""
