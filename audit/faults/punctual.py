@@ -38,7 +38,7 @@ class Punctual:
                 judge(kind.__name__, HAND_OVER_S)
             return outcome
 
-        kind.__name__ = f"{slowness.__name__} at one member alone"
+        kind.__name__ = f"{slowness.__name__} at one member alone".replace("_", " ")
         return kind
 
     def cut_off_every_subscriber(self, blow: Blow) -> Json:

@@ -33,15 +33,13 @@ class Scenes:
             node.kill()
             disks.restore(node.data, node.backup)
             node.start()
-        refusals = 0
-        if self._changes.rotate("--retire"):
+        if retired := self._changes.rotate("--retire"):
             first = max(0, recorder.now() - 100)
             guest = recorder.guest([questions.BAIT], [node.feed_address], first)
             recorder.log.add("barred", name=guest.name, relay=node.feed_address)
             time.sleep(2)
-            refusals = _dismiss([guest], "busy")
-        sandbox.mend(name)
-        return {"hit": refusals > 0, "old_disk": restarted, "refusals": refusals}
+            guest.stop()
+        return {"hit": sandbox.mend(name) > 0 and retired, "old_disk": restarted}
 
     def spoil_datagrams(self, blow: Blow) -> Json:
         """Hits the short and the long datagrams of subscribers that cannot leave."""
@@ -63,11 +61,14 @@ class Scenes:
             for queries in ([questions.BAIT], questions.RESTART_QUERIES) * 2
         ]
         time.sleep(1)
+        started = time.time_ns()
         sandbox.spoil_datagrams(
             name, node.host, ways[way], "postrouting" if way == "repeated" else "input"
         )
         time.sleep(1 + blow.lasts_s)
         packets = sandbox.mend(name)
+        if way == "damaged":
+            self._recorder.log.add("damaged", relay=node.feed_address, started=started)
         for guest in guests:
             guest.stop()
         return {"hit": packets > 0, "way": way, "packets": packets}

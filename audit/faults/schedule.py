@@ -7,7 +7,7 @@ one clock is wrong at a time. Everything else may overlap, even if that halts th
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from itertools import chain
 from typing import TypeVar
 
@@ -143,9 +143,12 @@ class Schedule:
 
     @contextmanager
     def _holding(self, nodes: list[Node]) -> Iterator[None]:
-        """Keeps other lanes off these nodes. Every lane takes them in the same order."""
+        """Keeps other lanes off these nodes. Every lane takes them in the same order.
+
+        Members come last, so that they do not stand idle while a relay's long fault ends.
+        """
         with ExitStack() as held:
-            for node in sorted(nodes, key=self._nodes.index):
+            for node in sorted(nodes, key=self._nodes.index, reverse=True):
                 held.enter_context(node.busy)
                 self._note_crash(node)
             yield
@@ -194,7 +197,7 @@ class Schedule:
         others: list[Kind] = [scenes.cut_off_every_subscriber, scenes.halt_the_exchange]
         others += [scenes.far_relay, scenes.narrow_relay, scenes.empty_relay]
         for kind in _deal(rng, [*of_members, *others, scenes.feeders_fail_in_turn]):
-            if recorder.over.wait(rng.uniform(15, 45)):
+            if recorder.over.wait(rng.uniform(10, 30)):
                 return
             own_rng = random.Random(rng.random())
             fed = kind == scenes.feeders_fail_in_turn
@@ -250,11 +253,13 @@ class Schedule:
             if recorder.over.wait(rng.uniform(0.2, 1)):
                 return
             started, told = time.time_ns(), self._told()
-            processes.replace_text(orders, mode)
-            victim = recorder.visitor(rng, self._liar.feed_address)
-            time.sleep(LIE_S)
-            processes.replace_text(orders, "honest")
-            time.sleep(1)
+            # A query rightly ends if its only relay says that its history is gone.
+            with recorder.without_captives() if mode == "refuse" else nullcontext():
+                processes.replace_text(orders, mode)
+                victim = recorder.visitor(rng, self._liar.feed_address)
+                time.sleep(LIE_S)
+                processes.replace_text(orders, "honest")
+                time.sleep(1)
             victim.stop()
             told = self._told() - told
             recorder.log.add(

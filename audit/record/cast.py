@@ -47,7 +47,9 @@ def others(
         if plan.liars:  # it has nowhere else to go
             name, queries = f"{CAPTIVE}-{client.name}", questions.RESTART_QUERIES + drawn()
             queries = [questions.SMALL_BAIT] if small else queries
-            watchers.append(Watcher(desk, name, queries, plan.liars, client=client))
+            watchers.append(
+                Watcher(desk, name, queries, plan.liars, place=Place.NEW_FILE, client=client)
+            )
         if client.scheme or client.library:
             name, queries = f"{RESIDENT}-{client.name}", questions.RESTART_QUERIES + drawn()
             named = rng.sample(relays, len(relays)) if client.scheme else []

@@ -9,7 +9,8 @@ import sys
 import threading
 import time
 import tomllib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -227,6 +228,14 @@ class Recorder:
         for publisher in self._publishers:
             publisher.in_disaster |= after_disaster
             publisher.finish(PROGRESS_TIMEOUT_S)
+
+    @contextmanager
+    def without_captives(self) -> Iterator[None]:
+        for captive in self._named(cast.CAPTIVE):
+            captive.stop()
+        yield
+        for captive in self._named(cast.CAPTIVE):
+            captive.start()
 
     def _roaming(self) -> list[Client]:
         """The clients that can have any query."""

@@ -99,6 +99,14 @@ def never_traded(symbol: str) -> Plant:
     return lambda s: s.desk.append((1, {"event": "never_traded", "query": 1, "symbols": [symbol]}))
 
 
+def blamed_after_damage(ms: int) -> Plant:
+    def plant(story: Story) -> None:
+        story.events.append({"kind": "damaged", "relay": "honest", "started": 0, "at": SECOND})
+        story.desk.append((ms, {"event": "rejected", "relay": "honest", "reason": "a wrong root"}))
+
+    return plant
+
+
 def wrong_receipt(story: Story) -> None:
     for suffix in "answer", "proven":
         story.receipt[suffix][0]["rows"] = [{"volume": "2"}]
@@ -132,6 +140,7 @@ SOUND: dict[str, Plant] = {
     "an acknowledgement that a library missed": unheard,
     "a stream that a restore ends": forgotten("the exchange was restored"),
     "a symbol that has never traded": never_traded("TIN"),
+    "a relay blamed for damaged datagrams": blamed_after_damage(1500),
     "with its stale marks lost": restarted(Restart(at_ms=9000, lost_bytes=50)),
 }
 
@@ -262,6 +271,7 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
         lambda s: s.event("old client").update(said=""),
     ),
     "a client that met no lie": (Promise.TESTED, lambda s: s.clients.update(census="python")),
+    "blamed long after the damage": (Promise.HONEST, blamed_after_damage(2100)),
     "no lie": (Promise.TESTED, lambda s: s.desk.pop(6)),
     "no fault": (Promise.TESTED, lambda s: s.events.pop(4)),
     "a library with no result": (Promise.TESTED, lambda s: s.clients.update(latecomer="js")),
