@@ -13,7 +13,7 @@ use tickproof_core::{Cursor, Epoch, Feed, PublicKey, Qty, RootKey, Seq, Side, Si
 use tickproof_forest::{Batch, PAGE_EPOCHS, Packing, Prover, Stream, View};
 
 use crate::Mode;
-use crate::graft::{graft, proof_of};
+use crate::graft::{graft, proof_of, splice};
 
 /// Views kept to fork from, and so the most epochs that a lie reaches back.
 const KEPT_VIEWS: usize = 64;
@@ -94,7 +94,13 @@ impl Doctor {
             let mut frames = Vec::new();
             Evidence::Delegation(genuine.latest()?.delegation).encode(&mut frames);
             let is_grafted = victim.mode == Mode::Swap || self.rng.random_bool(0.75);
-            frames.extend(if is_grafted { graft(&honest, proof_of(&lie)?)? } else { lie });
+            let spliced = splice(proof_of(&honest)?, proof_of(&lie)?)
+                .filter(|_| victim.mode != Mode::Swap && self.rng.random_bool(0.5));
+            frames.extend(if is_grafted {
+                graft(&honest, spliced.as_deref().or(proof_of(&lie))?)?
+            } else {
+                lie
+            });
             Some(frames)
         };
         victims.iter().zip(edited).map(lie).collect()

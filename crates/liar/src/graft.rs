@@ -22,3 +22,16 @@ pub(crate) fn graft(honest: &[u8], proof: &[u8]) -> Option<Vec<u8>> {
         _ => None,
     })?
 }
+
+/// A false proof's totals, links, rungs and rows among the digests of the `honest` one, if the two line up. Only a
+/// verifier that hashes every one of them finds that out.
+pub(crate) fn splice(honest: &[u8], false_one: &[u8]) -> Option<Vec<u8>> {
+    // Two digests differ in a run of about 32 bytes, in which a few may agree by chance.
+    const SHORTEST_DIGEST_RUN: usize = 24;
+    const LONGEST_AGREEMENT: usize = 3;
+    let differing = Vec::from_iter((0..honest.len()).filter(|at| honest.get(*at) != false_one.get(*at)));
+    let runs = differing.chunk_by(|left, right| right - left <= LONGEST_AGREEMENT);
+    let mut spliced = Some(honest.to_vec()).filter(|_| honest.len() == false_one.len())?;
+    runs.filter(|run| run.len() < SHORTEST_DIGEST_RUN).flatten().for_each(|at| spliced[*at] = false_one[*at]);
+    (spliced != honest).then_some(spliced)
+}
