@@ -1,5 +1,6 @@
 //! Bundles: all that a subscriber needs to verify the next updates of some of its queries.
 
+use smallvec::SmallVec;
 use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::evidence::{Anchor, Evidence, SharedPaths, put_frame};
@@ -11,6 +12,9 @@ use crate::{Unavailable, View};
 
 /// About what an update's anchor and framing take, and each leaf's share of the paths.
 const OVERHEAD_BYTES: (usize, usize) = (40, 80);
+
+/// More streams than this may take several bundles. They go by their lanes' places, so that each bundle's paths are short.
+const FEW_STREAMS: usize = 16;
 
 /// What a bundle may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,7 +36,7 @@ pub struct Packed {
 }
 
 impl Prover {
-    /// Appends one bundle that advances the due streams, in their order, as far as the view and the budget allow.
+    /// Appends one bundle that advances the due streams as far as the view and the budget allow.
     /// Each comes with the id that its subscriber knows it by. Those that are still due need another bundle.
     pub fn bundle<'a>(
         &mut self,
@@ -43,6 +47,13 @@ impl Prover {
     ) -> Packed {
         let mut failed = Vec::new();
         self.clear();
+        let mut streams = SmallVec::<[_; FEW_STREAMS]>::from_iter(streams);
+        if streams.len() > FEW_STREAMS {
+            streams.iter_mut().for_each(|(_, stream)| stream.lanes.resolve(&view.state, &stream.plan));
+            streams.sort_by_cached_key(|(_, stream)| {
+                (stream.due(), view.state.directory.places.of(stream.locality()))
+            });
+        }
         'streams: for (id, stream) in streams {
             while stream.due() < view.end() {
                 let bytes = self.proofs.len()

@@ -15,8 +15,10 @@ use crate::tape::{EPOCH_MS, EPOCHS_A_SECOND, Tape};
 
 /// What one packet carries of a bundle at an MTU of 1,500, with IPv6 and a tunnel.
 const PACKET_BYTES: usize = 1380;
-/// The seconds that a copy of each subscriber misses before the end, and then catches up on at another relay.
+/// The seconds that a copy of each subscriber misses, and then catches up on at another relay.
 const OUTAGES: [u64; 2] = [1, 10];
+/// Outages end this many epochs before the run. A catch-up runs to the newest head, which shortens the next update.
+const AFTER_OUTAGES: u64 = 2 * EPOCHS_A_SECOND;
 
 /// The first result; those whose window starts before the subscriber joined; and the rest.
 const KINDS: [&str; 3] = ["first", "early", "later"];
@@ -36,8 +38,16 @@ struct Member {
     group: usize,
     first: u64,
     seat: Seat,
-    /// For each outage that has begun, the copy and the bytes that it has missed.
-    copies: Vec<(Seat, usize)>,
+    /// For each outage that has begun, the shortest first.
+    copies: Vec<Displaced>,
+}
+
+/// A copy of a subscriber that has an outage.
+struct Displaced {
+    seat: Seat,
+    /// The bytes that the original took during the outage, and after it.
+    missed: [usize; 2],
+    taken: usize,
 }
 
 /// What it takes to make and follow the feed.
@@ -89,7 +99,9 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
             (cost.sendings, cost.bytes, cost.proving) =
                 (cost.sendings + 1, cost.bytes + bytes, cost.proving + took);
             cost.long += u32::from(bytes > PACKET_BYTES);
-            copies.iter_mut().for_each(|(_, missed)| *missed += bytes);
+            copies
+                .iter_mut()
+                .for_each(|copy| copy.missed[usize::from(epoch + AFTER_OUTAGES >= end)] += bytes);
             kinds.push((*group, kind));
         }
         let verify = |member: &mut &mut Member| {
@@ -101,14 +113,27 @@ pub fn run(mut workload: Workload, subscribers: u64, seconds: u64) -> Result<()>
             let cost = &mut costs[group][kind];
             (cost.results, cost.verifying) = (cost.results + results as u32, cost.verifying + took);
         }
-        if OUTAGES.iter().any(|outage| epoch + 1 + outage * EPOCHS_A_SECOND == end) {
-            members.iter_mut().for_each(|member| member.copies.insert(0, (member.seat.clone(), 0)));
+        for member in &mut members {
+            if OUTAGES.iter().any(|outage| epoch + 1 + outage * EPOCHS_A_SECOND + AFTER_OUTAGES == end) {
+                let mut seat = member.seat.clone();
+                seat.fail_over()?;
+                member.copies.insert(0, Displaced { seat, missed: [0; 2], taken: 0 });
+            }
+            for copy in member
+                .copies
+                .iter_mut()
+                .filter(|copy| epoch + 1 + AFTER_OUTAGES >= end && copy.seat.is_due(&view))
+            {
+                copy.taken += copy.seat.prove(&view, &mut prover, usize::MAX)?.0;
+                copy.seat.verify(&keyring)?;
+            }
         }
     }
     tape.forest.flush()?;
     feed.print(&tape.forest.view(), end);
     print(&costs, subscribers, seconds);
-    catch_up(&mut members, &tape, &mut prover, templates.len())
+    print_catch_ups(&members, templates.len());
+    Ok(())
 }
 
 fn micros(time: Duration) -> f64 {
@@ -185,21 +210,20 @@ fn print(costs: &[[Cost; KINDS.len()]], subscribers: u64, seconds: u64) {
 }
 
 /// Prints, for each outage and group, the bytes of a catch-up over those of the updates that it replaces.
-fn catch_up(members: &mut [Member], tape: &Tape, prover: &mut Prover, groups: usize) -> Result<()> {
-    let (view, keyring) = (tape.forest.view(), tape.keyring()?);
+fn print_catch_ups(members: &[Member], groups: usize) {
     for (index, outage) in OUTAGES.into_iter().enumerate() {
-        let mut bytes = vec![[0, 0]; groups];
-        for Member { group, copies, .. } in &mut *members {
-            let Some((copy, missed)) = copies.get_mut(index) else { continue };
-            copy.fail_over()?;
-            bytes[*group] =
-                [bytes[*group][0] + copy.prove(&view, prover, usize::MAX)?.0, bytes[*group][1] + *missed];
-            copy.verify(&keyring)?;
-        }
-        let ratios = Vec::from_iter(
-            bytes.iter().map(|[taken, missed]| format!("{:.2}", *taken as f64 / *missed as f64)),
-        );
+        let ratio = |group| {
+            let copies = members
+                .iter()
+                .filter(|member| member.group == group)
+                .filter_map(|member| member.copies.get(index));
+            let sum = |of: fn(&Displaced) -> usize| copies.clone().map(of).sum::<usize>() as f64;
+            format!(
+                "{:.2}",
+                (sum(|copy| copy.taken) - sum(|copy| copy.missed[1])) / sum(|copy| copy.missed[0])
+            )
+        };
+        let ratios = Vec::from_iter((0..groups).map(ratio));
         println!("a catch-up of {outage} s at another relay, over the bytes missed: {}", ratios.join(" "));
     }
-    Ok(())
 }
