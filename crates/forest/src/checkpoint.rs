@@ -105,7 +105,7 @@ fn put_trees(state: &State) -> Vec<u8> {
             leaf.totals.put_change(&Totals::ZERO, Depth::Turnover, &mut out);
             leaf.chain.encode(&mut out);
             past.spans.encode(&mut out);
-            past.page.encode(&mut out);
+            past.waiting.encode(&mut out);
         }
         let spans = past.peaks.spans();
         out.put_varint(spans.len() as u64);
@@ -129,8 +129,8 @@ fn read_lane(reader: &mut Reader<'_>, unseen: &mut [bool]) -> Result<(Leaf, Past
     }
     leaf.totals.read_change(reader.varint()?, Depth::Turnover, reader)?;
     leaf.chain = Digest::decode(reader)?;
-    let (spans, page) = (Carried::decode(reader)?, Carried::decode(reader)?);
-    Ok((leaf, Past { peaks: read_peaks(reader)?, spans, page }))
+    let (spans, waiting) = (Carried::decode(reader)?, Carried::decode(reader)?);
+    Ok((leaf, Past { peaks: read_peaks(reader)?, spans, waiting }))
 }
 
 fn read_peaks(reader: &mut Reader<'_>) -> Result<Peaks, Malformed> {

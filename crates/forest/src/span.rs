@@ -51,6 +51,8 @@ pub(crate) struct Peak {
     /// The digest over this peak and all older ones.
     pub spine: Digest,
     pub older: Peaks,
+    /// How many pages with trades lie beneath it and them.
+    pages: u64,
     /// The stored span, which mostly fits in place.
     bytes: SmallVec<[u8; 160]>,
 }
@@ -79,7 +81,7 @@ impl Peaks {
 
     /// How many pages with trades lie beneath them.
     pub fn pages(&self) -> u64 {
-        self.spans().map(|span| 1 << span.height).sum()
+        self.newest().map_or(0, |peak| peak.pages)
     }
 
     /// Oldest first.
@@ -91,24 +93,25 @@ impl Peaks {
 
     /// These and a newer one.
     pub fn with(&self, label: &[u8], child: Digest) -> Result<Self, Malformed> {
-        let (start, mut bytes) = (SpanLabel::read(label)?.epochs.start, Vec::new());
+        let (SpanLabel { height, epochs, .. }, mut bytes) = (SpanLabel::read(label)?, Vec::new());
         let digest = put_span(label, child, &mut bytes);
-        Ok(self.with_stored(start, &bytes, digest))
+        Ok(self.with_stored(height, epochs.start, &bytes, digest))
     }
 
-    fn with_stored(&self, start: u64, bytes: &[u8], digest: Digest) -> Self {
+    fn with_stored(&self, height: u8, start: u64, bytes: &[u8], digest: Digest) -> Self {
         let spine = self.newest().map_or(digest, |older| split(start, older.spine, digest));
-        Self(Some(Arc::new(Peak { spine, older: self.clone(), bytes: SmallVec::from_slice(bytes) })))
+        let pages = self.pages().wrapping_add(1u64.wrapping_shl(height.into()));
+        Self(Some(Arc::new(Peak { spine, pages, older: self.clone(), bytes: SmallVec::from_slice(bytes) })))
     }
 
     /// These and a finished page. Appends the number of merges that this causes, and then the two children of
-    /// each as a blob, lowest first. `wrap` makes the child of a new span from its height and its split.
+    /// each as a blob, lowest first. `wrap` makes the child of a new span from its height, its summary and its split.
     pub fn with_page(
         &self,
         page: u64,
         mut summary: Summary,
         mut child: Digest,
-        mut wrap: impl FnMut(u8, Digest) -> Digest,
+        mut wrap: impl FnMut(u8, &Summary, Digest) -> Digest,
         out: &mut Vec<u8>,
     ) -> Self {
         let (mut epochs, mut older, count_at) =
@@ -124,7 +127,7 @@ impl Peaks {
                 older.newest().map(|peak| (peak, peak.span())).filter(|(_, span)| span.height == height);
             let Some((peak, left)) = left else {
                 let digest = put_span(label, child, out);
-                let peaks = older.with_stored(epochs.start, &out[start..], digest);
+                let peaks = older.with_stored(height, epochs.start, &out[start..], digest);
                 out.truncate(start);
                 return peaks;
             };
@@ -133,7 +136,7 @@ impl Peaks {
             out.close_blob(start);
             out[count_at] += 1;
             summary.merge(&Summary::from_bytes(left.summary).expect(GENUINE));
-            child = wrap(out[count_at], child);
+            child = wrap(out[count_at], &summary, child);
             (epochs.start, older) = (left.epochs.start, &peak.older);
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Epoch, Feed, Nanos, Refusal, SECOND};
+use tickproof_core::{Epoch, Feed, Nanos, Refusal, SECOND, Symbol};
 use tickproof_delivery::relay::Declined;
 use tickproof_forest::{Packing, Prover, Stream, View};
 use tickproof_protocol::{Allowance, TokenBucket};
@@ -16,6 +16,8 @@ const EARLIER_SAMPLES: [Duration; 2] = [Duration::from_secs(30), Duration::from_
 const FEW_SYMBOLS: usize = 32;
 /// Seconds of its budget that a query may use at once, which carries it through a burst of trades.
 const SAVINGS_SECONDS: f64 = 10.0;
+/// Seconds of its budget that the first window of a filtered row for every symbol may take.
+const FIRST_WINDOW_SECONDS: u64 = 30;
 
 /// What each query may use. Its time is the feed's.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +50,7 @@ impl Budget {
     /// Declines a query whose updates of the last few epochs would have been past the budget. The refusal is a
     /// lasting one only if that was also so well before.
     pub fn weigh(&self, plan: &Plan, view: &View, prover: &mut Prover) -> Result<(), Declined> {
+        self.weigh_first_window(plan, view, prover)?;
         let small = plan.uses_bars && plan.symbols.as_ref().is_some_and(|names| names.len() <= FEW_SYMBOLS);
         // With a long step, only a list of every match costs what the same query costs at a short one.
         let comparable = plan.step <= SAMPLE_EPOCHS || (plan.lists_trades && plan.step <= plan.window);
@@ -66,6 +69,36 @@ impl Budget {
             self.bytes_per_second
         );
         Err(Declined(if lasts { Refusal::OverLimit } else { Refusal::Busy }, reason))
+    }
+
+    /// Declines a filtered row for every symbol if its first window, which opens every symbol ever listed, is too large.
+    fn weigh_first_window(&self, plan: &Plan, view: &View, prover: &mut Prover) -> Result<(), Declined> {
+        let Some(latest) = view.latest().filter(|_| plan.is_board() && !plan.uses_table()) else {
+            return Ok(());
+        };
+        let (mut sample, listed) = (plan.clone(), latest.head.head.lanes as usize);
+        let mut names =
+            Vec::from_iter(view.symbols().step_by(listed.div_ceil(FEW_SYMBOLS)).map(Symbol::from));
+        names.sort_unstable();
+        let (count, schedule) = (names.len().max(1), plan.schedule(latest.epoch()));
+        sample.symbols = Some(names.into());
+        let Ok(mut stream) = Stream::new(sample, schedule.cursor(schedule.start_of(schedule.first), false))
+        else {
+            return Ok(());
+        };
+        let most = self.bytes_per_second.saturating_mul(FIRST_WINDOW_SECONDS) as usize;
+        let (packing, mut out) =
+            (Packing { budget_bytes: most / listed * count, delegation: false }, Vec::new());
+        prover.bundle(view, [(0, &mut stream)], packing, &mut out);
+        if out.len() / count * listed <= most {
+            return Ok(());
+        }
+        let reason = format!(
+            "this query's first result over {} symbols needs more than the {most} bytes that this relay's byte budget allows; \
+             name the symbols, shorten the window or drop the condition",
+            listed - 1
+        );
+        Err(Declined(Refusal::OverLimit, reason))
     }
 
     /// The bytes a second of the sample that ends at `end`, if it can be read and is past the budget.

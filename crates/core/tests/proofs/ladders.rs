@@ -72,6 +72,49 @@ fn filters_are_exact_by_ladders_of_every_height_and_where_a_bound_cuts_a_rung() 
     }
 }
 
+/// Lanes with too few trades for a page's ladder, of which one has busy spells, one skips pages, and one has a trade too
+/// large for any ladder.
+fn quiet_market(rng: &mut StdRng, epochs: u64) -> Vec<Trade> {
+    let mut trades = market(rng, epochs, false);
+    trades.retain_mut(|trade| {
+        let page = (trade.time_ns - random::feed().genesis_ns) / random::EPOCH_NS / PAGE_EPOCHS;
+        if &*trade.symbol == "B" && rng.random_bool(0.01) {
+            trade.symbol = "C".into();
+            return true;
+        }
+        rng.random_bool(if &*trade.symbol == "A" && page % 11 == 3 { 1.0 } else { 0.12 })
+    });
+    let huge = trades.iter_mut().rfind(|trade| &*trade.symbol == "B").unwrap();
+    (huge.price, huge.qty) = (Price(i64::MIN), Qty(u64::MAX));
+    (1..).zip(&mut trades).for_each(|(seq, trade)| trade.seq = Seq(seq));
+    trades
+}
+
+#[test]
+fn the_spans_of_quiet_lanes_have_ladders_that_are_exact_also_after_an_upgrade_or_a_restart() {
+    for seed in random::seeds(2).map(Seed) {
+        let (rng, epochs) = (&mut StdRng::seed_from_u64(seed.0), 140 * PAGE_EPOCHS);
+        let (trades, upgrade) =
+            (quiet_market(rng, epochs), seed.0 % 2 * rng.random_range(1..70) * PAGE_EPOCHS);
+        let world = World::upgraded(random::feed(), &trades, epochs, upgrade);
+        for _ in 0..25 {
+            let (query, first) = (query(rng, &trades, epochs), epochs - rng.random_range(1..330));
+            serve_at_random(rng, &mut [world.subscribe(&query, first)], first);
+        }
+        let (newest, keyring) = (world.views.last().unwrap(), &mut world.keyring());
+        let mut view =
+            newest.at(world.views[rng.random_range(2300..4000)].checkpoint().as_ref(), keyring).unwrap();
+        while view.end() < newest.end() {
+            view = view.follow(newest.epoch(view.end()).unwrap(), keyring).unwrap();
+        }
+        if upgrade == 0 {
+            let query = "SELECT high, vwap FROM trades WHERE symbol = 'A' AND qty >= 3 WINDOW 1h EVERY 1h";
+            let bytes = take_bundles(newest, &mut [world.subscribe(query, world.last())], usize::MAX);
+            assert!(bytes < 8000, "{bytes} B");
+        }
+    }
+}
+
 #[test]
 fn a_filtered_first_window_is_small_and_every_byte_of_its_ladders_is_checked() {
     let epochs = 65 * PAGE_EPOCHS;

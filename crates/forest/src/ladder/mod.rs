@@ -15,17 +15,22 @@ use tickproof_core::proof::node::Node;
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
-pub(crate) use self::extremes::Fill;
+pub(crate) use self::extremes::{Fill, put as put_loose};
 pub(crate) use self::rungs::Rungs;
-pub(crate) use self::tally::{PriceTally, QtyTally};
+pub(crate) use self::tally::{PriceTally, QtyTally, tally_loose};
 pub(crate) use self::tree::Ladder;
 
 /// A segment of more trades than this has a ladder by quantity. A smaller one is a single leaf.
 pub(crate) const SEGMENT_TRADES: u64 = 48;
-/// A lane's page of at least this many trades has both ladders.
+/// A lane's page of at least this many trades has both ladders, as has one with such a segment.
 pub(crate) const PAGE_TRADES: u64 = 96;
-/// So has a span of this height or of twice it, if all its pages have.
+/// So has a span of twice this height, and one of this height with at least [`SPAN_TRADES`].
 pub(crate) const SPAN_HEIGHT: u8 = 3;
+/// Lanes that trade in every page end their spans together, so each ladder more adds to one slow epoch.
+pub(crate) const SPAN_TRADES: u64 = 192;
+
+/// Rungs by axis, where there are any.
+pub(crate) type Both = [Option<Rungs>; 2];
 
 /// The digests of the ladders under one summary.
 #[derive(Clone, Copy, Debug, Default)]

@@ -91,6 +91,11 @@ impl Rungs {
         Self { coding: Coding::new(axis, summary), reach, rungs, extremes }.within_limits()
     }
 
+    /// How many trades it has.
+    pub fn count(&self) -> u64 {
+        self.rungs.iter().flat_map(|rung| &rung.sides).map(|side| side.count).sum()
+    }
+
     fn within_limits(self) -> Option<Self> {
         let volume: u128 = self.rungs.iter().flat_map(|rung| &rung.sides).map(|side| side.volume).sum();
         let is_short = self.coding.axis == Axis::Qty || self.rungs.len() <= MAX_PRICE_RUNGS;

@@ -3,13 +3,17 @@
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
+use tickproof_core::codec::Reader;
 use tickproof_core::proof::ladder::Axis;
+use tickproof_core::proof::leaf::read_leaf;
 use tickproof_core::proof::stats::Mark;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Qty, Side};
 
+use super::Both;
 use super::extremes::{self, Fill, Marks};
 use super::rungs::{Amounts, MAX_PRICE_RUNGS, Rung, Rungs, key};
+use crate::GENUINE;
 
 /// Enough for most lanes' pages.
 const USUAL_CELLS: usize = 56;
@@ -132,4 +136,19 @@ impl<B: Beside> Tally<B> {
             sorted.iter().rev().map_while(|(_, cell)| Some((Qty(cell.low), cell.side, cell.beside.marks()?)));
         Rungs::new(B::AXIS, summary, rungs, extremes::select(marked))
     }
+}
+
+/// The rungs of *loose* trades: blobs in the form of extremes.
+pub(crate) fn tally_loose(blobs: &[u8]) -> Both {
+    let (mut reader, mut summary) = (Reader::new(blobs), Summary::EMPTY);
+    let (mut by_qty, mut by_price) = (QtyTally::new(), PriceTally::new());
+    while let Ok(label) = reader.blob() {
+        let scale = read_leaf(label, |trade| {
+            summary.sides[trade.side as usize].merge(&trade.stats());
+            by_qty.add(trade.into());
+            by_price.add(trade.into());
+        });
+        summary.scale = summary.scale.common(scale.expect(GENUINE));
+    }
+    if blobs.is_empty() { Both::default() } else { [by_qty.rungs(&summary), by_price.rungs(&summary)] }
 }

@@ -25,7 +25,7 @@ use crate::{Unavailable, View};
 /// What an update of one lane aims to stay under, so that a failover or a live result waits for little.
 const TARGET_BYTES: usize = 256 << 10;
 /// Each piece of a first window opens every lane again, which takes up to some kilobytes. So each of several lanes
-/// may write this much, whatever the budget, as long as all of them together stay under the second number.
+/// may write this much, whatever the budget, unless all of them together pass the second number: then they share that evenly.
 const LANE_BYTES: (usize, usize) = (32 << 10, 24 << 20);
 /// The most results times lanes in one update, which bounds what its leaving edges take.
 const MAX_LANE_RESULTS: u64 = 1024;
@@ -152,18 +152,26 @@ impl Prover {
             (lanes.count(&view.state, pass.scope).max(1), *holds && !renews && !plan.is_board());
 
         let mut walk = Walk::new(view, pass, &mut self.proofs, &mut self.buffer);
-        let least = if count > 1 { LANE_BYTES.0.min(LANE_BYTES.1 / count) } else { 0 };
-        walk.lane_bytes = if renews { usize::MAX } else { (target_bytes / count.isqrt()).max(least) };
-        let opened = lanes.open(&mut walk, at, is_held, &mut self.places)?;
-        if !opened || (walk.pass.to() < to && count > 1) {
+        if !renews {
+            walk.lane_bytes = (target_bytes / count.isqrt()).max(if count > 1 { LANE_BYTES.0 } else { 0 });
+            walk.full_at = start + LANE_BYTES.1;
+        }
+        loop {
+            let (end, opened) = (walk.pass.to(), lanes.open(&mut walk, at, is_held, &mut self.places)?);
+            if opened && (walk.pass.to() == end || count == 1) {
+                break;
+            }
+            let is_full = walk.out.len() > std::mem::replace(&mut walk.full_at, usize::MAX);
             walk.out.truncate(start);
             self.places.truncate(places);
             if !opened {
                 return Ok(false);
+            } else if is_full {
+                (walk.pass, walk.lane_bytes) = (pass, LANE_BYTES.1 / count);
+            } else {
+                // A lane that ran out of room ended the update early, after others had been proven to the old end.
+                walk.lane_bytes = usize::MAX;
             }
-            // A lane that ran out of room ended the update early, after others had been proven to the old end.
-            walk.lane_bytes = usize::MAX;
-            lanes.open(&mut walk, at, is_held, &mut self.places)?;
         }
         let (to, paths_at) = (walk.pass.to(), self.proofs.len());
         if renews {

@@ -26,6 +26,8 @@ pub(super) struct Walk<'a> {
     buffer: &'a mut Vec<u8>,
     /// Once a lane has written this much, the walk ends with the epoch that it is at.
     pub lane_bytes: usize,
+    /// So it does in every lane once `out` is this long.
+    pub full_at: usize,
     lane_start: usize,
     /// The lane that it is in.
     pub lane: u32,
@@ -50,7 +52,7 @@ struct Chain<'a> {
 
 impl<'a> Walk<'a> {
     pub fn new(view: &'a View, pass: Pass<'a>, out: &'a mut Vec<u8>, buffer: &'a mut Vec<u8>) -> Self {
-        Self { view, pass, out, buffer, lane_bytes: usize::MAX, lane_start: 0, lane: 0 }
+        Self { view, pass, out, buffer, lane_bytes: usize::MAX, full_at: usize::MAX, lane_start: 0, lane: 0 }
     }
 
     /// Proves the tree of the lane at `place`.
@@ -135,7 +137,7 @@ impl<'a> Walk<'a> {
 
     /// Ends the walk at `edge` if the lane is out of room. Nothing written so far depends on the old end.
     fn check_room(&mut self, edge: u64) {
-        if self.out.len() - self.lane_start > self.lane_bytes {
+        if self.out.len() - self.lane_start > self.lane_bytes || self.out.len() > self.full_at {
             self.pass.end_at(edge);
         }
     }
@@ -204,6 +206,7 @@ impl<'a> Walk<'a> {
         let [left, right] = record.children(height - 1);
         let by_time = || split(right.epochs.start, left.digest, right.digest);
         if record.ladders(height).prove(climbed, &self.pass, by_time, self.out) {
+            self.check_room(epochs.end);
             return Ok(());
         }
         self.put_epoch(Tag::Split, right.epochs.start);
@@ -231,6 +234,7 @@ impl<'a> Walk<'a> {
         }
         record.digests[0].encode(self.out);
         if ladders.prove(climbed, &self.pass, || record.chain, self.out) {
+            self.check_room(epochs.end);
             return Ok(());
         }
         let stored = match view.recent_page(file.header.page) {

@@ -7,13 +7,14 @@ use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
+use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Format, Tag};
 
 use super::gathered::{Gathered, GatheredBlock};
-use super::past::{Both, Past};
+use super::past::Past;
 use crate::body::{Segment, summarise};
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
-use crate::ladder::{Ladders, Of, SPAN_HEIGHT};
+use crate::ladder::{Both, Ladders, Of, SPAN_HEIGHT, SPAN_TRADES, tally_loose};
 use crate::links::{EMPTY, Strip, chain_base};
 use crate::market::Traded;
 use crate::store::Part;
@@ -163,7 +164,7 @@ struct Ending<'a> {
 impl Ending<'_> {
     /// Appends its record, and returns its past with the page.
     fn finish(&self, mut gathered: Gathered, leaf: &Leaf, records: &mut Part) -> Past {
-        let (rungs, Gathered { summary, columns, places, ladders: mut stored, settled, .. }) =
+        let ((rungs, loose), Gathered { summary, columns, places, ladders: mut stored, settled, .. }) =
             (gathered.rungs(), gathered);
         let (labels, mut digests, links) = (columns.labels(), [*EMPTY; COLUMNS + 1], self.lane.chains[1]);
         for (at, label) in labels.iter().enumerate().rev() {
@@ -187,21 +188,28 @@ impl Ending<'_> {
             ladders.digest(by_time)
         };
         let child = Node::PAGE.digest(&[digests[0], hang(0, &rungs, links, &mut blobs)]);
-        let (finished, spans, page) =
-            self.past.add_page(settled.unwrap_or_else(|| self.past.settled()), rungs, &blobs);
-        let wrap = |height: u8, split: Digest| {
-            let rungs = finished
-                .get(usize::from(height / SPAN_HEIGHT).wrapping_sub(1))
-                .filter(|_| height.is_multiple_of(SPAN_HEIGHT));
-            rungs.map_or(split, |rungs| hang(height, rungs, split, &mut blobs))
+        let past = settled.unwrap_or_else(|| self.past.settled());
+        let wrap = |height: u8, summary: &Summary, split: Digest| {
+            let count = summary.sides.iter().map(|side| side.sums.count).sum();
+            if height != 2 * SPAN_HEIGHT && (height != SPAN_HEIGHT || count < SPAN_TRADES) {
+                return split;
+            }
+            let all =
+                past.span_rungs(height, if loose.is_empty() { rungs.clone() } else { tally_loose(&loose) });
+            hang(
+                height,
+                &all.map(|rungs| rungs.filter(|rungs| rungs.count() == count)),
+                split,
+                &mut Vec::new(),
+            )
         };
         let mut merges = Vec::with_capacity(512);
-        let peaks = self.past.peaks.with_page(self.page, summary, child, wrap, &mut merges);
+        let peaks = past.peaks.with_page(self.page, summary, child, wrap, &mut merges);
 
         let digests = [digests[0], digests[1], digests[2], links, self.lane.spine];
         let ladders = (self.format == Format::Two).then_some((leaf.lane, &listed[..], &stored[..]));
         records.put_lane(ladders, &merges, self.lane.mask, digests, labels, &places);
-        Past { peaks, spans, page }
+        past.with_page(peaks, &blobs, &loose)
     }
 }
 

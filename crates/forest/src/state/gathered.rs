@@ -10,12 +10,11 @@ use tickproof_core::proof::stats::Stats;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Format, Symbol};
 
-use super::State;
-use super::past::{Both, Carried};
+use super::{Past, State};
 use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
-use crate::ladder::{Fill, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES};
+use crate::ladder::{Both, Fill, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES, put_loose};
 use crate::threads::Threads;
 
 /// Trades are tallied this many at a time, since a lane's tallies leave the cache between two epochs.
@@ -38,8 +37,8 @@ pub(super) struct Gathered {
     untallied: Vec<Fill>,
     /// Its segments' ladders, as the page's file holds them.
     pub ladders: Vec<u8>,
-    /// [`Past::settled`](super::Past::settled), once that is worked out.
-    pub settled: Option<Carried>,
+    /// [`Past::settled`], once that is worked out.
+    pub settled: Option<Past>,
 }
 
 impl Gathered {
@@ -90,7 +89,8 @@ impl Gathered {
 
     /// Tallies the trades that wait, if the page has enough for ladders, and says whether it has.
     fn tally(&mut self) -> bool {
-        let has_ladders = self.summary.sides.iter().map(|side| side.sums.count).sum::<u64>() >= PAGE_TRADES;
+        let has_ladders = self.summary.sides.iter().map(|side| side.sums.count).sum::<u64>() >= PAGE_TRADES
+            || !self.ladders.is_empty();
         if has_ladders {
             for trade in &self.untallied {
                 self.by_qty.iter_mut().for_each(|tally| tally.add(*trade));
@@ -101,16 +101,21 @@ impl Gathered {
         has_ladders
     }
 
-    /// The rungs of the whole page.
-    pub fn rungs(&mut self) -> Both {
-        if !self.tally() {
-            return Both::default();
+    /// The rungs of the whole page, or else its loose trades as a blob.
+    pub fn rungs(&mut self) -> (Both, Vec<u8>) {
+        let (has_ladders, Self { by_qty, by_price, summary, untallied, .. }, mut loose) =
+            (self.tally(), self, Vec::new());
+        if !untallied.is_empty() {
+            put_loose(untallied, summary.scale, &mut loose);
+            loose.close_blob(0);
         }
-        let Self { by_qty, by_price, summary, .. } = self;
-        [
-            by_qty.as_ref().and_then(|tally| tally.rungs(summary)),
-            by_price.as_ref().and_then(|tally| tally.rungs(summary)),
-        ]
+        let rungs = || {
+            [
+                by_qty.as_ref().and_then(|tally| tally.rungs(summary)),
+                by_price.as_ref().and_then(|tally| tally.rungs(summary)),
+            ]
+        };
+        (if has_ladders { rungs() } else { Both::default() }, loose)
     }
 }
 

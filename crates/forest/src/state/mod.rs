@@ -357,7 +357,7 @@ impl State {
                     hasher
                         .put(&leaf.lane.to_le_bytes())
                         .put(&past.spans.digest().0)
-                        .put(&past.page.digest().0);
+                        .put(&past.waiting.digest().0);
                 }
                 (*index, hasher.finish())
             })

@@ -1,6 +1,7 @@
 //! What a lane carries from page to page: its peaks, and the rungs of the spans that are still to be finished.
 //!
-//! A page's end is on every result's way, so a page's rungs are merged with earlier ones only during the lane's next.
+//! A page's end is on every result's way, so a page's trades join the spans' rungs only during a later page of the lane.
+//! Rungs may lack trades, such as those from before an upgrade. Their span then gets no ladder.
 
 use std::sync::Arc;
 
@@ -9,71 +10,42 @@ use tickproof_core::proof::ladder::Axis;
 use tickproof_core::{Digest, Tag};
 
 use crate::GENUINE;
-use crate::ladder::{Rungs, SPAN_HEIGHT};
+use crate::ladder::{Both, Rungs, SPAN_HEIGHT, tally_loose};
 use crate::span::Peaks;
 
 /// The pages of the lower span with ladders, and the lower spans of the higher.
 const SPAN_PARTS: u64 = 1 << SPAN_HEIGHT;
+/// Loose trades of fewer bytes wait for more, unless a span is about to end or has.
+const LOOSE_BYTES: usize = 256;
 
-/// A lane's rungs by axis, where they are whole.
-pub(super) type Both = [Option<Rungs>; 2];
-
-/// Blobs of rungs, behind their digest. An empty blob, like no bytes at all, says that a page lacked that ladder or
-/// that the span has no page yet.
+/// Blobs behind their digest. A missing one is empty.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Carried(Option<Arc<[u8]>>);
 
 impl Carried {
-    pub fn new(blobs: &[u8]) -> Self {
+    fn new(blobs: &[u8]) -> Self {
         let carries = blobs.iter().any(|byte| *byte != 0);
         Self(carries.then(|| [&Digest::of(Tag::Carry, blobs).0, blobs].concat().into()))
     }
 
-    fn blobs(&self) -> &[u8] {
+    fn bytes(&self) -> &[u8] {
         self.0.as_ref().map_or(&[], |bytes| &bytes[size_of::<Digest>()..])
+    }
+
+    /// Two blobs of rungs, by axis, and the bytes after them.
+    fn split(&self) -> ([&[u8]; 2], &[u8]) {
+        split(self.bytes())
     }
 
     /// Zeros if it holds nothing.
     pub fn digest(&self) -> Digest {
         Digest(self.0.as_ref().and_then(|bytes| bytes.first_chunk().copied()).unwrap_or_default())
     }
-
-    /// Takes the spans' rungs before the lane's page number `pages`, and adds those of that page. Returns the rungs of the
-    /// lower and the higher span if they end with it, and what to carry on.
-    fn with_page(&self, mut pages: u64, page: Both) -> ([Both; 2], Self) {
-        let (mut reader, mut carried) = (Reader::new(self.blobs()), Vec::new());
-        let (mut entering, mut finished) = (Some(page), <[Both; 2]>::default());
-        for level in &mut finished {
-            let before = Axis::ALL.map(|_| reader.blob().unwrap_or_default());
-            let Some(mut rungs) = entering.take() else {
-                before.iter().for_each(|bytes| carried.put_blob(bytes));
-                continue;
-            };
-            let parts = pages % SPAN_PARTS;
-            for ((axis, before), rungs) in Axis::ALL.into_iter().zip(before).zip(&mut rungs) {
-                if parts > 0 {
-                    *rungs = rungs.take().and_then(|added| read(axis, before)?.merged(&added));
-                }
-                let start = carried.len();
-                rungs.iter().filter(|_| parts + 1 < SPAN_PARTS).for_each(|rungs| _ = rungs.put(&mut carried));
-                carried.close_blob(start);
-            }
-            if parts + 1 == SPAN_PARTS {
-                (*level, entering) = (rungs.clone(), Some(rungs));
-            }
-            pages /= SPAN_PARTS;
-        }
-        (finished, Self::new(&carried))
-    }
-}
-
-fn read(axis: Axis, blob: &[u8]) -> Option<Rungs> {
-    (!blob.is_empty()).then(|| Rungs::read(axis, blob).expect(GENUINE))
 }
 
 impl Encoded for Carried {
     fn encode(&self, out: &mut Vec<u8>) {
-        out.put_blob(self.blobs());
+        out.put_blob(self.bytes());
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
@@ -81,38 +53,79 @@ impl Encoded for Carried {
     }
 }
 
+fn split(bytes: &[u8]) -> ([&[u8]; 2], &[u8]) {
+    let mut reader = Reader::new(bytes);
+    (Axis::ALL.map(|_| reader.blob().unwrap_or_default()), reader.rest())
+}
+
+/// `rungs` and those in `blobs`.
+fn plus(blobs: [&[u8]; 2], mut rungs: Both) -> Both {
+    for ((axis, blob), rungs) in
+        Axis::ALL.into_iter().zip(blobs).zip(&mut rungs).filter(|((_, blob), _)| !blob.is_empty())
+    {
+        let read = Rungs::read(axis, blob).expect(GENUINE);
+        *rungs = match rungs {
+            Some(rungs) => read.merged(rungs),
+            None => Some(read),
+        };
+    }
+    rungs
+}
+
+fn put(rungs: &Both, out: &mut Vec<u8>) {
+    for rungs in rungs {
+        let start = out.len();
+        rungs.iter().for_each(|rungs| _ = rungs.put(out));
+        out.close_blob(start);
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Past {
     pub peaks: Peaks,
-    /// For the lower and the higher span, a blob for each axis.
+    /// The rungs of the lower span, and then those of the higher without it.
     pub spans: Carried,
-    /// A blob for each axis of the newest page, which the spans lack unless it ended one.
-    pub page: Carried,
+    /// What has yet to join them: the newest page's rungs, and then the *loose* trades of each page that had too few
+    /// for rungs.
+    pub waiting: Carried,
 }
 
 impl Past {
-    /// The spans' rungs with those of the newest page.
-    pub(super) fn settled(&self) -> Carried {
-        let (pages, mut reader) = (self.peaks.pages(), Reader::new(self.page.blobs()));
-        if pages.is_multiple_of(SPAN_PARTS) || (self.spans.0.is_none() && self.page.0.is_none()) {
-            return self.spans.clone();
+    /// The same, ready for the end of its next page.
+    pub(super) fn settled(&self) -> Self {
+        let ((page, loose), parts) = (self.waiting.split(), self.peaks.pages() % SPAN_PARTS);
+        let is_due = page != [[]; 2] || loose.len() >= LOOSE_BYTES || parts == 0 || parts == SPAN_PARTS - 1;
+        if !is_due {
+            return self.clone();
         }
-        self.spans.with_page(pages - 1, Axis::ALL.map(|axis| read(axis, reader.blob().ok()?))).1
+        let ((lower, higher), mut spans) = (self.spans.split(), Vec::new());
+        let lower = plus(lower, plus(page, tally_loose(loose)));
+        if parts == 0 {
+            put(&Both::default(), &mut spans);
+            put(&plus(split(higher).0, lower), &mut spans);
+        } else {
+            put(&lower, &mut spans);
+            spans.extend_from_slice(higher);
+        }
+        Self { peaks: self.peaks.clone(), spans: Carried::new(&spans), waiting: Carried::default() }
     }
 
-    /// Takes [`Self::settled`], and the rungs of the lane's next page with their blobs. Returns the rungs of the lower and the
-    /// higher span if they end with it, and the next [`Self::spans`] and [`Self::page`].
-    pub(super) fn add_page(
-        &self,
-        settled: Carried,
-        page: Both,
-        blobs: &[u8],
-    ) -> ([Both; 2], Carried, Carried) {
-        let pages = self.peaks.pages();
-        if !(pages + 1).is_multiple_of(SPAN_PARTS) {
-            return (Default::default(), settled, Carried::new(blobs));
+    /// The rungs of the span of `height` that ends with a settled lane's next page, given those of that page.
+    pub(super) fn span_rungs(&self, height: u8, page: Both) -> Both {
+        let (lower, higher) = self.spans.split();
+        let lower = plus(lower, page);
+        if height == SPAN_HEIGHT { lower } else { plus(split(higher).0, lower) }
+    }
+
+    /// A settled lane once `peaks` have its next page, whose rungs by axis or else `loose` trades are given as blobs.
+    pub(super) fn with_page(&self, peaks: Peaks, rungs: &[u8], loose: &[u8]) -> Self {
+        if peaks.pages().is_multiple_of(SPAN_PARTS * SPAN_PARTS) {
+            return Self { peaks, ..Self::default() };
         }
-        let (finished, spans) = settled.with_page(pages, page);
-        (finished, spans, Carried::default())
+        Self {
+            peaks,
+            spans: self.spans.clone(),
+            waiting: Carried::new(&[rungs, self.waiting.split().1, loose].concat()),
+        }
     }
 }

@@ -99,16 +99,36 @@ fn a_query_past_the_byte_budget_is_told_so_and_for_good_only_if_it_is_no_burst()
 }
 
 #[test]
+fn a_filtered_row_for_every_symbol_is_refused_at_once_if_its_first_window_is_past_the_budget() {
+    let mut source = Source::new(10);
+    let symbols: Vec<_> = (0..2000).map(|index| format!("X{index}")).collect();
+    let (price, qty) = (Price(1), Qty(1));
+    source.step_with(symbols.iter().map(|symbol| Submission {
+        symbol,
+        price,
+        qty,
+        side: Side::Buy,
+        reference: "",
+    }));
+    source.step(20);
+    let relay = source.relay(|config| config.limits.query_bytes_per_second = 5000);
+    let query = "SELECT symbol, count FROM trades WHERE qty > 1000000 GROUP BY symbol WINDOW 1s EVERY 1s";
+    Peer::join(&source, &relay, query).expect_refusal(Some(0), Refusal::OverLimit, "first result over 20");
+    Peer::held(&source, &source.relay(|_| {}), query);
+}
+
+#[test]
 fn an_update_too_long_for_a_frame_is_refused_and_the_connection_carries_on() {
     let mut source = Source::new(10);
-    let relay = source.relay(|_| {});
+    let relay = source.relay(|config| config.limits.query_bytes_per_second = 8 << 20);
     let mut peer = Peer::held(&source, &relay, VWAP);
-    // The query's bound cuts every symbol's leaves, so its first window needs all of two very full epochs.
-    let symbols: Vec<_> = (0..40_000).map(|index| format!("{index:064}")).collect();
+    // The query's bound cuts every symbol's leaves, so its first window needs all of one very full epoch, and a leaf
+    // for each of the symbols that were listed before.
+    let symbols: Vec<_> = (0..160_000).map(|index| format!("{index:064}")).collect();
     let reference = "r".repeat(64);
-    for _ in 0..2 {
-        source.step_with((0..12 * symbols.len()).map(|index| Submission {
-            symbol: &symbols[index / 12],
+    for (symbols, trades) in symbols.chunks(40_000).zip([1, 1, 1, 12]) {
+        source.step_with((0..trades * symbols.len()).map(|index| Submission {
+            symbol: &symbols[index / trades],
             price: Price((index % 2) as i64 * 1_000_000_000),
             qty: Qty(1),
             side: Side::Buy,
@@ -117,7 +137,7 @@ fn an_update_too_long_for_a_frame_is_refused_and_the_connection_carries_on() {
         peer.follow(&source);
     }
     peer.subscribe(
-        "SELECT symbol, count FROM trades WHERE price > 0 GROUP BY symbol WINDOW 200ms",
+        "SELECT symbol, count FROM trades WHERE price > 0 GROUP BY symbol WINDOW 100ms",
         source.newest(),
     );
     peer.expect_refusal(Some(1), Refusal::OverLimit, "a frame holds 67108864");
