@@ -1,5 +1,6 @@
 //! The node's TLS port: authenticates each caller, and serves it as what it proved to be.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
@@ -31,7 +32,7 @@ const IDLE_TIME: Duration = Duration::from_secs(3600);
 
 pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer: Answerer) {
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
-    let mut recent = std::collections::VecDeque::new();
+    let (mut recent, mut outdated) = (VecDeque::new(), BTreeSet::new());
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
@@ -51,6 +52,12 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
             Some(finished) = handshakes.join_next() => match finished {
                 Ok(Ok((_, Ok((identity, link))))) if connections.len() < MAX_CONNECTIONS => {
                     connections.spawn(serve(shared.clone(), identity, link));
+                }
+                Ok(Ok((from, Err(error)))) if error.kind() == io::ErrorKind::Unsupported => {
+                    let is_news = outdated.len() < MAX_HANDSHAKES && outdated.insert(from.ip());
+                    if is_news {
+                        tracing::warn!(%from, "refused a caller, since {error}");
+                    }
                 }
                 Ok(Ok((from, Err(error)))) => tracing::debug!(%from, %error, "a handshake failed"),
                 _ => {}

@@ -9,14 +9,21 @@ use std::{fmt, io};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::link::{Link, Socket};
+use crate::protocol::Reply;
 
 /// Names the version of every message that follows the handshake.
 const PROTOCOL: &[u8] = b"tickproof-exchange/2";
+
+/// A caller of this version is let in only to be told [`UPGRADE`].
+const FIRST_PROTOCOL: &[u8] = b"tickproof-exchange/1";
+
+const UPGRADE: &str = "the two programs speak different versions of the exchange's protocol: upgrade the exchange's \
+    nodes, its publishers and the operator's commands together";
 
 /// The name in every node's certificate, for callers that take any node.
 pub const ANY_NODE: &str = "node.tickproof.invalid";
@@ -112,7 +119,15 @@ impl Caller {
     pub async fn call(&self, socket: Box<dyn Socket>, node: Option<u64>) -> io::Result<Link> {
         let name = node.map_or(ANY_NODE.into(), |id| Identity::Node(id).certificate_name());
         let name = ServerName::try_from(name).map_err(io::Error::other)?;
-        let mut link = Link::new(Box::new(self.connector.connect(name, socket).await?));
+        let stream = self.connector.connect(name, socket).await.map_err(|error| {
+            match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                    other_version()
+                }
+                _ => error,
+            }
+        })?;
+        let mut link = Link::new(Box::new(stream));
         link.outgoing.send(&self.identity).await?;
         Ok(link)
     }
@@ -133,21 +148,80 @@ impl Answerer {
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
             .map_err(io::Error::other)?;
-        config.alpn_protocols = vec![PROTOCOL.to_vec()];
+        config.alpn_protocols = vec![PROTOCOL.to_vec(), FIRST_PROTOCOL.to_vec()];
         Ok(Self(Arc::new(config).into()))
     }
 
-    /// Authenticates both ends, and returns the identity that the caller proved.
+    /// Authenticates both ends, and returns the identity that the caller proved. One of another version is an error
+    /// of the kind `Unsupported`.
     pub async fn answer(&self, socket: Box<dyn Socket>) -> io::Result<(Identity, Link)> {
         let stream = self.0.accept(socket).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
         let certificate = certificate.ok_or_else(|| io::Error::other("the caller has no certificate"))?;
+        let is_current = stream.get_ref().1.alpn_protocol() == Some(PROTOCOL);
         let mut link = Link::new(Box::new(stream));
         let identity: Identity = link.incoming.receive().await?;
         let name = ServerName::try_from(identity.certificate_name()).map_err(io::Error::other)?;
         ParsedCertificate::try_from(&certificate)
             .and_then(|parsed| rustls::client::verify_server_name(&parsed, &name))
             .map_err(|error| io::Error::new(io::ErrorKind::PermissionDenied, error))?;
+        if !is_current {
+            turn_away(identity, link).await.ok();
+            return Err(other_version());
+        }
         Ok((identity, link))
+    }
+}
+
+fn other_version() -> io::Error {
+    io::Error::new(io::ErrorKind::Unsupported, UPGRADE)
+}
+
+/// Answers the first request of a caller of [`FIRST_PROTOCOL`]. A member would not show the reason.
+async fn turn_away(identity: Identity, mut link: Link) -> io::Result<()> {
+    link.incoming.receive::<()>().await?;
+    match identity {
+        Identity::Publisher(_) => link.outgoing.send(&Reply::Refused(UPGRADE.into())).await,
+        Identity::Operator => link.outgoing.send(&Err::<(), _>(UPGRADE)).await,
+        Identity::Node(_) => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{CertificateParams, KeyPair};
+
+    use super::*;
+
+    /// Those of a node that is its own authority, and also publisher 1.
+    fn credentials() -> Credentials {
+        let (key, names) =
+            (KeyPair::generate().unwrap(), [ANY_NODE.into(), Identity::Publisher(1).certificate_name()]);
+        let certificate = CertificateParams::new(names).unwrap().self_signed(&key).unwrap().pem();
+        Credentials { authority: certificate.clone(), certificate, key: key.serialize_pem() }
+    }
+
+    /// What a publisher that speaks `protocol` is told.
+    async fn answer_to(protocol: &[u8]) -> io::Result<Reply> {
+        let (credentials, (near, far)) = (credentials(), tokio::io::duplex(1 << 16));
+        let (mut caller, answerer) =
+            (Caller::new(&credentials, Identity::Publisher(1))?, Answerer::new(&credentials)?);
+        let mut config = ClientConfig::clone(caller.connector.config());
+        config.alpn_protocols = vec![protocol.into()];
+        caller.connector = Arc::new(config).into();
+        let call = async {
+            let mut link = caller.call(Box::new(near), None).await?;
+            link.outgoing.send(&"a request").await?;
+            link.incoming.receive().await
+        };
+        let (told, answered) = tokio::join!(call, answerer.answer(Box::new(far)));
+        assert!(answered.is_err());
+        told
+    }
+
+    #[tokio::test]
+    async fn callers_of_other_versions_are_told_to_upgrade() {
+        assert!(matches!(answer_to(FIRST_PROTOCOL).await, Ok(Reply::Refused(reason)) if reason == UPGRADE));
+        assert_eq!(answer_to(b"tickproof-exchange/3").await.unwrap_err().to_string(), UPGRADE);
     }
 }
