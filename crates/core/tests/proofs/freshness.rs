@@ -233,3 +233,14 @@ fn a_head_that_comes_again_casts_no_doubt_and_a_query_turns_stale_only_once() {
     let shown = format!("{:?}", user.verifier);
     assert!(shown.contains("Nonces") && !shown.contains("9, 9, 9"), "the seed is secret");
 }
+
+#[test]
+fn a_head_brings_stale_timers_forward_although_its_update_is_out_of_place() {
+    let mut exchange = Exchange::new(10);
+    let (mut user, mut other) = (User::timed(&mut exchange), User::new(&exchange));
+    let (query, ahead) = (user.subscribe_at(COUNT, 10), other.subscribe_at(COUNT, 14));
+    exchange.run(4);
+    user.hear(&exchange, query, 10);
+    assert!(matches!(user.receive(&other.bundle(&exchange, ahead, 14)), Ok(Outcome::OutOfPlace { .. })));
+    assert_eq!(user.verifier.poll_timeout(), Some(user.now + FRESH_FOR - 400 * MS));
+}

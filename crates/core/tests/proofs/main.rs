@@ -1,5 +1,6 @@
 //! Forest, prover and verifier together, without sockets: honest proofs give exact results, and no lie verifies.
 
+mod answers;
 mod backlogs;
 mod bundles;
 mod cousins;
@@ -21,6 +22,8 @@ mod properties;
 mod random;
 mod recordings;
 mod rig;
+mod rules;
+mod shapes;
 mod sizes;
 mod starts;
 mod stored;

@@ -69,7 +69,8 @@ fn run(seed: Seed, epochs: u64, stretch: u64, subscribers: usize) {
     let world = World::upgraded(random::feed(), &trades, epochs, upgrade);
     for _ in 0..subscribers {
         let queries = Vec::from_iter((0..rng.random_range(1..=3)).map(|_| {
-            let query = random::query(rng, &trades, epochs);
+            // A window may be eleven such steps, and at most an hour.
+            let query = random::query(rng, &trades, epochs.min(3000));
             let (what, when) = query.split_at(query.rfind(" WINDOW ").unwrap());
             let columns = ["vwap", "count", "close, volume", "open, low, turnover"].choose(rng).unwrap();
             match rng.random_range(0..4) {

@@ -1,0 +1,46 @@
+//! Rules that prover and verifier share. A change to one keeps them in step, so only the format's own figures show it.
+
+use tickproof_core::Epoch;
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::proof::schedule::Schedule;
+use tickproof_core::proof::totals::Depth::{Close, Turnover, Volume};
+
+use crate::random::feed;
+
+fn plan(columns: &str, rest: &str) -> Plan {
+    Plan::new(&feed(), &format!("SELECT {columns} FROM trades {rest}").parse().unwrap()).unwrap()
+}
+
+#[test]
+fn a_board_replays_the_changes_of_up_to_600_whole_steps() {
+    for (window, keeps) in [(10, true), (6000, true), (6010, false), (5995, false)] {
+        assert_eq!(Schedule { first: 50, window, step: 10 }.keeps_changes(), keeps, "{window}");
+    }
+}
+
+#[test]
+fn the_first_window_shapes_updates_until_the_horizon_has_passed_it() {
+    let schedule = Schedule { first: 50, window: 20, step: 10 };
+    assert_eq!([50, 70, 80].map(|edge| schedule.shaping_first(edge)), [50, 50, 0]);
+}
+
+#[test]
+fn an_unfiltered_window_of_over_4096_steps_is_renewed_when_its_start_reaches_its_first_end() {
+    for (rest, last) in [
+        ("WINDOW 819200ms EVERY 200ms", None),
+        ("WINDOW 819500ms EVERY 200ms", Some(50 + 8194)),
+        ("WHERE qty > 1 WINDOW 1h", None),
+    ] {
+        let plan = plan("count", rest);
+        assert_eq!(plan.renewal(&plan.schedule(Epoch(49))), last, "{rest}");
+    }
+}
+
+#[test]
+fn a_query_reads_only_the_totals_that_it_needs() {
+    for (columns, depths) in [("count", [Volume; 2]), ("close", [Volume, Close]), ("vwap", [Turnover; 2])] {
+        assert_eq!(plan(columns, "GROUP BY symbol WINDOW 1s").depths(), depths);
+    }
+    let rests = ["WHERE symbol = 'A' WINDOW 1s", "WHERE symbol IN ('A', 'B') WINDOW 1s"];
+    assert_eq!(rests.map(|rest| plan("close", rest).uses_totals()), [true, false]);
+}

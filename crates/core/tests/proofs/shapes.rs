@@ -1,0 +1,117 @@
+//! Proofs of a shape that no honest relay sends are refused for that shape, whether or not their digests are genuine.
+
+use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::evidence::{Anchor, Bundle, Claim, Method, Update};
+use tickproof_core::proof::lane::{NAMED, WALKED};
+use tickproof_core::proof::node::Node;
+use tickproof_core::proof::stats::{Scale, Stats};
+use tickproof_core::proof::summary::Summary;
+use tickproof_core::{Epoch, MAX_SYMBOL_BYTES, Price, Qty, Rejection, Seq, Tag};
+
+use crate::history::{EPOCHS, FIRST, busy_history, history};
+use crate::random;
+use crate::world::{World, bundle, update};
+
+/// Why a made-up first window is rejected.
+fn rejection(query: &str, method: Method, proof: &[u8]) -> Rejection {
+    let world = World::new(&history(), FIRST + 1);
+    let mut client = world.subscribe(query, FIRST);
+    let from = client.subscription.cursor().known;
+    client.offer(FIRST, &Update { id: 0, method, from, to: Epoch(FIRST + 1), proof }).unwrap_err()
+}
+
+fn node(tag: Tag, label: &[u8]) -> Vec<u8> {
+    let mut out = Vec::new();
+    Node { tag, label }.put(&mut out);
+    out
+}
+
+/// The market's lane up to its tree, with no trades.
+fn market_lane(next: &str) -> Vec<u8> {
+    let mut out = vec![NAMED | WALKED, 0];
+    out.put_blob(next.as_bytes());
+    [&out[..], &[0; 33]].concat()
+}
+
+#[test]
+fn endless_forks_of_a_ladder_do_not_overflow_the_stack() {
+    let mut stats = Stats::of(Seq(1), Price(1), Qty(1));
+    stats.merge(&Stats::of(Seq(2), Price(1), Qty(9)));
+    let summary = Summary { scale: Scale::new(0, 0), sides: [stats, Stats::EMPTY, Stats::EMPTY] };
+    let top = [market_lane(""), node(Tag::Sum, &summary.to_bytes()), node(Tag::Ladders, &[1])].concat();
+    // The bound falls in the lower part every time, or in the upper.
+    for fork in [node(Tag::Fork, &[2 * 9, 0]), [node(Tag::Fork, &[1, 8, 0]), vec![0; 32]].concat()] {
+        let (query, proof) = (
+            "SELECT count FROM trades WHERE qty > 0.000000005 WINDOW 10s",
+            [top.clone(), fork.repeat(200_000)],
+        );
+        assert_eq!(
+            rejection(query, Method::Trees, &proof.concat()),
+            Rejection::Shape("a node is out of place")
+        );
+    }
+}
+
+#[test]
+fn a_lanes_names_are_no_longer_than_a_symbol() {
+    for length in [MAX_SYMBOL_BYTES, MAX_SYMBOL_BYTES + 1] {
+        let why = rejection(
+            "SELECT count FROM trades WINDOW 10s",
+            Method::Trees,
+            &market_lane(&"s".repeat(length)),
+        );
+        assert_eq!(why == Rejection::Shape("a name is too long"), length > MAX_SYMBOL_BYTES);
+    }
+}
+
+#[test]
+fn a_table_moves_forward_no_further_than_its_window_and_once_in_an_era() {
+    // How far each hop moves, and how far back its era starts.
+    for hops in [&[[101, 101]][..], &[[0, 5], [0, 5]], &[[10, 10], [90, 100]]] {
+        let proof = Vec::from_iter(hops.iter().flat_map(|hop| [&hop[..], &[0; 65]].concat()));
+        let why =
+            rejection("SELECT symbol, count FROM trades GROUP BY symbol WINDOW 10s", Method::Table, &proof);
+        assert_eq!(why, Rejection::Shape("a table is out of place"), "{hops:?}");
+    }
+}
+
+#[test]
+fn tables_from_before_an_upgrade_give_no_last_price() {
+    let world = World::upgraded(random::feed(), &history(), 100, 96);
+    let queries = ["vwap", "vwap, close"]
+        .map(|columns| format!("SELECT {columns} FROM trades GROUP BY symbol WINDOW 1s"));
+    let frame = world.subscribe(&queries[0], 50).peek(&world.views[99]).unwrap();
+    let outcome = world.subscribe(&queries[1], 50).offer(99, &update(&frame));
+    assert_eq!(outcome, Err(Rejection::Shape("a table has no prices")));
+}
+
+#[test]
+fn following_lanes_does_not_tell_which_of_several_symbols_traded_last() {
+    let world = World::new(&history(), EPOCHS);
+    let queries = ["high", "close"]
+        .map(|column| format!("SELECT {column} FROM trades WHERE symbol IN ('A', 'B') WINDOW 10s"));
+    let [mut follower, mut client] = queries.each_ref().map(|query| world.subscribe(query, FIRST));
+    let frame = follower.follow(FIRST).peek(&world.views[FIRST as usize + 1]).unwrap();
+    let outcome = client.follow(FIRST).offer(FIRST + 1, &update(&frame));
+    assert_eq!(outcome, Err(Rejection::Shape("running totals do not cover these epochs")));
+}
+
+#[test]
+fn a_false_lane_under_a_signed_node_is_a_wrong_root_and_a_missing_key_is_not() {
+    let world = World::new(&Vec::from_iter(busy_history().into_iter().take(3000)), 2);
+    let client = world.subscribe("SELECT count FROM trades WHERE symbol = 'B' WINDOW 1s", 1);
+    let genuine = bundle(&world.views[1], &mut [client.clone()], 0);
+    let Some(Ok(Claim::Update { anchor: Anchor::Node(mut signed), update, bytes })) =
+        Bundle::new(&genuine).next()
+    else {
+        panic!("it is not under the cut")
+    };
+    assert_eq!(bytes, genuine.len(), "an anchor counts with its first update");
+    signed.signature[0] ^= 1;
+    for (serial, why) in [(1, Rejection::WrongRoot), (2, Rejection::UnknownKey(2))] {
+        signed.serial = serial;
+        let outcome =
+            client.clone().subscription.accept(&mut world.keyring(), &Anchor::Node(signed), &update);
+        assert_eq!(outcome, Err(why));
+    }
+}
