@@ -37,7 +37,7 @@ pub struct NodeFile {
     pub retention_s: Option<u64>,
     /// Relays without credentials that it sends live epochs to, if not the default number.
     pub feed_slots: Option<usize>,
-    /// The most that it sends to relays in all, if not the default. It should be no more than its line carries.
+    /// What its line to relays carries. By default that is presumed to be just enough for a burst.
     pub feed_bytes_per_s: Option<u64>,
     pub(crate) vault_key: Secret,
     /// What it binds, and where others reach it.

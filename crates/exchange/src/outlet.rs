@@ -28,8 +28,7 @@ impl Outlet {
     /// Also returns the nonce roots that relays send.
     pub(crate) fn start(file: &NodeFile) -> Result<(Self, mpsc::Receiver<Nonce>)> {
         let ((roots, roots_in), usual) = (mpsc::channel(WAITING_ROOTS), Limits::EXCHANGE);
-        let (slots, bytes_per_s) =
-            (file.feed_slots.unwrap_or(usual.slots), file.feed_bytes_per_s.unwrap_or(usual.bytes_per_s));
+        let (slots, bytes_per_s) = (file.feed_slots.unwrap_or(usual.slots), file.feed_bytes_per_s);
         let credentials = Credentials::of_member(&file.addresses.feed, &file.vault_key.0);
         let (limits, on_root) =
             (Limits { slots, bytes_per_s, ..usual }, move |root| _ = roots.try_send(root));

@@ -5,9 +5,8 @@ use std::time::Duration;
 /// A feed server's limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
-    /// All that it sends. Its priorities hold only if this is no more than its line carries, since past that the
-    /// network decides what to drop.
-    pub bytes_per_s: u64,
+    /// What its line carries, if that is known: see [`Line`](crate::sender::Line).
+    pub bytes_per_s: Option<u64>,
     /// Strangers, which are callers without credentials, that are sent live epochs unasked.
     pub slots: usize,
     /// Connections of strangers and of callers that have yet to say who they are, half each.
@@ -21,7 +20,7 @@ pub struct Limits {
 impl Limits {
     /// For an exchange node.
     pub const EXCHANGE: Self = Self {
-        bytes_per_s: 250_000_000,
+        bytes_per_s: None,
         slots: 4,
         connections: 512,
         scrub_bytes_per_s: 4 << 20,

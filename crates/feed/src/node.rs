@@ -36,10 +36,12 @@ pub(crate) struct Node {
     pub standing: Mutex<Standing>,
 }
 
-/// The parts of a [`Report`] that a node is told.
+/// What a node knows of itself.
 #[derive(Default)]
 pub(crate) struct Standing {
     pub depth: Option<u8>,
+    /// What one copy of the feed takes.
+    pub bytes_per_s: f64,
     pub fork: Option<Fork>,
     pub warnings: Vec<String>,
     /// The newest head that was checked before this start.

@@ -68,6 +68,7 @@ impl Server {
     pub(crate) fn new(node: Node) -> io::Result<Self> {
         let (node, live, history) =
             (Arc::new(node), Background::start("feed")?, Background::start("feed-history")?);
+        history.handle().spawn(async { give_way() });
         let stored = node.clone();
         history.handle().spawn(async move { stored.roster.store().await });
         history.handle().spawn(scrub::run(node.clone()));
@@ -140,4 +141,11 @@ impl Server {
             left.map_or(f64::NAN, |epochs| epochs as f64 * node.epoch_time().as_secs_f64())
         });
     }
+}
+
+/// Lowers the priority of this thread and of those that it starts, so that history never keeps a core from live work.
+fn give_way() {
+    // Elsewhere it would apply to the whole process.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
 }

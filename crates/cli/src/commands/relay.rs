@@ -38,7 +38,7 @@ pub struct Args {
     /// Send live epochs to at most this many relays that have no credentials here [default: 10]
     #[arg(long, value_name = "N")]
     feed_slots: Option<usize>,
-    /// Send other relays at most this many bytes a second in all: no more than the line carries [default: 250MB]
+    /// The bytes a second that the line to other relays carries [default: presumed to be just enough for a burst]
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     feed_bytes: Option<u64>,
     /// Send them epochs from this UDP port, which they must be able to reach [default: any free one]
@@ -109,7 +109,7 @@ impl Args {
         let credentials = self.credentials.as_ref().map(|path| Credentials::load(path, &config.feed.feed));
         config.credentials = credentials.transpose().map_err(bad_input)?;
         config.feed_limits.slots = self.feed_slots.unwrap_or(config.feed_limits.slots);
-        config.feed_limits.bytes_per_s = self.feed_bytes.unwrap_or(config.feed_limits.bytes_per_s);
+        config.feed_limits.bytes_per_s = self.feed_bytes;
         config.feed_port = self.feed_port.unwrap_or(0);
         config.keep_trades = self.keep_trades.unwrap_or(config.keep_trades);
         config.keep_summaries = self.keep_summaries.unwrap_or(config.keep_summaries);

@@ -183,7 +183,11 @@ impl Receiver {
 
     /// Notes that an upstream has welcomed a link.
     pub fn handle_linked(&mut self, from: usize, key: u64, round_trip: Nanos, now: Nanos) {
-        self.upstreams[from].link = Some(Link::new(key, round_trip.min(MAX_ROUND_TRIP), now));
+        let upstream = &mut self.upstreams[from];
+        upstream.link = Some(Link::new(key, round_trip.min(MAX_ROUND_TRIP), now));
+        // Until datagrams have gone both ways, epochs would come by a stream that has yet to find its pace.
+        upstream.rests_until =
+            upstream.rests_until.max(now + 2 * (PROBATION + round_trip.min(MAX_ROUND_TRIP)));
     }
 
     /// Notes that a link has ended.

@@ -11,30 +11,83 @@ pub fn even(bytes_per_s: f64) -> Allowance {
     Allowance { per_second: bytes_per_s, burst: bytes_per_s * GRAIN as f64 / 1e9 }
 }
 
-/// A machine's line. Live epochs may run it into a little debt and history may not, so history gets what is left.
+/// The most that a machine sends if it is not told what its line carries.
+const FASTEST: f64 = 250e6;
+/// What such a line is presumed to carry: this many times what its own sites take, as it must in a burst, and
+/// this many bytes a second at least.
+const PRESUMED: (f64, f64) = (3.0, 48e6);
+/// Of what the first class leaves, the share that other live epochs may take. History gets the rest.
+const LESSER_SHARE: f64 = 0.75;
+
+/// What bytes are sent for, from most urgent to least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// What each of the machine's own sites is owed.
+    First,
+    /// Any other live epochs.
+    Lesser,
+    /// History for the machine's own side, which can be trusted to ask only for what it needs.
+    OwnHistory,
+    /// History for anyone else.
+    History,
+}
+
+/// A machine's line.
+///
+/// Priorities hold only while the queue is here and not in the network. So unless the line's rate is stated, all
+/// that others can ask for at will waits for a line that is presumed to be no wider than it has to be.
 #[derive(Debug)]
 pub struct Line {
-    pub(super) allowance: Allowance,
-    bucket: TokenBucket,
+    stated: Option<f64>,
+    /// What the first class takes in a second.
+    owed: f64,
+    real: TokenBucket,
+    presumed: TokenBucket,
+    lesser: TokenBucket,
 }
 
 impl Line {
-    /// One that carries this much.
-    pub fn new(bytes_per_s: u64) -> Self {
-        Self { allowance: even(bytes_per_s.max(1) as f64), bucket: TokenBucket::default() }
+    /// One that carries this much, if that is known.
+    pub fn new(bytes_per_s: Option<u64>) -> Self {
+        let (real, presumed, lesser) = Default::default();
+        Self { stated: bytes_per_s.map(|rate| rate.max(1) as f64), owed: 0.0, real, presumed, lesser }
     }
 
-    pub(super) fn live_at(&self) -> Nanos {
-        self.history_at() - GRAIN
+    pub(super) fn owe(&mut self, bytes_per_s: f64) {
+        self.owed = bytes_per_s;
     }
 
-    /// From when history may be sent.
-    pub fn history_at(&self) -> Nanos {
-        self.bucket.ready_at(self.allowance, 0.0)
+    /// The real line's, the presumed one's, and that of the lesser class.
+    fn allowances(&self) -> [Allowance; 3] {
+        let real = self.stated.unwrap_or(FASTEST);
+        let needed = (PRESUMED.0 * self.owed).clamp(PRESUMED.1, FASTEST);
+        let presumed = if self.stated.is_none() && self.owed > 0.0 { needed } else { real };
+        [real, presumed, LESSER_SHARE * (presumed - self.owed).max(presumed / 2.0)].map(even)
+    }
+
+    /// From when a class may be sent. Live epochs may run up a little debt and history may not, so they go first.
+    pub fn free_at(&self, class: Class) -> Nanos {
+        let (buckets, allowances) = ([self.real, self.presumed, self.lesser], self.allowances());
+        let [real, presumed, lesser] =
+            std::array::from_fn(|index| buckets[index].ready_at(allowances[index], 0.0));
+        match class {
+            Class::First => real - GRAIN,
+            Class::Lesser => lesser.max(real.max(presumed) - GRAIN),
+            Class::OwnHistory => real,
+            Class::History => real.max(presumed),
+        }
     }
 
     /// Counts what is sent.
-    pub fn spend(&mut self, bytes: usize, now: Nanos) {
-        self.bucket.spend(self.allowance, bytes as f64, now);
+    pub fn spend(&mut self, class: Class, bytes: usize, now: Nanos) {
+        let ([real, presumed, lesser], bytes) = (self.allowances(), bytes as f64);
+        self.real.spend(real, bytes, now);
+        // A debt that outlasted its epoch would shut out the others for as long as the first class is busy.
+        if class != Class::OwnHistory && self.presumed.ready_at(presumed, 0.0) < now + 100 * MS {
+            self.presumed.spend(presumed, bytes, now);
+        }
+        if class == Class::Lesser {
+            self.lesser.spend(lesser, bytes, now);
+        }
     }
 }

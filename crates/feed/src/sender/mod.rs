@@ -3,7 +3,7 @@
 //! Each follower has a pace of its own, and all share the machine's [`Line`]. What that cannot carry at once leaves
 //! in this order, so that nothing a follower asks for or claims can delay the first class:
 //!
-//! 1. each new epoch, once and with the usual spare pieces, for those that this machine is [`Rank::Home`] to;
+//! 1. one copy of the feed, with the usual spare pieces, for each follower that this machine is [`Rank::Home`] to;
 //! 2. all else for followers with credentials, the one that has had least first;
 //! 3. strangers.
 
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use line::{Line, even};
+pub use line::{Class, Line, even};
 use path::{Path, fewest_pieces_for};
 use tickproof_core::codec::Malformed;
 use tickproof_core::{Epoch, MS, NEVER, Nanos, Nonce, SECOND};
@@ -30,12 +30,12 @@ const TRAIN: usize = 16;
 const PART_BYTES: usize = 24 << 10;
 /// The most that it is given in a second.
 const STREAM_BYTES_PER_S: f64 = 128e6;
+/// The epochs' worth of the first class that a follower may save up.
+const MAX_OWED: usize = 2;
 /// Repairs of an epoch by datagram. After these it goes by the stream.
 const MAX_REPAIRS: u8 = 3;
 /// However slow its path's pace, an epoch leaves within this share of its length.
 const WIDEST_SPREAD: f64 = 0.7;
-/// The share of the line that all but the first class may take, which leaves some for history.
-const LESSER_SHARE: f64 = 0.75;
 /// A link with nothing else to carry carries a beat this long after an epoch was due, or once a second.
 const BEAT_AFTER: Nanos = 50 * MS;
 /// Requests taken by datagram from a follower, which sends about 70 a second.
@@ -88,7 +88,6 @@ pub struct Sender {
     beat: Beat,
     beat_at: Nanos,
     links: BTreeMap<Key, Link>,
-    lesser: TokenBucket,
     outputs: VecDeque<Output>,
     wake_at: Nanos,
     /// What it has done.
@@ -105,14 +104,14 @@ struct Link {
     cursor: Option<Epoch>,
     /// The number of the frame that set the cursor, since frames can pass each other.
     followed_by: u64,
-    /// The first epoch that is new to it.
-    unsent: Epoch,
     transfers: BTreeMap<Epoch, Transfer>,
     /// Whether epochs go in pieces, as the path was last found. If not, its datagrams are probes.
     coded: bool,
     writing: bool,
     /// Bytes beyond the first class since the last epoch.
     had: usize,
+    /// Bytes of epochs that it may yet be sent in the first class.
+    owed: usize,
 }
 
 /// One epoch's way to one follower.
@@ -132,13 +131,18 @@ struct Transfer {
 impl Sender {
     /// For epochs of this length. At most `slots` strangers may follow.
     pub fn new(epoch_ns: Nanos, slots: usize) -> Self {
-        let (recent, beat, links, lesser, outputs, stats) = Default::default();
-        Self { epoch_ns, slots, recent, beat, beat_at: 0, links, lesser, outputs, wake_at: 0, stats }
+        let (recent, beat, links, outputs, stats) = Default::default();
+        Self { epoch_ns, slots, recent, beat, beat_at: 0, links, outputs, wake_at: 0, stats }
     }
 
     /// The first epoch not held.
     pub fn end(&self) -> Epoch {
         self.beat.newest.map_or(Epoch(0), |newest| newest.epoch().next())
+    }
+
+    /// What one copy of the feed takes, by the newest epoch.
+    pub fn bytes_per_s(&self) -> f64 {
+        self.recent.back().map_or(0.0, |newest| newest.packed().len() as f64 * 1e9 / self.epoch_ns as f64)
     }
 
     /// How many links follow.
@@ -165,20 +169,21 @@ impl Sender {
         let kept = self.recent.iter().rev().take(RECENT.0 - 1).take_while(fits).count();
         self.recent.drain(..self.recent.len() - kept);
         self.beat.newest = Some(KeyedHead::of(signed));
+        let length = parcel.packed().len();
         self.recent.push_back(Arc::new(parcel));
         let oldest = self.recent[0].signed().epoch();
         for link in self.links.values_mut() {
             link.transfers.retain(|epoch, transfer| *epoch >= oldest || transfer.streamed > 0);
-            link.had = 0;
+            (link.had, link.owed) = (0, (link.owed + length).min(MAX_OWED * length));
         }
         self.beat_at = now;
     }
 
     /// Adds a link that has been welcomed.
     pub fn open(&mut self, key: Key, rank: Rank, now: Nanos) {
-        let (channel, path, unsent) = (Channel::new(key), Path::new(now, self.quiet()), self.end());
+        let (channel, path) = (Channel::new(key), Path::new(now, self.quiet()));
         let (requests, pace, cursor, transfers) = Default::default();
-        let (followed_by, coded, writing, had) = Default::default();
+        let (followed_by, coded, writing, had, owed) = Default::default();
         let mut link = Link {
             rank,
             channel,
@@ -187,11 +192,11 @@ impl Sender {
             pace,
             cursor,
             followed_by,
-            unsent,
             transfers,
             coded,
             writing,
             had,
+            owed,
         };
         link.send(key, Reply::Beat(Box::new(self.beat)).frame(), &mut self.outputs);
         self.links.insert(key, link);
@@ -296,35 +301,33 @@ impl Sender {
 
     /// Sends a train of pieces or a frame of an epoch, to the follower whose turn it is.
     fn transmit(&mut self, line: &mut Line, now: Nanos) {
-        let lesser = even(line.allowance.per_second * LESSER_SHARE);
+        let homes = self.links.values().filter(|link| link.rank == Rank::Home).count();
+        line.owe(if homes > 0 { homes as f64 * self.bytes_per_s() } else { 0.0 });
         let (mut best, mut wake_at) = (None, NEVER);
         for (key, link) in &mut self.links {
             let Some(epoch) = link.due(&self.recent, now) else { continue };
             let transfer = &link.transfers[&epoch];
             let first_class = transfer.sent < transfer.first_class;
             let pace = link.pace_of(transfer, self.epoch_ns);
-            let class_at = if first_class { now } else { self.lesser.ready_at(lesser, 0.0) };
-            let ready_at = link.pace.ready_at(pace, 0.0).max(class_at).max(line.live_at());
+            let class = if first_class { Class::First } else { Class::Lesser };
+            let ready_at = link.pace.ready_at(pace, 0.0).max(line.free_at(class));
             let turn =
                 (!first_class, link.rank == Rank::Stranger, if first_class { 0 } else { link.had }, *key);
             if ready_at > now {
                 wake_at = wake_at.min(ready_at);
-            } else if best.is_none_or(|(best, _, _)| turn < best) {
-                best = Some((turn, epoch, pace));
+            } else if best.is_none_or(|(best, _, _, _)| turn < best) {
+                best = Some((turn, class, epoch, pace));
             }
         }
         self.wake_at = wake_at;
-        let Some(((is_lesser, _, _, key), epoch, pace)) = best else { return };
+        let Some(((.., key), class, epoch, pace)) = best else { return };
         let link = self.links.get_mut(&key).expect("it was just seen");
         let bytes = link.transmit(key, epoch, pace, &mut self.outputs);
         self.stats.streamed +=
             u64::from(link.transfers[&epoch].whole && link.transfers[&epoch].streamed == 0);
-        line.spend(bytes, now);
+        line.spend(class, bytes, now);
         link.pace.spend(pace, bytes as f64, now);
-        if is_lesser {
-            link.had += bytes;
-            self.lesser.spend(lesser, bytes as f64, now);
-        }
+        link.had += if class == Class::First { 0 } else { bytes };
     }
 }
 
@@ -357,12 +360,13 @@ impl Link {
                 1,
                 |needed| if is_live { self.path.pieces_for(needed) } else { fewest_pieces_for(needed) },
             );
-        let is_first = self.rank == Rank::Home && cursor >= self.unsent && is_live;
-        let first_class = if is_first { needed.map_or(1, fewest_pieces_for) } else { 0 };
+        let (length, owed) = (parcel.packed().len(), if self.rank == Rank::Home { self.owed } else { 0 });
+        let first_class = needed.map_or(1, fewest_pieces_for) * owed.min(length) / length;
+        self.owed -= owed.min(length);
         let transfer =
             Transfer { parcel, sent: 0, goal, first_class, whole: needed.is_none(), streamed: 0, repairs: 0 };
         self.transfers.insert(cursor, transfer);
-        (self.cursor, self.unsent) = (Some(cursor.next()), self.unsent.max(cursor.next()));
+        self.cursor = Some(cursor.next());
         self.due(recent, now)
     }
 

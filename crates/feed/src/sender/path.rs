@@ -18,7 +18,7 @@ const SAMPLE: [u64; 2] = [16, 1000];
 /// A sample that loses this share, and more than a few, may mean that pieces leave too closely.
 const CROWDED: (f64, u64) = (0.03, 3);
 /// The slowest, first and fastest pace of pieces, in bytes a second.
-const PACES: [f64; 3] = [2e6, 32e6, 64e6];
+const PACES: [f64; 3] = [2e6, 32e6, 112e6];
 /// A crowded sample cuts the pace to this much of the share that arrived.
 const SLOWING: f64 = 0.8;
 /// Any other sample raises it by this share for each that has passed since, counting at most so many.

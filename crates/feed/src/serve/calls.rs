@@ -7,6 +7,7 @@ use std::time::Duration;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, nanos};
 use tickproof_forest::{Unavailable, View};
+use tickproof_protocol::Allowance;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
@@ -16,6 +17,7 @@ use super::gate::{Caller, Gate, Share};
 use super::yielding::Yielding;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
+use crate::sender::{Class, Rank};
 use crate::wire::{self, Lack, Reply, Request, invalid, pack};
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
@@ -24,6 +26,8 @@ const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 const REBUILD_TIME: Duration = Duration::from_millis(200);
 /// What is sent in one turn, which is the most that history delays an epoch by.
 const CHUNK_BYTES: usize = 32 << 10;
+/// The copies of the feed by which a home site may catch up, however busy others keep the line.
+const CATCH_UP_COPIES: f64 = 1.5;
 
 /// What a long reply is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +40,9 @@ enum Bulk {
 
 struct Call<'a> {
     node: &'a Node,
+    gate: &'a Gate,
+    class: Class,
+    rank: Rank,
     share: Arc<Share>,
     socket: TcpStream,
     pace: Yielding,
@@ -49,10 +56,14 @@ pub(super) async fn serve(
     mut early: impl AsyncRead + Unpin,
     socket: TcpStream,
 ) -> io::Result<()> {
-    let mut call = Call { node, share: gate.standing(caller).1, socket, pace: Yielding::new() };
+    // What stays on this machine takes none of its line.
+    let is_own = caller.is_own() || socket.peer_addr()?.ip() == socket.local_addr()?.ip();
+    let (class, (rank, share)) =
+        (if is_own { Class::OwnHistory } else { Class::History }, gate.standing(caller));
+    let mut call = Call { node, gate, class, rank, share, socket, pace: Yielding::new() };
     loop {
         let frame = wire::read_frame(&mut (&mut early).chain(&mut call.socket), wire::MAX_LIST_BYTES).await?;
-        call.share = gate.standing(caller).1;
+        (call.rank, call.share) = gate.standing(caller);
         call.share.requests.pass(1 + frame.len() / 1024).await;
         match Request::decode(&frame).map_err(invalid)? {
             Request::File(id) => {
@@ -107,12 +118,19 @@ impl Call<'_> {
         read: impl FnOnce(&View) -> Result<Reply, Lack> + Send + 'static,
     ) -> io::Result<bool> {
         let share = self.share.clone();
-        // Held until the reply is written, since it is in memory for that long.
-        let transfer = timeout(MAX_QUEUE_TIME, share.transfers[bulk as usize].acquire()).await;
-        let frame = match (&transfer, self.node.view()) {
-            (Ok(_), Some(view)) => spawn_blocking(move || read(&view).map(|reply| reply.frame())).await?,
-            (Ok(_), None) => Err(Lack::Missing),
-            (Err(_), _) => Err(Lack::Busy),
+        let is_queued = bulk == Bulk::File && self.class == Class::History;
+        let turn = async {
+            // Held until the reply is written, since it is in memory for that long.
+            let transfer = share.transfers[bulk as usize].acquire().await;
+            (transfer, if is_queued { Some(self.gate.reading.clone().lock_owned().await) } else { None })
+        };
+        let (_transfer, frame) = match (timeout(MAX_QUEUE_TIME, turn).await, self.node.view()) {
+            (Ok((transfer, reading)), Some(view)) => {
+                let read = move || (read(&view).map(|reply| reply.frame()), reading).0;
+                (Some(transfer), spawn_blocking(read).await?)
+            }
+            (Ok(_), None) => (None, Err(Lack::Missing)),
+            (Err(_), _) => (None, Err(Lack::Busy)),
         };
         match frame {
             Ok(frame) => self.write_bulk(bulk, &frame).await.map(|()| true),
@@ -125,14 +143,7 @@ impl Call<'_> {
     async fn write_bulk(&mut self, bulk: Bulk, frame: &[u8]) -> io::Result<()> {
         self.pace.resume(now());
         for chunk in frame.chunks(CHUNK_BYTES) {
-            self.share.history.pass(chunk.len()).await;
-            let turn = self.share.queue.lock().await;
-            let free_at = || self.node.line.lock().history_at();
-            while free_at() > now() {
-                sleep_until(free_at()).await;
-            }
-            self.node.line.lock().spend(chunk.len(), now());
-            drop(turn);
+            self.take_turn(bulk, chunk.len()).await;
             wire::write_frame(&mut self.socket, chunk).await?;
             self.node.meters.history_bytes.add(chunk.len());
             if bulk == Bulk::File {
@@ -140,6 +151,22 @@ impl Call<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Waits until the line has room for `bytes`, and counts them.
+    async fn take_turn(&self, bulk: Bulk, bytes: usize) {
+        let (line, per_second) = (&self.node.line, CATCH_UP_COPIES * self.node.standing.lock().bytes_per_s);
+        let own = Allowance { per_second, burst: per_second / 2.0 };
+        let is_owed = bulk == Bulk::CatchUp
+            && self.rank == Rank::Home
+            && self.share.catch_up.lock().try_spend(own, bytes as f64, now());
+        let class = if is_owed { Class::OwnHistory } else { self.class };
+        let _turn = self.gate.turns[usize::from(class == Class::History)].lock().await;
+        let free_at = || line.lock().free_at(class);
+        while free_at() > now() {
+            sleep_until(free_at()).await;
+        }
+        line.lock().spend(self.class, bytes, now());
     }
 }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tickproof_core::Digest;
+use tickproof_protocol::TokenBucket;
 use tokio::sync::Semaphore;
 
 use super::room::Room;
@@ -33,6 +34,10 @@ pub(super) struct Gate {
     strangers: Arc<Share>,
     /// The latest certificate seen for each address that was ever listed, and that relay's share.
     certified: Mutex<HashMap<String, (u64, Arc<Share>)>>,
+    /// The queues in which history takes turns, a chunk at a time: the machine's own side's, and everyone else's.
+    pub turns: [tokio::sync::Mutex<()>; 2],
+    /// Held while a file is read and packed for anyone else, which so takes one core at most.
+    pub reading: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// A caller that has said who it is.
@@ -43,6 +48,13 @@ pub(super) enum Caller {
     Stranger,
 }
 
+impl Caller {
+    /// Whether it is run by whoever runs this node.
+    pub fn is_own(&self) -> bool {
+        matches!(self, Self::Kin | Self::Certified(Certificate { holder: Holder::Operator, .. }))
+    }
+}
+
 /// What one relay, or several together, may use.
 pub(super) struct Share {
     pub connections: Room,
@@ -51,35 +63,28 @@ pub(super) struct Share {
     pub roots: Arc<Semaphore>,
     /// Files that are in memory on their way, and likewise epochs and checkpoints, which files must not hold up.
     pub transfers: [Semaphore; 2],
-    /// History takes turns in this queue, a chunk at a time.
-    pub queue: Arc<tokio::sync::Mutex<()>>,
-    pub history: Pace,
+    /// What a home site may catch up by without waiting for the others.
+    pub catch_up: Mutex<TokenBucket>,
 }
 
 impl Share {
-    fn new(
-        relays: usize,
-        connections: usize,
-        bytes_per_s: u64,
-        queue: Arc<tokio::sync::Mutex<()>>,
-    ) -> Arc<Self> {
+    fn new(relays: usize, connections: usize) -> Arc<Self> {
         Arc::new(Self {
             connections: Room::new(connections),
             requests: Pace::new((relays * REQUESTS_PER_S) as u64),
             roots: Arc::new(Semaphore::new(relays * 3 * MAX_ROOTS)),
             transfers: [(); 2].map(|()| Semaphore::new(relays.div_ceil(3))),
-            queue,
-            history: Pace::new(bytes_per_s),
+            catch_up: Mutex::default(),
         })
     }
 }
 
 impl Gate {
     pub fn new(node: Arc<Node>) -> Self {
-        let (connections, line) = (node.limits.connections / 2, node.limits.bytes_per_s);
-        let kin = Share::new(SEVERAL, SEVERAL * CONNECTIONS, line, Arc::default());
-        let strangers = Share::new(SEVERAL, connections, line / 4, Arc::default());
-        Self { node, kin, strangers, certified: Mutex::default() }
+        let [kin, strangers] = [SEVERAL * CONNECTIONS, node.limits.connections / 2]
+            .map(|connections| Share::new(SEVERAL, connections));
+        let (certified, turns, reading) = Default::default();
+        Self { node, kin, strangers, certified, turns, reading }
     }
 
     /// Who made `answer` to `challenge`, on a connection to the socket address `local`.
@@ -94,9 +99,7 @@ impl Gate {
         } else if certificate.key == own.key {
             Caller::Kin
         } else if own.holder == Holder::Operator && certificate.verify(&self.node.feed).is_ok() {
-            let new = || {
-                (0, Share::new(1, CONNECTIONS, self.node.limits.bytes_per_s, self.strangers.queue.clone()))
-            };
+            let new = || (0, Share::new(1, CONNECTIONS));
             let mut certified = self.certified.lock();
             let (latest, _) = certified.entry(certificate.address.clone()).or_insert_with(new);
             *latest = certificate.issued_ms.max(*latest);

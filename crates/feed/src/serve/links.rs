@@ -152,6 +152,8 @@ impl Driver {
             while let Some(output) = self.poll() {
                 self.carry_out(output);
             }
+            let bytes_per_s = self.sender.bytes_per_s();
+            self.node.standing.lock().bytes_per_s = bytes_per_s;
             let (meters, stats) = (&self.node.meters, self.sender.stats);
             meters.followers.set(self.sender.followers() as u64);
             meters.connections.set(self.links.len() as u64);

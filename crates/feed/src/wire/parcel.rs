@@ -64,13 +64,13 @@ pub struct Piece {
 pub struct Parcel {
     signed: Arc<SignedEpoch>,
     packed: OnceLock<Bytes>,
-    pieces: OnceLock<Vec<Bytes>>,
+    added: OnceLock<Vec<Bytes>>,
 }
 
 impl Parcel {
     /// Does no work yet.
     pub fn new(signed: Arc<SignedEpoch>) -> Self {
-        Self { signed, packed: OnceLock::new(), pieces: OnceLock::new() }
+        Self { signed, packed: OnceLock::new(), added: OnceLock::new() }
     }
 
     /// Reads a packed epoch, which is then passed on without being packed again. Nothing is checked.
@@ -78,7 +78,7 @@ impl Parcel {
         let bytes = unpack(&packed, MAX_EPOCH_BYTES)?;
         // Padding would multiply what this node sends its own followers.
         let packed = if packed.len() <= bytes.len() { packed.into() } else { OnceLock::new() };
-        Ok(Self { signed: Arc::new(SignedEpoch::from_bytes(&bytes)?), packed, pieces: OnceLock::new() })
+        Ok(Self { signed: Arc::new(SignedEpoch::from_bytes(&bytes)?), packed, added: OnceLock::new() })
     }
 
     /// The epoch.
@@ -101,18 +101,21 @@ impl Parcel {
     /// # Panics
     /// If it is too long to go in pieces.
     pub fn piece(&self, sent: usize) -> Piece {
-        let pieces = self.pieces.get_or_init(|| {
-            let cut = Cut::of(self.packed().len()).expect("the epoch goes in pieces");
-            let mut padded = self.packed().to_vec();
-            padded.resize(cut.needed * cut.piece_bytes, 0);
-            let padded = Bytes::from(padded);
-            let own = || padded.chunks(cut.piece_bytes).map(|piece| padded.slice_ref(piece));
-            let added =
-                reed_solomon_simd::encode(cut.needed, cut.added, own()).expect("the code takes any cut");
-            own().chain(added.into_iter().map(Bytes::from)).collect()
-        });
-        let (index, length) = (sent % pieces.len(), self.packed().len() as u32);
-        Piece { epoch: self.signed.epoch(), length, index: index as u16, bytes: pieces[index].clone() }
+        let (packed, cut) = (self.packed(), Cut::of(self.packed().len()).expect("the epoch goes in pieces"));
+        let own = |index: usize| match packed.slice(index * cut.piece_bytes..) {
+            rest if rest.len() >= cut.piece_bytes => rest.slice(..cut.piece_bytes),
+            rest => [&rest[..], &vec![0; cut.piece_bytes - rest.len()]].concat().into(),
+        };
+        // The code is made while the epoch's own pieces are on their way.
+        let encode = || {
+            let added = reed_solomon_simd::encode(cut.needed, cut.added, (0..cut.needed).map(own));
+            added.expect("the code takes any cut").into_iter().map(Bytes::from).collect()
+        };
+        let index = sent % (cut.needed + cut.added);
+        let bytes = index
+            .checked_sub(cut.needed)
+            .map_or_else(|| own(index), |added| self.added.get_or_init(encode)[added].clone());
+        Piece { epoch: self.signed.epoch(), length: packed.len() as u32, index: index as u16, bytes }
     }
 }
 

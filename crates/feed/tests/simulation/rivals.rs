@@ -1,14 +1,21 @@
 //! Listed relays that ask for all that they may.
 
 use tickproof_core::{Epoch, MS, SECOND};
+use tickproof_feed::sender::Line;
 use tickproof_feed::wire::{Receipt, Request};
 
 use crate::net::FAR;
 use crate::world::World;
 
 /// The longest delay of one site among 59 rivals, on lines that are just enough for honest ones.
-fn beside(mut rival: impl FnMut(Epoch, u64) -> Vec<Request>) -> (i64, f64) {
+fn beside(told: bool, mut rival: impl FnMut(Epoch, u64) -> Vec<Request>) -> (i64, f64) {
     let mut world = World::with_rogues(1, 6, 60_000_000, 60, FAR);
+    if !told {
+        world.machines.iter_mut().for_each(|machine| {
+            // Nothing keeps the first class to the line's rate, so an epoch waits in the line's own queue.
+            (machine.line, machine.queue) = (Line::new(None), 50 * MS);
+        });
+    }
     for turn in 1..=150 {
         let newest = Epoch(world.exchange.epochs.len().saturating_sub(1) as u64);
         for (site, machine) in (1..60).flat_map(|site| (0..2).map(move |machine| (site, machine))) {
@@ -29,9 +36,18 @@ fn receipt(turn: u64, of_a_hundred: u64) -> Request {
 
 #[test]
 fn whatever_rivals_ask_or_claim_a_site_is_as_early() {
+    is_as_early(true);
+}
+
+#[test]
+fn so_it_is_where_the_machines_are_not_told_what_their_lines_carry() {
+    is_as_early(false);
+}
+
+fn is_as_early(told: bool) {
     let follow = |turn| (turn == 1).then_some(Request::Follow(Some(Epoch(0))));
     let (honest, usual_copies) =
-        beside(|_, turn| [receipt(turn, 100)].into_iter().chain(follow(turn)).collect());
+        beside(told, |_, turn| [receipt(turn, 100)].into_iter().chain(follow(turn)).collect());
     let greedy: [&dyn Fn(Epoch, u64) -> Vec<Request>; 4] = [
         // They follow every machine, and claim heavy loss.
         &|_, turn| [receipt(turn, 75)].into_iter().chain(follow(turn % 1000)).collect(),
@@ -54,7 +70,7 @@ fn whatever_rivals_ask_or_claim_a_site_is_as_early() {
         },
     ];
     for (index, rival) in greedy.into_iter().enumerate() {
-        let (longest, copies) = beside(rival);
+        let (longest, copies) = beside(told, rival);
         assert!(copies > 1.5 * usual_copies, "{index}: the rivals took only {copies} copies");
         assert!(longest <= honest + 10, "{index}: {longest} ms against {honest}");
     }

@@ -79,10 +79,12 @@ impl Exchange {
 
 pub struct Machine {
     pub sender: Sender,
-    line: Line,
+    pub line: Line,
     /// What its line really carries.
     pub bytes_per_s: f64,
     pub exit: Bottleneck,
+    /// Datagrams that would wait there for longer are dropped.
+    pub queue: Nanos,
     /// It does nothing, and its links stay open.
     pub frozen: bool,
     /// It gets each epoch this late.
@@ -137,7 +139,7 @@ fn key(site: usize) -> u64 {
 }
 
 impl World {
-    /// Every site is listed, and linked to every machine, each of which has a line of `bytes_per_s`.
+    /// Every site is listed, and linked to every machine, each of which is told that it has a line of `bytes_per_s`.
     pub fn new(seed: u64, machines: usize, bytes_per_s: u64, sites: usize, conditions: Conditions) -> Self {
         let exchange = Exchange::new();
         let keyring = exchange.keyring().sharing(Arc::default());
@@ -146,8 +148,18 @@ impl World {
             let rank = |site| if home(site, machines) == index { Rank::Home } else { Rank::Listed };
             (0..sites).for_each(|site| sender.open(key(site), rank(site), 0));
             let (line, exit, bytes_per_s) =
-                (Line::new(bytes_per_s), Bottleneck::default(), 1.06 * bytes_per_s as f64);
-            Machine { sender, line, bytes_per_s, exit, frozen: false, lag: 0, sent_bytes: 0, wake_at: NEVER }
+                (Line::new(Some(bytes_per_s)), Bottleneck::default(), 1.06 * bytes_per_s as f64);
+            Machine {
+                sender,
+                line,
+                bytes_per_s,
+                exit,
+                queue: conditions.queue,
+                frozen: false,
+                lag: 0,
+                sent_bytes: 0,
+                wake_at: NEVER,
+            }
         };
         let site = |index| {
             let mut receiver = Receiver::new(keyring.clone(), machines, None, None, 0);
@@ -347,10 +359,10 @@ impl World {
     /// When bytes have passed both the machine's line and the site's.
     fn pass(&mut self, (machine, site): Link, bytes: usize, by_stream: bool) -> Option<Nanos> {
         let (machine, site) = (&mut self.machines[machine], &mut self.sites[site]);
-        let queue = if by_stream { NEVER } else { site.conditions.queue };
+        let [exit, entry] = if by_stream { [NEVER; 2] } else { [machine.queue, site.conditions.queue] };
         machine.sent_bytes += bytes;
-        let left = machine.exit.pass(bytes, machine.bytes_per_s, queue, self.now)?;
-        Some(site.entry.pass(bytes, site.conditions.bytes_per_s, queue, self.now)?.max(left))
+        let left = machine.exit.pass(bytes, machine.bytes_per_s, exit, self.now)?;
+        Some(site.entry.pass(bytes, site.conditions.bytes_per_s, entry, self.now)?.max(left))
     }
 
     fn datagram_down(&mut self, link: Link, datagram: Bytes) -> Option<()> {
