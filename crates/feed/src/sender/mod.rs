@@ -32,6 +32,8 @@ const PART_BYTES: usize = 24 << 10;
 const STREAM_BYTES_PER_S: f64 = 128e6;
 /// The epochs' worth of the first class that a follower may save up.
 const MAX_OWED: usize = 2;
+/// The least time between two [`Output::Remeasure`]s, since the path may really be full.
+const REMEASURE_EVERY: Nanos = 3 * SECOND;
 /// Repairs of an epoch by datagram. After these it goes by the stream.
 const MAX_REPAIRS: u8 = 3;
 /// However slow its path's pace, an epoch leaves within this share of its length.
@@ -62,6 +64,8 @@ pub enum Output {
     Frame(Key, Bytes),
     /// Write a frame of an epoch to it, and then call [`Sender::handle_written`].
     Epoch(Key, Bytes),
+    /// Have the stream's congestion control measure its path afresh, since epochs are piling up.
+    Remeasure(Key),
     /// Send datagrams of this size each, which lie end to end, to where the link's own come from.
     Datagrams(Key, usize, Vec<u8>),
     /// Have these nonce roots committed, and hand each proof to [`Sender::answer`].
@@ -108,6 +112,7 @@ struct Link {
     /// Whether epochs go in pieces, as the path was last found. If not, its datagrams are probes.
     coded: bool,
     writing: bool,
+    remeasure_at: Nanos,
     /// Bytes beyond the first class since the last epoch.
     had: usize,
     /// Bytes of epochs that it may yet be sent in the first class.
@@ -181,22 +186,20 @@ impl Sender {
 
     /// Adds a link that has been welcomed.
     pub fn open(&mut self, key: Key, rank: Rank, now: Nanos) {
-        let (channel, path) = (Channel::new(key), Path::new(now, self.quiet()));
-        let (requests, pace, cursor, transfers) = Default::default();
-        let (followed_by, coded, writing, had, owed) = Default::default();
         let mut link = Link {
             rank,
-            channel,
-            path,
-            requests,
-            pace,
-            cursor,
-            followed_by,
-            transfers,
-            coded,
-            writing,
-            had,
-            owed,
+            channel: Channel::new(key),
+            path: Path::new(now, self.quiet()),
+            requests: TokenBucket::default(),
+            pace: TokenBucket::default(),
+            cursor: None,
+            followed_by: 0,
+            transfers: BTreeMap::new(),
+            coded: false,
+            writing: false,
+            remeasure_at: now,
+            had: 0,
+            owed: 0,
         };
         link.send(key, Reply::Beat(Box::new(self.beat)).frame(), &mut self.outputs);
         self.links.insert(key, link);
@@ -321,7 +324,11 @@ impl Sender {
         }
         self.wake_at = wake_at;
         let Some(((.., key), class, epoch, pace)) = best else { return };
-        let link = self.links.get_mut(&key).expect("it was just seen");
+        let (end, link) = (self.end(), self.links.get_mut(&key).expect("it was just seen"));
+        if link.transfers[&epoch].whole && epoch.0 + 2 < end.0 && now >= link.remeasure_at {
+            link.remeasure_at = now + REMEASURE_EVERY;
+            self.outputs.push_back(Output::Remeasure(key));
+        }
         let bytes = link.transmit(key, epoch, pace, &mut self.outputs);
         self.stats.streamed +=
             u64::from(link.transfers[&epoch].whole && link.transfers[&epoch].streamed == 0);

@@ -22,8 +22,12 @@ use crate::wire::{self, MAX_REQUEST_BYTES, Parcel, Refusal, Reply, Route, Time, 
 /// Frames that wait for a follower's stream: over ten seconds of them. One that takes none for so long is closed.
 const MAX_QUEUED_FRAMES: usize = 1024;
 
-/// A frame, and whether it is a whole epoch.
-type Queued = (Bytes, bool);
+/// The [`Output`]s for a stream.
+enum Queued {
+    Frame(Bytes),
+    Epoch(Bytes),
+    Remeasure,
+}
 
 /// Each follower's requests are paced before they get here, which bounds the queue.
 enum Input {
@@ -110,10 +114,14 @@ async fn carry(
         }
     };
     let write = async {
-        while let Some((frame, is_epoch)) = queued.recv().await {
-            wire::write_frame(&mut writer, &frame).await?;
-            if is_epoch {
-                let _ = inputs.send(Input::Written(*key));
+        while let Some(queued) = queued.recv().await {
+            match queued {
+                Queued::Frame(frame) => wire::write_frame(&mut writer, &frame).await?,
+                Queued::Epoch(frame) => {
+                    wire::write_frame(&mut writer, &frame).await?;
+                    let _ = inputs.send(Input::Written(*key));
+                }
+                Queued::Remeasure => wire::remeasure(writer.as_ref()),
             }
         }
         Ok(())
@@ -188,14 +196,14 @@ impl Driver {
         if matches!(link.caller, Caller::Certified(_)) && rank != Rank::Stranger {
             let older = self.links.iter().find(|(_, older)| Arc::ptr_eq(&older.share, &link.share));
             if let Some(older) = older.map(|(key, _)| *key) {
-                self.write(older, (Reply::Refused(Refusal::Replaced).frame(), false));
+                self.write(older, Queued::Frame(Reply::Refused(Refusal::Replaced).frame()));
                 self.close(older);
             }
         }
         let welcome =
             Welcome { key, port: self.udp.as_ref().map_or(0, Udp::port), stranger: rank == Rank::Stranger };
         self.links.insert(key, link);
-        self.write(key, (Reply::Welcome(welcome).frame(), false));
+        self.write(key, Queued::Frame(Reply::Welcome(welcome).frame()));
         self.sender.open(key, rank, now());
     }
 
@@ -226,8 +234,9 @@ impl Driver {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Frame(key, frame) => self.write(key, (frame, false)),
-            Output::Epoch(key, frame) => self.write(key, (frame, true)),
+            Output::Frame(key, frame) => self.write(key, Queued::Frame(frame)),
+            Output::Epoch(key, frame) => self.write(key, Queued::Epoch(frame)),
+            Output::Remeasure(key) => self.write(key, Queued::Remeasure),
             Output::Datagrams(key, size, bytes) => {
                 if let Some((udp, route)) =
                     self.udp.as_ref().zip(self.links.get(&key).and_then(|link| link.route))
@@ -254,7 +263,9 @@ impl Driver {
     }
 
     fn write(&mut self, key: Key, queued: Queued) {
-        self.node.meters.live_bytes.add(queued.0.len());
+        if let Queued::Frame(frame) | Queued::Epoch(frame) = &queued {
+            self.node.meters.live_bytes.add(frame.len());
+        }
         if self.links.get(&key).is_some_and(|link| link.frames.try_send(queued).is_err()) {
             self.close(key);
         }

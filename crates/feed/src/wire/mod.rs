@@ -18,7 +18,7 @@ pub use messages::{
 };
 pub use parcel::{Assembly, MAX_EPOCH_BYTES, Parcel, Piece, pack, unpack};
 pub use report::{Fork, Report};
-pub(crate) use socket::{Acking, round_trip, tune};
+pub(crate) use socket::{Acking, remeasure, round_trip, tune};
 pub use socket::{
     CallError, PREAMBLE, PREFIX, SILENCE, connect, endpoint, invalid, read_frame, read_reply, write_frame,
 };
