@@ -5,6 +5,8 @@
 //! or slow is left alike, and an exchange that pauses sets nothing off.
 
 mod chain;
+mod intake;
+mod steer;
 mod upstream;
 
 use std::collections::VecDeque;
@@ -13,47 +15,24 @@ use std::ops::Range;
 use bytes::Bytes;
 use chain::Chain;
 pub use chain::Fault;
-use tickproof_core::codec::Malformed;
-use tickproof_core::merkle::MAX_PATH_STEPS;
-use tickproof_core::{Epoch, Keyring, MS, NEVER, Nanos, Nonce, Rejection, SECOND, SignedHead};
-use tickproof_forest::PAGE_EPOCHS;
+use tickproof_core::{Epoch, Keyring, MS, NEVER, Nanos, Nonce, SignedHead};
 pub use upstream::Transmit;
 use upstream::{Link, Upstream};
 
-use crate::wire::{Beat, Datagram, Fork, KeyedHead, MAX_EPOCH_BYTES, Parcel, Piece, Reply, Request, Time};
+use crate::wire::{Datagram, Fork, Parcel, Request, Time};
 
-/// How long the followed upstream may take to announce an epoch that another has: beside the round trip that a
-/// move costs, and at most.
-const ANNOUNCE_WITHIN: [Nanos; 2] = [12 * MS, 50 * MS];
-/// One that took longer is passed over until it has been on time for this long. Its beats show that, so relays soon
+/// An upstream that announced an epoch late is passed over until it has been on time for this long. Its beats show that, so relays soon
 /// return home after a stall, and do not gather at whichever machine has stalled least.
 const PROBATION: Nanos = 250 * MS;
-/// How long it may take to deliver one, beside a round trip: in pieces, and by a stream that may lose packets.
-const DELIVER_WITHIN: [Nanos; 2] = [120 * MS, 400 * MS];
-/// Those waits start again with each piece, but only for so long.
-const DRIP: Nanos = 500 * MS;
-/// Each move doubles both waits, up to this many times, since the relay's own line may be what is slow.
-const MAX_PATIENCE: f64 = 8.0;
-/// What each epoch multiplies them by, down to their first length.
-const PATIENCE_DECAY: f64 = 0.98;
 /// The longest round trip allowed for, since an upstream can make it seem longer.
 const MAX_ROUND_TRIP: Nanos = 300 * MS;
-/// How long a piece may trail the word that all were sent, or the piece before.
-const REORDERING: Nanos = 2 * MS;
 /// How often an upstream is told how its datagrams fare.
 const RECEIPT_EVERY: Nanos = 100 * MS;
 /// A wake-up this late means that the relay did not run, which is no upstream's fault.
 const PAUSED: Nanos = 25 * MS;
-/// A relay further behind than this fetches epochs as history.
-const LIVE_EPOCHS: u64 = 32;
-/// One this far behind starts over from a checkpoint, and fetches the gap as files.
-const JUMP_BEYOND_EPOCHS: u64 = 20 * PAGE_EPOCHS;
-/// The same for one that holds nothing, and so has no subscribers whose windows the gap would break.
-const NEW_JUMP_BEYOND_EPOCHS: u64 = 4 * PAGE_EPOCHS;
-/// So does one whose next epoch has been declined for this long. It is also the pause between tries of either.
+/// A relay whose next epoch has been declined for this long starts over from a checkpoint. It is also the pause
+/// between calls for either.
 const RETRY: Nanos = 500 * MS;
-/// The longest path of a time proof, which leaves room for this node's own tree.
-const MAX_UPSTREAM_STEPS: usize = MAX_PATH_STEPS - 20;
 
 /// What a [`Receiver`] wants done. Upstreams are numbered from 0.
 #[derive(Debug)]
@@ -121,10 +100,6 @@ pub struct Receiver {
 /// The upstream that is meant to feed the relay at `place` on the list, which shares the list out evenly.
 pub fn home(place: usize, upstreams: usize) -> usize {
     place % upstreams
-}
-
-fn announce_within(link: &Link) -> Nanos {
-    (ANNOUNCE_WITHIN[0] + link.round_trip).min(ANNOUNCE_WITHIN[1])
 }
 
 impl Receiver {
@@ -297,255 +272,6 @@ impl Receiver {
 
     fn link(&mut self, index: usize) -> Option<&mut Link> {
         self.upstreams[index].link.as_mut()
-    }
-
-    /// Runs a step on what an upstream sent, and leaves that upstream if it fails.
-    fn judge(&mut self, from: usize, now: Nanos, step: impl FnOnce(&mut Self) -> Result<(), Fault>) {
-        if self.announced() <= self.chain.next() {
-            (self.waiting_since, self.progressed_at) = (now, now);
-        }
-        match step(self) {
-            // An honest upstream that is a little behind can still be using that key.
-            Ok(()) | Err(Fault::Lie(Rejection::RetiredKey(_))) => {}
-            Err(fault) => self.leave(from, fault, now),
-        }
-    }
-
-    fn leave(&mut self, from: usize, fault: Fault, now: Nanos) {
-        self.handle_closed(from);
-        self.fetching.take_if(|fetching| *fetching == from);
-        self.upstreams[from].rest(now);
-        if let Fault::Fork(fork) = &fault {
-            self.upstreams[from].fork = Some(**fork);
-        }
-        self.outputs.push_back(Output::Leave(from, fault));
-    }
-
-    fn read(&mut self, from: usize, frame: &Bytes, now: Nanos) -> Result<(), Fault> {
-        match Reply::decode(frame)? {
-            Reply::Beat(beat) => self.take_beat(from, *beat, now)?,
-            Reply::Sent(epoch) => {
-                let needed = self.chain.needs(epoch);
-                if let Some(link) = self.link(from).filter(|_| needed) {
-                    link.repairs.insert(epoch, now + REORDERING);
-                }
-            }
-            Reply::Part(part) => _ = self.add_part(from, &part, now)?,
-            Reply::Epoch(epoch, rest) => {
-                let packed = self.add_part(from, &rest, now)?.map(std::mem::take).unwrap_or_default();
-                self.take_epoch(from, epoch, packed.into(), now)?;
-            }
-            Reply::Time(time) => self.take_time(time)?,
-            Reply::NoSlot => {
-                (self.upstreams[from].barred_until, self.upstreams[from].was_full) = (now + SECOND, true);
-                self.followed.take_if(|followed| *followed == from);
-            }
-            _ => return Err(Malformed("a reply that a link does not carry").into()),
-        }
-        Ok(())
-    }
-
-    fn take_beat(&mut self, from: usize, beat: Beat, now: Nanos) -> Result<(), Fault> {
-        let mut end = Epoch(0);
-        if let Some(newest) = beat.newest {
-            end = newest.epoch().next();
-            let fork = self.chain.contradicts(newest.1);
-            // That an earlier epoch exists needs no second proof, so repeating heads costs no signature checks.
-            if fork.is_some() || end > self.announced().max(self.chain.next()) {
-                newest.verify(&mut self.keyring)?;
-            }
-            fork.map_or(Ok(()), |fork| Err(Fault::Fork(Box::new(fork))))?;
-            if self.chain.held() == Some(newest.1) {
-                self.upstreams[from].fork = None;
-            }
-        }
-        let (announced, upstream) = (self.announced(), &mut self.upstreams[from]);
-        if let Some(link) = &mut upstream.link {
-            if end > announced {
-                self.announced_at = now;
-            } else if link.heard
-                && end > link.end
-                && (end < announced || now > self.announced_at + announce_within(link))
-            {
-                upstream.rests_until = upstream.rests_until.max(now + PROBATION);
-            }
-            (link.end, link.depth, link.heard) = (link.end.max(end), beat.depth, true);
-        }
-        self.outputs.push_back(Output::List(from, beat.list_serial));
-        Ok(())
-    }
-
-    /// Gives all that the stream has brought of an epoch.
-    fn add_part(&mut self, from: usize, part: &[u8], now: Nanos) -> Result<Option<&mut Vec<u8>>, Malformed> {
-        let Some(link) = self.link(from) else { return Ok(None) };
-        (link.coded, link.piece_at) = (false, now);
-        link.parts.extend_from_slice(part);
-        if link.parts.len() > MAX_EPOCH_BYTES {
-            Err(Malformed("too long"))
-        } else {
-            Ok(Some(&mut link.parts))
-        }
-    }
-
-    fn take_piece(&mut self, from: usize, piece: Piece, now: Nanos) -> Result<(), Fault> {
-        let (epoch, wanted) = (piece.epoch, self.chain.needs(piece.epoch));
-        let Some(link) = self.link(from).filter(|_| wanted) else { return Ok(()) };
-        link.piece_at = now;
-        link.repairs.entry(epoch).and_modify(|at| *at = now + REORDERING);
-        let Some(packed) = link.assemblies.entry(epoch).or_default().add(piece)? else { return Ok(()) };
-        link.coded = true;
-        self.take_epoch(from, epoch, packed.into(), now)
-    }
-
-    fn take_epoch(&mut self, from: usize, epoch: Epoch, packed: Bytes, now: Nanos) -> Result<(), Fault> {
-        if !self.chain.needs(epoch) {
-            // It will not come again unasked, unless following starts anew.
-            if epoch >= self.chain.room().end && self.followed == Some(from) {
-                self.follow(None, now);
-            }
-            return Ok(());
-        }
-        let (before, offered) = (self.chain.next(), self.chain.offer(from, epoch, packed));
-        if let Err(Rejection::RetiredKey(_)) = offered {
-            // Nobody has that epoch under another key, so only a checkpoint gets past it.
-            self.upstreams[from].declined_at = now;
-        }
-        offered?;
-        self.link(from).into_iter().for_each(|link| link.end = link.end.max(epoch.next()));
-        if let Err((giver, fork)) = self.chain.link() {
-            self.leave(giver, Fault::Fork(fork), now);
-            self.follow(None, now);
-        }
-        if self.chain.next() > before {
-            (self.waiting_since, self.progressed_at) = (now, now);
-            self.patience = (self.patience * PATIENCE_DECAY).max(1.0);
-        }
-        while let Some(parcel) = self.chain.take() {
-            self.upstreams[from].fork = None;
-            self.outputs.push_back(Output::Epoch(parcel));
-        }
-        Ok(())
-    }
-
-    fn take_time(&mut self, time: Box<Time>) -> Result<(), Rejection> {
-        let (Time { root, delegation, proof }, head) = (&*time, time.proof.head.head);
-        // Subscribers are shown this delegation, so it must be the one that covers the head.
-        if delegation.serial != head.serial || !delegation.covers(head.epoch) {
-            return Err(Rejection::UnknownKey(head.serial));
-        }
-        KeyedHead(*delegation, proof.head).verify(&mut self.keyring)?;
-        proof.verify(&mut self.keyring, *root)?;
-        if proof.path.0.len() <= MAX_UPSTREAM_STEPS {
-            self.outputs.push_back(Output::Time(time));
-        }
-        Ok(())
-    }
-
-    /// Its home, and then the others in an order that shares out the relays of one home evenly.
-    fn preferred(&self) -> impl Iterator<Item = usize> + use<> {
-        let (count, place) = (self.upstreams.len(), self.place);
-        let others = (0..count - 1)
-            .map(move |turn| (place % count + 1 + (place / count + turn) % (count - 1)) % count);
-        [home(place, count)].into_iter().chain(others)
-    }
-
-    /// The best upstream among those that are `able`.
-    fn best(&self, now: Nanos, able: impl Fn(usize, &Upstream) -> bool) -> Option<usize> {
-        let heard = |upstream: &Upstream| upstream.link.as_ref().is_some_and(|link| link.heard);
-        let able = self
-            .preferred()
-            .filter(|index| heard(&self.upstreams[*index]) && able(*index, &self.upstreams[*index]));
-        able.min_by_key(|index| self.upstreams[*index].rests_until.max(now))
-    }
-
-    fn follow(&mut self, upstream: Option<usize>, now: Nanos) {
-        if let Some(old) = std::mem::replace(&mut self.followed, upstream) {
-            self.upstreams[old].send(&Request::Follow(None));
-        }
-        if let Some(new) = upstream {
-            self.upstreams[new].send(&Request::Follow(Some(self.chain.next())));
-            (self.waiting_since, self.detour) = (now, None);
-            self.stats.moves += 1;
-        }
-    }
-
-    /// Whether `at` has come. If not, the machine wakes then.
-    fn is_due(&mut self, at: Nanos, now: Nanos) -> bool {
-        if at > now {
-            self.wake_at = self.wake_at.min(at);
-        }
-        at <= now
-    }
-
-    /// Decides where the next epoch comes from: the followed upstream, another, a call or a checkpoint.
-    fn steer(&mut self, now: Nanos) {
-        let (room, announced) = (self.chain.room(), self.announced());
-        let (next, behind) = (room.start, announced.0.saturating_sub(room.start.0));
-        let held = self.chain.held();
-        let far = behind > if held.is_some() { JUMP_BEYOND_EPOCHS } else { NEW_JUMP_BEYOND_EPOCHS };
-        let declined = self.upstreams.iter().any(|upstream| upstream.declined_at >= self.progressed_at);
-        if (far || self.stuck || behind > 0 && declined && now >= self.progressed_at + RETRY)
-            && self.may_jump_at.take_if(|at| *at <= now).is_some()
-        {
-            let newest = held.map_or(Epoch(0), |held| held.head.epoch);
-            let oldest = Epoch(announced.0.saturating_sub(2 * PAGE_EPOCHS)).max(newest);
-            self.outputs.push_back(Output::Jump { oldest, held });
-        }
-
-        let may_follow = |upstream: &Upstream| upstream.end() >= next && now >= upstream.barred_until;
-        if behind > LIVE_EPOCHS || room.end.0 < next.0 + LIVE_EPOCHS / 2 {
-            self.follow(None, now);
-        } else if let Some(followed) = self.followed.filter(|_| behind > 0) {
-            if self.is_due(self.deadline(followed), now) {
-                let rescuer =
-                    self.best(now, |index, it| index != followed && may_follow(it) && it.end() > next);
-                // With nobody else to follow, a call can still get what the upstream no longer sends unasked.
-                if rescuer.is_some() || now >= self.waiting_since + 2 * RETRY {
-                    // Only a trial shows whether one that announces an epoch also delivers it.
-                    if self.upstreams[followed].end() > next {
-                        self.upstreams[followed].rest(now);
-                    }
-                    self.patience = (self.patience * 2.0).min(MAX_PATIENCE);
-                    self.follow(rescuer, now);
-                    self.upstreams[followed].barred_until =
-                        if rescuer.is_some() { -NEVER } else { now + RETRY };
-                }
-            }
-        } else if self.fetching.is_none() {
-            let best =
-                self.best(now, |_, upstream| may_follow(upstream) && (behind == 0 || upstream.end() > next));
-            let is_rested = |best: &usize| now >= self.upstreams[*best].rests_until;
-            // A stranger that has a slot keeps it, as it may get no other.
-            let is_home = |best: &usize| {
-                *best == home(self.place, self.upstreams.len()) && !self.upstreams[*best].was_full
-            };
-            if best != self.followed
-                && (self.followed.is_none() || best.filter(is_rested).filter(is_home).is_some())
-            {
-                self.follow(best, now);
-            }
-        }
-
-        // Replaying from far behind is the way only while no checkpoint is to be had.
-        let may_fetch =
-            self.followed.is_none() && self.fetching.is_none() && !(far && self.may_jump_at.is_none());
-        if may_fetch && room.end.0 >= next.0 + LIVE_EPOCHS / 2 {
-            self.fetching = self.best(now, |_, it| it.end() > next && now >= it.declined_at + RETRY);
-            let fetch = |from: usize| Output::Fetch(from, next..room.end.min(self.upstreams[from].end()));
-            self.outputs.extend(self.fetching.map(fetch));
-        }
-    }
-
-    /// When the followed upstream is late with the next epoch.
-    fn deadline(&self, followed: usize) -> Nanos {
-        let Some(link) = &self.upstreams[followed].link else { return self.waiting_since };
-        let wait = match link.coded {
-            _ if link.end > self.chain.next() => link.round_trip + DELIVER_WITHIN[usize::from(!link.coded)],
-            true => announce_within(link),
-            false => DELIVER_WITHIN[0],
-        };
-        link.piece_at.clamp(self.waiting_since, self.waiting_since + DRIP)
-            + (wait as f64 * self.patience) as Nanos
     }
 
     /// Asks for the pieces that are lacking, and sends receipts.

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use tickproof_core::{Epoch, NEVER, Nanos, SECOND};
+use tickproof_core::{Epoch, MS, NEVER, Nanos, SECOND};
 use tickproof_protocol::Backoff;
 
 use crate::wire::{Assembly, Channel, Fork, Request};
 
+/// How long an upstream may take to announce an epoch that another has: beside the round trip that a
+/// move costs, and at most.
+const ANNOUNCE_WITHIN: [Nanos; 2] = [12 * MS, 50 * MS];
 /// How long an upstream that failed is passed over. Failures are forgotten after twice the longest.
 const REST: Backoff = Backoff { first: 2 * SECOND, longest: 60 * SECOND };
 
@@ -93,6 +96,10 @@ impl Upstream {
 }
 
 impl Link {
+    pub fn announce_within(&self) -> Nanos {
+        (ANNOUNCE_WITHIN[0] + self.round_trip).min(ANNOUNCE_WITHIN[1])
+    }
+
     pub fn new(key: u64, round_trip: Nanos, now: Nanos) -> Self {
         let (channel, (end, depth, heard, coded, assemblies, repairs, outbox)) =
             (Channel::new(key), Default::default());

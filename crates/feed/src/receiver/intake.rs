@@ -1,0 +1,171 @@
+//! What a relay makes of each message from an upstream, and whom it blames for one that fails its check.
+
+use bytes::Bytes;
+use tickproof_core::codec::Malformed;
+use tickproof_core::merkle::MAX_PATH_STEPS;
+use tickproof_core::{Epoch, MS, Nanos, Rejection, SECOND};
+
+use super::{Fault, Output, PROBATION, Receiver};
+use crate::wire::{Beat, KeyedHead, MAX_EPOCH_BYTES, Piece, Reply, Time};
+
+/// How long a piece may trail the word that all were sent, or the piece before.
+const REORDERING: Nanos = 2 * MS;
+/// The longest path of a time proof, which leaves room for this node's own tree.
+const MAX_UPSTREAM_STEPS: usize = MAX_PATH_STEPS - 20;
+/// What each epoch multiplies the relay's patience by, down to 1.
+const PATIENCE_DECAY: f64 = 0.98;
+
+impl Receiver {
+    /// Runs a step on what an upstream sent, and leaves that upstream if it fails.
+    pub(super) fn judge(
+        &mut self,
+        from: usize,
+        now: Nanos,
+        step: impl FnOnce(&mut Self) -> Result<(), Fault>,
+    ) {
+        if self.announced() <= self.chain.next() {
+            (self.waiting_since, self.progressed_at) = (now, now);
+        }
+        match step(self) {
+            // An honest upstream that is a little behind can still be using that key.
+            Ok(()) | Err(Fault::Lie(Rejection::RetiredKey(_))) => {}
+            Err(fault) => self.leave(from, fault, now),
+        }
+    }
+
+    pub(super) fn leave(&mut self, from: usize, fault: Fault, now: Nanos) {
+        self.handle_closed(from);
+        self.fetching.take_if(|fetching| *fetching == from);
+        self.upstreams[from].rest(now);
+        if let Fault::Fork(fork) = &fault {
+            self.upstreams[from].fork = Some(**fork);
+        }
+        self.outputs.push_back(Output::Leave(from, fault));
+    }
+
+    pub(super) fn read(&mut self, from: usize, frame: &Bytes, now: Nanos) -> Result<(), Fault> {
+        match Reply::decode(frame)? {
+            Reply::Beat(beat) => self.take_beat(from, *beat, now)?,
+            Reply::Sent(epoch) => {
+                let needed = self.chain.needs(epoch);
+                if let Some(link) = self.link(from).filter(|_| needed) {
+                    link.repairs.insert(epoch, now + REORDERING);
+                }
+            }
+            Reply::Part(part) => _ = self.add_part(from, &part, now)?,
+            Reply::Epoch(epoch, rest) => {
+                let packed = self.add_part(from, &rest, now)?.map(std::mem::take).unwrap_or_default();
+                self.take_epoch(from, epoch, packed.into(), now)?;
+            }
+            Reply::Time(time) => self.take_time(time)?,
+            Reply::NoSlot => {
+                (self.upstreams[from].barred_until, self.upstreams[from].was_full) = (now + SECOND, true);
+                self.followed.take_if(|followed| *followed == from);
+            }
+            _ => return Err(Malformed("a reply that a link does not carry").into()),
+        }
+        Ok(())
+    }
+
+    fn take_beat(&mut self, from: usize, beat: Beat, now: Nanos) -> Result<(), Fault> {
+        let mut end = Epoch(0);
+        if let Some(newest) = beat.newest {
+            end = newest.epoch().next();
+            let fork = self.chain.contradicts(newest.1);
+            // That an earlier epoch exists needs no second proof, so repeating heads costs no signature checks.
+            if fork.is_some() || end > self.announced().max(self.chain.next()) {
+                newest.verify(&mut self.keyring)?;
+            }
+            fork.map_or(Ok(()), |fork| Err(Fault::Fork(Box::new(fork))))?;
+            if self.chain.held() == Some(newest.1) {
+                self.upstreams[from].fork = None;
+            }
+        }
+        let (announced, upstream) = (self.announced(), &mut self.upstreams[from]);
+        if let Some(link) = &mut upstream.link {
+            if end > announced {
+                self.announced_at = now;
+            } else if link.heard
+                && end > link.end
+                && (end < announced || now > self.announced_at + link.announce_within())
+            {
+                upstream.rests_until = upstream.rests_until.max(now + PROBATION);
+            }
+            (link.end, link.depth, link.heard) = (link.end.max(end), beat.depth, true);
+        }
+        self.outputs.push_back(Output::List(from, beat.list_serial));
+        Ok(())
+    }
+
+    /// Gives all that the stream has brought of an epoch.
+    fn add_part(&mut self, from: usize, part: &[u8], now: Nanos) -> Result<Option<&mut Vec<u8>>, Malformed> {
+        let Some(link) = self.link(from) else { return Ok(None) };
+        (link.coded, link.piece_at) = (false, now);
+        link.parts.extend_from_slice(part);
+        if link.parts.len() > MAX_EPOCH_BYTES {
+            Err(Malformed("too long"))
+        } else {
+            Ok(Some(&mut link.parts))
+        }
+    }
+
+    pub(super) fn take_piece(&mut self, from: usize, piece: Piece, now: Nanos) -> Result<(), Fault> {
+        let (epoch, wanted) = (piece.epoch, self.chain.needs(piece.epoch));
+        let Some(link) = self.link(from).filter(|_| wanted) else { return Ok(()) };
+        link.piece_at = now;
+        link.repairs.entry(epoch).and_modify(|at| *at = now + REORDERING);
+        let Some(packed) = link.assemblies.entry(epoch).or_default().add(piece)? else { return Ok(()) };
+        link.coded = true;
+        self.take_epoch(from, epoch, packed.into(), now)
+    }
+
+    pub(super) fn take_epoch(
+        &mut self,
+        from: usize,
+        epoch: Epoch,
+        packed: Bytes,
+        now: Nanos,
+    ) -> Result<(), Fault> {
+        if !self.chain.needs(epoch) {
+            // It will not come again unasked, unless following starts anew.
+            if epoch >= self.chain.room().end && self.followed == Some(from) {
+                self.follow(None, now);
+            }
+            return Ok(());
+        }
+        let (before, offered) = (self.chain.next(), self.chain.offer(from, epoch, packed));
+        if let Err(Rejection::RetiredKey(_)) = offered {
+            // Nobody has that epoch under another key, so only a checkpoint gets past it.
+            self.upstreams[from].declined_at = now;
+        }
+        offered?;
+        self.link(from).into_iter().for_each(|link| link.end = link.end.max(epoch.next()));
+        if let Err((giver, fork)) = self.chain.link() {
+            self.leave(giver, Fault::Fork(fork), now);
+            self.follow(None, now);
+        }
+        if self.chain.next() > before {
+            (self.waiting_since, self.progressed_at) = (now, now);
+            self.patience = (self.patience * PATIENCE_DECAY).max(1.0);
+        }
+        while let Some(parcel) = self.chain.take() {
+            self.upstreams[from].fork = None;
+            self.outputs.push_back(Output::Epoch(parcel));
+        }
+        Ok(())
+    }
+
+    fn take_time(&mut self, time: Box<Time>) -> Result<(), Rejection> {
+        let (Time { root, delegation, proof }, head) = (&*time, time.proof.head.head);
+        // Subscribers are shown this delegation, so it must be the one that covers the head.
+        if delegation.serial != head.serial || !delegation.covers(head.epoch) {
+            return Err(Rejection::UnknownKey(head.serial));
+        }
+        KeyedHead(*delegation, proof.head).verify(&mut self.keyring)?;
+        proof.verify(&mut self.keyring, *root)?;
+        if proof.path.0.len() <= MAX_UPSTREAM_STEPS {
+            self.outputs.push_back(Output::Time(time));
+        }
+        Ok(())
+    }
+}
