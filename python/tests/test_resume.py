@@ -100,7 +100,10 @@ def test_each_trade_is_added_once_through_restarts(network: Network, every: str)
 
 
 def test_a_place_of_the_first_release_repeats_no_trade(network: Network) -> None:
-    query, before = "SELECT * FROM trades WHERE symbol = 'UPGRADED' WINDOW 1h", network.publish_many("UPGRADED", 5)
+    query, before = (
+        "SELECT * FROM trades WHERE symbol = 'UPGRADED' WINDOW 1h",
+        network.publish_many("UPGRADED", 5),
+    )
     with subscribe(network, query, start="newest") as results:
         next(result for result in results if isinstance(result, Trades) and result.size == 5)
         place = json.loads(results.place())
