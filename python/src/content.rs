@@ -7,11 +7,10 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyByteArray, PyDict, PyList, PyString, PyTuple, PyType};
 use pyo3::{IntoPyObjectExt, intern};
 use rustc_hash::FxHashMap;
-use tickproof_client::{Decimal, Rows, Trade, Value};
+use tickproof_client::{Decimal, Rows, Trade, TradeWindow, Value};
 use tickproof_core::{Price, Qty, Seq, Side};
 
 use crate::errors::value_error;
-use crate::window::Window;
 
 /// From here on, pausing the cycle collector saves more than it costs.
 const MANY_TRADES: usize = 500;
@@ -88,7 +87,7 @@ impl Table {
 
 /// The trades in one result's window.
 #[pyclass(frozen, module = "tickproof._native")]
-pub struct Tape(pub Window);
+pub struct Tape(pub TradeWindow);
 
 #[pymethods]
 impl Tape {
@@ -100,7 +99,7 @@ impl Tape {
             let (symbol, reference) = (symbol.into(), reference.into());
             Ok(Trade { seq: Seq(seq), time_ns, symbol, price: Price(price), qty: Qty(qty), side, reference })
         };
-        let mut window = Window::default();
+        let mut window = TradeWindow::default();
         window.extend(trades.into_iter().map(trade).collect::<PyResult<_>>()?);
         Ok(Self(window))
     }

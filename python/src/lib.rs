@@ -9,7 +9,6 @@ mod publish;
 mod recording;
 mod session;
 mod submission;
-mod window;
 mod witness;
 
 use pyo3::prelude::*;

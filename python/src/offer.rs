@@ -3,17 +3,16 @@
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use rustc_hash::FxHashMap;
-use tickproof_client::{Answer, Content, Event, Overlap};
+use tickproof_client::{Answer, Content, Event, Overlap, TradeWindow};
 
 use crate::content::{Table, Tape};
-use crate::window::Window;
 
 /// The name of a class, and the arguments for it.
 pub type Fields = (&'static str, Py<PyTuple>);
 
 /// The window of each `SELECT *`.
 #[derive(Default)]
-pub struct Windows(FxHashMap<u32, Window>);
+pub struct Windows(FxHashMap<u32, TradeWindow>);
 
 impl Windows {
     /// A result that follows an earlier run's is the change from that one, as if nothing had stopped.

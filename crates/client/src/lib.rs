@@ -27,6 +27,7 @@ mod once;
 mod proxy;
 mod record_file;
 mod route;
+mod trade_window;
 mod websocket;
 
 use std::future::poll_fn;
@@ -52,6 +53,7 @@ pub use tickproof_session::{
     check_relay, choose_relays, query_over,
 };
 use tokio::time::{Instant, Sleep};
+pub use trade_window::TradeWindow;
 
 use crate::connection::Connection;
 use crate::datagrams::Datagrams;
