@@ -15,8 +15,6 @@ const SIGNATURE_BYTES: usize = 64;
 const MAX_FINENESS: u8 = 6;
 /// A cut takes at most this part of its epoch's body, or it would double a quiet feed.
 const BODY_PART: usize = 10;
-/// What one signature takes.
-const SIGNING_MICROS: usize = 20;
 /// Signatures that one thread makes at a time.
 const JOB_SIGNATURES: usize = 24;
 
@@ -54,7 +52,8 @@ impl Cut {
         }
         let sign = |node: &Digest| signer.sign_node(feed, head.epoch, node).signature;
         let jobs: Vec<_> = nodes.chunks(JOB_SIGNATURES).collect();
-        let signed = Threads::new(nodes.len() * SIGNING_MICROS)
+        // Only the exchange signs, and every result waits for it.
+        let signed = Threads::new(if jobs.len() > 2 { usize::MAX } else { 0 })
             .map(jobs, |nodes| Vec::from_iter(nodes.iter().map(|node| sign(node))));
         let cut = Self {
             fineness,
