@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tickproof_core::merkle::Tree;
 use tickproof_core::{Delegation, Epoch, MS, Nanos, Nonce, TimeProof};
+use tickproof_forest::Tree;
 use tokio::sync::Notify;
 
 use crate::meters::Meters;

@@ -7,12 +7,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader, utf8};
-use tickproof_core::proof::leaf::{Entry, read_leaf, summarise_leaf};
+use tickproof_core::proof::leaf::{Entry, read_leaf};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Epoch, Feed, Symbol, Tag, Trade};
 
 use crate::threads::Threads;
+use crate::write::summarise_leaf;
 
 /// The largest body. It leaves room in a frame for a proof that opens all of it.
 pub const MAX_BODY_BYTES: usize = 48 << 20;

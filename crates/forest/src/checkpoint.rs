@@ -15,6 +15,7 @@ use crate::market::{Market, Table};
 use crate::names::Names;
 use crate::span::Peaks;
 use crate::state::{Carried, Past, State};
+use crate::write::put_change;
 
 /// About what an idle lane takes in a checkpoint.
 const LANE_BYTES: usize = 200;
@@ -102,7 +103,7 @@ fn put_trees(state: &State) -> Vec<u8> {
             out.close_blob(start);
         } else {
             out.put_varint(leaf.lane.into());
-            leaf.totals.put_change(&Totals::ZERO, Depth::Turnover, &mut out);
+            put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, &mut out);
             leaf.chain.encode(&mut out);
             past.spans.encode(&mut out);
             past.waiting.encode(&mut out);

@@ -7,14 +7,16 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::format1::LaneLabel;
-use tickproof_core::merkle::{self, Tree};
+use tickproof_core::merkle::{self};
 use tickproof_core::proof::lane::{history_digest, leaf_digest};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Format, Tag};
 
+use crate::Tree;
 use crate::links::{EMPTY, offsets};
 use crate::names::Names;
+use crate::write::put_lane_label;
 
 const BLOCK_HEIGHT: u32 = 7;
 /// Places in a block, which is what an epoch copies and a thread works on. Page files are hashed block by block.
@@ -43,7 +45,10 @@ impl Leaf {
 
     /// Its label in format 1.
     pub fn put_label(&self, names: &Names, out: &mut Vec<u8>) {
-        LaneLabel { name: names.get(self.lane), next: names.get(self.next), totals: self.totals }.put(out);
+        put_lane_label(
+            &LaneLabel { name: names.get(self.lane), next: names.get(self.next), totals: self.totals },
+            out,
+        );
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tickproof_core::merkle::Tree;
 use tickproof_core::{Details, Digest, Epoch, Feed, Format, Head, Nonce};
 
+use crate::Tree;
 use crate::state::{Finished, State};
 use crate::{Body, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
 

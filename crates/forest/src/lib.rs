@@ -24,7 +24,9 @@ mod span;
 mod state;
 mod store;
 mod threads;
+mod tree;
 mod view;
+pub mod write;
 
 pub use batch::Batch;
 pub use body::{Body, MAX_BODY_BYTES};
@@ -37,6 +39,7 @@ pub use prove::{Estimate, Packed, Packing, Prover, Stream, StreamKey};
 pub use signed_epoch::{MAX_NONCE_ROOTS, SignedEpoch};
 pub use store::{Archive, FileId, Kind, Location, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
 pub use tickproof_core::proof::node::PAGE_EPOCHS;
+pub use tree::Tree;
 pub use view::View;
 
 /// Why decoding a forest's own bytes cannot fail.

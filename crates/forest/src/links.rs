@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tickproof_core::proof::bars::put_bar;
 use tickproof_core::proof::node::{EpochLabel, Node};
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::query::Bounds;
@@ -13,6 +12,7 @@ use crate::body::{Place, Segment, closed_root};
 use crate::directory::BLOCK_LANES;
 use crate::ladder::{Ladder, Ladders};
 use crate::span::split;
+use crate::write::put_bar;
 use tickproof_core::proof::lane::Prices;
 
 /// The digest of no trades.

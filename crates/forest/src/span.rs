@@ -12,6 +12,7 @@ use tickproof_core::{Digest, Tag};
 
 use crate::GENUINE;
 use crate::links::EMPTY;
+use crate::write::{put_span_label, put_summary};
 
 /// A node over whole pages, read in place. It is stored as its label, its child's digest and its own.
 #[derive(Clone, Debug)]
@@ -121,8 +122,8 @@ impl Peaks {
         loop {
             let (height, start) = (out[count_at], out.len());
             label.clear();
-            SpanLabel { height, epochs: epochs.clone(), summary: &[] }.put(label);
-            summary.encode(label);
+            put_span_label(&SpanLabel { height, epochs: epochs.clone(), summary: &[] }, label);
+            put_summary(&summary, label);
             let left =
                 older.newest().map(|peak| (peak, peak.span())).filter(|(_, span)| span.height == height);
             let Some((peak, left)) = left else {

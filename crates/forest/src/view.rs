@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tickproof_core::merkle::Tree;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Rejection, Signer, TimeProof};
 
+use crate::Tree;
 use crate::moment::Moments;
 use crate::state::{Finished, State};
 use crate::store::PageFile;

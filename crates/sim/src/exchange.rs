@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tickproof_core::merkle::Tree;
 use tickproof_core::{Digest, Epoch, Feed, Nonce, PublicKey, RootKey, Seq, Signer, TimeProof};
 use tickproof_disk::Disk;
+use tickproof_forest::Tree;
 use tickproof_forest::{Batch, Forest, Location, Retention, View};
 use tickproof_market::Random;
 use tickproof_oracle::Oracle;

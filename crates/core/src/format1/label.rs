@@ -1,7 +1,7 @@
 //! The label of a leaf of the directory.
 
 use crate::Price;
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::proof::stats::{Scale, Sums};
 use crate::proof::totals::Totals;
 
@@ -23,14 +23,5 @@ impl<'a> LaneLabel<'a> {
         let (name, next, scale) = (reader.text()?, reader.text()?, Scale(reader.byte()?));
         let sums = Sums::read_amounts(reader.varint()?, scale, Price(0), reader)?;
         reader.finish().map(|()| Self { name, next, totals: Totals { sums, scale, ..Totals::ZERO } })
-    }
-
-    /// Appends the label.
-    pub fn put(&self, out: &mut Vec<u8>) {
-        out.put_blob(self.name.as_bytes());
-        out.put_blob(self.next.as_bytes());
-        out.push(self.totals.scale.0);
-        out.put_varint(self.totals.sums.count);
-        self.totals.sums.put_amounts(self.totals.scale, Price(0), out);
     }
 }

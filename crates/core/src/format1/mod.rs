@@ -11,5 +11,5 @@ mod window;
 
 pub(crate) use directory::open_lanes;
 pub use label::LaneLabel;
-pub use table::{apply_difference, chain_name, put_difference, table_digest};
+pub use table::{apply_difference, chain_name, table_digest};
 pub(crate) use window::TableWindow;

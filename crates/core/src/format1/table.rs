@@ -1,6 +1,6 @@
 //! Every symbol's running totals at one epoch, hashed as one string and sent as differences.
 
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::proof::stats::{Scale, Sums};
 use crate::proof::totals::Totals;
 use crate::{Digest, Hasher, Price, Tag};
@@ -23,22 +23,6 @@ pub fn table_digest(end: u64, names: &Digest, table: &[Totals]) -> Digest {
         bytes.extend_from_slice(&sums.turnover.to_le_bytes());
     }
     Hasher::new(Tag::Table).put(&end.to_le_bytes()).put(&names.0).put(&bytes).finish()
-}
-
-/// Appends what turns the table `old` into the later table `new`.
-pub fn put_difference(old: &[Totals], new: &[Totals], out: &mut Vec<u8>) {
-    out.put_varint(new.len() as u64);
-    for (new, old) in new.iter().zip(old.iter().chain(std::iter::repeat(&Totals::ZERO))) {
-        let added = new.sums.minus(&old.sums);
-        let rescaled = new.scale != old.scale;
-        out.put_varint(added.count << 1 | u64::from(rescaled));
-        if rescaled {
-            out.push(new.scale.0);
-        }
-        if added.count > 0 {
-            added.put_amounts(new.scale, Price(0), out);
-        }
-    }
 }
 
 /// Applies a difference to `table`.

@@ -2,7 +2,7 @@
 
 use super::stats::Stats;
 use super::totals::{Depth, Totals};
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::query::Bounds;
 use crate::{Digest, Hasher, Price, Qty, Tag};
 
@@ -14,9 +14,9 @@ pub const WALKED: u8 = 2;
 pub const SAME: u8 = 4;
 
 /// The widest spread, in ticks, that fits one byte together with the open and the close.
-const NARROW_TICKS: u64 = 5;
+pub const NARROW_TICKS: u64 = 5;
 /// That byte, if three varints follow in its place.
-const WIDE: u8 = u8::MAX;
+pub const WIDE: u8 = u8::MAX;
 
 /// The digest of a leaf. The lane covers the names from `name` up to `next`, which is empty for the last.
 #[inline]
@@ -70,22 +70,7 @@ impl Prices {
         hasher.put(&chain.0).put(prices.as_flattened()).put(&self.max_qty.0.to_le_bytes()).finish()
     }
 
-    /// Appends it after a link that closed at `last`. `tick` divides every price, and `lot` the quantity.
-    #[inline]
-    pub fn put(&self, last: Price, tick: i64, lot: u64, out: &mut Vec<u8>) {
-        self.low.put_steps(last, tick, out);
-        let above = [self.high, self.open, self.close]
-            .map(|price| price.0.abs_diff(self.low.0) / tick.cast_unsigned());
-        if above[0] <= NARROW_TICKS {
-            out.push(above.iter().fold(0, |code, ticks| code * (NARROW_TICKS + 1) + ticks) as u8);
-        } else {
-            out.push(WIDE);
-            above.into_iter().for_each(|ticks| out.put_varint(ticks));
-        }
-        out.put_varint(self.max_qty.0 / lot);
-    }
-
-    /// Reads what [`Self::put`] wrote.
+    /// Reads the link after one that closed at `last`. `tick` divides every price, and `lot` the quantity.
     #[inline]
     pub fn read(last: Price, tick: i64, lot: u64, reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (low, radix) = (last.stepped(reader.signed()?, tick), NARROW_TICKS + 1);

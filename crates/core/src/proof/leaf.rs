@@ -1,13 +1,13 @@
 //! The trades of one leaf, in sequence order, each written as differences from the one before.
 
 use super::stats::{Scale, Stats, ten_to};
-use super::summary::Summary;
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::{Price, Qty, Seq, Side, Symbol, Trade};
 
-const HAS_REFERENCE: u8 = 1 << 2;
+/// The flag of a trade with a `ref`.
+pub const HAS_REFERENCE: u8 = 1 << 2;
 /// Price changes of −15 to 15 steps fit the top five bits of the flags. This value says that a varint follows.
-const LARGE_MOVE: i8 = -16;
+pub const LARGE_MOVE: i8 = -16;
 
 /// A trade without what the nodes above it say: its symbol and its epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,36 +41,6 @@ impl Entry<'_> {
     }
 }
 
-/// Appends a leaf's label. `scale` and 10<sup>`time_power`</sup> must divide every entry's values.
-pub fn put_leaf<'a>(
-    scale: Scale,
-    time_power: u8,
-    entries: impl Iterator<Item = Entry<'a>>,
-    out: &mut Vec<u8>,
-) {
-    out.extend([scale.0, time_power]);
-    let (price_unit, qty_unit, time_unit) = (scale.price_unit(), scale.qty_unit(), ten_to(time_power));
-    let mut last = Entry::default();
-    let mut last_steps = 0i64;
-    for entry in entries {
-        let steps = if entry.price == last.price { last_steps } else { entry.price.0 / price_unit };
-        let change = steps.wrapping_sub(last_steps);
-        let small = if (-15..=15).contains(&change) { change as i8 } else { LARGE_MOVE };
-        let has_reference = if entry.reference.is_empty() { 0 } else { HAS_REFERENCE };
-        out.push((small << 3).cast_unsigned() | has_reference | entry.side as u8);
-        if small == LARGE_MOVE {
-            out.put_signed(change);
-        }
-        out.put_varint(entry.seq.0.wrapping_sub(last.seq.0));
-        out.put_varint(entry.offset_ns.wrapping_sub(last.offset_ns) / time_unit);
-        out.put_varint(entry.qty.0 / qty_unit);
-        if has_reference != 0 {
-            out.put_blob(entry.reference.as_bytes());
-        }
-        (last, last_steps) = (entry, steps);
-    }
-}
-
 /// Passes each entry of a leaf's label to `each`, and returns the leaf's scale.
 #[inline]
 pub fn read_leaf<'a>(label: &'a [u8], mut each: impl FnMut(&Entry<'a>)) -> Result<Scale, Malformed> {
@@ -92,11 +62,4 @@ pub fn read_leaf<'a>(label: &'a [u8], mut each: impl FnMut(&Entry<'a>)) -> Resul
         each(&entry);
     }
     Ok(scale)
-}
-
-/// The summary of a leaf's trades.
-pub fn summarise_leaf(label: &[u8]) -> Result<Summary, Malformed> {
-    let mut sides = [Stats::EMPTY; 3];
-    let scale = read_leaf(label, |entry| sides[entry.side as usize].merge(&entry.stats()))?;
-    Ok(Summary { scale, sides })
 }

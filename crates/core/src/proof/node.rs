@@ -115,12 +115,4 @@ impl<'a> SpanLabel<'a> {
         let end = start + Epoch::decode(&mut reader)?.0 * PAGE_EPOCHS;
         Ok(Self { height, epochs: start..end, summary: reader.rest() })
     }
-
-    /// Appends the label.
-    pub fn put(&self, out: &mut Vec<u8>) {
-        out.push(self.height);
-        out.put_varint(self.epochs.start / PAGE_EPOCHS);
-        out.put_varint((self.epochs.end - self.epochs.start) / PAGE_EPOCHS);
-        out.extend_from_slice(self.summary);
-    }
 }

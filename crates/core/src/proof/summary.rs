@@ -2,7 +2,7 @@
 
 use super::stats::{Mark, Scale, Stats};
 use crate::Side;
-use crate::codec::{Encoded, Malformed, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::query::{Filter, Overlap};
 
 /// Stats for each side.
@@ -22,6 +22,13 @@ impl Summary {
     pub fn merge(&mut self, other: &Self) {
         self.scale = self.scale.common(other.scale);
         self.sides.iter_mut().zip(&other.sides).for_each(|(ours, theirs)| ours.merge(theirs));
+    }
+
+    /// Reads a whole label.
+    pub fn from_bytes(label: &[u8]) -> Result<Self, Malformed> {
+        let (reader, mut sides) = (&mut Reader::new(label), [Stats::EMPTY; 3]);
+        let scale = read_sides(reader, |side, stats| sides[side] = *stats)?;
+        reader.finish().map(|()| Self { scale, sides })
     }
 
     /// All sides together.
@@ -65,21 +72,4 @@ fn read_sides(reader: &mut Reader<'_>, mut each: impl FnMut(usize, &Stats)) -> R
         each(side, &stats);
     }
     Ok(Scale(scale))
-}
-
-impl Encoded for Summary {
-    fn encode(&self, out: &mut Vec<u8>) {
-        let present = self.sides.iter().rev().fold(0, |mask, stats| mask << 1 | u8::from(!stats.is_empty()));
-        out.extend([self.scale.0, present]);
-        let mut base = Mark::default();
-        for stats in self.sides.iter().filter(|stats| !stats.is_empty()) {
-            stats.encode(self.scale, base, out);
-            base = stats.base();
-        }
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let mut sides = [Stats::EMPTY; 3];
-        Ok(Self { scale: read_sides(reader, |side, stats| sides[side] = *stats)?, sides })
-    }
 }

@@ -4,11 +4,11 @@
 
 use super::stats::Sums;
 use super::totals::{Depth, Totals};
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::{Digest, Hasher, Tag};
 
 /// In place of a row's change: a varint follows, of how many more rows than this one are unchanged.
-const IDLE_RUN: u64 = 1;
+pub const IDLE_RUN: u64 = 1;
 
 /// Extends the hash chain of a table's lane numbers and names, which starts at zeros.
 pub fn chain_name(chain: &Digest, lane: u32, name: &str) -> Digest {
@@ -32,23 +32,6 @@ pub fn table_digest(era: u64, end: u64, names: &Digest, columns: &[Digest; 3]) -
     hasher.put(&era.to_le_bytes()).put(&end.to_le_bytes()).put(&names.0);
     columns.iter().for_each(|column| _ = hasher.put(&column.0));
     hasher.finish()
-}
-
-/// Appends what turns the rows `old` into the later rows `new`.
-pub fn put_changes(old: &[Totals], new: &[Totals], depth: Depth, out: &mut Vec<u8>) {
-    let mut row = 0;
-    while row < new.len() {
-        let pairs = new[row..].iter().zip(old.get(row..).unwrap_or_default());
-        let idle = pairs.take_while(|(new, old)| new.sums.count == old.sums.count).count();
-        if idle > 2 {
-            out.put_varint(IDLE_RUN);
-            out.put_varint(idle as u64 - 1);
-            row += idle;
-        } else {
-            new[row].put_change(old.get(row).unwrap_or(&Totals::ZERO), depth, out);
-            row += 1;
-        }
-    }
 }
 
 /// Applies changes to all the rows, and passes `each` the index of each that gains sums, and those sums.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::totals::Totals;
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::{Digest, Hasher, Price, Tag};
 
 /// The longest tile has 2 to this power of epochs: about an hour.
@@ -45,25 +45,7 @@ pub fn tile_digest(epochs: &Range<u64>, bars: &[Bar]) -> Digest {
         .finish()
 }
 
-/// Appends bars, each against its lane's last price and scale in `table` if they serve.
-pub fn put_bars<'a>(bars: &[Bar], table: impl Fn(u32) -> Option<&'a Totals>, out: &mut Vec<u8>) {
-    out.put_varint(bars.len() as u64);
-    let mut next = 0;
-    for &Bar { lane, open, high, low } in bars {
-        let base = table(lane).map(|row| (row.close, row.scale.price_unit()));
-        let base = base.filter(|(_, unit)| [open, high, low].iter().all(|price| price.0 % unit == 0));
-        let (close, unit) = base.unwrap_or((Price(0), 1));
-        let shape = [high == low, open == low, open == high].iter().position(|fits| *fits).unwrap_or(3);
-        out.put_varint(u64::from(lane - next) << 3 | u64::from(base.is_none()) << 2 | shape as u64);
-        low.put_steps(close, unit, out);
-        for price in &[high, open][..shape.div_ceil(2)] {
-            out.put_varint(price.0.abs_diff(low.0) / unit.cast_unsigned());
-        }
-        next = lane + 1;
-    }
-}
-
-/// Reads what [`put_bars`] wrote.
+/// Reads bars, each against its lane's last price and scale in `table` unless it says otherwise.
 pub fn read_bars<'a>(
     reader: &mut Reader<'_>,
     table: impl Fn(u32) -> Option<&'a Totals>,

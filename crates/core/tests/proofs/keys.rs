@@ -1,12 +1,13 @@
 //! Heads, delegations and time proofs that the exchange did not make, or not for this purpose.
 
 use tickproof_core::codec::Encoded;
-use tickproof_core::merkle::{Path, Tree};
+use tickproof_core::merkle::Path;
 use tickproof_core::{
     Delegation, Digest, Epoch, Feed, Head, Keyring, PublicKey, Rejection, RootKey, SignedHead, Signer,
     TimeProof,
 };
 use tickproof_forest::Body;
+use tickproof_forest::Tree;
 
 use crate::damage::damaged;
 use crate::random::feed;

@@ -3,8 +3,9 @@
 use tickproof_core::Price;
 use tickproof_core::codec::Reader;
 use tickproof_core::evidence::Update;
-use tickproof_core::proof::table::{put_changes, read_changes};
+use tickproof_core::proof::table::read_changes;
 use tickproof_core::proof::totals::{Depth, Totals};
+use tickproof_forest::write::put_changes;
 
 use crate::history::{EPOCHS, history};
 use crate::random;

@@ -1,6 +1,6 @@
 //! Proofs of a shape that no honest relay sends are refused for that shape, whether or not their digests are genuine.
 
-use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::codec::Put;
 use tickproof_core::evidence::{Anchor, Bundle, Claim, Method, Update};
 use tickproof_core::proof::lane::{NAMED, WALKED};
 use tickproof_core::proof::node::Node;
@@ -38,7 +38,9 @@ fn endless_forks_of_a_ladder_do_not_overflow_the_stack() {
     let mut stats = Stats::of(Seq(1), Price(1), Qty(1));
     stats.merge(&Stats::of(Seq(2), Price(1), Qty(9)));
     let summary = Summary { scale: Scale::new(0, 0), sides: [stats, Stats::EMPTY, Stats::EMPTY] };
-    let top = [market_lane(""), node(Tag::Sum, &summary.to_bytes()), node(Tag::Ladders, &[1])].concat();
+    let mut label = Vec::new();
+    tickproof_forest::write::put_summary(&summary, &mut label);
+    let top = [market_lane(""), node(Tag::Sum, &label), node(Tag::Ladders, &[1])].concat();
     // The bound falls in the lower part every time, or in the upper.
     for fork in [node(Tag::Fork, &[2 * 9, 0]), [node(Tag::Fork, &[1, 8, 0]), vec![0; 32]].concat()] {
         let (query, proof) = (

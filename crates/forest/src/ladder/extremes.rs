@@ -3,9 +3,11 @@
 //! smaller trade counts only if it beats every larger one.
 
 use tickproof_core::codec::Malformed;
-use tickproof_core::proof::leaf::{Entry, put_leaf, read_leaf};
+use tickproof_core::proof::leaf::{Entry, read_leaf};
 use tickproof_core::proof::stats::{Mark, Scale};
 use tickproof_core::{Qty, Side};
+
+use crate::write::put_leaf;
 
 /// The first, the last, the highest and the lowest of some trades. Of equal prices the earlier is taken.
 #[derive(Clone, Copy, Debug)]

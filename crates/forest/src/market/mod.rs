@@ -7,12 +7,12 @@ mod tree;
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::merkle::{Tree, pair};
+use tickproof_core::merkle::pair;
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::stats::{Scale, Sums};
 use tickproof_core::proof::table::{chain_name, table_digest};
-use tickproof_core::proof::tile::{Bar, put_bars, read_bars};
+use tickproof_core::proof::tile::{Bar, read_bars};
 use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Epoch, Format, Hasher, Tag, format1};
 
@@ -20,9 +20,11 @@ pub(crate) use self::table::Table;
 use self::tiles::{Tile, Tiles, waiting_heights};
 pub(crate) use self::tiles::{tiles_before, tiles_ending};
 pub(crate) use self::tree::Item;
+use crate::Tree;
 use crate::names::Names;
 use crate::store::Part;
 use crate::threads::Threads;
+use crate::write::put_bars;
 
 /// An era ends with a page once its table has more rows than this, beyond twice the lanes that traded in the page.
 /// So a market of up to this many symbols has one era, and any window of it takes two tables.

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use crate::write::{put_changes, put_difference};
+
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Malformed, Put, Reader};
-use tickproof_core::proof::table::{column_digest, put_changes, read_changes};
+use tickproof_core::proof::table::{column_digest, read_changes};
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::{Digest, Format, format1};
 
@@ -56,7 +58,7 @@ impl Table {
     pub fn stored_change(&self, old: &Self, format: Format) -> Vec<u8> {
         let mut out = Vec::new();
         if format == Format::One {
-            format1::put_difference(&old.rows, &self.rows, &mut out);
+            put_difference(&old.rows, &self.rows, &mut out);
         } else if !self.rows.is_empty() && !Arc::ptr_eq(&self.rows, &old.rows) {
             out.put_varint((self.rows.len() - old.rows.len()) as u64);
             self.lanes()[old.rows.len()..].iter().for_each(|lane| out.put_varint((*lane).into()));

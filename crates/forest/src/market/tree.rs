@@ -1,11 +1,12 @@
 //! The append-only tree over every epoch's table and tiles, which lets a new head prove an old one.
 
 use tickproof_core::Digest;
-use tickproof_core::merkle::{Path, Step, Tree, pair};
+use tickproof_core::merkle::{Path, Step, pair};
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
 use super::tiles::{tiles_before, tiles_ending};
 use super::{Market, Tables};
+use crate::Tree;
 use crate::{Unavailable, View};
 
 /// One of the things that end at an edge.

@@ -14,6 +14,7 @@ use crate::Unavailable;
 use crate::directory::Leaf;
 use crate::moment::Moment;
 use crate::state::State;
+use crate::write::{put_change, put_prices};
 
 /// A lane to open, and whether the query wants its trades or only the absence that it proves.
 type Opened = (u32, bool);
@@ -88,7 +89,7 @@ impl Lanes {
             for lane in [lane, leaf.next].into_iter().filter(|_| old.is_none()) {
                 walk.out.put_blob(view.state.names.get(lane).as_bytes());
             }
-            leaf.totals.put_change(old.map_or(&Totals::ZERO, |old| &old.totals), Depth::Turnover, walk.out);
+            put_change(&leaf.totals, old.map_or(&Totals::ZERO, |old| &old.totals), Depth::Turnover, walk.out);
             if !wanted {
                 leaf.history.encode(walk.out);
             } else if held && walk.pass.to() == at.end() && follow(walk, leaf, old) {
@@ -134,7 +135,7 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
         walk.out.put_signed(tick / scale.price_unit());
     }
     for prices in links {
-        prices.put(std::mem::replace(&mut last, prices.close), tick, scale.qty_unit(), walk.out);
+        put_prices(&prices, std::mem::replace(&mut last, prices.close), tick, scale.qty_unit(), walk.out);
     }
     leaf.tree.encode(walk.out);
     true

@@ -10,13 +10,14 @@ use tickproof_core::merkle::Step;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
-use tickproof_core::proof::table::{column_digest, put_changes};
-use tickproof_core::proof::tile::{Bar, put_bars, read_bars, tiling};
+use tickproof_core::proof::table::column_digest;
+use tickproof_core::proof::tile::{Bar, read_bars, tiling};
 use tickproof_core::proof::totals::Depth;
 use tickproof_core::{Digest, Format};
 
 use crate::directory::Paths;
 use crate::market::{Item, Table, tiles_before};
+use crate::write::{put_bars, put_changes};
 use crate::{GENUINE, Unavailable, View};
 
 /// Memory for pieces of proofs: some hundreds for a few thousand symbols.

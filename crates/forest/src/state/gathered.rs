@@ -5,7 +5,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Malformed, Put};
-use tickproof_core::proof::bars::Columns;
 use tickproof_core::proof::stats::Stats;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Format, Symbol};
@@ -16,6 +15,7 @@ use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
 use crate::ladder::{Both, Fill, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES, put_loose};
 use crate::threads::Threads;
+use crate::write::Columns;
 
 /// Trades are tallied this many at a time, since a lane's tallies leave the cache between two epochs.
 const BATCH_TRADES: usize = 96;

@@ -8,8 +8,8 @@ mod past;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Malformed};
-use tickproof_core::merkle::{Tree, pair};
+use tickproof_core::codec::Malformed;
+use tickproof_core::merkle::pair;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Format, Hasher, MAX_SYMBOLS, Rejection, Tag};
@@ -17,6 +17,7 @@ use tickproof_core::{Digest, Format, Hasher, MAX_SYMBOLS, Rejection, Tag};
 use self::block::{Block, Lane, Step, pick};
 use self::gathered::{Handover, Scratch};
 pub(crate) use self::past::{Carried, Past};
+use crate::Tree;
 use crate::body::Segment;
 use crate::directory::{BLOCK_LANES, Directory, Leaf, Places};
 use crate::links::Strips;

@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::merkle::Tree;
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::node::PAGE_EPOCHS;
@@ -16,6 +15,7 @@ use tickproof_core::{Digest, Format, MAX_SYMBOLS, Tag};
 use super::blocks::Blocks;
 use super::record::Record;
 use super::{Archive, FileId, Kind, damaged};
+use crate::Tree;
 use crate::directory::BLOCK_LANES;
 use crate::ladder::{Ladder, Of, Rungs};
 use crate::links::Links;

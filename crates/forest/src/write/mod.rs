@@ -1,0 +1,15 @@
+//! Writes what `tickproof_core::proof` and `tickproof_core::format1` read. No verifier needs to, so it is not trusted.
+
+mod bars;
+mod format1;
+mod leaf;
+mod stats;
+mod totals;
+
+pub(crate) use self::bars::{Columns, put_bar, put_bars, put_prices};
+pub(crate) use self::format1::{put_difference, put_lane_label};
+pub(crate) use self::leaf::{put_leaf, summarise_leaf};
+pub(crate) use self::stats::put_span_label;
+pub use self::stats::put_summary;
+pub(crate) use self::totals::put_change;
+pub use self::totals::put_changes;
