@@ -107,12 +107,15 @@ fn the_floor_delivers_what_the_relay_did() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("calm.toml"), WORKLOAD.split("[[fault]]").next().unwrap()).unwrap();
     let args = ["bench", "calm.toml", "--subscribers", "20", "--duration", "2s", "--epoch", "50ms"];
-    let run = tickproof(dir.path(), &[&args[..], &["--against", "floor", "--json"]].concat()).succeeds();
+    let run =
+        tickproof(dir.path(), &[&args[..], &["--against", "floor,datagrams", "--json"]].concat()).succeeds();
     let report = &run.events()[0];
     assert_eq!(report["epoch_ms"], 50);
     assert!(report["results_per_second"].as_u64() > Some(0), "{report}");
     // A first result that falls in the measured span is left out on both sides.
-    assert_eq!(report["peers"]["floor"]["results_per_second"], report["results_per_second"]);
+    for peer in ["floor", "datagrams"] {
+        assert_eq!(report["peers"][peer]["results_per_second"], report["results_per_second"]);
+    }
 }
 
 #[test]

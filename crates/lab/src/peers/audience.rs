@@ -6,14 +6,15 @@ use std::net::TcpStream;
 use std::thread;
 
 use anyhow::{Context, Result};
-use mio::{Events, Poll, Token};
+use mio::net::UdpSocket;
+use mio::{Events, Interest, Poll, Registry, Token};
 use serde::{Deserialize, Serialize};
 
 use super::dialect::{self, Item};
 use super::{CONNECT_EVERY_NS, Orders, Peer};
 use crate::bench::run::{Clock, MS};
 use crate::bench::waits::{FOR_EVER_NS, Waits};
-use crate::swarm::{BREATH, Link};
+use crate::swarm::{BREATH, Link, bind_datagrams};
 use crate::threads::joined;
 
 /// How long before its first frame a subscription starts, and after its last it ends.
@@ -30,9 +31,15 @@ pub struct Heard {
 
 struct Listener {
     seat: usize,
-    link: Link,
+    link: Ear,
     /// The start of an item whose end has not come.
     partial: Vec<u8>,
+}
+
+/// A subscriber's socket. Datagrams are read as one stream, so a lost one fails the run.
+enum Ear {
+    Stream(Link),
+    Datagrams(UdpSocket),
 }
 
 /// Plays the whole script.
@@ -41,7 +48,7 @@ pub fn play(orders: &Orders) -> Result<Heard> {
     thread::scope(|scope| {
         let listen = |thread| scope.spawn(move || listen(orders, clock, thread));
         let threads: Vec<_> = (0..orders.threads as usize).map(listen).collect();
-        if orders.peer != Peer::Floor {
+        if orders.peer.server_name().is_some() {
             publish(orders, clock).context("cannot publish")?;
         }
         let mut heard = Heard::default();
@@ -79,7 +86,7 @@ fn listen(orders: &Orders, clock: Clock, thread: usize) -> Result<Heard> {
         orders.script.seats.iter().enumerate().skip(thread).step_by(orders.threads as usize)
     {
         clock.sleep_until(orders.connect_ns + seat as u64 * CONNECT_EVERY_NS);
-        let (place, mut link) = (listeners.len(), Link::open(orders.address, seat as u64)?);
+        let (place, mut link) = (listeners.len(), Ear::open(orders, seat as u64)?);
         link.register(poll.registry(), Token(place))?;
         link.send(&dialect::greeting(orders.peer, seat as u32))?;
         listeners.push(Listener { seat, link, partial: Vec::new() });
@@ -131,11 +138,7 @@ fn listen(orders: &Orders, clock: Clock, thread: usize) -> Result<Heard> {
 impl Listener {
     fn read(&mut self, orders: &Orders, clock: Clock, buffer: &mut [u8], heard: &mut Heard) -> Result<()> {
         self.link.send(&[])?;
-        let mut count = buffer.len();
-        while count == buffer.len() {
-            count = self.link.receive(buffer)?;
-            self.partial.extend_from_slice(&buffer[..count]);
-        }
+        self.link.drain(buffer, &mut self.partial)?;
         let mut rest = &self.partial[..];
         while let Some((item, used)) = dialect::split_item(rest)? {
             rest = &rest[used..];
@@ -154,5 +157,47 @@ impl Listener {
         }
         self.partial.drain(..self.partial.len() - rest.len());
         Ok(())
+    }
+}
+
+impl Ear {
+    fn open(orders: &Orders, seat: u64) -> io::Result<Self> {
+        if !orders.peer.uses_datagrams() {
+            return Link::open(orders.address, seat).map(Self::Stream);
+        }
+        let socket = bind_datagrams(orders.address, seat)?;
+        socket.connect(orders.address).map(|()| Self::Datagrams(socket))
+    }
+
+    fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        match self {
+            Self::Stream(link) => link.register(registry, token),
+            Self::Datagrams(socket) => registry.register(socket, token, Interest::READABLE),
+        }
+    }
+
+    fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match self {
+            Self::Stream(link) => link.send(bytes),
+            Self::Datagrams(_) if bytes.is_empty() => Ok(()),
+            Self::Datagrams(socket) => socket.send(bytes).map(drop),
+        }
+    }
+
+    /// Appends all that has come to `out`.
+    fn drain(&mut self, buffer: &mut [u8], out: &mut Vec<u8>) -> io::Result<()> {
+        loop {
+            let (count, has_more) = match self {
+                Self::Stream(link) => link.receive(buffer).map(|count| (count, count == buffer.len()))?,
+                Self::Datagrams(socket) => match socket.recv(buffer) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => (0, false),
+                    count => (count?, true),
+                },
+            };
+            out.extend_from_slice(&buffer[..count]);
+            if !has_more {
+                return Ok(());
+            }
+        }
     }
 }

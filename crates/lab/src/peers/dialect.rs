@@ -1,4 +1,4 @@
-//! As much of NATS's and Valkey's protocols as publishing and subscribing take. The floor sends Valkey's strings.
+//! As much of NATS's and Valkey's protocols as publishing and subscribing take. A bare loop sends Valkey's strings.
 
 use std::io::Write;
 
@@ -19,10 +19,10 @@ pub enum Item {
     Other,
 }
 
-/// What a client says first. The floor is told which seat is calling.
+/// What a client says first. A bare loop is told which seat is calling.
 pub fn greeting(peer: Peer, seat: u32) -> Vec<u8> {
     match peer {
-        Peer::Floor => seat.to_le_bytes().into(),
+        Peer::Floor | Peer::Datagrams | Peer::Frames => seat.to_le_bytes().into(),
         Peer::Nats => b"CONNECT {\"verbose\":false,\"pedantic\":false}\r\n".into(),
         Peer::Valkey => Vec::new(),
     }
@@ -31,7 +31,7 @@ pub fn greeting(peer: Peer, seat: u32) -> Vec<u8> {
 /// Starts or ends a subscription.
 pub fn subscription(peer: Peer, topic: u32, starts: bool) -> String {
     match (peer, starts) {
-        (Peer::Floor, _) => String::new(),
+        (Peer::Floor | Peer::Datagrams | Peer::Frames, _) => String::new(),
         (Peer::Nats, true) => format!("SUB {topic} {topic}\r\n"),
         (Peer::Nats, false) => format!("UNSUB {topic}\r\n"),
         (Peer::Valkey, true) => format!("SUBSCRIBE {topic}\r\n"),
@@ -39,11 +39,11 @@ pub fn subscription(peer: Peer, topic: u32, starts: bool) -> String {
     }
 }
 
-/// Appends what publishes a frame, or for the floor the frame as it is delivered.
+/// Appends what publishes a frame, or for a bare loop the frame as it is delivered.
 pub fn put_frame(out: &mut Vec<u8>, peer: Peer, topic: u32, tick: u32, length: u32) {
     let length = HEADER_BYTES.max(length as usize);
     let _ = match peer {
-        Peer::Floor => write!(out, "${length}\r\n"),
+        Peer::Floor | Peer::Datagrams | Peer::Frames => write!(out, "${length}\r\n"),
         Peer::Nats => write!(out, "PUB {topic} {length}\r\n"),
         Peer::Valkey => {
             write!(out, "*3\r\n$7\r\nPUBLISH\r\n${}\r\n{topic}\r\n${length}\r\n", topic.to_string().len())

@@ -37,6 +37,10 @@ const SETTLE_NS: u64 = 1500 * MS;
 pub enum Peer {
     /// A bare loop of TCP writes.
     Floor,
+    /// A bare loop of datagrams, sent in batches.
+    Datagrams,
+    /// The same as raw frames, which needs a wire.
+    Frames,
     /// Core NATS, without JetStream.
     Nats,
     /// Valkey's publish and subscribe, without persistence.
@@ -78,6 +82,7 @@ impl Peer {
         threads: u64,
         line: Option<&Line>,
     ) -> Result<PeerReport> {
+        ensure!(self != Self::Frames || line.and_then(Line::cores).is_some(), "raw frames need --wire");
         let dir = tempfile::tempdir_in(scratch)?;
         let (servers, subscribers) = (outcome.run.feed.relays.len() as u64, outcome.report.subscribers);
         let scripts: Vec<_> = (0..servers).map(|server| Script::new(outcome, server, servers)).collect();
@@ -134,7 +139,15 @@ impl Peer {
     }
 
     fn server_name(self) -> Option<&'static str> {
-        [None, Some("nats-server"), Some("valkey-server")][self as usize]
+        match self {
+            Self::Floor | Self::Datagrams | Self::Frames => None,
+            Self::Nats => Some("nats-server"),
+            Self::Valkey => Some("valkey-server"),
+        }
+    }
+
+    fn uses_datagrams(self) -> bool {
+        matches!(self, Self::Datagrams | Self::Frames)
     }
 }
 
@@ -143,7 +156,8 @@ pub fn serve(path: &Path) -> Result<()> {
     let orders: Orders = postcard::from_bytes(&fs::read(path)?)?;
     let (host, port, clients) = (orders.address.ip(), orders.address.port(), orders.script.seats.len() + 8);
     let (flag, settings) = match orders.peer {
-        Peer::Floor => return floor::serve(&orders),
+        Peer::Floor => return floor::serve_streams(&orders),
+        Peer::Datagrams | Peer::Frames => return floor::serve_datagrams(&orders),
         Peer::Nats => (Some("-c"), format!("listen: \"{host}:{port}\"\nmax_payload: 64MB\n")),
         Peer::Valkey => (
             None,
@@ -202,7 +216,7 @@ impl Drop for Running {
 
 impl fmt::Display for Peer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(["floor", "nats", "valkey"][*self as usize])
+        f.pad(["floor", "datagrams", "frames", "nats", "valkey"][*self as usize])
     }
 }
 
@@ -210,7 +224,8 @@ impl FromStr for Peer {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let peer = [Self::Floor, Self::Nats, Self::Valkey].into_iter().find(|peer| peer.to_string() == text);
-        peer.ok_or("the peers are floor, nats and valkey")
+        let all = [Self::Floor, Self::Datagrams, Self::Frames, Self::Nats, Self::Valkey];
+        let peer = all.into_iter().find(|peer| peer.to_string() == text);
+        peer.ok_or("the peers are floor, datagrams, frames, nats and valkey")
     }
 }
