@@ -1,10 +1,11 @@
 //! `tickproof relay`.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use tickproof_feed::Credentials;
@@ -163,7 +164,14 @@ impl Args {
 }
 
 fn open_raw(name: &str, threads: usize) -> Result<Arc<Interface>> {
-    Interface::open(name, threads).map(Arc::new).with_context(|| format!("cannot send raw frames on {name}"))
+    Interface::open(name, threads).map(Arc::new).map_err(|error| {
+        let message = format!("cannot send raw frames on {name}: {error}");
+        // An interface may yet appear and a queue come free, so only the rest is not worth a restart.
+        match error.kind() {
+            ErrorKind::PermissionDenied | ErrorKind::Unsupported => bad_input(message),
+            _ => anyhow!(message),
+        }
+    })
 }
 
 /// Gives up the capability that `--raw` needs only at the start, for this thread and those that it starts.

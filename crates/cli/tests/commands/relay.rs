@@ -22,12 +22,12 @@ struct OwnRelay {
 
 impl OwnRelay {
     fn start(network: &Network, flags: &[&str]) -> Self {
-        Self::start_by(Command::new(PROGRAM), network, flags)
+        Self::start_by(Command::new(PROGRAM), network, "127.0.0.1", flags)
     }
 
-    fn start_by(mut command: Command, network: &Network, flags: &[&str]) -> Self {
+    fn start_by(mut command: Command, network: &Network, host: &str, flags: &[&str]) -> Self {
         let mut ports = Ports::new(None);
-        let (address, metrics) = (ports.take().unwrap(), ports.take().unwrap());
+        let (address, metrics) = (ports.take().unwrap().replace("127.0.0.1", host), ports.take().unwrap());
         command.current_dir(network.dir()).args(["relay", "--feed", "feed.toml", "--dir", "own"]);
         let run = Run::start(command.args(["--listen", &address, "--metrics", &metrics]).args(flags));
         let relay = Self { run, address, metrics, _ports: ports };
@@ -42,6 +42,11 @@ impl OwnRelay {
             socket.read_to_string(&mut page)
         });
         page
+    }
+
+    fn metric(&self, name: &str) -> f64 {
+        let (page, name) = (self.page("/metrics"), format!("tickproof_relay_{name} "));
+        page.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok()).expect(&name)
     }
 
     #[track_caller]
@@ -140,7 +145,7 @@ fn a_filling_disk_is_foreseen_and_a_full_one_is_named_to_the_operator_and_to_sub
     fs::create_dir(network.dir().join("own")).unwrap();
     let mut small = private();
     small.args(["sh", "-c", r#"mount -t tmpfs -o size=3m small own && exec "$@""#, "sh", PROGRAM]);
-    let relay = OwnRelay::start_by(small, &network, &[]);
+    let relay = OwnRelay::start_by(small, &network, "127.0.0.1", &[]);
     relay.wait_for_log("its disk will fill");
     let _market = network.run(&["generate", "--to", "publisher.toml", "--rate", "30000"]);
     relay.wait_for_page("/readyz", "its disk is full");
@@ -160,9 +165,96 @@ fn every_metric_has_help_and_the_alerts_name_only_real_ones() {
     for (name, help) in &helps {
         assert!(help.len() > 10 && helps.iter().filter(|other| other.1 == *help).count() == 1, "{name}");
     }
-    let alerts = include_str!("../../../../deploy/prometheus/relay-alerts.yml");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus/relay-alerts.yml");
+    match Command::new("promtool").args(["check", "rules", path]).output() {
+        Ok(checked) => assert!(checked.status.success(), "{checked:?}"),
+        Err(_) => eprintln!("skipped in part: the rules are checked by promtool"),
+    }
+    let alerts = fs::read_to_string(path).unwrap();
     let words = alerts.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
     for name in words.filter(|word| word.starts_with("tickproof_")).chain(["tickproof_build_info"]) {
         assert!(page.contains(&format!("\n{name} ")) || page.contains(&format!("\n{name}{{")), "{name}");
+    }
+}
+
+/// Only a pause longer than nginx's patience shows anything, so this takes 40 s, nearly all of them idle.
+#[test]
+fn nginx_as_the_manual_sets_it_up_passes_results_and_cuts_no_slow_query() {
+    if Command::new("nginx").arg("-v").output().is_err() {
+        return eprintln!("skipped: it needs nginx");
+    }
+    let (network, mut ports) = (Network::start(1), Ports::new(None));
+    let (relay, front) = (OwnRelay::start(&network, &[]), ports.take().unwrap());
+    let manual = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/relay.md")).unwrap();
+    let location = manual.split_once("```nginx").unwrap().1.split_once("```").unwrap().0;
+    let location = location.replace("127.0.0.1:7100", &relay.address);
+    let folders =
+        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path .;"));
+    let settings = format!(
+        "daemon off; master_process off; pid nginx.pid; events {{}}
+        http {{ access_log off; {} proxy_read_timeout 33s; server {{ listen {front}; {location} }} }}",
+        folders.concat()
+    );
+    fs::write(network.dir().join("nginx.conf"), settings).unwrap();
+    let _nginx =
+        Run::start(Command::new("nginx").args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(network.dir()));
+    wait_until("nginx listens", || TcpStream::connect(&front).is_ok());
+
+    let slow = watch(&network, &front, &["--count", "2", "SELECT count FROM trades WINDOW 1s EVERY 38s"]);
+    let events = slow.succeeds().events();
+    assert!(events.iter().all(|event| event["event"] == "result"), "{events:?}");
+    assert_eq!(relay.metric("admitted_total"), 1.0);
+}
+
+#[test]
+fn raw_frames_take_only_the_capability_of_the_systemd_unit_and_give_it_up() {
+    const INSIDE: &str = "TICKPROOF_TEST_INSIDE";
+    if std::env::var_os(INSIDE).is_none() {
+        let inside = || {
+            let mut command = Command::new("unshare");
+            command.args(["--user", "--map-root-user", "--net", "--mount"]).env(INSIDE, "1");
+            command
+        };
+        let trial = inside().args(["setpriv", "ip", "link", "add", "type", "veth"]).status();
+        let has_xdp = fs::read_to_string("/proc/net/protocols").is_ok_and(|all| all.contains("\nXDP "));
+        if !has_xdp || !trial.is_ok_and(|status| status.success()) {
+            return eprintln!("skipped: raw frames need AF_XDP, user namespaces, setpriv and iproute2");
+        }
+        let mut test = inside();
+        test.arg(std::env::current_exe().unwrap()).args(["--exact", std::thread::current().name().unwrap()]);
+        return assert!(test.status().unwrap().success());
+    }
+    let wire = "mount -t tmpfs run /run; ip netns add far; ip link set lo up
+        ip link add near type veth peer name far netns far; ip link set near up; ip -n far link set far up
+        ip address add 10.0.0.1/24 dev near; ip -n far address add 10.0.0.2/24 dev far
+        ip address add fd00::1/64 dev near nodad; ip -n far address add fd00::2/64 dev far nodad";
+    assert!(Command::new("sh").args(["-ec", wire]).status().unwrap().success());
+    let network = Network::start(1);
+    let with_only = |capabilities: &str| {
+        let mut command = Command::new("setpriv");
+        command.args(["--no-new-privs", "--bounding-set", capabilities, PROGRAM]).current_dir(network.dir());
+        command
+    };
+    let flags = ["relay", "--feed", "feed.toml", "--dir", "own", "--listen", "127.0.0.1:0", "--raw"];
+    Run::start(with_only("-all").args(flags).arg("near"))
+        .refuses("on near: that takes the capability CAP_NET_RAW");
+    Run::start(with_only("-all,+net_raw").args(flags).arg("lo")).refuses("on lo: it is not an Ethernet");
+
+    let unit = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/systemd/tickproof-relay@.service");
+    let unit = fs::read_to_string(unit).unwrap();
+    let granted = unit.lines().find_map(|line| line.strip_prefix("AmbientCapabilities=CAP_")).unwrap();
+    let confined = with_only(&format!("-all,+{}", granted.to_lowercase()));
+    let relay = OwnRelay::start_by(confined, &network, "[::]", &["--raw", "near"]);
+    for host in ["10.0.0.1", "[fd00::1]"] {
+        let before = relay.metric("raw_frames_total");
+        let mut far = Command::new("ip");
+        far.args(["netns", "exec", "far", PROGRAM, "watch", "--feed", "feed.toml", "--count", "30", COUNT]);
+        Run::start(far.args(["--relay", &relay.address.replace("[::]", host)]).current_dir(network.dir()))
+            .succeeds();
+        wait_until("results left as frames", || relay.metric("raw_frames_total") > before + 5.0);
+    }
+    for thread in fs::read_dir(format!("/proc/{}/task", relay.run.pid())).unwrap() {
+        let status = fs::read_to_string(thread.unwrap().path().join("status")).unwrap();
+        assert!(status.contains("CapPrm:\t0000000000000000"), "{status}");
     }
 }

@@ -1,6 +1,6 @@
 //! Takes a network interface's transmit queues.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -66,12 +66,16 @@ fn open_rings(interface: u32, wanted: usize) -> Result<Vec<Arc<Mutex<Ring>>>, Er
 }
 
 fn explain(error: Errno) -> io::Error {
-    let cause = match error {
-        Errno::PERM | Errno::ACCESS => "that takes the capability CAP_NET_RAW",
-        Errno::BUSY => "other AF_XDP sockets hold all of its queues",
-        Errno::AFNOSUPPORT => "AF_XDP is not built into this kernel, or is not allowed here",
-        Errno::NOBUFS => "that takes 1 MiB of locked memory for each thread: raise `ulimit -l`",
+    let (kind, cause) = match error {
+        Errno::PERM | Errno::ACCESS => (ErrorKind::PermissionDenied, "that takes the capability CAP_NET_RAW"),
+        Errno::BUSY => (ErrorKind::ResourceBusy, "other AF_XDP sockets hold all of its queues"),
+        Errno::AFNOSUPPORT => {
+            (ErrorKind::Unsupported, "AF_XDP is not built into this kernel, or is not allowed here")
+        }
+        Errno::NOBUFS => {
+            (ErrorKind::OutOfMemory, "that takes 1 MiB of locked memory for each thread: raise `ulimit -l`")
+        }
         _ => return error.into(),
     };
-    io::Error::new(error.kind(), cause)
+    io::Error::new(kind, cause)
 }

@@ -77,7 +77,7 @@ impl Netlink {
             return Err(Errno::NODEV.into());
         };
         if link.header.link_layer_type != LinkLayerType::Ether {
-            return Err(io::Error::other("it is not an Ethernet interface"));
+            return Err(io::Error::new(io::ErrorKind::Unsupported, "it is not an Ethernet interface"));
         }
         let mut card = Card { index: link.header.index, mac: Mac::default(), mtu: 0 };
         for attribute in link.attributes {
