@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+use tokio_rustls::rustls::{ClientConfig, NamedGroup, RootCertStore, crypto};
 
 use crate::proxy::{Proxies, Proxy};
 use crate::websocket::WebSocket;
@@ -120,7 +120,10 @@ fn roots(certificates: impl IntoIterator<Item = CertificateDer<'static>>) -> Roo
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly and everywhere")]
 fn connector(roots: RootCertStore) -> TlsConnector {
-    let config = ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()))
+    let mut provider = crypto::ring::default_provider();
+    // A relay declines P-384, so offering that first would cost a round trip.
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    let config = ClientConfig::builder_with_provider(Arc::new(provider))
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
         .with_root_certificates(roots)

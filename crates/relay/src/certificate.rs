@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
-use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{NamedGroup, ServerConfig};
 
 /// A certificate chain and its key, as their PEM files held them when they were last read.
 #[derive(Debug)]
@@ -69,11 +69,16 @@ impl Loaded {
             .map(|time| SystemTime::UNIX_EPOCH + Duration::from_secs(time.timestamp().max(0) as u64));
         let key = PrivateKeyDer::from_pem_file(key_path)
             .with_context(|| format!("cannot read a private key from {}", key_path.display()))?;
-        let server = ServerConfig::builder_with_provider(tickproof_publisher::tls::provider())
+        // P-384 takes twenty times as long, and it is the subscriber that chooses.
+        let mut provider = Arc::unwrap_or_clone(tickproof_publisher::tls::provider());
+        provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+        let mut server = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key)
             .context("the TLS certificate and key cannot be used together")?;
+        // A subscriber that connects again mostly does so to another relay.
+        server.send_tls13_tickets = 0;
         Ok(Self { chain, server: server.into(), validity: Validity { from, until } })
     }
 }

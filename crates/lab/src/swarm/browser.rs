@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use mio::net::TcpStream;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, Stream};
+use rustls::{ClientConfig, ClientConnection, NamedGroup, RootCertStore, Stream};
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 use tungstenite::{Bytes, Message};
 
@@ -16,20 +16,24 @@ const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: relay\r\nUpgrade: websocket\r\n
 
 /// Writes a certificate and its key into `dir`. Returns the certificate, and the flags that give a relay both.
 pub fn issue_certificate(dir: &Path) -> Result<(Vec<u8>, Vec<String>)> {
-    let (made, mut flags) = (rcgen::generate_simple_self_signed([NAME.into()])?, Vec::new());
-    for (flag, pem) in [("--tls-cert", made.cert.pem()), ("--tls-key", made.signing_key.serialize_pem())] {
+    // P-256, as most sites that do not use RSA have.
+    let (key, mut flags) = (rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?, Vec::new());
+    let certificate = rcgen::CertificateParams::new([NAME.into()])?.self_signed(&key)?;
+    for (flag, pem) in [("--tls-cert", certificate.pem()), ("--tls-key", key.serialize_pem())] {
         let path = dir.join(flag.trim_start_matches('-'));
         std::fs::write(&path, pem)?;
         flags.push(format!("{flag}={}", path.display()));
     }
-    Ok((made.cert.der().to_vec(), flags))
+    Ok((certificate.der().to_vec(), flags))
 }
 
-/// Settings that trust that certificate, and shake hands in full each time.
+/// Settings that trust that certificate, and shake hands as browsers do, in full each time.
 pub fn trusting(certificate: &[u8]) -> Result<Arc<ClientConfig>> {
     let mut roots = RootCertStore::empty();
     roots.add(certificate.into())?;
-    let builder = ClientConfig::builder_with_provider(tickproof_publisher::tls::provider());
+    let mut provider = Arc::unwrap_or_clone(tickproof_publisher::tls::provider());
+    provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+    let builder = ClientConfig::builder_with_provider(provider.into());
     let mut config =
         builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
     config.resumption = rustls::client::Resumption::disabled();

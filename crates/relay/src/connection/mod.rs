@@ -75,6 +75,19 @@ impl Connection {
         matches!(&self.kind, Kind::Layered(layers) if layers.tls.is_some())
     }
 
+    /// Whether the next [`Self::receive`] may take the public-key arithmetic of a TLS handshake.
+    pub fn awaits_keys(&self) -> bool {
+        match &self.kind {
+            Kind::Unknown(earlier) => {
+                let mut next = [0];
+                let peek = || self.socket.peek(&mut next).ok().map(|_| next[0]);
+                earlier.first().copied().or_else(peek) == Some(TLS_HANDSHAKE)
+            }
+            Kind::Bare => false,
+            Kind::Layered(layers) => layers.tls.as_ref().is_some_and(|tls| !tls.has_keys()),
+        }
+    }
+
     /// Whether the kernel has refused bytes that are still waiting.
     pub fn is_blocked(&self) -> bool {
         !self.unsent.is_empty()
@@ -121,7 +134,12 @@ impl Connection {
     /// Sends whole frames in one write, and keeps what the kernel does not take.
     #[inline]
     pub fn send(&mut self, plain: &[u8], buffers: &mut Buffers) -> io::Result<()> {
-        let Kind::Layered(layers) = &mut self.kind else { return self.write(plain) };
+        let layers = match &mut self.kind {
+            Kind::Bare => return self.write(plain),
+            Kind::Layered(layers) => layers,
+            // Frames would be nonsense to a peer that speaks TLS or HTTP.
+            Kind::Unknown(_) => return Err(ErrorKind::NotConnected.into()),
+        };
         buffers.inner.clear();
         match &layers.framing {
             Framing::WebSocket(socket) if socket.is_open() => {

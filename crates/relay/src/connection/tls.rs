@@ -17,6 +17,11 @@ impl Tls {
         Ok(Self(connection))
     }
 
+    /// Whether the costly part of the handshake is over.
+    pub fn has_keys(&self) -> bool {
+        !self.0.is_handshaking() || self.0.negotiated_key_exchange_group().is_some()
+    }
+
     pub fn open(&mut self, mut wire: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
         while !wire.is_empty() {
             self.0.read_tls(&mut wire)?;

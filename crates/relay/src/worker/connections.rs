@@ -13,20 +13,25 @@ use tickproof_delivery::relay::{Relay, StreamId};
 use tickproof_protocol::Reply;
 use tickproof_proving::Proving;
 
+use super::handshakes::Handshakes;
 use crate::Config;
 use crate::connection::{Buffers, Connection, Received};
 use crate::files::File;
 use crate::heaviest::Sampler;
 
-/// Connections that are read in a turn. A TLS handshake takes a hundred times as long as a write.
+/// Connections that are read in a turn.
 const TURN_EXCHANGES: usize = 16;
 
+#[derive(Default)]
 pub(super) struct Connections {
     entries: Slab<Entry>,
     /// Those with something to read or room to write.
     ready: VecDeque<usize>,
     /// Those that the machine has yet to hear the end of.
     failed: Vec<usize>,
+    pub handshakes: Handshakes,
+    /// Those that have turned out to be downstream relays', with what they have sent.
+    pub downstream: Vec<(std::net::TcpStream, Vec<u8>)>,
     buffers: Buffers,
     max_unsent_bytes: usize,
     pub unsent_bytes: usize,
@@ -49,8 +54,7 @@ struct Entry {
 
 impl Connections {
     pub fn new(max_unsent_bytes: usize) -> Self {
-        let (entries, ready, failed, buffers) = Default::default();
-        Self { entries, ready, failed, buffers, max_unsent_bytes, unsent_bytes: 0, writes: 0, evicted: 0 }
+        Self { max_unsent_bytes, ..Self::default() }
     }
 
     pub fn open(
@@ -81,41 +85,72 @@ impl Connections {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || self.handshakes.backed_up_at().is_some()
     }
 
-    /// Gives some of the ready connections a turn. Returns those that are downstream relays', with what they have sent.
+    /// Gives some of the ready connections a turn, but for those that wait for a handshake.
     pub fn exchange(
         &mut self,
         machine: &mut Relay<Proving>,
         config: &Config,
         registry: &Registry,
         now: Nanos,
-    ) -> Vec<(std::net::TcpStream, Vec<u8>)> {
-        let mut downstream = Vec::new();
+    ) {
         for _ in 0..TURN_EXCHANGES {
             let Some(key) = self.ready.pop_front() else { break };
-            let Some(entry) = self.entries.get_mut(key).filter(|entry| entry.is_ready) else { continue };
-            self.unsent_bytes -= entry.connection.unsent_bytes();
-            let received = entry.exchange(StreamId(key), machine, &mut self.buffers, config, now);
-            self.unsent_bytes += entry.connection.unsent_bytes();
-            entry.is_ready = matches!(received, Ok(Received::More));
-            match received {
-                Ok(Received::More) => self.ready.push_back(key),
-                Ok(Received::All) => {}
-                Ok(Received::Feed(bytes)) => {
-                    machine.handle_closed(StreamId(key));
-                    let mut socket = self.entries.remove(key).connection.into_socket();
-                    downstream.extend(registry.deregister(&mut socket).ok().map(|()| (socket.into(), bytes)));
-                }
-                Err(error) => {
-                    tracing::trace!(%error, "a connection ended");
-                    machine.handle_closed(StreamId(key));
-                    self.close(StreamId(key));
-                }
+            let is_costly = |entry: &Entry| entry.is_readable && entry.connection.awaits_keys();
+            if config.certificate.is_some() && self.entries.get(key).is_some_and(is_costly) {
+                self.handshakes.push(key, now);
+            } else {
+                self.give_turn(key, machine, config, registry, now);
             }
         }
-        downstream
+    }
+
+    /// Gives one of those its turn, unless its peer has given up.
+    pub fn shake_hands(
+        &mut self,
+        key: usize,
+        machine: &mut Relay<Proving>,
+        config: &Config,
+        registry: &Registry,
+        now: Nanos,
+    ) {
+        if self.entries.get(key).is_some_and(|entry| entry.has_hung_up && entry.connection.awaits_keys()) {
+            self.failed.push(key);
+        } else {
+            self.give_turn(key, machine, config, registry, now);
+        }
+    }
+
+    fn give_turn(
+        &mut self,
+        key: usize,
+        machine: &mut Relay<Proving>,
+        config: &Config,
+        registry: &Registry,
+        now: Nanos,
+    ) {
+        let Some(entry) = self.entries.get_mut(key).filter(|entry| entry.is_ready) else { return };
+        self.unsent_bytes -= entry.connection.unsent_bytes();
+        let received = entry.exchange(StreamId(key), machine, &mut self.buffers, config, now);
+        self.unsent_bytes += entry.connection.unsent_bytes();
+        entry.is_ready = matches!(received, Ok(Received::More));
+        match received {
+            Ok(Received::More) => self.ready.push_back(key),
+            Ok(Received::All) => {}
+            Ok(Received::Feed(bytes)) => {
+                machine.handle_closed(StreamId(key));
+                let mut socket = self.entries.remove(key).connection.into_socket();
+                self.downstream
+                    .extend(registry.deregister(&mut socket).ok().map(|()| (socket.into(), bytes)));
+            }
+            Err(error) => {
+                tracing::trace!(%error, "a connection ended");
+                machine.handle_closed(StreamId(key));
+                self.close(StreamId(key));
+            }
+        }
     }
 
     /// Says whether it takes more.

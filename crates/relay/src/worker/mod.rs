@@ -2,6 +2,7 @@
 
 mod connections;
 mod datagrams;
+mod handshakes;
 mod nonces;
 
 use std::io::ErrorKind;
@@ -143,15 +144,20 @@ impl<'a> Worker<'a> {
                 machine.handle_datagram(Path { remote, local }, bytes, now);
             });
         }
-        for (socket, bytes) in connections.exchange(machine, &self.shared.config, self.poll.registry(), now) {
-            self.follower.adopt(socket, bytes);
-        }
+        connections.exchange(machine, &self.shared.config, self.poll.registry(), now);
+        connections.downstream.drain(..).for_each(|(socket, bytes)| self.follower.adopt(socket, bytes));
         self.nonces.answer(machine, now);
 
         // While the card is full, updates wait in the machine, which counts that against the link.
         let has_work = self.is_flushed && machine.work(now, &mut self.sockets, TURN_PACKETS);
         self.is_flushed = self.sockets.port.as_mut().is_none_or(Port::flush);
-        self.sockets.connections.close_failed(machine);
+        let connections = &mut self.sockets.connections;
+        if let Some(key) = connections.handshakes.pop(has_work, now) {
+            let begun = nanos(self.started.elapsed());
+            connections.shake_hands(key, machine, &self.shared.config, self.poll.registry(), begun);
+            connections.handshakes.note(begun, nanos(self.started.elapsed()));
+        }
+        connections.close_failed(machine);
         while let Some(errand) = machine.source_mut().poll_errand() {
             match errand {
                 Errand::Prove(task) => self.shared.backlog.submit(self.index, task),
@@ -181,9 +187,10 @@ impl<'a> Worker<'a> {
             evicted: connections.evicted,
             delayed: self.machine.source().delayed(),
             load: self.load,
-            backed_up_at: self
-                .machine
-                .backed_up_at()
+            backed_up_at: [self.machine.backed_up_at(), connections.handshakes.backed_up_at()]
+                .into_iter()
+                .flatten()
+                .min()
                 .map(|at| self.started + Duration::from_nanos(at.max(0) as u64)),
         };
     }
