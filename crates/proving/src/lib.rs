@@ -6,6 +6,7 @@
 
 mod budget;
 mod query;
+mod shared;
 mod source;
 mod tamper;
 mod task;

@@ -13,6 +13,7 @@ use tickproof_protocol::RelayList;
 
 use crate::budget::Budget;
 use crate::query::QUICK_BYTES;
+use crate::shared::SharedBundles;
 use crate::{OpenQuery, Proved, Tamper, Task};
 
 /// What a [`Proving`] starts from.
@@ -47,6 +48,9 @@ pub struct Proving {
     end: Epoch,
     relays: Option<Arc<RelayList>>,
     prover: Prover,
+    shared: SharedBundles,
+    /// Queries that have been proven against the newest view.
+    proven: usize,
     errands: VecDeque<Errand>,
     delayed: u64,
     tamper: Option<Box<dyn Tamper>>,
@@ -62,6 +66,8 @@ impl Proving {
             end: Epoch(0),
             relays: None,
             prover: Prover::default(),
+            shared: SharedBundles::default(),
+            proven: 0,
             errands: VecDeque::new(),
             delayed: 0,
             tamper: None,
@@ -78,6 +84,8 @@ impl Proving {
         let delegation = view.latest().map(|latest| latest.delegation);
         if let Some(delegation) = delegation.filter(|delegation| delegation.serial >= self.key_serial()) {
             self.tamper.iter_mut().for_each(|tamper| tamper.observe(&view));
+            self.shared.clear();
+            view.warm(std::mem::take(&mut self.proven));
             (self.end, self.newest) = (view.end(), Some((view, delegation)));
         }
     }
@@ -163,6 +171,11 @@ impl Source for Proving {
     }
 
     #[inline]
+    fn fetch_ahead(&self, query: &OpenQuery) {
+        self.newest.iter().for_each(|(view, _)| query.stream.fetch_ahead(view));
+    }
+
+    #[inline]
     fn prove<'a>(
         &mut self,
         queries: impl Iterator<Item = (u32, &'a mut OpenQuery)>,
@@ -188,8 +201,16 @@ impl Source for Proving {
                 }
             }
         }
-        let streams = queries.iter_mut().map(|(id, _, query)| (*id, &mut query.stream));
-        let packed = self.prover.bundle(view, streams, packing, out);
+        self.proven += queries.len();
+        let packed = match &mut queries[..] {
+            [(id, _, query)] if SharedBundles::suits(&query.stream) => {
+                self.shared.bundle(&mut self.prover, view, (*id, &mut query.stream), packing, out)
+            }
+            several => {
+                let streams = several.iter_mut().map(|(id, _, query)| (*id, &mut query.stream));
+                self.prover.bundle(view, streams, packing, out)
+            }
+        };
         for (id, before, query) in queries {
             if packed.failed.iter().any(|(failed, _)| *failed == id) {
                 // A task can wait for a file, or say that it is gone.

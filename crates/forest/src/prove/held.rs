@@ -15,7 +15,7 @@ const MAX_REMEMBERED: usize = 1024;
 
 /// A span with matching trades.
 #[derive(Clone, Debug)]
-struct Pending {
+pub(super) struct Pending {
     lane: u32,
     height: u8,
     /// If not, the filter cuts it and any ladder of it, and the subscriber holds only spans beneath it.
@@ -39,16 +39,30 @@ impl Held {
         self.spans.as_ref().map_or(0, |spans| spans.capacity() * size_of::<Pending>())
     }
 
+    /// The spans that [`Self::split`] will go through to reach `horizon`, if any.
+    #[inline]
+    pub fn spans_cut_by(&self, horizon: u64) -> Option<&[Pending]> {
+        self.spans.as_deref().filter(|_| horizon >= self.next_cut)
+    }
+
     /// Opens the held spans that a move of the horizon across `horizons` cuts. `first` ends the first window.
-    pub fn split(&mut self, walk: &mut Walk<'_>, lanes: &Lanes, first: u64, horizons: Range<u64>) -> Walked {
+    /// `left` is scratch space.
+    pub fn split(
+        &mut self,
+        walk: &mut Walk<'_>,
+        lanes: &Lanes,
+        first: u64,
+        horizons: Range<u64>,
+        left: &mut Vec<Pending>,
+    ) -> Walked {
         if horizons.end < self.next_cut {
             return Ok(());
         }
-        let (view, scope, known) = (walk.view, walk.pass.scope, self.spans.take());
-        let left = Vec::with_capacity(known.as_ref().map_or(0, |spans| spans.len() + 2));
+        let (view, scope, mut known) = (walk.view, walk.pass.scope, self.spans.take());
+        left.clear();
         let mut search = Search { walk, first, horizons, left };
-        match known {
-            Some(spans) => spans.into_iter().try_for_each(|span| search.visit(span, false))?,
+        match &mut known {
+            Some(spans) => spans.drain(..).try_for_each(|span| search.visit(span, false))?,
             None => {
                 lanes.each(&view.state, scope).filter(|(_, wanted)| *wanted).try_for_each(|(lane, _)| {
                     let peaks = &view.state.past(view.state.directory.places.of(lane)).peaks;
@@ -57,7 +71,14 @@ impl Held {
             }
         }
         self.next_cut = search.left.iter().map(|span| span.cut_at).min().unwrap_or(u64::MAX);
-        self.spans = Some(search.left).filter(|spans| spans.len() <= MAX_REMEMBERED);
+        if left.len() <= MAX_REMEMBERED {
+            // Its own memory is in the cache by now, and new memory would not be.
+            let spans = self
+                .spans
+                .insert(known.filter(|spans| spans.capacity() <= 2 * left.len()).unwrap_or_default());
+            spans.reserve_exact(left.len());
+            spans.append(left);
+        }
         Ok(())
     }
 }
@@ -66,7 +87,7 @@ struct Search<'w, 'a> {
     walk: &'w mut Walk<'a>,
     first: u64,
     horizons: Range<u64>,
-    left: Vec<Pending>,
+    left: &'w mut Vec<Pending>,
 }
 
 impl Search<'_, '_> {

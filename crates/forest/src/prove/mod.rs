@@ -1,5 +1,6 @@
 //! Makes the updates that `tickproof_core::Subscription` checks.
 
+mod ahead;
 mod bundle;
 mod held;
 mod lanes;
@@ -7,6 +8,7 @@ mod segment;
 mod stream;
 mod table;
 mod tree;
+mod warm;
 
 use std::ops::Range;
 
@@ -41,6 +43,7 @@ pub struct Prover {
     proofs: Vec<u8>,
     places: Vec<u32>,
     wanted: Vec<Wanted>,
+    pending: Vec<held::Pending>,
     /// Holds what is read from disk.
     buffer: Vec<u8>,
     tables: table::Memo,
@@ -178,7 +181,7 @@ impl Prover {
             *held = Held::default();
         } else if let Some(pass) = Pass::leaving(plan, own, from, to) {
             let mut walk = Walk::new(view, pass, &mut self.proofs, &mut self.buffer);
-            held.split(&mut walk, lanes, own.first, own.horizon(from)..own.horizon(to))?;
+            held.split(&mut walk, lanes, own.first, own.horizon(from)..own.horizon(to), &mut self.pending)?;
         }
         let (proof, places) =
             ([start..paths_at, paths_at..self.proofs.len()], Some(places..self.places.len()));

@@ -1,6 +1,7 @@
 //! Proves tables and tiles. Each piece is built once, however many subscribers need it.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -43,6 +44,9 @@ pub(super) struct Memo {
     /// The digests in `tables` with their sizes, oldest first.
     table_order: VecDeque<(Digest, usize)>,
     table_bytes: usize,
+    /// The paths from one root of tables to the items that end at each edge.
+    paths: FxHashMap<(u64, Item), Arc<[Step]>>,
+    paths_root: Option<Digest>,
 }
 
 /// One update in the making.
@@ -51,7 +55,7 @@ struct Update<'a> {
     view: &'a View,
     out: &'a mut Vec<u8>,
     /// The path from the root to each leaf that the verifier will have computed, in that order.
-    paths: Vec<Vec<Step>>,
+    paths: Vec<Arc<[Step]>>,
 }
 
 impl Memo {
@@ -66,6 +70,10 @@ impl Memo {
     ) -> Result<(), Unavailable> {
         if self.piece_bytes > MAX_PIECE_BYTES {
             (self.pieces, self.piece_bytes) = Default::default();
+        }
+        let root = view.moments.newest().map(|newest| newest.tables);
+        if std::mem::replace(&mut self.paths_root, root) != root {
+            self.paths.clear();
         }
         let (mut update, [start_depth, depth]) =
             (Update { memo: self, view, out, paths: Vec::new() }, plan.depths());
@@ -96,7 +104,7 @@ impl Memo {
         }
 
         let (steps, mut paths) =
-            (Vec::from_iter(update.paths.iter().map(Vec::as_slice).zip(0..)), Paths::new(update.out));
+            (Vec::from_iter(update.paths.iter().map(|path| &path[..]).zip(0..)), Paths::new(update.out));
         paths.digest(&view.state.directory.root());
         put_paths(steps, &mut paths);
         paths.pair();
@@ -184,7 +192,13 @@ impl Update<'_> {
             self.memo.pieces.insert(key, bytes);
         }
         self.out.extend_from_slice(&self.memo.pieces[&key]);
-        self.paths.push(self.view.market_path(end, item)?.0.into_iter().rev().collect());
+        let path = match self.memo.paths.entry((end, item)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(self.view.market_path(end, item)?.0.into_iter().rev().collect())
+            }
+        };
+        self.paths.push(path.clone());
         Ok(())
     }
 
