@@ -75,20 +75,11 @@ impl Cut {
         )
     }
 
-    pub(crate) fn signatures(&self) -> &[u8] {
-        &self.signatures
-    }
-
-    /// The signature of the signed node above `place`.
-    #[inline]
-    pub(crate) fn signature_above(&self, place: u32) -> &[u8; SIGNATURE_BYTES] {
-        &self.signatures.as_chunks().0[node_above(self.fineness, place).1]
-    }
-
     /// The height of the signed node above `place`, and its signature.
     #[inline]
     pub(crate) fn above(&self, head: &Head, place: u32) -> (u32, SignedNode) {
-        let (height, signature) = (node_above(self.fineness, place).0, *self.signature_above(place));
+        let (height, index) = node_above(self.fineness, place);
+        let signature = self.signatures.as_chunks().0[index];
         (height, SignedNode { epoch: head.epoch, serial: head.serial, signature })
     }
 }

@@ -8,7 +8,7 @@ use tickproof_core::proof::lane::Prices;
 use tickproof_core::{Digest, SignedHead};
 
 use crate::directory::{BLOCK_LANES, Directory, Places};
-use crate::links::{Link, Strips};
+use crate::links::Strips;
 use crate::state::State;
 use crate::{Cut, SignedEpoch};
 
@@ -39,15 +39,9 @@ impl Moment {
 
     /// The link that its epoch added to a lane's chain, if any.
     #[inline]
-    pub fn link(&self, lane: u32) -> Option<&Link> {
-        let (strips, places) = self.strips.as_ref()?;
-        strips.find_link(places.of(lane))
-    }
-
-    /// That link's prices.
-    #[inline]
     pub fn prices(&self, lane: u32) -> Option<Prices> {
-        self.link(lane).map(Link::prices)
+        let (strips, places) = self.strips.as_ref()?;
+        strips.find_link(places.of(lane)).map(|link| link.prices())
     }
 
     fn memory_bytes(&self) -> usize {

@@ -49,8 +49,6 @@ pub struct Proving {
     relays: Option<Arc<RelayList>>,
     prover: Prover,
     shared: SharedBundles,
-    /// Queries that have been proven against the newest view.
-    proven: usize,
     errands: VecDeque<Errand>,
     delayed: u64,
     tamper: Option<Box<dyn Tamper>>,
@@ -67,7 +65,6 @@ impl Proving {
             relays: None,
             prover: Prover::default(),
             shared: SharedBundles::default(),
-            proven: 0,
             errands: VecDeque::new(),
             delayed: 0,
             tamper: None,
@@ -85,7 +82,6 @@ impl Proving {
         if let Some(delegation) = delegation.filter(|delegation| delegation.serial >= self.key_serial()) {
             self.tamper.iter_mut().for_each(|tamper| tamper.observe(&view));
             self.shared.clear();
-            view.warm(std::mem::take(&mut self.proven));
             (self.end, self.newest) = (view.end(), Some((view, delegation)));
         }
     }
@@ -171,11 +167,6 @@ impl Source for Proving {
     }
 
     #[inline]
-    fn fetch_ahead(&self, query: &OpenQuery) {
-        self.newest.iter().for_each(|(view, _)| query.stream.fetch_ahead(view));
-    }
-
-    #[inline]
     fn prove<'a>(
         &mut self,
         queries: impl Iterator<Item = (u32, &'a mut OpenQuery)>,
@@ -201,7 +192,6 @@ impl Source for Proving {
                 }
             }
         }
-        self.proven += queries.len();
         let packed = match &mut queries[..] {
             [(id, _, query)] if SharedBundles::suits(&query.stream) => {
                 self.shared.bundle(&mut self.prover, view, (*id, &mut query.stream), packing, out)

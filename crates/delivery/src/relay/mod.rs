@@ -265,9 +265,7 @@ impl<S: Source> Relay<S> {
         }
         let leases = self.queues.coming(LEASES).filter_map(|slot| self.leases.get(slot as usize));
         leases.clone().for_each(fetch);
-        let queries = leases.filter_map(|lease| lease.queries.first());
-        queries.clone().for_each(fetch);
-        queries.for_each(|query| self.source.fetch_ahead(&query.stream));
+        leases.filter_map(|lease| lease.queries.first()).for_each(fetch);
     }
 
     fn waiting_since(&self) -> Option<Nanos> {

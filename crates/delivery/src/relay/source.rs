@@ -31,9 +31,6 @@ pub trait Source {
     /// Whether a due stream's next update is cheap enough to prove while others wait.
     fn is_quick(&self, stream: &Self::Stream) -> bool;
 
-    /// A hint that a stream is about to be proven, so that the processor can fetch what that reads.
-    fn fetch_ahead(&self, _stream: &Self::Stream) {}
-
     /// Appends one bundle of about `budget_bytes` at most, which advances due streams of one subscriber, and returns
     /// those that it gives up. If it appends nothing, it is asked again in the next epoch.
     fn prove<'a>(

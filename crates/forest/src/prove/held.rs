@@ -39,12 +39,6 @@ impl Held {
         self.spans.as_ref().map_or(0, |spans| spans.capacity() * size_of::<Pending>())
     }
 
-    /// The spans that [`Self::split`] will go through to reach `horizon`, if any.
-    #[inline]
-    pub fn spans_cut_by(&self, horizon: u64) -> Option<&[Pending]> {
-        self.spans.as_deref().filter(|_| horizon >= self.next_cut)
-    }
-
     /// Opens the held spans that a move of the horizon across `horizons` cuts. `first` ends the first window.
     /// `left` is scratch space.
     pub fn split(

@@ -40,12 +40,6 @@ impl Lanes {
         self.resolved_at = state.lanes() as u32;
     }
 
-    /// The named lanes, as far as they are known.
-    #[inline]
-    pub fn opened(&self) -> &[Opened] {
-        &self.opened
-    }
-
     /// The first lane that the query names, as far as that is known.
     pub fn first(&self) -> u32 {
         self.opened.first().map_or(0, |(lane, _)| *lane)

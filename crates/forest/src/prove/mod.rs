@@ -1,6 +1,5 @@
 //! Makes the updates that `tickproof_core::Subscription` checks.
 
-mod ahead;
 mod bundle;
 mod held;
 mod lanes;
@@ -8,7 +7,6 @@ mod segment;
 mod stream;
 mod table;
 mod tree;
-mod warm;
 
 use std::ops::Range;
 

@@ -1,8 +1,6 @@
 //! Remembers where the kernel would send each peer's frames, for as long as that holds.
 
 use std::collections::HashMap;
-use std::hash::Hash;
-use std::hint::black_box;
 use std::io;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -34,21 +32,12 @@ pub(super) struct Hops {
     index: u32,
     /// `None` while the interface is gone.
     card: Option<Card>,
-    /// By local and remote address. IPv4 has a table of its own, at a third of the size.
-    peers_v4: FxHashMap<[u32; 2], Option<Way>>,
-    peers_v6: FxHashMap<[u128; 2], Option<Way>>,
+    /// By local and remote address: the place in `neighbours` and the MTU, unless the route leads elsewhere.
+    peers: FxHashMap<(IpAddr, IpAddr), Option<(u32, u16)>>,
     neighbours: Vec<Neighbour>,
     places: HashMap<IpAddr, u32>,
     looked_at: Instant,
     questions: u32,
-}
-
-/// A route through the interface.
-#[derive(Clone, Copy)]
-struct Way {
-    /// Its place in `neighbours`.
-    neighbour: u32,
-    mtu: u16,
 }
 
 struct Neighbour {
@@ -64,8 +53,7 @@ impl Hops {
             netlink,
             name: name.into(),
             index,
-            peers_v4: FxHashMap::default(),
-            peers_v6: FxHashMap::default(),
+            peers: FxHashMap::default(),
             neighbours: Vec::new(),
             places: HashMap::new(),
             looked_at: Instant::now(),
@@ -79,7 +67,7 @@ impl Hops {
             return;
         }
         (self.looked_at, self.questions) = (now, QUESTIONS);
-        let mut forget = self.peers_v4.len() + self.peers_v6.len() >= MAX_PEERS;
+        let mut forget = self.peers.len() >= MAX_PEERS;
         while let Some(change) = self.netlink.change() {
             match change {
                 Change::Neighbour { interface, address, mac } if interface == self.index => {
@@ -90,8 +78,7 @@ impl Hops {
             }
         }
         if forget {
-            self.peers_v4.clear();
-            self.peers_v6.clear();
+            self.peers.clear();
             self.neighbours.clear();
             self.places.clear();
             let had_card = self.card.is_some();
@@ -105,62 +92,33 @@ impl Hops {
         }
     }
 
-    /// Reads what [`Self::find`] will. In a loop of nothing else, the cache misses of many peers overlap.
-    #[inline]
-    pub fn warm(&self, from: IpAddr, to: IpAddr) {
-        black_box(match (from, to) {
-            (IpAddr::V4(own), IpAddr::V4(peer)) => self.peers_v4.contains_key(&[own, peer].map(u32::from)),
-            (IpAddr::V6(own), IpAddr::V6(peer)) => self.peers_v6.contains_key(&[own, peer].map(u128::from)),
-            _ => false,
-        });
-    }
-
     /// `None` leaves this datagram to the kernel.
     #[inline]
     pub fn find(&mut self, from: IpAddr, to: IpAddr) -> Option<Hop> {
         let card = self.card?;
-        let Way { neighbour, mtu } = match (from, to) {
-            (IpAddr::V4(own), IpAddr::V4(peer)) => {
-                self.way(|hops| &mut hops.peers_v4, [own, peer].map(u32::from), from, to)
-            }
-            (IpAddr::V6(own), IpAddr::V6(peer)) => {
-                self.way(|hops| &mut hops.peers_v6, [own, peer].map(u128::from), from, to)
-            }
-            _ => None,
-        }?;
-        let neighbour = &mut self.neighbours[neighbour as usize];
+        let known = self.peers.get(&(from, to)).copied();
+        let (place, mtu) = known.or_else(|| self.learn(from, to, card))??;
+        let neighbour = &mut self.neighbours[place as usize];
         if self.looked_at - neighbour.reminded_at >= REMIND_EVERY {
             neighbour.reminded_at = self.looked_at;
             return None;
         }
-        Some(Hop { from: card.mac, to: neighbour.mac?, mtu: card.mtu.min(mtu.into()) })
-    }
-
-    #[inline]
-    fn way<Key: Hash + Eq>(
-        &mut self,
-        peers: impl Fn(&mut Self) -> &mut FxHashMap<Key, Option<Way>>,
-        key: Key,
-        from: IpAddr,
-        to: IpAddr,
-    ) -> Option<Way> {
-        if let Some(known) = peers(self).get(&key) {
-            return *known;
-        }
-        self.questions = self.questions.checked_sub(1)?;
-        let way = self.ask(from, to);
-        peers(self).insert(key, way);
-        way
+        Some(Hop { from: card.mac, to: neighbour.mac?, mtu: mtu.into() })
     }
 
     #[cold]
-    fn ask(&mut self, from: IpAddr, to: IpAddr) -> Option<Way> {
-        let route = self.netlink.route(from, to).filter(|route| route.interface == self.index)?;
-        let neighbour = *self.places.entry(route.neighbour).or_insert_with(|| {
-            let mac = self.netlink.neighbour(self.index, route.neighbour);
-            self.neighbours.push(Neighbour { mac, reminded_at: self.looked_at });
-            self.neighbours.len() as u32 - 1
+    fn learn(&mut self, from: IpAddr, to: IpAddr, card: Card) -> Option<Option<(u32, u16)>> {
+        self.questions = self.questions.checked_sub(1)?;
+        let route = self.netlink.route(from, to).filter(|route| route.interface == self.index);
+        let learnt = route.map(|route| {
+            let place = *self.places.entry(route.neighbour).or_insert_with(|| {
+                let mac = self.netlink.neighbour(self.index, route.neighbour);
+                self.neighbours.push(Neighbour { mac, reminded_at: self.looked_at });
+                self.neighbours.len() as u32 - 1
+            });
+            (place, route.mtu.unwrap_or(usize::MAX).min(card.mtu).min(u16::MAX.into()) as u16)
         });
-        Some(Way { neighbour, mtu: route.mtu.and_then(|mtu| mtu.try_into().ok()).unwrap_or(u16::MAX) })
+        self.peers.insert((from, to), learnt);
+        Some(learnt)
     }
 }

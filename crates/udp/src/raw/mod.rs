@@ -51,16 +51,12 @@ impl Framer {
         let addresses = |ends: Ends| {
             [ends.local.unwrap_or(self.bound.ip()), ends.remote.ip()].map(|ip| ip.to_canonical())
         };
-        queue
-            .trains
-            .iter()
-            .map(|train| addresses(train.ends))
-            .for_each(|[from, to]| self.hops.warm(from, to));
+        // All are looked up first, so that their cache misses overlap.
         self.found.extend(queue.trains.iter().map(|train| {
             let [from, to] = addresses(train.ends);
             let bytes = HEADER_BYTES[usize::from(to.is_ipv6())] + train.segment.min(train.bytes.len());
-            let is_short = train.bytes.len() <= MAX_TRAIN * train.segment;
-            is_short.then(|| self.hops.find(from, to))?.filter(|hop| bytes <= hop.mtu.min(MAX_PACKET_BYTES))
+            let is_plain = train.bytes.len() <= MAX_TRAIN * train.segment && from.is_ipv6() == to.is_ipv6();
+            is_plain.then(|| self.hops.find(from, to))?.filter(|hop| bytes <= hop.mtu.min(MAX_PACKET_BYTES))
         }));
         let (mut ring, mut found) = (self.ring.lock(), self.found.drain(..));
         ring.take_back();
