@@ -15,8 +15,9 @@ use crate::{Ends, Inbox, Interface};
 
 /// Asked of the kernel for each direction: an epoch's datagrams, or the requests of a mass failover.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
-/// Datagrams leave once this much waits, while their bytes are still in the nearest cache.
-const BATCH_BYTES: usize = 24 << 10;
+/// Datagrams leave once this much waits. Each change between the sender's code and the kernel's starts with cold
+/// caches, and this much still fits a core's own.
+const BATCH_BYTES: usize = 192 << 10;
 
 /// One thread's socket on a port. The kernel gives each peer's datagrams to one of the port's sockets.
 pub struct Port {

@@ -21,6 +21,8 @@ use crate::heaviest::Sampler;
 
 /// Connections that are read in a turn.
 const TURN_EXCHANGES: usize = 16;
+/// Writes up to this size are made together, since the kernel's code and the prover's push each other out of the cache.
+const SMALL_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Connections {
@@ -32,11 +34,19 @@ pub(super) struct Connections {
     pub handshakes: Handshakes,
     /// Those that have turned out to be downstream relays', with what they have sent.
     pub downstream: Vec<(std::net::TcpStream, Vec<u8>)>,
+    batch: Batch,
     buffers: Buffers,
     max_unsent_bytes: usize,
     pub unsent_bytes: usize,
     pub writes: u64,
     pub evicted: u64,
+}
+
+/// Writes that have yet to be made: their bytes end to end, and each one's connection and length.
+#[derive(Default)]
+struct Batch {
+    bytes: Vec<u8>,
+    writes: Vec<(usize, usize)>,
 }
 
 struct Entry {
@@ -153,7 +163,7 @@ impl Connections {
         }
     }
 
-    /// Says whether it takes more.
+    /// Says whether it takes more. Small writes wait for [`Self::flush`], so that may be one write too late.
     #[inline]
     pub fn write(&mut self, StreamId(key): StreamId, bytes: &[u8], sampler: &mut Sampler) -> bool {
         let Some(Entry { connection, peer, last_write, .. }) = self.entries.get_mut(key) else {
@@ -162,6 +172,30 @@ impl Connections {
         self.writes += 1;
         *last_write = self.writes;
         sampler.count(*peer, bytes.len());
+        if bytes.len() > SMALL_BYTES || connection.is_blocked() {
+            self.flush();
+            return self.send(key, bytes);
+        }
+        self.batch.bytes.extend_from_slice(bytes);
+        self.batch.writes.push((key, bytes.len()));
+        true
+    }
+
+    /// Makes the small writes, one after another. Call it before anything else after the machine has worked.
+    pub fn flush(&mut self) {
+        let mut batch = std::mem::take(&mut self.batch);
+        let mut rest = &batch.bytes[..];
+        for (key, length) in batch.writes.drain(..) {
+            self.send(key, rest.split_off(..length).expect("each write has its bytes"));
+        }
+        batch.bytes.clear();
+        self.batch = batch;
+    }
+
+    /// Says whether the socket took all.
+    #[inline]
+    fn send(&mut self, key: usize, bytes: &[u8]) -> bool {
+        let connection = &mut self.entries[key].connection;
         self.unsent_bytes -= connection.unsent_bytes();
         let sent = connection.send(bytes, &mut self.buffers);
         self.unsent_bytes += connection.unsent_bytes();
@@ -172,6 +206,7 @@ impl Connections {
     }
 
     pub fn close(&mut self, StreamId(key): StreamId) {
+        self.flush();
         if let Some(Entry { connection, .. }) = self.entries.try_remove(key) {
             self.unsent_bytes -= connection.unsent_bytes();
             connection.close(&mut self.buffers);

@@ -152,6 +152,7 @@ impl<'a> Worker<'a> {
         let has_work = self.is_flushed && machine.work(now, &mut self.sockets, TURN_PACKETS);
         self.is_flushed = self.sockets.port.as_mut().is_none_or(Port::flush);
         let connections = &mut self.sockets.connections;
+        connections.flush();
         if let Some(key) = connections.handshakes.pop(has_work, now) {
             let begun = nanos(self.started.elapsed());
             connections.shake_hands(key, machine, &self.shared.config, self.poll.registry(), begun);

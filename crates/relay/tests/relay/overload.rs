@@ -53,6 +53,20 @@ fn stopped_readers_are_closed_when_memory_runs_out_and_resume_exactly() {
 }
 
 #[test]
+fn sockets_that_strand_small_writes_are_closed_when_memory_runs_out() {
+    // Each update fits one write, so all that waits does so with its socket.
+    let mut source = Source::new(2000);
+    let relay = source.relay(|config| (config.threads, config.limits.buffered_bytes) = (1, 100_000));
+    let mut held = [Peer::held(&source, &relay, VWAP)];
+    let _stopped = [(); 24].map(|()| Peer::held(&source, &relay, "SELECT * FROM trades WINDOW 100ms"));
+    wait_until("some were closed", || {
+        hold(&mut source, &mut held, 1);
+        relay.metric("evicted_total") > 0.0
+    });
+    hold(&mut source, &mut held, 2);
+}
+
+#[test]
 fn a_query_that_outgrows_its_budget_is_delayed_and_never_skipped() {
     let mut source = Source::new(10);
     let relay = source.relay(|config| config.limits.query_bytes_per_second = 20_000);
