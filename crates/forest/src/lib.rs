@@ -37,7 +37,7 @@ pub use error::{ForestError, Unavailable};
 pub use forest::Forest;
 pub use prove::{Estimate, Packed, Packing, Prover, Stream, StreamKey};
 pub use signed_epoch::{MAX_NONCE_ROOTS, SignedEpoch};
-pub use store::{Archive, FileId, Kind, Location, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
+pub use store::{Archive, FileId, Kind, LOADED_BYTES, Location, MAX_OPEN_FILES, Retention, SCRUB_BYTES};
 pub use tickproof_core::proof::node::PAGE_EPOCHS;
 pub use tree::Tree;
 pub use view::View;

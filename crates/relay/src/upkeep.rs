@@ -1,25 +1,38 @@
-//! The thread that looks after the disk and the certificate, so that none of the others waits for a file.
+//! The thread that looks after the disk, the cache and the certificate, so that none of the others waits for a file.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use tickproof_feed::Follower;
+use tickproof_forest::LOADED_BYTES;
 
 use crate::health::Health;
 use crate::shared::Shared;
 
 /// The time between looks.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// What each query adds to the memory for history that proofs have read, and the most that all of them do.
+const CACHE_BYTES: (usize, usize) = (16 << 10, 2 << 30);
 
 /// Looks regularly and whenever it is `asked`, until the sender is dropped.
 pub(crate) fn run(shared: &Shared, follower: &Follower, asked: &Receiver<()>) {
     loop {
         look(shared, follower);
+        size_cache(shared);
         shared.heaviest.lock().review(Instant::now());
         if asked.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Disconnected) {
             return;
         }
     }
+}
+
+/// More queries read more symbols' history, and reading it anew for each first window would take most of the relay's time.
+fn size_cache(shared: &Shared) {
+    let machine = rustix::system::sysinfo();
+    let quarter = (machine.totalram as usize / 4).saturating_mul(machine.mem_unit as usize);
+    let added = (shared.census.held().queries as usize).saturating_mul(CACHE_BYTES.0).min(CACHE_BYTES.1);
+    let bytes = (LOADED_BYTES + added).min(quarter).max(LOADED_BYTES);
+    shared.backlog.view().inspect(|view| view.archive().set_loaded_bytes(bytes));
 }
 
 /// Takes up a renewed certificate, and reports the relay's health to the log and to `status`.

@@ -4,17 +4,16 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::{fs, io};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use rustc_hash::FxHashMap;
 use tickproof_core::Feed;
 use tickproof_core::codec::Encoded;
 
 use super::blocks::{self, Blocks};
+use super::loaded::LoadedPages;
 use super::pack;
 use super::shelf::{Retention, Shelf};
 use super::writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES};
@@ -23,9 +22,6 @@ use crate::{Checkpoint, Unavailable, View};
 
 /// The history files that an archive keeps open: both files of about seven minutes of pages.
 pub const MAX_OPEN_FILES: usize = 256;
-/// Memory for what proofs have read of pages: over five minutes of a thousand symbols. Past it, all is
-/// forgotten, which costs a read for each node that is still in use.
-const MAX_LOADED_BYTES: usize = 384 << 20;
 /// How much of a file one [`Archive::scrub`] reads.
 pub const SCRUB_BYTES: usize = 256 << 10;
 const CHECKPOINT: &str = "checkpoint";
@@ -45,8 +41,7 @@ pub struct Archive {
     imported: Mutex<Vec<(FileId, usize)>>,
     open_pages: Cache<u64, Arc<Blocks>>,
     open_trades: Cache<u64, Arc<TradesFile>>,
-    loaded: RwLock<FxHashMap<u64, Arc<PageFile>>>,
-    loaded_bytes: AtomicUsize,
+    pub(super) loaded: LoadedPages<PageFile>,
 }
 
 impl Archive {
@@ -64,8 +59,7 @@ impl Archive {
             imported: Mutex::default(),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),
             open_trades: Cache::new(MAX_OPEN_FILES / 2),
-            loaded: RwLock::default(),
-            loaded_bytes: AtomicUsize::new(0),
+            loaded: LoadedPages::new(),
         }))
     }
 
@@ -163,13 +157,12 @@ impl Archive {
     }
 
     pub(crate) fn page_file(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
-        if let Some(file) = self.loaded.read().get(&page) {
-            return Ok(file.clone());
+        if let Some(file) = self.loaded.get(page) {
+            return Ok(file);
         }
         let file =
             self.checked(FileId { kind: Kind::Page, page }, PageFile::open(&*self.page_blocks(page)?))?;
-        self.count_loaded(file.memory_bytes());
-        Ok(self.loaded.write().entry(page).or_insert(Arc::new(file)).clone())
+        Ok(self.loaded.insert(page, file))
     }
 
     pub(super) fn page_blocks(&self, page: u64) -> Result<Arc<Blocks>, Unavailable> {
@@ -177,30 +170,9 @@ impl Archive {
             .get_or_insert_with(&page, || self.blocks(FileId { kind: Kind::Page, page }).map(Arc::new))
     }
 
-    /// What a loaded page holds in `cell`. The first time, `read` gives it and its size.
-    #[inline]
-    pub(super) fn keep<'a, T>(
-        &self,
-        cell: &'a OnceLock<T>,
-        read: impl FnOnce() -> Result<(usize, T), Unavailable>,
-    ) -> Result<&'a T, Unavailable> {
-        if let Some(value) = cell.get() {
-            return Ok(value);
-        }
-        let (bytes, value) = read()?;
-        self.count_loaded(bytes);
-        Ok(cell.get_or_init(|| value))
-    }
-
-    fn count_loaded(&self, bytes: usize) {
-        let over = |loaded: usize| loaded > MAX_LOADED_BYTES;
-        if over(self.loaded_bytes.fetch_add(bytes, Ordering::Relaxed))
-            && over(self.loaded_bytes.swap(0, Ordering::Relaxed))
-        {
-            let forgotten = std::mem::take(&mut *self.loaded.write());
-            // Freeing it takes longer than a live result should wait.
-            _ = std::thread::Builder::new().spawn(|| drop(forgotten));
-        }
+    /// Sets the memory for what proofs have read of pages.
+    pub fn set_loaded_bytes(&self, bytes: usize) {
+        self.loaded.set_limit(bytes);
     }
 
     pub(crate) fn trades_file(&self, page: u64) -> Result<Arc<TradesFile>, Unavailable> {
@@ -339,7 +311,7 @@ impl Archive {
         }
         self.open_pages.retain(|page, _| *page >= pages);
         self.open_trades.retain(|page, _| *page >= trades);
-        self.loaded.write().retain(|page, _| *page >= pages);
+        self.loaded.retain(|page| page >= pages);
         let complain = |file: &str, error| tracing::warn!(file, %error, "cannot delete expired history");
         for name in expired.names {
             fs::remove_file(self.location.dir.join(&name)).unwrap_or_else(|error| complain(&name, error));
@@ -354,7 +326,7 @@ impl Archive {
 
     fn close(&self, id: FileId) {
         match id.kind {
-            Kind::Page => _ = (self.open_pages.remove(&id.page), self.loaded.write().remove(&id.page)),
+            Kind::Page => _ = (self.open_pages.remove(&id.page), self.loaded.remove(id.page)),
             Kind::Trades => _ = self.open_trades.remove(&id.page),
         }
     }

@@ -3,6 +3,7 @@
 mod archive;
 mod blocks;
 mod id;
+mod loaded;
 mod location;
 mod pack;
 mod page_file;
@@ -14,6 +15,7 @@ mod writer;
 
 pub use archive::{Archive, MAX_OPEN_FILES, SCRUB_BYTES};
 pub use id::{FileId, Kind};
+pub use loaded::LOADED_BYTES;
 pub use location::Location;
 pub(crate) use page_file::{PageFile, PageHeader, Part};
 pub(crate) use record::{PageRecord, Record};

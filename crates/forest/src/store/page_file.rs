@@ -3,6 +3,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use rustc_hash::FxHashMap;
@@ -13,6 +14,7 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::{Digest, Format, MAX_SYMBOLS, Tag};
 
 use super::blocks::Blocks;
+use super::loaded::Growing;
 use super::record::Record;
 use super::{Archive, FileId, Kind, damaged};
 use crate::Tree;
@@ -141,6 +143,8 @@ pub(crate) struct PageFile {
     /// Each lane's index in `loaded`, in format 2. In format 1 that is its number.
     indices: FxHashMap<u32, u32>,
     loaded: Vec<Loaded>,
+    /// The memory that has been added to those.
+    loaded_bytes: AtomicUsize,
     /// For a page that has just been finished: all before the entries, and then each part, with where it starts.
     memory: Vec<(usize, Vec<u8>)>,
 }
@@ -158,6 +162,15 @@ struct StoredLadder {
     key: u8,
     rungs: Box<[u8]>,
     built: OnceLock<Arc<Ladder>>,
+}
+
+impl Growing for PageFile {
+    fn memory_bytes(&self) -> usize {
+        self.base
+            + 4 * self.ends.len()
+            + self.loaded.len() * (12 + size_of::<Loaded>())
+            + self.loaded_bytes.load(Relaxed)
+    }
 }
 
 impl PageFile {
@@ -188,6 +201,7 @@ impl PageFile {
             ends,
             indices,
             loaded: (0..count).map(|_| Loaded::default()).collect(),
+            loaded_bytes: 0.into(),
             memory: Vec::new(),
         }
     }
@@ -214,9 +228,21 @@ impl PageFile {
         Ok(Self::new(Front::from_bytes(&blocks.read(0..base)?).map_err(damaged)?, base))
     }
 
-    /// What it takes in memory before any record is read.
-    pub(super) fn memory_bytes(&self) -> usize {
-        self.base + 4 * self.ends.len() + self.loaded.len() * (12 + size_of::<Loaded>())
+    /// What it holds in `cell`. The first time, `read` gives that and its size.
+    #[inline]
+    fn keep<'a, T>(
+        &self,
+        archive: &Archive,
+        cell: &'a OnceLock<T>,
+        read: impl FnOnce() -> Result<(usize, T), Unavailable>,
+    ) -> Result<&'a T, Unavailable> {
+        if let Some(value) = cell.get() {
+            return Ok(value);
+        }
+        let (bytes, value) = read()?;
+        self.loaded_bytes.fetch_add(bytes, Relaxed);
+        archive.loaded.count(bytes);
+        Ok(cell.get_or_init(|| value))
     }
 
     /// The whole file, for a page that has just been finished.
@@ -259,7 +285,7 @@ impl PageFile {
         let read = || self.read(archive, entry).map(|bytes| (bytes.len(), bytes.as_slice().into()));
         let bytes = match self.in_memory(entry) {
             Some(bytes) => bytes,
-            None => archive.keep(&loaded.record, read)?,
+            None => self.keep(archive, &loaded.record, read)?,
         };
         Ok(Record::new(bytes, self.header.format()))
     }
@@ -270,7 +296,7 @@ impl PageFile {
             return Ok(None);
         }
         let (entry, loaded) = self.find(lane)?;
-        let all = archive.keep(&loaded.ladders, || {
+        let all = self.keep(archive, &loaded.ladders, || {
             let bytes = self.read(archive, entry + 1)?;
             let mut reader = Reader::new(&bytes);
             let next = || {
@@ -288,7 +314,7 @@ impl PageFile {
             let ladder = Ladder::new(&rungs, &mut Vec::new());
             Ok((ladder.memory_bytes(), Arc::new(ladder)))
         };
-        archive.keep(&stored.built, build).map(Some)
+        self.keep(archive, &stored.built, build).map(Some)
     }
 
     /// The links of a lane, which `build` makes from the page's bodies the first time.
@@ -298,7 +324,7 @@ impl PageFile {
         lane: u32,
         build: impl FnOnce() -> Result<Links, Unavailable>,
     ) -> Result<&Links, Unavailable> {
-        Ok(archive.keep(&self.find(lane)?.1.links, || {
+        Ok(self.keep(archive, &self.find(lane)?.1.links, || {
             build().map(|links| (links.memory_bytes(), Box::new(links)))
         })?)
     }

@@ -138,6 +138,8 @@ fn a_relay_out_of_bandwidth_refuses_new_subscribers() {
         match peer.try_follow(&source) {
             Ok(()) => held.push(peer),
             Err(Note::Refused(None, Refusal::Congested, _)) => break,
+            // Until the shortage has lasted, joiners are kept out without a word.
+            Err(Note::Closed) => wait_until("that was counted", || relay.metric("ignored_total") > 0.0),
             Err(note) => panic!("{note:?}"),
         }
         assert!(held.len() < 100, "all were admitted");
