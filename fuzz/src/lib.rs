@@ -1,5 +1,7 @@
 //! A genuine feed for the targets to start from, since random bytes alone never get past a hash.
 
+#[path = "../../crates/core/tests/proofs/history.rs"]
+pub mod history;
 #[path = "../../crates/core/tests/proofs/random.rs"]
 pub mod random;
 #[path = "../../crates/core/tests/proofs/world.rs"]

@@ -1,9 +1,9 @@
 //! No decoder panics, and a relay's frame that decodes has no other encoding.
 #![no_main]
 
+use tickproof_core::FeedFile;
 use tickproof_core::evidence::{Evidence, split_frame};
 use tickproof_core::recording::{self, Replay};
-use tickproof_core::{FeedFile, Keyring};
 use tickproof_feed::wire as feed;
 use tickproof_fuzz::random;
 use tickproof_protocol::{Datagram, Reply, Request, Tag};
