@@ -6,6 +6,7 @@ use tickproof_core::{Details, Digest, Epoch, Feed, Format, Head, Nonce};
 
 use crate::Tree;
 use crate::state::{Finished, State};
+use crate::threads::Threads;
 use crate::{Body, ForestError, MAX_BODY_BYTES, MAX_NONCE_ROOTS};
 
 /// What the next epoch is built on: the newest view, or the newest [`Draft`] after it.
@@ -42,17 +43,23 @@ impl Tip {
         if nonces.len() > MAX_NONCE_ROOTS {
             return Err(ForestError::OverLimit("too many nonces"));
         }
-        let draft = self.rebuild(body, Tree::new(nonces.iter().copied()).root(), serial)?;
+        let draft = self.rebuild(body, Tree::new(nonces.iter().copied()).root(), serial, Threads::new)?;
         (self.state, self.head) = (draft.state.clone(), draft.head.digest(&self.feed));
         Ok(Draft { nonces: nonces.into(), ..draft })
     }
 
     /// The next epoch, given only the root of its nonces.
-    pub(crate) fn rebuild(&self, body: Body, nonces: Digest, serial: u32) -> Result<Draft, ForestError> {
+    pub(crate) fn rebuild(
+        &self,
+        body: Body,
+        nonces: Digest,
+        serial: u32,
+        threads: fn(usize) -> Threads,
+    ) -> Result<Draft, ForestError> {
         if body.bytes().len() > MAX_BODY_BYTES {
             return Err(ForestError::OverLimit("too many trades"));
         }
-        let (state, body_digest, finished) = self.state.next(&body, self.format)?;
+        let (state, body_digest, finished) = self.state.next(&body, self.format, threads)?;
         let details = Details {
             trade_count: state.trade_count(),
             previous: self.head,

@@ -35,6 +35,11 @@ impl Threads {
         Self(many.or_else(|| (micros >= SHARED_MICROS[0]).then(|| FEW.as_ref()).flatten()))
     }
 
+    /// The same, but none for an ordinary epoch. A relay's CPU is what its company pays for, and sharing adds half to it.
+    pub fn thrifty(micros: usize) -> Self {
+        if micros < SHARED_MICROS[1] { Self::NONE } else { Self::new(micros) }
+    }
+
     pub fn are_several(self) -> bool {
         self.0.is_some()
     }

@@ -9,6 +9,7 @@ use crate::Tree;
 use crate::moment::Moments;
 use crate::state::{Finished, State};
 use crate::store::PageFile;
+use crate::threads::Threads;
 use crate::{Archive, Body, Checkpoint, Cut, Draft, ForestError, SignedEpoch, Tip, Unavailable};
 
 /// A finished page that is still in memory.
@@ -146,7 +147,12 @@ impl View {
         }
         let verified = signed.check_head(keyring)?;
         let tip = Tip { format: verified.head().format, ..self.tip() };
-        let draft = tip.rebuild(signed.body.clone(), signed.details.nonces, signed.delegation.serial)?;
+        let draft = tip.rebuild(
+            signed.body.clone(),
+            signed.details.nonces,
+            signed.delegation.serial,
+            Threads::thrifty,
+        )?;
         if draft.head != *verified.head() {
             return Err(Rejection::WrongRoot.into());
         }

@@ -160,12 +160,17 @@ impl State {
         self.end - self.end % PAGE_EPOCHS
     }
 
-    /// The state after one more epoch, its body's digest, and the page that it finishes, if any.
-    pub fn next(&self, body: &Body, format: Format) -> Result<(Self, Digest, Option<Finished>), ForestError> {
+    /// The state after one more epoch, its body's digest, and the page that it finishes, if any. `threads` is told how
+    /// much work that is.
+    pub fn next(
+        &self,
+        body: &Body,
+        format: Format,
+        threads: fn(usize) -> Threads,
+    ) -> Result<(Self, Digest, Option<Finished>), ForestError> {
         let (mut next, ends_page) = (self.clone(), (self.end + 1).is_multiple_of(PAGE_EPOCHS));
         let sealed = self.bodies.iter().filter(|_| ends_page).map(|(_, body)| body.bytes().len());
-        let threads =
-            Threads::new(body.bytes().len() / BYTES_A_MICRO.0 + sealed.sum::<usize>() / BYTES_A_MICRO.1);
+        let threads = threads(body.bytes().len() / BYTES_A_MICRO.0 + sealed.sum::<usize>() / BYTES_A_MICRO.1);
         let (appended, body_digest) =
             threads.join(|| next.append(self, body, format, threads), || body.digest());
         let (mut scratch, mut changed, traded) = appended?;

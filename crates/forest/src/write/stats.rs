@@ -54,6 +54,7 @@ pub(super) fn put_stats(stats: &Stats, scale: Scale, base: Mark, out: &mut Vec<u
     put_amounts(&stats.sums, scale, stats.low, out);
 }
 
+/// Appends what [`Summary::from_bytes`] reads.
 pub fn put_summary(summary: &Summary, out: &mut Vec<u8>) {
     let present = summary.sides.iter().rev().fold(0, |mask, stats| mask << 1 | u8::from(!stats.is_empty()));
     out.extend([summary.scale.0, present]);
