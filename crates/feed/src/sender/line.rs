@@ -16,14 +16,16 @@ const FASTEST: f64 = 250e6;
 /// What such a line is presumed to carry: this many times what its own sites take, as it must in a burst, and
 /// this many bytes a second at least.
 const PRESUMED: (f64, f64) = (3.0, 48e6);
-/// Of what the first class leaves, the share that other live epochs may take. History gets the rest.
+/// Of what those sites leave, the share that other live epochs may take. History gets the rest.
 const LESSER_SHARE: f64 = 0.75;
 
 /// What bytes are sent for, from most urgent to least.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// What each of the machine's own sites is owed.
+    /// The first copy for each of the machine's own sites.
     First,
+    /// What else each of those is owed.
+    Owed,
     /// Any other live epochs.
     Lesser,
     /// History for the machine's own side, which can be trusted to ask only for what it needs.
@@ -39,7 +41,7 @@ pub enum Class {
 #[derive(Debug)]
 pub struct Line {
     stated: Option<f64>,
-    /// What the first class takes in a second.
+    /// What one copy for each of its own sites takes in a second.
     owed: f64,
     real: TokenBucket,
     presumed: TokenBucket,
@@ -72,6 +74,7 @@ impl Line {
             std::array::from_fn(|index| buckets[index].ready_at(allowances[index], 0.0));
         match class {
             Class::First => real - GRAIN,
+            Class::Owed => real.max(presumed) - GRAIN,
             Class::Lesser => lesser.max(real.max(presumed) - GRAIN),
             Class::OwnHistory => real,
             Class::History => real.max(presumed),

@@ -1,11 +1,12 @@
 //! The server's end of every link: which follower is sent what, by which path, and when. It does no I/O.
 //!
 //! Each follower has a pace of its own, and all share the machine's [`Line`]. What that cannot carry at once leaves
-//! in this order, so that nothing a follower asks for or claims can delay the first class:
+//! in this order, so that nothing a follower asks for or claims can delay another's first copy:
 //!
-//! 1. one copy of the feed, with the usual spare pieces, for each follower that this machine is [`Rank::Home`] to;
-//! 2. all else for followers with credentials, the one that has had least first;
-//! 3. strangers.
+//! 1. one copy of each epoch, with the usual spare pieces, for each follower that this machine is [`Rank::Home`] to;
+//! 2. half as much again for each of those, for more spares, repairs or catching up;
+//! 3. all else for followers with credentials, in turn;
+//! 4. strangers.
 
 mod line;
 mod path;
@@ -30,8 +31,8 @@ const TRAIN: usize = 16;
 const PART_BYTES: usize = 24 << 10;
 /// The most that it is given in a second.
 const STREAM_BYTES_PER_S: f64 = 128e6;
-/// The epochs' worth of the first class that a follower may save up.
-const MAX_OWED: usize = 2;
+/// The copies of the feed that a machine owes each of its own sites. Two epochs' worth may be saved up.
+pub const OWED_COPIES: f64 = 1.5;
 /// The least time between two [`Output::Remeasure`]s, since the path may really be full.
 const REMEASURE_EVERY: Nanos = 3 * SECOND;
 /// Repairs of an epoch by datagram. After these it goes by the stream.
@@ -93,6 +94,7 @@ pub struct Sender {
     beat_at: Nanos,
     links: BTreeMap<Key, Link>,
     outputs: VecDeque<Output>,
+    turns: u64,
     wake_at: Nanos,
     /// What it has done.
     pub stats: Stats,
@@ -113,10 +115,11 @@ struct Link {
     coded: bool,
     writing: bool,
     remeasure_at: Nanos,
-    /// Bytes beyond the first class since the last epoch.
-    had: usize,
-    /// Bytes of epochs that it may yet be sent in the first class.
+    /// If it is at home: the bytes that are left of the newest epoch's first copy, and of all that it is owed.
+    first: usize,
     owed: usize,
+    /// The number of its last turn.
+    turn: u64,
 }
 
 /// One epoch's way to one follower.
@@ -125,8 +128,6 @@ struct Transfer {
     /// Pieces sent, and to be sent in all. A whole epoch on the stream counts as one.
     sent: usize,
     goal: usize,
-    /// How many of them are first class.
-    first_class: usize,
     whole: bool,
     /// How much of that has been written, until all has. Such a transfer is never given up or passed.
     streamed: usize,
@@ -137,7 +138,7 @@ impl Sender {
     /// For epochs of this length. At most `slots` strangers may follow.
     pub fn new(epoch_ns: Nanos, slots: usize) -> Self {
         let (recent, beat, links, outputs, stats) = Default::default();
-        Self { epoch_ns, slots, recent, beat, beat_at: 0, links, outputs, wake_at: 0, stats }
+        Self { epoch_ns, slots, recent, beat, beat_at: 0, links, outputs, turns: 0, wake_at: 0, stats }
     }
 
     /// The first epoch not held.
@@ -174,12 +175,15 @@ impl Sender {
         let kept = self.recent.iter().rev().take(RECENT.0 - 1).take_while(fits).count();
         self.recent.drain(..self.recent.len() - kept);
         self.beat.newest = Some(KeyedHead::of(signed));
-        let length = parcel.packed().len();
+        let owed = (OWED_COPIES * parcel.packed().len() as f64) as usize;
+        let first = parcel
+            .needed()
+            .map_or(parcel.packed().len(), |needed| fewest_pieces_for(needed) * MAX_DATAGRAM_BYTES);
         self.recent.push_back(Arc::new(parcel));
         let oldest = self.recent[0].signed().epoch();
         for link in self.links.values_mut() {
             link.transfers.retain(|epoch, transfer| *epoch >= oldest || transfer.streamed > 0);
-            (link.had, link.owed) = (0, (link.owed + length).min(MAX_OWED * length));
+            (link.first, link.owed) = (first, (link.owed + owed).min(2 * owed).max(first));
         }
         self.beat_at = now;
     }
@@ -198,8 +202,9 @@ impl Sender {
             coded: false,
             writing: false,
             remeasure_at: now,
-            had: 0,
+            first: 0,
             owed: 0,
+            turn: 0,
         };
         link.send(key, Reply::Beat(Box::new(self.beat)).frame(), &mut self.outputs);
         self.links.insert(key, link);
@@ -310,12 +315,16 @@ impl Sender {
         for (key, link) in &mut self.links {
             let Some(epoch) = link.due(&self.recent, now) else { continue };
             let transfer = &link.transfers[&epoch];
-            let first_class = transfer.sent < transfer.first_class;
             let pace = link.pace_of(transfer, self.epoch_ns);
-            let class = if first_class { Class::First } else { Class::Lesser };
+            let class = match link.rank {
+                Rank::Home if link.first > 0 => Class::First,
+                Rank::Home if link.owed > 0 => Class::Owed,
+                _ => Class::Lesser,
+            };
             let ready_at = link.pace.ready_at(pace, 0.0).max(line.free_at(class));
+            // First copies go one after another, which brings them sooner on average than side by side.
             let turn =
-                (!first_class, link.rank == Rank::Stranger, if first_class { 0 } else { link.had }, *key);
+                (class, link.rank == Rank::Stranger, (class != Class::First).then_some(link.turn), *key);
             if ready_at > now {
                 wake_at = wake_at.min(ready_at);
             } else if best.is_none_or(|(best, _, _, _)| turn < best) {
@@ -334,7 +343,9 @@ impl Sender {
             u64::from(link.transfers[&epoch].whole && link.transfers[&epoch].streamed == 0);
         line.spend(class, bytes, now);
         link.pace.spend(pace, bytes as f64, now);
-        link.had += if class == Class::First { 0 } else { bytes };
+        self.turns += 1;
+        (link.first, link.owed) = (link.first.saturating_sub(bytes), link.owed.saturating_sub(bytes));
+        link.turn = self.turns;
     }
 }
 
@@ -367,11 +378,7 @@ impl Link {
                 1,
                 |needed| if is_live { self.path.pieces_for(needed) } else { fewest_pieces_for(needed) },
             );
-        let (length, owed) = (parcel.packed().len(), if self.rank == Rank::Home { self.owed } else { 0 });
-        let first_class = needed.map_or(1, fewest_pieces_for) * owed.min(length) / length;
-        self.owed -= owed.min(length);
-        let transfer =
-            Transfer { parcel, sent: 0, goal, first_class, whole: needed.is_none(), streamed: 0, repairs: 0 };
+        let transfer = Transfer { parcel, sent: 0, goal, whole: needed.is_none(), streamed: 0, repairs: 0 };
         self.transfers.insert(cursor, transfer);
         self.cursor = Some(cursor.next());
         self.due(recent, now)
@@ -402,8 +409,8 @@ impl Link {
             outputs.push_back(Output::Epoch(key, frame.clone()));
             return frame.len();
         }
-        let stop = if transfer.sent < transfer.first_class { transfer.first_class } else { transfer.goal };
-        let count = (pace.burst as usize / MAX_DATAGRAM_BYTES / 2).clamp(1, TRAIN).min(stop - transfer.sent);
+        let count =
+            (pace.burst as usize / MAX_DATAGRAM_BYTES / 2).clamp(1, TRAIN).min(transfer.goal - transfer.sent);
         let mut train = Vec::with_capacity(count * MAX_DATAGRAM_BYTES);
         for sent in transfer.sent..transfer.sent + count {
             self.channel.put_piece(&transfer.parcel.piece(sent), &mut train);

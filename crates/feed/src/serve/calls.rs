@@ -17,7 +17,7 @@ use super::gate::{Caller, Gate, Share};
 use super::yielding::Yielding;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
-use crate::sender::{Class, Rank};
+use crate::sender::{Class, OWED_COPIES, Rank};
 use crate::wire::{self, Lack, Reply, Request, invalid, pack};
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
@@ -26,8 +26,6 @@ const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 const REBUILD_TIME: Duration = Duration::from_millis(200);
 /// What is sent in one turn, which is the most that history delays an epoch by.
 const CHUNK_BYTES: usize = 32 << 10;
-/// The copies of the feed by which a home site may catch up, however busy others keep the line.
-const CATCH_UP_COPIES: f64 = 1.5;
 
 /// What a long reply is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -155,7 +153,7 @@ impl Call<'_> {
 
     /// Waits until the line has room for `bytes`, and counts them.
     async fn take_turn(&self, bulk: Bulk, bytes: usize) {
-        let (line, per_second) = (&self.node.line, CATCH_UP_COPIES * self.node.standing.lock().bytes_per_s);
+        let (line, per_second) = (&self.node.line, OWED_COPIES * self.node.standing.lock().bytes_per_s);
         let own = Allowance { per_second, burst: per_second / 2.0 };
         let is_owed = bulk == Bulk::CatchUp
             && self.rank == Rank::Home

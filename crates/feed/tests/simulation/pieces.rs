@@ -75,3 +75,16 @@ fn each_frame_counts_once_by_whichever_path_is_first_and_only_with_the_key() {
     assert_eq!(far.receipt(), Receipt { received: 5, through: 1028 });
     assert_eq!(near.send(&[0; 1400], true), None);
 }
+
+#[test]
+fn an_epoch_is_passed_on_as_it_came_unless_that_is_padded() {
+    let mut signed = (*Exchange::new().sign(0)).clone();
+    signed.body = vec![0; 1000].into();
+    let packed = pack(&signed.to_bytes());
+    for (padding, kept) in [(10_u32, true), (10_000, false)] {
+        let skippable =
+            [&0x184D_2A50_u32.to_le_bytes()[..], &padding.to_le_bytes(), &vec![0; padding as usize]].concat();
+        let padded = Bytes::from([&packed[..], &skippable].concat());
+        assert_eq!(Parcel::read(padded.clone()).unwrap().packed(), if kept { &padded } else { &packed });
+    }
+}

@@ -1,11 +1,11 @@
 //! Listed relays that ask for all that they may.
 
 use tickproof_core::{Epoch, MS, SECOND};
-use tickproof_feed::sender::Line;
+use tickproof_feed::sender::{Line, Rank};
 use tickproof_feed::wire::{Receipt, Request};
 
 use crate::net::FAR;
-use crate::world::World;
+use crate::world::{World, key};
 
 /// The longest delay of one site among 59 rivals, on lines that are just enough for honest ones.
 fn beside(told: bool, mut rival: impl FnMut(Epoch, u64) -> Vec<Request>) -> (i64, f64) {
@@ -74,4 +74,28 @@ fn is_as_early(told: bool) {
         assert!(copies > 1.5 * usual_copies, "{index}: the rivals took only {copies} copies");
         assert!(longest <= honest + 10, "{index}: {longest} ms against {honest}");
     }
+}
+
+#[test]
+fn a_site_that_has_fallen_behind_catches_up_among_rivals() {
+    let mut world = World::with_rogues(1, 1, 12_000_000, 40, FAR);
+    // Two of them are at home there too.
+    (3..40).for_each(|site| world.machines[0].sender.set_rank(key(site), Rank::Listed));
+    for turn in 1..=120 {
+        let cut_off = (20..23).contains(&turn);
+        world.sites[0].conditions.outage = (i64::from(cut_off) * (turn as i64 + 1) * 100 * MS, 100 * SECOND);
+        for site in 1..40 {
+            world.say(site, 0, &receipt(turn, 100));
+            if turn == 1 {
+                world.say(site, 0, &Request::Follow(Some(Epoch(0))));
+            }
+        }
+        world.run(100 * MS);
+    }
+    let delays = &world.sites[0].delays;
+    assert!(delays.len() + 2 >= world.exchange.epochs.len(), "{delays:?}");
+    assert!(
+        delays.iter().any(|delay| *delay > 300 * MS) && delays.iter().all(|delay| *delay < SECOND),
+        "{delays:?}"
+    );
 }

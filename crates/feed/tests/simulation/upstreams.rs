@@ -6,8 +6,8 @@ use tickproof_core::codec::Encoded;
 use tickproof_core::merkle::{Path, Step};
 use tickproof_core::*;
 use tickproof_feed::Fork;
-use tickproof_feed::receiver::{Fault, Output, Receiver};
-use tickproof_feed::wire::{Beat, Channel, KeyedHead, MAX_EPOCH_BYTES, Parcel, Reply, Time, pack};
+use tickproof_feed::receiver::{Fault, Output, Receiver, Transmit};
+use tickproof_feed::wire::{Beat, Channel, KeyedHead, MAX_EPOCH_BYTES, Parcel, Reply, Request, Time, pack};
 use tickproof_forest::SignedEpoch;
 
 use crate::world::{Exchange, signer};
@@ -18,6 +18,7 @@ struct Relay {
     now: Nanos,
     taken: Vec<u64>,
     times: usize,
+    repairs: Vec<(Epoch, u32)>,
     left: Vec<(usize, Fault)>,
     jumps: Vec<(Epoch, Option<SignedHead>)>,
 }
@@ -31,7 +32,15 @@ impl Relay {
         let [latest, floor] = [latest, floor].map(|epoch| epoch.map(|epoch| exchange.epochs[epoch].head));
         let mut receiver = Receiver::new(exchange.keyring(), 2, latest, floor, 0);
         (0..2).for_each(|upstream| receiver.handle_linked(upstream, 7, 0, 0));
-        Self { receiver, now: 0, taken: Vec::new(), times: 0, left: Vec::new(), jumps: Vec::new() }
+        Self {
+            receiver,
+            now: 0,
+            taken: Vec::new(),
+            times: 0,
+            repairs: Vec::new(),
+            left: Vec::new(),
+            jumps: Vec::new(),
+        }
     }
 
     fn hears(&mut self, from: usize, reply: Reply) -> &mut Self {
@@ -46,6 +55,11 @@ impl Relay {
                 Output::Time(_) => self.times += 1,
                 Output::Leave(from, fault) => self.left.push((from, fault)),
                 Output::Jump { oldest, held } => self.jumps.push((oldest, held)),
+                Output::Transmit(_, Transmit::Frame(frame)) => {
+                    if let Ok(Request::Repair(epoch, pieces)) = Request::decode(&frame) {
+                        self.repairs.push((epoch, pieces));
+                    }
+                }
                 _ => {}
             }
         }
@@ -54,6 +68,20 @@ impl Relay {
 
     fn is_sent(&mut self, from: usize, epochs: &[Arc<SignedEpoch>]) -> &mut Self {
         epochs.iter().fold(self, |relay, signed| relay.hears(from, whole(signed)))
+    }
+
+    fn gets_piece(&mut self, from: usize, parcel: &Parcel, sent: usize) -> &mut Self {
+        let mut datagram = Vec::new();
+        Channel::new(7).put_piece(&parcel.piece(sent), &mut datagram);
+        self.receiver.handle_datagram(from, &datagram.into(), self.now);
+        self.poll()
+    }
+
+    fn waits(&mut self, ms: i64) -> &mut Self {
+        (0..ms).fold(self, |relay, _| {
+            relay.now += MS;
+            relay.poll()
+        })
     }
 
     #[track_caller]
@@ -295,4 +323,46 @@ fn a_checkpoint_is_sought_only_from_far_behind_and_must_continue_from_the_newest
     assert_eq!([jumps(None, None, 127), jumps(None, None, 128)], [vec![], vec![(Epoch(65), None)]]);
     assert_eq!(jumps(Some(9), None, 649), []);
     assert_eq!(jumps(Some(9), Some(640), 650), [(Epoch(640), Some(exchange.epochs[640].head))]);
+}
+
+#[test]
+fn an_upstream_that_drips_an_epoch_is_borne_for_under_a_second() {
+    let exchange = &mut Exchange::new();
+    let (parcel, mut relay) = (Parcel::new(exchange.sign(100_000)), Relay::new(exchange));
+    relay.hears(0, beat(parcel.signed())).hears(1, beat(parcel.signed()));
+    let followed =
+        Vec::from_iter((0..20).map(|sent| relay.waits(50).gets_piece(0, &parcel, sent).receiver.followed()));
+    assert_eq!([followed[15], followed[19]], [Some(0), Some(1)]);
+}
+
+#[test]
+fn pieces_that_trail_the_word_that_they_were_sent_are_awaited_and_the_rest_asked_for() {
+    let exchange = &mut Exchange::new();
+    let (parcel, mut relay) = (Parcel::new(exchange.sign(30_000)), Relay::new(exchange));
+    relay.waits(10).hears(0, Reply::Sent(Epoch(0)));
+    (0..20).for_each(|sent| _ = relay.waits(1).gets_piece(0, &parcel, sent));
+    assert_eq!(relay.repairs, []);
+    assert_eq!(relay.waits(2).repairs, [(Epoch(0), parcel.needed().unwrap() as u32 - 20)]);
+}
+
+#[test]
+fn a_relay_goes_home_only_once_that_has_been_linked_and_on_time_for_a_while() {
+    let (exchange, idle) = (history(30), || Reply::Beat(Box::default()));
+    let mut relay = Relay::new(&exchange);
+    relay.receiver.handle_closed(0);
+    relay.hears(1, idle()).waits(1000);
+    relay.receiver.handle_linked(0, 7, 0, relay.now);
+    relay.hears(0, idle());
+    // Its home is 20 ms behind the other for ten epochs, and then 5 ms.
+    let home_at = exchange.epochs.iter().position(|signed| {
+        let lag = if signed.epoch() < Epoch(10) { 20 } else { 5 };
+        relay
+            .hears(1, beat(signed))
+            .hears(1, whole(signed))
+            .waits(lag)
+            .hears(0, beat(signed))
+            .waits(100 - lag);
+        relay.receiver.followed() == Some(0)
+    });
+    assert_eq!(home_at, Some(11));
 }

@@ -133,7 +133,7 @@ pub struct World {
     closed: Vec<Link>,
 }
 
-fn key(site: usize) -> u64 {
+pub fn key(site: usize) -> u64 {
     // Later sites go first, so that the one that a test watches, site 0, has the worst turn.
     u64::MAX - site as u64
 }
