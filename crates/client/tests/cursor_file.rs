@@ -30,6 +30,13 @@ fn stored_again(cursor: &Cursor, queries: &[&str]) -> Cursor {
 }
 
 #[test]
+fn a_query_that_had_not_started_yet_makes_it_the_right_cursor() {
+    let mut cursor = Cursor::new(&feed(), &[TRADES, VWAP]).unwrap();
+    cursor.anchor(0, Epoch(7));
+    assert_eq!(epochs(&stored_again(&stored_again(&cursor, &[VWAP]), &[TRADES, VWAP])), [Some(7), None]);
+}
+
+#[test]
 fn a_place_of_the_first_release_follows_a_result() {
     assert!(stored_again(&released(&[TRADES]).unwrap(), &[TRADES]).place(0).size.is_some());
 }

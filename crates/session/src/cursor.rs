@@ -165,7 +165,7 @@ impl Cursor {
     }
 
     /// The cursor for a run with these queries. Each keeps its place, whatever its order or spelling, and so does
-    /// any that is left out. If none of them has a place and others do, it is taken for the wrong cursor.
+    /// any that is left out. If it knows none of them and others have places, it is taken for the wrong cursor.
     pub fn follow(&self, queries: &[impl AsRef<str>]) -> Result<Self, CursorError> {
         let mut cursor = Self {
             lowest_serial: self.lowest_serial,
@@ -174,7 +174,8 @@ impl Cursor {
             ..Self::new(&self.feed, &[""; 0])?
         };
         queries.iter().try_for_each(|query| cursor.add(query.as_ref()).map(drop))?;
-        if !queries.is_empty() && !cursor.resting.is_empty() && cursor.next_epochs().all(|it| it.is_none()) {
+        let is_known = |entry: &Entry| self.entries().any(|known| known.meaning == entry.meaning);
+        if !queries.is_empty() && !cursor.resting.is_empty() && !cursor.queries.values().any(is_known) {
             return Err(CursorError::OtherQueries(cursor.resting().map(String::from).collect()));
         }
         Ok(cursor)
