@@ -15,8 +15,10 @@ use tickproof_sim::{World, in_parallel};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const LINKS: &[Limit] = &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::Policer];
-const LIMITS: &[Limit] = &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::Policer, Limit::Processor];
+const LINKS: &[Limit] =
+    &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::SharedBytes, Limit::Policer];
+const LIMITS: &[Limit] =
+    &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::SharedBytes, Limit::Policer, Limit::Processor];
 const PROCESSOR: &[Limit] = &[Limit::Processor];
 const NO_LIMIT: &[Limit] = &[Limit::None];
 

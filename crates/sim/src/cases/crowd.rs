@@ -22,6 +22,8 @@ pub enum Limit {
     ShortQueue,
     /// Bytes outwards, behind a queue of 300 ms.
     Bytes,
+    /// The same behind 100 ms, on one link that all relays share, as under `tickproof bench --link`.
+    SharedBytes,
     /// Bytes outwards, with no queue and a burst of 5 ms or at least 64 KB.
     Policer,
     /// The processor.
@@ -158,13 +160,14 @@ impl Crowd {
                     relay.processor.cores = cores;
                     continue;
                 }
-                Limit::ShortQueue if number > 0 => {
+                Limit::ShortQueue | Limit::SharedBytes if number > 0 => {
                     net.lines[number].link = net.lines[0].link;
                     continue;
                 }
                 Limit::ShortQueue => Link::queueing(Unit::Packets, capacity[0], ms(13)),
                 Limit::Packets => Link::queueing(Unit::Packets, packets, ms(100)),
                 Limit::Bytes => Link::queueing(Unit::Bytes, bytes, ms(300)),
+                Limit::SharedBytes => Link::queueing(Unit::Bytes, capacity[1], ms(100)),
                 Limit::Policer => Link::policing(bytes, (bytes * 0.005).max(64e3)),
             };
             net.lines[number].link = Some(net.add_link(link));
