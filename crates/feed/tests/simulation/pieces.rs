@@ -5,7 +5,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tickproof_core::codec::Encoded;
-use tickproof_feed::wire::{Assembly, Channel, Datagram, Parcel, Piece, Receipt, pack, unpack};
+use tickproof_feed::wire::{Assembly, Channel, Datagram, Parcel, Piece, Receipt, Request, pack, unpack};
+use tickproof_forest::MAX_BODY_BYTES;
 
 use crate::world::Exchange;
 
@@ -21,6 +22,7 @@ fn any_large_enough_set_of_pieces_restores_an_epoch_of_any_length() {
             [(); 2].iter().for_each(|()| assert_eq!(assembly.add(parcel.piece(*sent)), Ok(None)));
             assert_eq!(assembly.lacking(), Some(needed - held - 1));
         }
+        assert_eq!(parcel.piece(order.len() + 1), parcel.piece(1));
         let packed = assembly.add(parcel.piece(order[needed - 1])).unwrap().unwrap();
         assert!(unpack(&packed, usize::MAX).unwrap() == parcel.signed().to_bytes());
     }
@@ -74,6 +76,11 @@ fn each_frame_counts_once_by_whichever_path_is_first_and_only_with_the_key() {
     );
     assert_eq!(far.receipt(), Receipt { received: 5, through: 1028 });
     assert_eq!(near.send(&[0; 1400], true), None);
+    // A frame is cut from its padding, and with the headers of UDP and IPv4 that fits a tunnel's packet.
+    let (request, mut far) = (Request::Report.frame(), Channel::new(7));
+    let probe = Bytes::from(Channel::new(7).send(&request, true).unwrap());
+    assert_eq!(far.read_datagram(&probe), Ok(Some(Datagram::Frame(0, request))));
+    assert!(probe.len() + 28 <= 1420);
 }
 
 #[test]
@@ -87,4 +94,11 @@ fn an_epoch_is_passed_on_as_it_came_unless_that_is_padded() {
         let padded = Bytes::from([&packed[..], &skippable].concat());
         assert_eq!(Parcel::read(padded.clone()).unwrap().packed(), if kept { &padded } else { &packed });
     }
+}
+
+#[test]
+fn the_longest_body_is_read_with_room_for_the_rest_of_its_epoch() {
+    let mut signed = (*Exchange::new().sign(0)).clone();
+    signed.body = vec![0; MAX_BODY_BYTES].into();
+    assert!(**Parcel::read(pack(&signed.to_bytes())).unwrap().signed() == signed);
 }

@@ -18,6 +18,7 @@ struct Relay {
     now: Nanos,
     taken: Vec<u64>,
     times: usize,
+    fetches: Vec<usize>,
     repairs: Vec<(Epoch, u32)>,
     left: Vec<(usize, Fault)>,
     jumps: Vec<(Epoch, Option<SignedHead>)>,
@@ -37,6 +38,7 @@ impl Relay {
             now: 0,
             taken: Vec::new(),
             times: 0,
+            fetches: Vec::new(),
             repairs: Vec::new(),
             left: Vec::new(),
             jumps: Vec::new(),
@@ -52,6 +54,7 @@ impl Relay {
         while let Some(output) = self.receiver.poll(self.now) {
             match output {
                 Output::Epoch(parcel) => self.taken.push(parcel.signed().epoch().0),
+                Output::Fetch(from, _) => self.fetches.push(from),
                 Output::Time(_) => self.times += 1,
                 Output::Leave(from, fault) => self.left.push((from, fault)),
                 Output::Jump { oldest, held } => self.jumps.push((oldest, held)),
@@ -343,6 +346,8 @@ fn pieces_that_trail_the_word_that_they_were_sent_are_awaited_and_the_rest_asked
     (0..20).for_each(|sent| _ = relay.waits(1).gets_piece(0, &parcel, sent));
     assert_eq!(relay.repairs, []);
     assert_eq!(relay.waits(2).repairs, [(Epoch(0), parcel.needed().unwrap() as u32 - 20)]);
+    assert_eq!(relay.hears(0, Reply::Sent(Epoch(0))).waits(1).repairs.len(), 1);
+    assert_eq!(relay.waits(1).repairs.len(), 2);
 }
 
 #[test]
@@ -365,4 +370,91 @@ fn a_relay_goes_home_only_once_that_has_been_linked_and_on_time_for_a_while() {
         relay.receiver.followed() == Some(0)
     });
     assert_eq!(home_at, Some(11));
+}
+
+#[test]
+fn the_wait_for_an_upstream_starts_when_another_announces_and_shrinks_again_after_a_move() {
+    let (exchange, mut waits) = (&mut Exchange::new(), Vec::new());
+    let mut relay = Relay::new(exchange);
+    for on_time in [1, 5, 40] {
+        for _ in 0..on_time {
+            let parcel = Parcel::new(exchange.sign(10));
+            relay
+                .hears(0, beat(parcel.signed()))
+                .hears(1, beat(parcel.signed()))
+                .gets_piece(0, &parcel, 0)
+                .waits(100);
+        }
+        let (late, moves) = (exchange.sign(10), relay.receiver.stats.moves);
+        relay.hears(1, beat(&late));
+        waits.extend((1..100).find(|_| relay.waits(1).receiver.stats.moves > moves));
+        relay.hears(1, whole(&late)).hears(0, beat(&late)).waits(100);
+    }
+    assert_eq!(waits, [12, 22, 19]);
+}
+
+#[test]
+fn a_lie_ends_the_call_to_its_teller_and_no_other() {
+    let (exchange, lie) = (history(40), || Reply::Challenge(Digest::default()));
+    let behind = || {
+        let mut relay = Relay::new(&exchange);
+        relay.hears(0, beat(&exchange.epochs[39])).hears(1, beat(&exchange.epochs[39]));
+        relay
+    };
+    assert_eq!(behind().hears(0, lie()).fetches, [0, 1]);
+    assert_eq!(behind().hears(1, lie()).fetches, [0]);
+}
+
+#[test]
+fn an_upstream_without_a_slot_is_asked_again_after_a_second() {
+    let mut relay = Relay::new(&history(0));
+    relay.waits(5).hears(0, Reply::Beat(Box::default()));
+    assert_eq!(relay.hears(1, Reply::NoSlot).receiver.followed(), Some(0));
+    assert_eq!(relay.hears(0, Reply::NoSlot).waits(999).receiver.followed(), None);
+    assert_eq!(relay.waits(1).receiver.followed(), Some(0));
+}
+
+#[test]
+fn following_starts_anew_when_the_followed_upstream_sends_what_there_is_no_room_for() {
+    let exchange = history(65);
+    for (from, epoch, moves) in [(0, 64, 2), (1, 64, 1), (0, 0, 1)] {
+        let mut relay = Relay::new(&exchange);
+        relay.hears(0, beat(&exchange.epochs[0])).is_sent(0, &exchange.epochs[..1]);
+        assert_eq!(relay.hears(from, whole(&exchange.epochs[epoch])).receiver.stats.moves, moves);
+    }
+}
+
+#[test]
+fn after_a_checkpoint_only_what_continues_from_it_is_taken() {
+    let exchange = history(200);
+    let (other, mut relay) = (forked(&exchange, 100).epochs, Relay::new(&exchange));
+    relay.receiver.handle_jumped(Some(exchange.epochs[159].head), 0);
+    relay
+        .is_sent(0, &exchange.epochs[..1])
+        .is_sent(0, &other[160..161])
+        .is_sent(1, &exchange.epochs[160..162]);
+    assert_eq!(
+        (relay.left, relay.taken),
+        (vec![(0, fork(&exchange.epochs[159], &other[160]))], vec![160, 161])
+    );
+}
+
+#[test]
+fn neither_a_first_beat_nor_a_repeated_one_is_late_but_one_of_an_older_epoch_is() {
+    let (exchange, idle) = (history(3), || Reply::Beat(Box::default()));
+    let epochs = &exchange.epochs;
+    let goes_home = |first: Reply, then: &dyn Fn(&mut Relay)| {
+        let mut relay = Relay::new(&exchange);
+        relay.hears(1, beat(&epochs[0])).hears(1, whole(&epochs[0])).waits(1000).hears(0, first);
+        then(&mut relay);
+        relay.receiver.followed() == Some(0)
+    };
+    assert!(goes_home(beat(&epochs[0]), &|_| {}));
+    assert!(!goes_home(idle(), &|relay| _ = relay.hears(0, beat(&epochs[0])).waits(249)));
+    assert!(goes_home(idle(), &|relay| _ =
+        relay.hears(0, beat(&epochs[0])).waits(249).hears(0, beat(&epochs[0])).waits(1)));
+    assert!(!goes_home(idle(), &|relay| {
+        relay.is_sent(1, &epochs[1..2]).hears(1, beat(&epochs[2])).hears(0, beat(&epochs[1]));
+        relay.hears(0, beat(&epochs[2])).is_sent(1, &epochs[2..]);
+    }));
 }
