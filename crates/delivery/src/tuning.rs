@@ -118,6 +118,8 @@ pub const ROUND: usize = 16;
 pub const SUSPICION: Nanos = 10 * SECOND;
 /// Beyond a round trip, the delay from which a mark on a stream must have been sent again.
 pub const RETRANSMISSION: Nanos = 50 * MS;
+/// A queue this short counts as none, and a baseline may rise by as much with each mark.
+pub const EMPTY_QUEUE: Nanos = 3 * MS;
 /// The queue that one round may show for a stall's sake. Over n rounds it is one part in n squared of this.
 pub const STALL: Nanos = 150 * MS;
 /// The most that a cut takes to drain a queue. Deeper ones set subscribers searching, which fills the link again.
@@ -136,5 +138,5 @@ pub const GROWTH: [f64; 2] = [0.01, 0.2];
 pub const CARRIED_FADE: f64 = 0.02;
 /// The share of that which the rate never falls below. What fills the link beyond it is not the relay's doing.
 pub const LOWEST_SHARE: f64 = 0.4;
-/// Packets a second that it never falls below, in all and for each lease, so that marks keep coming.
-pub const LOWEST_RATE: [f64; 2] = [200.0, 0.5];
+/// Packets a second for each lease that it never falls below, so that marks keep coming.
+pub const LOWEST_RATE: f64 = 0.5;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tickproof_core::{Nanos, SECOND};
 
-use crate::tuning::{DRAIN, ROUND, STALL};
+use crate::tuning::{ROUND, STALL, TOLERANCE};
 
 /// Rounds over which a queue is seen to stand. After more, too little of a stall is excused to matter.
 const ROUNDS: usize = 6;
@@ -46,6 +46,7 @@ pub(super) struct Gauge {
     /// When each round of late ended, and the one before, with the queue that stood then.
     standing: VecDeque<(Nanos, Nanos)>,
     loss: f64,
+    unpassed: f64,
     excess: f64,
 }
 
@@ -66,7 +67,12 @@ impl Gauge {
         self.loss
     }
 
-    /// The share of what is sent that the link has lately lost or left in its queue.
+    /// The share of what is sent that the link has lately lost or added to its queue.
+    pub fn unpassed(&self) -> f64 {
+        self.unpassed
+    }
+
+    /// That, and the share that it takes to drain the queue.
     #[inline]
     pub fn excess(&self) -> f64 {
         self.excess
@@ -75,21 +81,23 @@ impl Gauge {
     /// Takes in an outcome, which may end a round.
     pub fn take_in(&mut self, outcome: Outcome, now: Nanos) -> Option<Round> {
         self.outcomes.push(outcome);
-        if self.outcomes.len() < ROUND {
+        let (count, span) = (self.outcomes.len(), self.standing.back().map_or(0, |(at, _)| now - at));
+        // A quarter of a round will do if it is all lost, or if marks are few and none is.
+        let missing = self.outcomes.iter().filter(|outcome| outcome.delay.is_none()).count();
+        if count < ROUND && missing < ROUND / 4 && (count < ROUND / 4 || missing > 0 || span < SECOND) {
             return None;
         }
         let mean = |kind: usize| {
-            self.outcomes.iter().map(|outcome| f64::from(outcome.rates[kind])).sum::<f64>() / ROUND as f64
+            self.outcomes.iter().map(|outcome| f64::from(outcome.rates[kind])).sum::<f64>() / count as f64
         };
-        let round =
-            Round { rates: [0, 1].map(mean), span: self.standing.back().map_or(0, |(at, _)| now - at) };
+        let round = Round { rates: [0, 1].map(mean), span };
         let mut delays: Vec<_> = self.outcomes.iter().filter_map(|outcome| outcome.delay).collect();
         delays.sort_unstable();
         // Each path has jitter of its own, and only the relay's link delays them all.
         let queue = delays.get(delays.len() / 4).map_or(0, |delay| (*delay).max(0));
         let lost = self.outcomes.drain(..).filter(|outcome| outcome.is_lost(queue)).count();
         let weight = (round.span as f64 / LATELY as f64).clamp(0.25, 1.0);
-        self.loss += (lost as f64 / ROUND as f64 - self.loss) * weight;
+        self.loss += (lost as f64 / count as f64 - self.loss) * weight;
 
         let standing = self.note_queue(queue);
         while self.standing.get(1).is_some_and(|(at, _)| now - at >= LATELY) {
@@ -100,7 +108,10 @@ impl Gauge {
         let growth = self.standing.front().map_or(0.0, growth).max(0.0);
         self.standing.push_back((now, standing));
         // A link that queues both ways shows its growth twice.
-        self.excess = self.loss + growth / 2.0 + (standing as f64 / LATELY as f64).min(DRAIN);
+        self.unpassed = self.loss + growth / 2.0;
+        // Others may keep a queue full, so by itself it stays within what a rate that is all needed tolerates.
+        self.excess =
+            self.unpassed + (standing as f64 / LATELY as f64).min((TOLERANCE[1] + TOLERANCE[2]) / 2.0);
         Some(round)
     }
 

@@ -1,38 +1,54 @@
 //! One lease's marked packets, whose echoes show a queue or a loss on the relay's link.
 
-use tickproof_core::{MS, NEVER, Nanos, SECOND};
+use tickproof_core::{NEVER, Nanos, SECOND};
+
+use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
 use super::gauge::Outcome;
-use crate::tuning::{MARGIN, RETRANSMISSION, SUSPICION};
+use crate::tuning::{EMPTY_QUEUE, MARGIN, RETRANSMISSION, SUSPICION};
 
-/// A lease's baseline is the least of this many round trips, so it follows a path that changes.
-const SAMPLES: usize = 4;
+const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 
 pub(super) struct Marks {
-    /// In milliseconds, the newest first. The greatest value stands for none.
-    round_trips_ms: [u16; SAMPLES],
+    /// The path's round trip without a queue. It falls at once and rises slowly, or it would hide a queue that grows.
+    baseline: Option<Nanos>,
     /// Its lot among the leases that are marked every second, and so have fresh baselines.
     pub lot: u32,
     /// The number and the rates of the mark that awaits its echo.
     awaited: Option<(u8, [f32; 2])>,
     marked_at: Nanos,
+    /// Whether that ended a long train, whose delay may be its own on the subscriber's link.
+    was_long: bool,
     /// When it last lost something, and how many losses all leases had had then.
     lost: (Nanos, u32),
 }
 
 impl Marks {
     pub fn new(round_trip: Option<Nanos>, lot: u32) -> Self {
-        let round_trips_ms = [round_trip.map_or(u16::MAX, millis); SAMPLES];
-        Self { round_trips_ms, lot, awaited: None, marked_at: -NEVER, lost: (-NEVER, 0) }
+        Self {
+            baseline: round_trip,
+            lot,
+            awaited: None,
+            marked_at: -NEVER,
+            was_long: false,
+            lost: (-NEVER, 0),
+        }
     }
 
-    /// A mark a second at most bounds what one subscriber's echoes can do to the rate.
+    /// Whether so many bytes may be marked. A mark a second bounds what one subscriber's echoes cost, and what they can do
+    /// to the rate. A long train needs no rest, since a few of them can fill a link.
     #[inline]
-    pub fn is_rested(&self, now: Nanos) -> bool {
+    pub fn may_mark(&self, bytes: usize, now: Nanos) -> bool {
+        self.is_rested(now) || (bytes > LONG_TRAIN_BYTES && self.awaited.is_none())
+    }
+
+    #[inline]
+    fn is_rested(&self, now: Nanos) -> bool {
         now - self.marked_at >= SECOND - MARGIN
     }
 
-    pub fn mark(&mut self, number: u8, rates: [f32; 2], now: Nanos) {
+    pub fn mark(&mut self, number: u8, bytes: usize, rates: [f32; 2], now: Nanos) {
+        self.was_long = bytes > LONG_TRAIN_BYTES;
         (self.awaited, self.marked_at) = (Some((number, rates)), now);
     }
 
@@ -43,19 +59,19 @@ impl Marks {
 
     /// The path's round trip without a queue.
     pub fn baseline(&self) -> Option<Nanos> {
-        self.round_trips_ms.into_iter().min().filter(|ms| *ms < u16::MAX).map(|ms| Nanos::from(ms) * MS)
+        self.baseline
     }
 
-    /// Takes in an echo.
-    pub fn echo(&mut self, number: u8, is_stream: bool, now: Nanos) -> Option<Outcome> {
+    /// Takes in an echo, while the link is known to have this `queue`.
+    pub fn echo(&mut self, number: u8, is_stream: bool, queue: Nanos, now: Nanos) -> Option<Outcome> {
         let (_, rates) = self.awaited.take_if(|(awaited, _)| *awaited == number)?;
-        let (baseline, round_trip) = (self.baseline(), now - self.marked_at);
-        self.round_trips_ms.rotate_right(1);
-        self.round_trips_ms[0] = millis(round_trip);
-        // A longer silence was an outage, which says nothing of the rate.
-        let delay = Some(round_trip - baseline?).filter(|delay| *delay < SECOND)?;
-        let lost_from = if is_stream { baseline? + RETRANSMISSION } else { NEVER };
-        Some(Outcome { rates, delay: Some(delay), lost_from })
+        let round_trip = now - self.marked_at;
+        let baseline = self.baseline.replace(round_trip)?;
+        // A longer silence was an outage or another path, which says nothing of the rate.
+        let delay = Some(round_trip - baseline).filter(|delay| *delay < SECOND)?;
+        self.baseline = Some(round_trip.min(baseline + EMPTY_QUEUE.max(delay / 32)));
+        let lost_from = if is_stream { baseline + RETRANSMISSION } else { NEVER };
+        Some(Outcome { rates, delay: Some(if self.was_long { delay.min(queue) } else { delay }), lost_from })
     }
 
     /// Whether a request for a repair, which shows that the path is up, follows a recent mark that has had no echo.
@@ -81,8 +97,4 @@ impl Marks {
     pub fn is_witness(&self, losses: u32, leases: usize, now: Nanos) -> bool {
         now - self.lost.0 > SUSPICION || losses.wrapping_sub(self.lost.1) as usize >= leases * 3 / 4
     }
-}
-
-fn millis(span: Nanos) -> u16 {
-    (span / MS).clamp(0, (u16::MAX - 1).into()) as u16
 }

@@ -9,8 +9,8 @@ use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
 use super::gauge::{Gauge, Outcome, Round};
 use super::{Limits, LinkStats};
 use crate::tuning::{
-    CARRIED_FADE, CLEAR, CONGESTED, GROW_WAIT, GROWTH, LOWEST_RATE, LOWEST_SHARE, MARGIN, MARKS_PER_SECOND,
-    REFUSAL_SHARE, ROUND, TIGHT, TOLERANCE,
+    CARRIED_FADE, CLEAR, CONGESTED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH, LOWEST_RATE, LOWEST_SHARE, MARGIN,
+    MARKS_PER_SECOND, REFUSAL_SHARE, ROUND, TIGHT, TOLERANCE, TRAIN_BYTES,
 };
 
 /// What may be saved up: two ticks of a driver's timer.
@@ -93,6 +93,13 @@ impl Rate {
         }
     }
 
+    /// What a train may aim at. It leaves at once, so on a narrow link a whole one would overflow the queue.
+    #[inline]
+    pub fn train_bytes(&self) -> usize {
+        let bytes = self.pacers[1].per_second * (MARGIN as f64 / SECOND as f64);
+        (bytes as usize).clamp(2 * MAX_DATAGRAM_BYTES, TRAIN_BYTES)
+    }
+
     /// Whether the link was found full within about a second.
     #[inline]
     pub fn was_congested(&self) -> bool {
@@ -160,51 +167,71 @@ impl Rate {
         self.second_began = now;
         for pacer in &mut self.pacers {
             pacer.carried =
-                (pacer.carried * (1.0 - CARRIED_FADE)).max(pacer.live * (1.0 - self.gauge.excess()));
+                (pacer.carried * (1.0 - CARRIED_FADE)).max(pacer.live * (1.0 - self.gauge.unpassed()));
             (pacer.sent, pacer.live) = ([0.0, pacer.sent[0]], 0.0);
         }
         // A few leases make too few marks to steer by, and are held back by their own paths.
-        if leases < ROUND {
+        if leases < ROUND / 2 {
             self.pacers.iter_mut().for_each(|pacer| pacer.per_second = pacer.highest);
             self.gauge = Gauge::default();
         }
     }
 
-    /// Steers both rates at the end of a round.
-    pub fn take_in(&mut self, outcome: Outcome, leases: usize, now: Nanos) {
-        let Some(Round { rates, span }) = self.gauge.take_in(outcome, now) else { return };
-        let (excess, usage) = (self.gauge.excess(), self.usage(rates));
-        let tolerance = (TOLERANCE[1] * usage.powi(4)).clamp(TOLERANCE[0], TOLERANCE[2]);
+    /// Steers both rates at the end of a round. Of the `leases`, so many are `behind`.
+    pub fn take_in(&mut self, outcome: Outcome, leases: usize, behind: usize, now: Nanos) {
+        let Some(round) = self.gauge.take_in(outcome, now) else { return };
+        let (excess, usage) = (self.gauge.excess(), self.usage(round.rates));
+        self.rounds += 1;
         if excess > CONGESTED {
             self.congested_at = now;
         }
         if excess >= CLEAR || self.pacers.iter().all(|pacer| pacer.wanting < GROW_WAIT) {
             self.wanting_since = now;
         }
-        self.rounds += 1;
+        let tolerance = (TOLERANCE[1] * usage.powi(4)).clamp(TOLERANCE[0], TOLERANCE[2]);
         if excess > tolerance {
-            self.cuts[usize::from(self.gauge.loss() < excess / 2.0)] += 1;
+            self.cut(round, tolerance, now);
+        } else if excess < CLEAR || usage > 1.0 {
+            self.grow(round, usage, behind as f64 / leases.max(1) as f64, now);
+        }
+        for pacer in &mut self.pacers {
+            let lowest = (pacer.unit * LOWEST_RATE * leases as f64).max(LOWEST_SHARE * pacer.carried);
+            (pacer.per_second, pacer.wanting) = (pacer.per_second.max(lowest).min(pacer.highest), 0);
+        }
+    }
+
+    /// Takes away the excess beyond the `tolerance`.
+    fn cut(&mut self, round: Round, tolerance: f64, now: Nanos) {
+        let gauge = &self.gauge;
+        self.cuts[usize::from(gauge.loss() < gauge.excess() / 2.0)] += 1;
+        let share = (gauge.excess() - tolerance).min((gauge.unpassed() - tolerance).max(0.0) + DRAIN);
+        let is_certain = gauge.excess() > CONGESTED || gauge.standing() > 0;
+        let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
+        for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
+            // A rate far above what is sent has never been tried. The epochs' bursts have tried twice their mean.
+            let sending = pacer.sent[0] + pacer.sent[1] * last_second;
+            let tried = if is_certain { marked.min(sending + sending.min(pacer.carried)) } else { marked };
+            pacer.per_second = pacer.per_second.min(tried * (1.0 - share));
+        }
+    }
+
+    /// Raises the rates that hold work back: slowly while results are on time, since too much would spoil that, and
+    /// quickly once many are late anyway. `behind` is the share of leases that are.
+    fn grow(&mut self, round: Round, usage: f64, behind: f64, now: Nanos) {
+        // A higher rate would only move the wait to the link, where the door does not see it.
+        if self.gauge.queue() > EMPTY_QUEUE && behind < 0.1 {
+            return;
         }
         let seconds = (now - self.wanting_since).max(0) as f64 / SECOND as f64;
-        let growth = (GROWTH[0] * (1.0 + 2.0 * seconds) + (usage - 0.9).max(0.0) / 2.0).min(GROWTH[1]);
+        let late = (usage - 0.9).max(0.0) + (behind - 0.05).max(0.0);
+        let growth = (GROWTH[0] * (1.0 + 2.0 * seconds) + late / 2.0).min(GROWTH[1]);
         // Marks are few while the rate is low, which must not keep it there.
-        let rounds =
-            (span as f64 * f64::from(MARKS_PER_SECOND) / (ROUND as Nanos * SECOND) as f64).clamp(1.0, 4.0);
-        let is_proven = excess > CONGESTED || self.gauge.standing() > 0;
-        let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
-
-        for (pacer, marked) in self.pacers.iter_mut().zip(rates) {
-            let mut rate = pacer.per_second;
-            if excess > tolerance {
-                // A rate far above what is sent has never been tried.
-                let sending = pacer.sent[0] + pacer.sent[1] * last_second;
-                let tried = if is_proven { marked.min(2.0 * sending) } else { marked };
-                rate = rate.min((tried * (1.0 - excess + tolerance)).max(LOWEST_SHARE * pacer.carried));
-            } else if pacer.wanting > MARGIN && (excess < CLEAR || usage > 1.0) {
-                rate = rate.max(marked * (1.0 + growth * rounds));
+        let usual_span = ROUND as f64 * SECOND as f64 / f64::from(MARKS_PER_SECOND);
+        let rounds = (round.span as f64 / usual_span).clamp(1.0, 4.0);
+        for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
+            if pacer.wanting > MARGIN {
+                pacer.per_second = pacer.per_second.max(marked * (1.0 + growth * rounds));
             }
-            let lowest = pacer.unit * LOWEST_RATE[0].max(LOWEST_RATE[1] * leases as f64);
-            (pacer.per_second, pacer.wanting) = (rate.max(lowest).min(pacer.highest), 0);
         }
     }
 

@@ -264,17 +264,18 @@ impl<S: Source> Relay<S> {
             let lease = self.leases.get_mut(slot as usize).filter(|lease| lease.birth == birth);
             lease
                 .and_then(|lease| lease.marks.give_up(at))
-                .inspect(|lost| self.rate.take_in(*lost, self.stats.leases, now));
+                .inspect(|lost| self.rate.take_in(*lost, self.stats.leases, self.queues.catch_ups(), now));
         }
     }
 
     fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
         let lease = &mut self.leases[slot as usize];
         let is_stream = lease.is_stream();
-        let Some(outcome) = lease.marks.echo(number, is_stream, now) else { return };
-        if outcome.is_lost(self.rate.gauge().queue()) {
+        let queue = self.rate.gauge().queue();
+        let Some(outcome) = lease.marks.echo(number, is_stream, queue, now) else { return };
+        if outcome.is_lost(queue) {
             lease.marks.note_loss(&mut self.losses, now);
         }
-        self.rate.take_in(outcome, self.stats.leases, now);
+        self.rate.take_in(outcome, self.stats.leases, self.queues.catch_ups(), now);
     }
 }

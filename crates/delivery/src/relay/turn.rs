@@ -42,7 +42,7 @@ impl<S: Source> Relay<S> {
                 let query = &mut lease.queries[index];
                 (query.sent, query.due) = ((query.stream.cursor().known, NEVER), stream.due());
                 query.stream = stream;
-                let more = has_more(query, bundle.len(), end, self.behind_epochs);
+                let more = has_more(query, bundle.len() >= self.rate.train_bytes(), end, self.behind_epochs);
                 let advice = self.advise(slot, more);
                 self.tell_evidence(slot, advice, &bundle);
                 self.stats.bundles += 1;
@@ -220,7 +220,7 @@ impl<S: Source> Relay<S> {
             quick += usize::from(query.is_chosen);
             slow += usize::from(is_due && !query.is_chosen);
         }
-        let budget_bytes = if lease.is_stream() { TURN_BYTES } else { TRAIN_BYTES };
+        let budget_bytes = if lease.is_stream() { TURN_BYTES } else { self.rate.train_bytes() };
         if slow > 0 {
             self.start_jobs(slot, slow, now);
         }
@@ -259,7 +259,7 @@ impl<S: Source> Relay<S> {
                 query.due = query.stream.due();
                 if query.stream.cursor().known != cursor.known {
                     query.sent = (cursor.known, now);
-                    more |= has_more(query, bytes, end, self.behind_epochs);
+                    more |= has_more(query, bytes >= self.rate.train_bytes(), end, self.behind_epochs);
                 }
             }
             self.frames[start] = self.advise(slot, more).kind();
@@ -299,7 +299,7 @@ impl<S: Source> Relay<S> {
         let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
         let (max_jobs, budget_bytes) = match lease.is_stream() {
             true => (MAX_JOBS, (PIECE_BYTES / (slow + usize::from(lease.jobs))).max(TRAIN_BYTES / 2)),
-            false => (1, TRAIN_BYTES),
+            false => (1, self.rate.train_bytes()),
         };
         let weight = lease.usage(now);
         // The heaviest leave half of the memory to the others.
@@ -335,7 +335,7 @@ impl<S: Source> Relay<S> {
             return 0;
         }
         let is_marked = self.frames.len() <= TURN_BYTES
-            && lease.marks.is_rested(now)
+            && lease.marks.may_mark(self.frames.len(), now)
             && lease.marks.is_witness(self.losses, self.stats.leases, now)
             && self.rate.wants_mark(lease.marks.lot, self.stats.leases, now);
         let (packets, bytes) = match &mut lease.route {
@@ -347,7 +347,7 @@ impl<S: Source> Relay<S> {
                 let train = Train { number: route.train, bytes: &self.frames, datagram_bytes };
                 route.kept = (train.count() > 1).then(|| self.recent.keep(&train));
                 if is_marked {
-                    lease.marks.mark(train.number, self.rate.per_second(), now);
+                    lease.marks.mark(train.number, self.frames.len(), self.rate.per_second(), now);
                 }
                 self.packets.clear();
                 train.encode(route.tag, u64::MAX, is_marked, &mut self.packets);
@@ -357,7 +357,7 @@ impl<S: Source> Relay<S> {
             }
             Route::Stream(route) => {
                 if is_marked {
-                    lease.marks.mark(Marks::number(now), self.rate.per_second(), now);
+                    lease.marks.mark(Marks::number(now), self.frames.len(), self.rate.per_second(), now);
                     Reply::Mark(Marks::number(now)).encode(&mut self.frames);
                 }
                 let bytes = self.frames.len().min(TURN_BYTES);
@@ -446,8 +446,8 @@ fn urgency_of<T: Place>(query: &Served<T>, end: Epoch, behind_epochs: u64) -> Ur
     }
 }
 
-/// Whether a bundle of `bytes` left a query with so much to go that the subscriber must ask for it.
+/// Whether a bundle, which may fill a whole train, left a query with so much to go that the subscriber must ask for it.
 #[inline]
-fn has_more<T: Place>(query: &Served<T>, bytes: usize, end: Epoch, behind_epochs: u64) -> bool {
-    query.due < end && (bytes >= TRAIN_BYTES || urgency_of(query, end, behind_epochs) != Urgency::Live)
+fn has_more<T: Place>(query: &Served<T>, is_whole: bool, end: Epoch, behind_epochs: u64) -> bool {
+    query.due < end && (is_whole || urgency_of(query, end, behind_epochs) != Urgency::Live)
 }

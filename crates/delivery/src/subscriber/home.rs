@@ -7,7 +7,7 @@ use tickproof_protocol::{Backoff, Request};
 use super::Subscriber;
 use super::contact::{Role, Transport};
 use super::deadline::Deadline;
-use super::query::AtHome;
+use super::query::{AtHome, Tracked};
 use super::send::Room;
 use super::timers::Survey;
 use crate::tuning::{CONNECTION_PACKETS, DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL};
@@ -122,14 +122,30 @@ impl Subscriber {
     }
 
     /// Asks home by datagram for what is overdue.
-    pub(super) fn repair(&mut self, now: Nanos) {
-        let Some(home) = self.home() else { return };
-        self.spend_on_repair(now);
+    pub(super) fn repair(&mut self, home: usize, now: Nanos) {
         self.send_want(home, None, now);
         let timeout = self.contacts[home].timeout();
         let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
         self.home.note_asked(timeout, pause, now);
         self.home.repairs = self.home.repairs.saturating_add(1);
+    }
+
+    /// Call when a train has come from `contact`. If that is home and has shown a gap, it is asked at once. Home has
+    /// prompted this, so it takes nothing from a search's budgets and goes although they are spent.
+    pub(super) fn follow_gap(&mut self, contact: usize, now: Nanos) {
+        let has_gap = |query: &Tracked| {
+            query.has_gap && !query.is_joining && query.at_home == AtHome::Asked(Transport::Datagrams)
+        };
+        if self.contacts[contact].role == Role::Home
+            && now >= self.home.next_repair[0]
+            && self.queries.iter().any(has_gap)
+            && self.contacts[contact].partial.is_none()
+            && !self.home.is_outdated
+            && self.wants_bytes()
+        {
+            self.counts.repairs += 1;
+            self.repair(contact, now);
+        }
     }
 
     /// Asks for the next train of a catch-up, or for a stream if there have been many.

@@ -49,7 +49,7 @@ impl Subscriber {
             Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => {
                 return Some(relay);
             }
-            Datagram::Fragment(_) => {}
+            Datagram::Fragment(_) => self.follow_gap(contact, now),
         }
         self.follow_up(now);
         Some(relay)

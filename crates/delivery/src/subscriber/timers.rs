@@ -19,7 +19,7 @@ enum Timer {
     /// Asks this contact for the holes of a train.
     Holes(usize),
     /// Asks home for what is overdue, or follows a gap.
-    Repair,
+    Repair(usize),
     /// Asks the next relay for what is overdue.
     Step,
     /// Renews the leases, or asks home for the time.
@@ -63,7 +63,10 @@ impl Subscriber {
                 Timer::Edit => self.update_home(false, now),
                 Timer::Notice => self.search.notice(now),
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),
-                Timer::Repair => self.repair(now),
+                Timer::Repair(home) => {
+                    self.spend_on_repair(now);
+                    self.repair(home, now);
+                }
                 Timer::Step => self.step(&survey, now),
                 Timer::Renew => self.renew(now),
                 Timer::Race => self.race(now),
@@ -124,7 +127,7 @@ impl Subscriber {
                         paid_at
                     },
                 );
-                set(Timer::Repair, repair_at.max(self.repair_paid_at(now)));
+                set(Timer::Repair(home), repair_at.max(self.repair_paid_at(now)));
                 // A home that has never answered has its turn in the search.
                 if self.home.has_served || !self.search.is_noticed() {
                     set(Timer::Renew, self.nonces.ask_at().max(paid_at));
