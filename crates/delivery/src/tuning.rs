@@ -97,8 +97,8 @@ pub const BUSY_WAIT: Nanos = 90 * MS;
 pub const FULL_WAIT: [Nanos; 2] = [100 * MS, 150 * MS];
 /// The share of the rate in use from which the link counts as the limit.
 pub const TIGHT: f64 = 0.6;
-/// How long the door stays shut before joiners are refused. One stall shuts it for a second.
-pub const FULL_AFTER: Nanos = 3 * SECOND;
+/// How long the door stays shut before every joiner is refused: longer than the recovery from a brief outage.
+pub const FULL_AFTER: Nanos = 8 * SECOND;
 /// The most of the rate that refusals take ahead of updates.
 pub const REFUSAL_SHARE: f64 = 0.25;
 /// A live update that has waited this long is late anyway, and becomes a catch-up.

@@ -7,7 +7,7 @@ use super::lease::{ByDatagram, Route};
 use super::limits::User;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, FULL_AFTER, FULL_WAIT, OPENING, TOLERANCE};
+use crate::tuning::{BUSY_WAIT, FULL_WAIT, OPENING};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -33,10 +33,8 @@ impl<S: Source> Relay<S> {
         self.strain.note(wait, FULL_WAIT[usize::from(!self.rate.is_tight())], now);
     }
 
-    /// Whether joiners are told to stay away. A door that is shut for a moment only has them try elsewhere.
     pub(super) fn is_full(&self) -> bool {
-        self.strain.shut_for() >= FULL_AFTER
-            || (self.strain.is_shut() && self.rate.gauge().excess() > TOLERANCE[1])
+        self.strain.is_full(self.stats.leases)
     }
 
     /// Whether updates may be late without being lost.
@@ -55,6 +53,9 @@ impl<S: Source> Relay<S> {
     /// A full relay tells joiners so at once, since one that hears nothing soon asks again.
     pub(super) fn queue_stranger(&mut self, path: Path, datagram: &[u8], intent: Intent, now: Nanos) {
         let stranger = || Stranger { since: now, path, datagram: datagram.into() };
+        if intent == Intent::Join {
+            self.strain.note_knock();
+        }
         let is_unwanted = intent == Intent::Join && self.limits.admission && self.is_full();
         if is_unwanted && self.rate.allows_refusal(now) {
             self.unwanted.push(stranger());
@@ -117,6 +118,9 @@ impl<S: Source> Relay<S> {
     ///
     /// The connection is paid for, so it does not queue: it is turned away if a datagram's turn would not come.
     pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
+        if want.intent == Intent::Join {
+            self.strain.note_knock();
+        }
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
         let outcome = match is_backed_up {
             true => Err((want.intent == Intent::Join && self.is_full()).then(congested)),

@@ -16,6 +16,8 @@ const LATELY: Nanos = SECOND / 2;
 pub(super) struct Outcome {
     /// The rates of packets and bytes when it left.
     pub rates: [f32; 2],
+    /// When it left.
+    pub marked_at: Nanos,
     /// Its round trip beyond the lease's baseline, unless it was lost.
     pub delay: Option<Nanos>,
     /// How much later than the others it must be to count as lost. A stream shows a loss only as a delay.
@@ -41,6 +43,9 @@ pub(super) struct Round {
 #[derive(Default)]
 pub(super) struct Gauge {
     outcomes: Vec<Outcome>,
+    /// When the last echo came, and when the first after the last silence was marked.
+    echoed_at: Nanos,
+    resumed_at: Nanos,
     /// The delay of each round's quicker marks, the newest first.
     queues: [Nanos; ROUNDS],
     /// When each round of late ended, and the one before, with the queue that stood then.
@@ -80,6 +85,15 @@ impl Gauge {
 
     /// Takes in an outcome, which may end a round.
     pub fn take_in(&mut self, outcome: Outcome, now: Nanos) -> Option<Round> {
+        // A full link still passes something, so a silence is an outage, and what was sent in it says nothing.
+        let is_silent = now - self.echoed_at > LATELY;
+        if outcome.delay.is_some() {
+            (self.echoed_at, self.resumed_at) =
+                (now, if is_silent { outcome.marked_at } else { self.resumed_at });
+        }
+        if (is_silent && outcome.delay.is_none()) || outcome.marked_at < self.resumed_at {
+            return None;
+        }
         self.outcomes.push(outcome);
         let (count, span) = (self.outcomes.len(), self.standing.back().map_or(0, |(at, _)| now - at));
         // A quarter of a round will do if it is all lost, or if marks are few and none is.

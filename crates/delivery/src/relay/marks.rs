@@ -5,7 +5,7 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
 use super::gauge::Outcome;
-use crate::tuning::{EMPTY_QUEUE, MARGIN, RETRANSMISSION, SUSPICION};
+use crate::tuning::{EMPTY_QUEUE, MARGIN, RETRANSMISSION, SHED_WAIT, SUSPICION};
 
 const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 
@@ -39,7 +39,11 @@ impl Marks {
     /// to the rate. A long train needs no rest, since a few of them can fill a link.
     #[inline]
     pub fn may_mark(&self, bytes: usize, now: Nanos) -> bool {
-        self.is_rested(now) || (bytes > LONG_TRAIN_BYTES && self.awaited.is_none())
+        match self.awaited {
+            // Its echo may yet come, and show that the path has grown long.
+            Some(_) => now - self.marked_at >= 3 * SECOND,
+            None => self.is_rested(now) || bytes > LONG_TRAIN_BYTES,
+        }
     }
 
     #[inline]
@@ -71,7 +75,12 @@ impl Marks {
         let delay = Some(round_trip - baseline).filter(|delay| *delay < SECOND)?;
         self.baseline = Some(round_trip.min(baseline + EMPTY_QUEUE.max(delay / 32)));
         let lost_from = if is_stream { baseline + RETRANSMISSION } else { NEVER };
-        Some(Outcome { rates, delay: Some(if self.was_long { delay.min(queue) } else { delay }), lost_from })
+        Some(Outcome {
+            rates,
+            marked_at: self.marked_at,
+            delay: Some(if self.was_long && delay < SHED_WAIT { delay.min(queue) } else { delay }),
+            lost_from,
+        })
     }
 
     /// Whether a request for a repair, which shows that the path is up, follows a recent mark that has had no echo.
@@ -82,7 +91,12 @@ impl Marks {
     /// Counts a mark from `before` then as lost, if it still has no echo.
     pub fn give_up(&mut self, before: Nanos) -> Option<Outcome> {
         let (_, rates) = self.awaited.take_if(|_| self.marked_at < before)?;
-        Some(Outcome { rates, delay: None, lost_from: NEVER })
+        Some(Outcome { rates, marked_at: self.marked_at, delay: None, lost_from: NEVER })
+    }
+
+    /// Call when the subscriber has a new address. What went to the old one tells nothing.
+    pub fn void(&mut self) {
+        self.awaited = None;
     }
 
     /// Notes a loss, and adds it to the `losses` of all leases.

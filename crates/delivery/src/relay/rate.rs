@@ -24,6 +24,8 @@ pub(super) struct Rate {
     refusals: TokenBucket,
     gauge: Gauge,
     marked_at: Nanos,
+    /// The marks since the last echo, and when the first of them left.
+    unanswered: (usize, Nanos),
     congested_at: Nanos,
     /// Since when the link has been clear, and work has waited long for the rate.
     wanting_since: Nanos,
@@ -61,6 +63,7 @@ impl Rate {
             refusals: TokenBucket::default(),
             gauge: Gauge::default(),
             marked_at: -NEVER,
+            unanswered: (0, NEVER),
             congested_at: -NEVER,
             wanting_since: NEVER,
             rounds: 0,
@@ -158,6 +161,7 @@ impl Rate {
         let wants = has_won || now - self.marked_at >= SECOND / Nanos::from(MARKS_PER_SECOND);
         if wants {
             self.marked_at = now;
+            self.unanswered = (self.unanswered.0 + 1, self.unanswered.1.min(now));
         }
         wants
     }
@@ -170,11 +174,25 @@ impl Rate {
                 (pacer.carried * (1.0 - CARRIED_FADE)).max(pacer.live * (1.0 - self.gauge.unpassed()));
             (pacer.sent, pacer.live) = ([0.0, pacer.sent[0]], 0.0);
         }
+        // After an outage the link is tried afresh, the more gently the longer a round of marks takes.
+        if self.unanswered.0 >= ROUND / 2 && now - self.unanswered.1 > SECOND {
+            for pacer in &mut self.pacers {
+                pacer.per_second = pacer.per_second.min(
+                    (1.0 + leases as f64 / (2 * ROUND) as f64)
+                        * pacer.carried.max(pacer.unit * leases as f64),
+                );
+            }
+        }
         // A few leases make too few marks to steer by, and are held back by their own paths.
         if leases < ROUND / 2 {
             self.pacers.iter_mut().for_each(|pacer| pacer.per_second = pacer.highest);
             self.gauge = Gauge::default();
         }
+    }
+
+    /// Call for every echo, whether or not it has an outcome.
+    pub fn note_echo(&mut self) {
+        self.unanswered = (0, NEVER);
     }
 
     /// Steers both rates at the end of a round. Of the `leases`, so many are `behind`.

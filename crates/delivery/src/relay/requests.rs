@@ -98,6 +98,9 @@ impl<S: Source> Relay<S> {
             || want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_sent(entry));
 
         let Route::Datagrams(route) = &mut lease.route else { return };
+        if route.path != path {
+            lease.marks.void();
+        }
         (route.counter, route.path) = (want.counter, path);
         route.is_paused &= !lacking.contains(&true);
         if is_loss {
@@ -272,6 +275,7 @@ impl<S: Source> Relay<S> {
         let lease = &mut self.leases[slot as usize];
         let is_stream = lease.is_stream();
         let queue = self.rate.gauge().queue();
+        self.rate.note_echo();
         let Some(outcome) = lease.marks.echo(number, is_stream, queue, now) else { return };
         if outcome.is_lost(queue) {
             lease.marks.note_loss(&mut self.losses, now);

@@ -2,6 +2,8 @@
 
 use tickproof_core::{NEVER, Nanos, SECOND};
 
+use crate::tuning::FULL_AFTER;
+
 /// The parts of a second that are remembered apart, beside the one under way.
 const SLICES: usize = 10;
 const SLICE: Nanos = SECOND / SLICES as Nanos;
@@ -13,11 +15,13 @@ pub(super) struct Strain {
     longest: Nanos,
     /// Since when that has been too long without a break.
     shut_at: Nanos,
+    /// Requests to join since then.
+    knocks: usize,
 }
 
 impl Strain {
     pub fn new() -> Self {
-        Self { waits: [0; SLICES + 1], slice: 0, longest: 0, shut_at: NEVER }
+        Self { waits: [0; SLICES + 1], slice: 0, longest: 0, shut_at: NEVER, knocks: 0 }
     }
 
     /// Takes in a wait. From `limit` on, one shuts the door for a second.
@@ -31,7 +35,8 @@ impl Strain {
         }
         self.waits[0] = self.waits[0].max(wait);
         self.longest = self.longest.max(wait);
-        self.shut_at = if self.longest < limit { NEVER } else { self.shut_at.min(now) };
+        (self.shut_at, self.knocks) =
+            if self.longest < limit { (NEVER, 0) } else { (self.shut_at.min(now), self.knocks) };
     }
 
     /// The longest wait of a live update in the last second.
@@ -45,8 +50,14 @@ impl Strain {
         self.shut_at < NEVER
     }
 
-    /// For how long they have been.
-    pub fn shut_for(&self) -> Nanos {
-        (self.slice * SLICE - self.shut_at).max(0)
+    /// Counts a request to join.
+    pub fn note_knock(&mut self) {
+        self.knocks += 1;
+    }
+
+    /// Whether joiners are told so, which keeps them away for longer. It takes a crowd of them that is a burden on the
+    /// `leases`, or a door that has stayed shut for longer than trouble takes to pass.
+    pub fn is_full(&self, leases: usize) -> bool {
+        self.is_shut() && (self.knocks > leases / 4 || self.slice * SLICE - self.shut_at >= FULL_AFTER)
     }
 }

@@ -15,6 +15,8 @@ pub(super) struct Deadline {
     pub is_full: bool,
     /// Whether its last result came after the cap.
     pub was_past_cap: bool,
+    /// Whether even the newest epoch of its last update did, so that it was late and no catch-up.
+    pub lags: bool,
 }
 
 /// The local times at which epoch 0's result would have been overdue.

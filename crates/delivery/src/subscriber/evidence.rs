@@ -54,6 +54,7 @@ impl Subscriber {
             match (self.verifier.accept(&claim, &relay, now)?, place) {
                 (Outcome::Advanced { results }, Some(place)) => {
                     self.counts.results += results as u64;
+
                     self.note_service(origin, now);
                     self.note_update(origin, advice, &place, first, is_large && results == 1, now);
                     effect = Effect::Useful;
@@ -187,6 +188,10 @@ impl Subscriber {
         let (limits, query) = (self.limits(now), &mut self.queries[index]);
         self.home.deadline.was_past_cap =
             !was_joining && limits.zip(due).is_some_and(|(limits, due)| limits.cap(due) < now);
+        self.own_path.round_trip.take_if(|_| !self.home.deadline.was_past_cap);
+        self.home.deadline.lags = self.home.deadline.was_past_cap
+            && !advice.more
+            && limits.is_some_and(|limits| limits.cap(Epoch(place.to.0.saturating_sub(1))) < now);
         let is_small =
             query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
         if is_small && now < query.late_at(limits) {
@@ -234,7 +239,7 @@ impl Subscriber {
                     self.search.holds_until = now + contact.timeout().max(took);
                     self.contacts[origin.contact].retries += 1;
                     self.ask(origin.contact, now);
-                } else if !is_ahead && contact.asked.len() == 1 {
+                } else if !is_ahead && contact.asked.len() == 1 && !self.keeps_candidates() {
                     self.dismiss(origin.contact, now);
                 }
             }

@@ -124,10 +124,15 @@ impl Subscriber {
     /// Asks home by datagram for what is overdue.
     pub(super) fn repair(&mut self, home: usize, now: Nanos) {
         self.send_want(home, None, now);
-        let timeout = self.contacts[home].timeout();
+        self.await_repair(home, now);
+        self.home.repairs = self.home.repairs.saturating_add(1);
+    }
+
+    /// Call when home has been asked for something that is lacking.
+    pub(super) fn await_repair(&mut self, home: usize, now: Nanos) {
+        let timeout = self.contacts[home].timeout().max(self.own_path.round_trip.unwrap_or(0));
         let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
         self.home.note_asked(timeout, pause, now);
-        self.home.repairs = self.home.repairs.saturating_add(1);
     }
 
     /// Call when a train has come from `contact`. If that is home and has shown a gap, it is asked at once. Home has
@@ -144,6 +149,7 @@ impl Subscriber {
             && self.wants_bytes()
         {
             self.counts.repairs += 1;
+
             self.repair(contact, now);
         }
     }
@@ -188,6 +194,10 @@ impl Subscriber {
 
     /// Makes a contact home. It keeps the queries that it was asked for, and is about to be sent the others.
     pub(super) fn move_to(&mut self, contact: usize, reason: &str, now: Nanos) {
+        // A search may end at the relay that was to be left, or at one that was asked before the list changed.
+        let relay = &self.contacts[contact].relay;
+        let is_leaving = self.relays.all().all(|listed| listed != relay)
+            || (self.home.is_leaving && self.home().is_some_and(|home| self.contacts[home].relay == *relay));
         if let Some(home) = self.home() {
             if self.contacts[home].relay != self.contacts[contact].relay {
                 self.left_because.get_or_insert_with(|| reason.into());
@@ -200,7 +210,7 @@ impl Subscriber {
             Role::Rival => std::mem::take(&mut self.home.deadline),
             _ => Deadline::default(),
         };
-        self.home = Home { deadline, is_outdated: true, renew_at, ..Home::default() };
+        self.home = Home { deadline, is_leaving, is_outdated: true, renew_at, ..Home::default() };
         let contact = &mut self.contacts[contact];
         contact.role = Role::Home;
         let (asked, has_link) = (std::mem::take(&mut contact.asked), contact.link.is_some());

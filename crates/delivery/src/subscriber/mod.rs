@@ -6,6 +6,7 @@ mod evidence;
 mod home;
 mod nonces;
 mod options;
+mod own_path;
 mod query;
 mod receive;
 mod relays;
@@ -29,6 +30,7 @@ use self::contact::{Contact, Role};
 use self::deadline::Limits;
 use self::home::Home;
 use self::nonces::Nonces;
+use self::own_path::OwnPath;
 use self::query::Tracked;
 use self::relays::Relays;
 use self::search::Search;
@@ -48,6 +50,7 @@ pub struct Subscriber {
     contacts: Vec<Contact>,
     home: Home,
     search: Search,
+    own_path: OwnPath,
     nonces: Nonces,
     /// For packets that nothing prompted.
     budget: TokenBucket,
@@ -83,6 +86,7 @@ impl Subscriber {
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),
+            own_path: OwnPath::default(),
             nonces: Nonces::default(),
             budget: TokenBucket::default(),
             datagrams,

@@ -133,7 +133,9 @@ impl Subscriber {
         let Some(since) = contact.cookie_since.take_if(|_| counter == contact.counter) else { return };
         contact.measure(now - since);
         contact.partial = None;
-        if self.needs_stream(index, now) {
+        if contact.role == Role::Candidate && !self.note_round_trip(now - since, now) {
+            self.dismiss(index, now);
+        } else if self.needs_stream(index, now) {
             self.ask_by_stream(index, now);
         } else {
             self.send_want(index, Some(cookie), now);
@@ -317,7 +319,7 @@ impl Subscriber {
             reason: reason.to_owned(),
         });
         if refusal == Refusal::Congested {
-            self.search.note_crowded(origin.transport);
+            self.search.note_full(origin.transport, self.relays.count());
         } else {
             self.search.note_answered();
         }

@@ -41,7 +41,8 @@ pub(super) struct Search {
     jitter: u32,
     /// Whether the last relay has said no, so that its answer need not be waited for.
     is_answered: bool,
-    /// Whether a relay has said that its link or processor is full.
+    /// Relays that have said that their link or processor is full, and whether so many have that all may be.
+    full_relays: u8,
     is_crowded: bool,
     /// The packets that it took to hear so from the last relay asked, or 0.
     refusal_cost: u8,
@@ -80,8 +81,12 @@ impl Search {
         self.is_answered = true;
     }
 
-    pub fn note_crowded(&mut self, transport: Transport) {
-        (self.is_crowded, self.refusal_cost) = (true, cost(transport) as u8);
+    /// Notes that a relay of so many `listed` is full. One may lie or have stalled, so it takes several to show a crowd.
+    pub fn note_full(&mut self, transport: Transport, listed: usize) {
+        self.full_relays = self.full_relays.saturating_add(1);
+        self.is_crowded = usize::from(self.full_relays) >= listed.div_ceil(2).min(FIRST_STEPS as usize / 2);
+        (self.is_answered, self.refusal_cost) =
+            (self.full_relays == 1 && !self.is_crowded, cost(transport) as u8);
     }
 
     pub fn hurry_race(&mut self, at: Nanos) {
@@ -126,7 +131,10 @@ impl Subscriber {
             .budget
             .ready_at(UNPROMPTED, opening + farewell)
             .max(search.purse.ready_at(self.purse(now), packets));
-        first.max(search.stepped_at.map_or(-NEVER, |at| at + pause)).max(paid_at)
+        first
+            .max(search.stepped_at.map_or(-NEVER, |at| at + pause))
+            .max(paid_at)
+            .max(self.path_allows_step_at())
     }
 
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
@@ -150,6 +158,8 @@ impl Subscriber {
                 self.relays.next(transport, avoid.as_ref(), now)
             }
         };
+
+        self.own_path.stepped_at = now;
         let (is_patient, search) = (self.is_patient(survey, now), &mut self.search);
         search.noticed_at.get_or_insert(now);
         (search.steps, search.refusal_cost) = (search.steps.saturating_add(1), 0);
@@ -190,7 +200,7 @@ impl Subscriber {
     pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
         // So are those to a home that is always late, and always just in time to end a search before its first step.
         let is_idle = self.home.deadline.was_past_cap && self.search.steps == 0;
-        self.spend_from(is_idle || self.is_long(now), packets, now);
+        self.spend_from(is_idle || self.is_long(now) || self.own_path.round_trip.is_some(), packets, now);
     }
 
     fn spend_from(&mut self, takes_purse: bool, packets: f64, now: Nanos) {
@@ -241,11 +251,16 @@ impl Subscriber {
                 self.relays.rewind();
             }
             for contact in 0..self.contacts.len() {
-                if self.contacts[contact].role == Role::Candidate {
+                if self.contacts[contact].role == Role::Candidate && !self.keeps_candidates() {
                     self.dismiss(contact, now);
                 }
             }
         }
+    }
+
+    /// Whether a candidate that has lost to home is kept for the next result, which it may well bring sooner.
+    pub(super) fn keeps_candidates(&self) -> bool {
+        self.home.deadline.lags && self.own_path.round_trip.is_none()
     }
 
     /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
@@ -437,6 +452,7 @@ impl Subscriber {
             let silence =
                 search.stepped_at.unwrap_or(began) - search.streamed_at.unwrap_or(began).max(self.heard_at);
             let tries = 2 * search.stream_steps + u32::from(self.datagrams_work(now));
+            let tries = tries + 2 * u32::from(self.own_path.round_trip.is_some());
             silence >= PATIENT.pause(tries, 0) - JOIN_STEP / 2
                 || search.steps >= SHORTEST_ROUND as u32 * (1 + search.stream_steps)
                 // Relays that a user has named may stand behind proxies, so their second round is by stream.

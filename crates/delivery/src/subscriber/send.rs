@@ -3,13 +3,12 @@
 use rand::Rng;
 use tickproof_core::{Epoch, Nanos, QueryId};
 use tickproof_protocol::{
-    Backoff, Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
+    Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
 };
 
 use super::contact::{Link, Role, Transport};
 use super::query::{AtHome, Tracked};
 use super::{Action, LinkId, Subscriber};
-use crate::tuning::PATIENT;
 
 /// What is left of a datagram for queries.
 pub(super) struct Room(usize);
@@ -61,7 +60,7 @@ impl Subscriber {
             contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
         (contact.counter, contact.cookie_since) = (contact.counter + 1, cookie.is_none().then_some(now));
         contact.has_lease |= cookie.is_some();
-        let (is_home, timeout) = (contact.role == Role::Home, contact.timeout());
+        let is_home = contact.role == Role::Home;
         let by_datagram = |query: &&Tracked| query.at_home == AtHome::Asked(Transport::Datagrams);
         let ids = if is_home {
             self.queries.iter().filter(by_datagram).map(|query| query.id).collect()
@@ -76,8 +75,7 @@ impl Subscriber {
         if is_home {
             (self.home.is_confused, self.home.asked_at) = (false, now);
             if is_lacking {
-                let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
-                self.home.note_asked(timeout, pause.max(timeout), now);
+                self.await_repair(index, now);
             }
             self.queries
                 .iter_mut()

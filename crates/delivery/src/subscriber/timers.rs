@@ -1,6 +1,6 @@
 //! Every timer of a subscriber, in one table.
 
-use tickproof_core::{NEVER, Nanos};
+use tickproof_core::{NEVER, Nanos, SECOND};
 
 use super::Subscriber;
 use super::contact::{Role, Transport};
@@ -174,7 +174,9 @@ impl Subscriber {
             survey.is_unstarted |= query.due.is_none();
             survey.is_declined |= matches!(query.at_home, AtHome::Declined(_));
             if query.at_home == AtHome::Asked(Transport::Datagrams) {
-                survey.lost_at = survey.lost_at.min(overdue_at);
+                // Late updates that come in sequence are not lost, and a loss among them shows as a gap.
+                let next_at = if self.home.deadline.lags { active_at + SECOND + timeout } else { -NEVER };
+                survey.lost_at = survey.lost_at.min(overdue_at.max(next_at));
                 survey.has_gap |= query.has_gap;
             }
             if overdue_at <= now {

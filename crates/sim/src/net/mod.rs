@@ -248,6 +248,8 @@ impl Net {
             at += line
                 .link
                 .map_or(Some(Duration::ZERO), |link| self.links[link].pass(payload.wire_bytes(), at))?;
+        } else if let Some(link) = access.link.filter(|link| self.links[*link].unit == Unit::Packets) {
+            at += self.links[link].pass(payload.wire_bytes(), at)?;
         }
         let is_datagram = matches!(payload, Payload::Datagram(..));
         let is_cut = if to == End::User { access.cut_down } else { access.cut_up };

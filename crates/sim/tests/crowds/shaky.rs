@@ -1,8 +1,10 @@
 //! Machines that stall, and one that is too slow for its subscribers, are not taken for a relay's full link.
 
 use tickproof_sim::cases::shaky::Shaky;
-use tickproof_sim::cases::{Limit, Setup};
+use tickproof_sim::cases::{Crowd, Limit, Setup};
 use tickproof_sim::judge::Waits;
+use tickproof_sim::ms;
+use tickproof_sim::net::{Link, Unit};
 
 use crate::each;
 
@@ -50,5 +52,24 @@ fn the_rate_returns_once_the_subscribers_machines_are_no_longer_swamped() {
         shaky.set_speed(3.0);
         let waits = shaky.waits(10_000);
         assert!(recovery(&waits) <= 5, "late: {:.3?}", waits.late_by_second());
+    });
+}
+
+/// The search of its subscribers must not keep a machine swamped that has room for twice their demand.
+#[test]
+fn a_machine_that_was_swamped_for_two_seconds_gets_clear() {
+    each(1800, &[Limit::Processor], |setup| {
+        let mut crowd = Crowd::settle(Setup { load: 0.3, datagrams: true, ..setup });
+        let (net, demand) = (&mut crowd.world.net, crowd.demand[0] / 9.0);
+        let link = net.add_link(Link::queueing(Unit::Packets, 2.0 * demand, ms(200)));
+        let sharing = (0..setup.subscribers).step_by(9);
+        sharing.clone().for_each(|user| net.accesses[user].link = Some(link));
+        for (speed, milliseconds) in [(0.4, 2000), (2.0, 0)] {
+            crowd.world.net.links[link].rate = speed * demand;
+            crowd.world.run(milliseconds);
+        }
+        let span = crowd.watch(15_000);
+        let late = Waits::of(&crowd.world, span, sharing).late_by_second();
+        assert!(late[0] > 0.5 && late[10..].iter().all(|late| *late < 0.15), "late: {late:.3?}");
     });
 }
