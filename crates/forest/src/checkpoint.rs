@@ -105,6 +105,7 @@ fn put_trees(state: &State) -> Vec<u8> {
             out.put_varint(leaf.lane.into());
             put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, &mut out);
             leaf.chain.encode(&mut out);
+            out.put_varint(past.pages_code());
             past.spans.encode(&mut out);
             past.waiting.encode(&mut out);
         }
@@ -130,8 +131,9 @@ fn read_lane(reader: &mut Reader<'_>, unseen: &mut [bool]) -> Result<(Leaf, Past
     }
     leaf.totals.read_change(reader.varint()?, Depth::Turnover, reader)?;
     leaf.chain = Digest::decode(reader)?;
+    let pages = reader.varint()?.checked_sub(1);
     let (spans, waiting) = (Carried::decode(reader)?, Carried::decode(reader)?);
-    Ok((leaf, Past { peaks: read_peaks(reader)?, spans, waiting }))
+    Ok((leaf, Past { peaks: read_peaks(reader)?, pages, spans, waiting }))
 }
 
 fn read_peaks(reader: &mut Reader<'_>) -> Result<Peaks, Malformed> {

@@ -106,10 +106,11 @@ impl Peaks {
     }
 
     /// These and a finished page. Appends the number of merges that this causes, and then the two children of
-    /// each as a blob, lowest first. `wrap` makes the child of a new span from its height, its summary and its split.
+    /// each as a blob, lowest first. There are at most `most_merges`. `wrap` makes the child of a new span from its height, its summary and its split.
     pub fn with_page(
         &self,
         page: u64,
+        most_merges: u32,
         mut summary: Summary,
         mut child: Digest,
         mut wrap: impl FnMut(u8, &Summary, Digest) -> Digest,
@@ -124,8 +125,10 @@ impl Peaks {
             label.clear();
             put_span_label(&SpanLabel { height, epochs: epochs.clone(), summary: &[] }, label);
             put_summary(&summary, label);
-            let left =
-                older.newest().map(|peak| (peak, peak.span())).filter(|(_, span)| span.height == height);
+            let left = older
+                .newest()
+                .map(|peak| (peak, peak.span()))
+                .filter(|(_, span)| span.height == height && u32::from(height) < most_merges);
             let Some((peak, left)) = left else {
                 let digest = put_span(label, child, out);
                 let peaks = older.with_stored(height, epochs.start, &out[start..], digest);

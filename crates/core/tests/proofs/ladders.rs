@@ -117,7 +117,8 @@ fn the_spans_of_quiet_lanes_have_ladders_that_are_exact_also_after_an_upgrade_or
 
 #[test]
 fn a_filtered_first_window_is_small_and_every_byte_of_its_ladders_is_checked() {
-    let epochs = 65 * PAGE_EPOCHS;
+    // Two pages before the lane's origin, and a span of 64.
+    let epochs = 66 * PAGE_EPOCHS;
     let world = World::new(&market(&mut StdRng::seed_from_u64(1), epochs, true), epochs);
     let selections = [
         ("vwap", "qty >= 3"),
@@ -128,7 +129,7 @@ fn a_filtered_first_window_is_small_and_every_byte_of_its_ladders_is_checked() {
         let query = format!("SELECT {columns} FROM trades WHERE symbol = 'A' AND {bound} WINDOW 1h EVERY 1h");
         let (client, view) = (world.subscribe(&query, world.last()), world.views.last().unwrap());
         let (frame, mut honest) = (client.peek(view).unwrap(), [client.clone()]);
-        assert!(take_bundles(view, &mut honest, usize::MAX) < 4000, "{} B: {query}", frame.len());
+        assert!(take_bundles(view, &mut honest, usize::MAX) < 4500, "{} B: {query}", frame.len());
         honest[0].assert_exact();
         for proof in damaged(update(&frame).proof, 8).filter(|proof| proof != update(&frame).proof) {
             assert!(

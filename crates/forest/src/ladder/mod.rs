@@ -26,7 +26,7 @@ pub(crate) const SEGMENT_TRADES: u64 = 48;
 pub(crate) const PAGE_TRADES: u64 = 96;
 /// So has a span of twice this height, and one of this height with at least [`SPAN_TRADES`].
 pub(crate) const SPAN_HEIGHT: u8 = 3;
-/// Lanes that trade in every page end their spans together, so each ladder more adds to one slow epoch.
+/// A span with fewer costs a proof little more than its ladder would, and every ladder slows a page's end.
 pub(crate) const SPAN_TRADES: u64 = 192;
 
 /// Rungs by axis, where there are any.

@@ -83,7 +83,10 @@ impl Step<'_> {
             let gathered =
                 gathered.get_or_insert_with(|| Gathered::new(segment.name.is_empty(), self.format));
             if gathered.settled.is_none() && offset >= u64::from(*place) % SETTLING_EPOCHS {
-                gathered.settled = Some(block.pasts[*place as usize % BLOCK_LANES].settled());
+                gathered.settled = Some(
+                    block.pasts[*place as usize % BLOCK_LANES]
+                        .settled(leaves.leaves[*place as usize % BLOCK_LANES].lane, self.format),
+                );
             }
             Ok((summary.scale, stats, gathered.add(offset as u8, segment, &summary, &stats)?.map(Arc::new)))
         });
@@ -188,7 +191,7 @@ impl Ending<'_> {
             ladders.digest(by_time)
         };
         let child = Node::PAGE.digest(&[digests[0], hang(0, &rungs, links, &mut blobs)]);
-        let past = settled.unwrap_or_else(|| self.past.settled());
+        let past = settled.unwrap_or_else(|| self.past.settled(leaf.lane, self.format));
         let wrap = |height: u8, summary: &Summary, split: Digest| {
             let count = summary.sides.iter().map(|side| side.sums.count).sum();
             if height != 2 * SPAN_HEIGHT && (height != SPAN_HEIGHT || count < SPAN_TRADES) {
@@ -204,7 +207,14 @@ impl Ending<'_> {
             )
         };
         let mut merges = Vec::with_capacity(512);
-        let peaks = past.peaks.with_page(self.page, summary, child, wrap, &mut merges);
+        let peaks = past.peaks.with_page(
+            self.page,
+            past.pages.map_or(u32::MAX, u64::trailing_ones),
+            summary,
+            child,
+            wrap,
+            &mut merges,
+        );
 
         let digests = [digests[0], digests[1], digests[2], links, self.lane.spine];
         let ladders = (self.format == Format::Two).then_some((leaf.lane, &listed[..], &stored[..]));

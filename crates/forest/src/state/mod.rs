@@ -362,6 +362,7 @@ impl State {
                 for (leaf, past) in leaves.leaves.iter().zip(self.blocks[*index].pasts.iter()) {
                     hasher
                         .put(&leaf.lane.to_le_bytes())
+                        .put(&past.pages_code().to_le_bytes())
                         .put(&past.spans.digest().0)
                         .put(&past.waiting.digest().0);
                 }

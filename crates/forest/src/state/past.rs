@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::ladder::Axis;
-use tickproof_core::{Digest, Tag};
+use tickproof_core::{Digest, Format, Tag};
 
 use crate::GENUINE;
 use crate::ladder::{Both, Rungs, SPAN_HEIGHT, tally_loose};
@@ -83,6 +83,9 @@ fn put(rungs: &Both, out: &mut Vec<u8>) {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Past {
     pub peaks: Peaks,
+    /// Its pages since its *origin*, once it has had that. No span reaches back past it. Lanes that trade in every page
+    /// would otherwise all end their spans with one page, which would take several times as long as the others.
+    pub pages: Option<u64>,
     /// The rungs of the lower span, and then those of the higher without it.
     pub spans: Carried,
     /// What has yet to join them: the newest page's rungs, and then the *loose* trades of each page that had too few
@@ -91,9 +94,15 @@ pub(crate) struct Past {
 }
 
 impl Past {
-    /// The same, ready for the end of its next page.
-    pub(super) fn settled(&self) -> Self {
-        let ((page, loose), parts) = (self.waiting.split(), self.peaks.pages() % SPAN_PARTS);
+    /// The same, ready for the end of its next page. Its origin is the first time in format 2 that it has as many pages as
+    /// the number of its `lane`, modulo those of the lower span.
+    pub(super) fn settled(&self, lane: u32, format: Format) -> Self {
+        let Some(pages) = self.pages else {
+            let is_origin =
+                format == Format::Two && self.peaks.pages() % SPAN_PARTS == u64::from(lane) % SPAN_PARTS;
+            return Self { peaks: self.peaks.clone(), pages: is_origin.then_some(0), ..Self::default() };
+        };
+        let ((page, loose), parts) = (self.waiting.split(), pages % SPAN_PARTS);
         let is_due = page != [[]; 2] || loose.len() >= LOOSE_BYTES || parts == 0 || parts == SPAN_PARTS - 1;
         if !is_due {
             return self.clone();
@@ -107,7 +116,12 @@ impl Past {
             put(&lower, &mut spans);
             spans.extend_from_slice(higher);
         }
-        Self { peaks: self.peaks.clone(), spans: Carried::new(&spans), waiting: Carried::default() }
+        Self { spans: Carried::new(&spans), waiting: Carried::default(), ..self.clone() }
+    }
+
+    /// What a checkpoint and a head hold of [`Self::pages`]: 0, or 1 more.
+    pub fn pages_code(&self) -> u64 {
+        self.pages.map_or(0, |pages| pages + 1)
     }
 
     /// The rungs of the span of `height` that ends with a settled lane's next page, given those of that page.
@@ -119,11 +133,13 @@ impl Past {
 
     /// A settled lane once `peaks` have its next page, whose rungs by axis or else `loose` trades are given as blobs.
     pub(super) fn with_page(&self, peaks: Peaks, rungs: &[u8], loose: &[u8]) -> Self {
-        if peaks.pages().is_multiple_of(SPAN_PARTS * SPAN_PARTS) {
-            return Self { peaks, ..Self::default() };
+        let pages = self.pages.map(|pages| pages + 1);
+        if pages.is_none_or(|pages| pages.is_multiple_of(SPAN_PARTS * SPAN_PARTS)) {
+            return Self { peaks, pages, ..Self::default() };
         }
         Self {
             peaks,
+            pages,
             spans: self.spans.clone(),
             waiting: Carried::new(&[rungs, self.waiting.split().1, loose].concat()),
         }
