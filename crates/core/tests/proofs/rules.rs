@@ -1,6 +1,7 @@
 //! Rules that prover and verifier share. A change to one keeps them in step, so only the format's own figures show it.
 
 use tickproof_core::Epoch;
+use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::plan::Plan;
 use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::proof::totals::Depth::{Close, Turnover, Volume};
@@ -43,4 +44,11 @@ fn a_query_reads_only_the_totals_that_it_needs() {
     }
     let rests = ["WHERE symbol = 'A' WINDOW 1s", "WHERE symbol IN ('A', 'B') WINDOW 1s"];
     assert_eq!(rests.map(|rest| plan("close", rest).uses_totals()), [true, false]);
+}
+
+#[test]
+fn a_node_is_cut_only_by_a_window_that_starts_strictly_inside_it() {
+    let plan = plan("count", "WHERE qty > 1 WINDOW 10s EVERY 6400ms");
+    let pass = Pass::entering(&plan, plan.schedule(Epoch(99)), 0, 100);
+    assert_eq!([32..64, 32..96, 64..96].map(|epochs| pass.cut_at(&epochs)), [None, Some(64), None]);
 }

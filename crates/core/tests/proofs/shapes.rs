@@ -8,9 +8,9 @@ use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Epoch, MAX_SYMBOL_BYTES, Price, Qty, Rejection, Seq, Tag};
 
-use crate::history::{EPOCHS, FIRST, busy_history, history};
+use crate::history::{EPOCHS, FIRST, busy_history, history, trades};
 use crate::random;
-use crate::world::{World, bundle, update};
+use crate::world::{World, bundle, take_bundles, update};
 
 /// Why a made-up first window is rejected.
 fn rejection(query: &str, method: Method, proof: &[u8]) -> Rejection {
@@ -103,17 +103,51 @@ fn a_false_lane_under_a_signed_node_is_a_wrong_root_and_a_missing_key_is_not() {
     let world = World::new(&Vec::from_iter(busy_history().into_iter().take(3000)), 2);
     let client = world.subscribe("SELECT count FROM trades WHERE symbol = 'B' WINDOW 1s", 1);
     let genuine = bundle(&world.views[1], &mut [client.clone()], 0);
-    let Some(Ok(Claim::Update { anchor: Anchor::Node(mut signed), update, bytes })) =
+    let Some(Ok(Claim::Update { anchor: Anchor::Node(mut signed), update, .. })) =
         Bundle::new(&genuine).next()
     else {
         panic!("it is not under the cut")
     };
-    assert_eq!(bytes, genuine.len(), "an anchor counts with its first update");
     signed.signature[0] ^= 1;
     for (serial, why) in [(1, Rejection::WrongRoot), (2, Rejection::UnknownKey(2))] {
         signed.serial = serial;
         let outcome =
             client.clone().subscription.accept(&mut world.keyring(), &Anchor::Node(signed), &update);
         assert_eq!(outcome, Err(why));
+    }
+}
+
+#[test]
+fn each_byte_of_a_bundle_counts_with_one_update() {
+    let world = World::new(&history(), 20);
+    let mut clients = [9, 19].map(|first| world.subscribe("SELECT count FROM trades WINDOW 1s", first));
+    let genuine = bundle(&world.views[19], &mut clients, usize::MAX);
+    let bytes = |claim| if let Ok(Claim::Update { bytes, .. }) = claim { bytes } else { 0 };
+    assert_eq!(Bundle::new(&genuine).map(bytes).sum::<usize>(), genuine.len());
+}
+
+#[test]
+fn a_renewed_window_builds_on_nothing_that_is_held() {
+    let world = World::new(&trades(&["4000 A 1 1"]), 4099);
+    let queries = ["1s", "409700ms"].map(|window| format!("SELECT count FROM trades WINDOW {window}"));
+    let (mut brief, mut long) = (world.subscribe(&queries[0], 4097), world.subscribe(&queries[1], 0));
+    // It says that the lane is as it was, which as a whole window would mean no trades.
+    let frame = brief.follow(4097).peek(&world.views[4098]).unwrap();
+    let outcome = long.catch_up(4097).offer(4098, &update(&frame));
+    assert_eq!(outcome, Err(Rejection::Shape("it builds on a lane that is not held")));
+    long.follow(4098).assert_exact();
+}
+
+#[test]
+fn tables_for_another_first_window_are_a_lie_unless_relays_could_differ_on_where_that_ends() {
+    let world = World::upgraded(random::feed(), &history(), 100, 64);
+    let query = "SELECT symbol, close FROM trades GROUP BY symbol WINDOW 1s";
+    for (first, began_on_lanes) in [(70, true), (80, false)] {
+        let mut clients = [world.subscribe(query, first)];
+        world.views[70..=80].iter().for_each(|view| _ = take_bundles(view, &mut clients, usize::MAX));
+        let frame = clients[0].peek(&world.views[81]).unwrap();
+        let proof = [&[1], &update(&frame).proof[1..]].concat();
+        let why = clients[0].offer(81, &Update { proof: &proof, ..update(&frame) }).unwrap_err();
+        assert_eq!(matches!(why, Rejection::OutOfPlace { .. }), began_on_lanes, "{why}");
     }
 }
