@@ -84,7 +84,7 @@ fn a_liar_is_caught_on_every_transport() {
         let run = tickproof(dir.path(), &[&args[..], transport].concat()).succeeds();
         let report = checked_report(&run.stdout());
         assert!(report["rejections"].as_u64() > Some(0), "{transport:?}: {report}");
-        assert_eq!(report["subscribers_by_relay"][1], 40, "{transport:?}: {report}");
+        assert!(report["faults"][0]["left"].as_u64() > Some(0), "{transport:?}: {report}");
     }
 }
 
