@@ -68,8 +68,10 @@ pub(crate) async fn run(shared: &Shared) {
         let known = *leader.borrow_and_update();
         let reason = match known {
             Some(id) if id == shared.id => tokio::select! {
-                Err(reason) = Tenure::run(shared) => reason,
+                biased;
                 _ = leader.changed() => continue,
+                () = shared.consensus.gives_way() => "this node is slow, and is handing over the lead".into(),
+                Err(reason) = Tenure::run(shared) => reason,
             },
             Some(id) => format!("exchange-{id} leads"),
             None => "no leader is elected".into(),

@@ -108,11 +108,13 @@ impl Consensus {
                 alone_since = None;
             } else if alone_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_FOR {
                 tracing::warn!(cause, "handing over the lead, since this node alone is slow");
+                self.giving_way.send_replace(true);
                 // A successor must first have the whole log, and over a slow link that takes too long.
                 if own.is_none() || !self.hand_over().await {
                     blamed_link = own.map_or(Some(Instant::now()), |_| blamed_link);
                     self.fall_silent().await;
                 }
+                self.giving_way.send_replace(false);
                 alone_since = None;
             }
         }

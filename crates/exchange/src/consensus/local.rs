@@ -57,6 +57,7 @@ pub(crate) struct Consensus {
     pub(super) keeper: Mutex<Keeper>,
     /// Whether this node's disk and signing keep up with the log.
     pub(super) keeps_up: AtomicBool,
+    pub(super) giving_way: watch::Sender<bool>,
     pub(super) brakes: Arc<Brakes>,
 }
 
@@ -94,6 +95,7 @@ impl Consensus {
             caught_up: watch::Sender::default(),
             keeper: Mutex::new(Keeper::new(boot)),
             keeps_up: AtomicBool::new(false),
+            giving_way: watch::Sender::default(),
             brakes: Arc::default(),
         })
     }
@@ -170,6 +172,12 @@ impl Consensus {
     /// The last leader that this node heard of.
     pub(crate) fn leader(&self) -> watch::Receiver<Option<NodeId>> {
         self.leader.subscribe()
+    }
+
+    /// Waits until this node hands over the lead for being slow. Its Raft may learn of the successor much later, since
+    /// it must first store that one's vote.
+    pub(crate) async fn gives_way(&self) {
+        self.giving_way.subscribe().wait_for(|giving_way| *giving_way).await.ok();
     }
 
     /// Raft's term, which rises with every election.

@@ -126,6 +126,7 @@ fn a_connected_majority_goes_on_although_one_of_it_still_hears_the_old_leader() 
     members.network.kill(Node::Exchange(dead)).unwrap();
     members.lines.lock().cut = [[leader, d], [leader, e]].into();
     goes_on(&mut scene);
+    assert!(members.network.leader().unwrap() != Node::Exchange(leader));
     scene.finish();
 }
 
