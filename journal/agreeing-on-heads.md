@@ -31,6 +31,24 @@ From an epoch's end to its first acknowledgement, p50 in ms, in three alternatin
 So agreement costs 3 ms side by side, where the leader waits for a follower that shares its cores. At a distance it costs a round trip, and cost half of one more while the news of
 a commit waited for the answer to the last request.
 
+### Where the time goes
+
+Three nodes on 13 cores of a quiet machine, with 1,000 symbols. Each figure is the median of three runs' p50, in ms after the epoch's end, over all nodes:
+
+| Trades/s | Committed | Built | Agreed | Offered | Its p99, each run |
+|---|---|---|---|---|---|
+| 400,000 | 2.2 | 12.5 | 13.2 | 17.7 | 76, 33, 33 |
+| 1,200,000 | 2.9 | 26.1 | 27.6 | 31.9 | 69, 96, 41 |
+
+So with cores of their own, agreement costs 0.7 and 1.5 ms. Four fifths of the time is building the trees and signing the cut, whose signatures were still made on four threads. Tried or weighed for the rest:
+
+| Idea | Verdict |
+|---|---|
+| End the epoch by a thread's sleep, as Tokio's timers are up to 2 ms late; and time entries so that the `Seal` finds the disk idle | Kept. A lone node now commits 1.1 ms after the end. On a busy machine the gain was lost in the noise |
+| Sign with ring | 20.4 µs a signature, against dalek's 19.9 |
+| No huge pages, whose zeroing showed in the profile | Offered after 18.4 ms, against 17.7 |
+| Build an epoch while its `Seal` commits, or sign while waiting for agreement | Not built. They would gain 2 ms and under 1 ms, and would bring uncommitted trades or unagreed heads to the signing thread |
+
 ## Nodes that are all old copies
 
 Only relays can know. Two questions were open.
@@ -55,3 +73,8 @@ say nothing. `keys rotate` is therefore also the way to give a history up.
 
 The streams' row counts cannot be rebuilt from a relay, since the feed does not say who published a trade. If any trade is taken back, every stream is forgotten, and a
 resume is refused with that reason.
+
+That refusal covers names never used, since any may have been. A job that always passes `--resume` would thus fail for ever, so the message names the way out, a new publisher.
+
+At 400,000 trades/s, a backup of 12 s of history took 0.4 to 0.9 s. Every node was erased 12 s later, with the publisher running. All were on time 1.4 to 1.5 s after their start and had all history
+after 2.8 s, with each of about 9.7 million acknowledged trades (three runs, one relay, quiet machine). One that is acknowledged and has reached no relay when all disks go is lost, and its publisher is told.

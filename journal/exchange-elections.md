@@ -1,5 +1,7 @@
 # Replacing a leader quickly
 
+Timeouts now follow the round trip, and a slow leader gives way: see [slow and far members](slow-and-far-members.md).
+
 Acknowledgements must resume within 700 ms of a leader's death, and a busy machine must not cause elections. All figures
 are from `crates/lab/examples/acks.rs` on 32 shared cores: three processes, 400,000 trades/s, and the time from the fault
 to the first acknowledgement of a later epoch.

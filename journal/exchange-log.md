@@ -1,5 +1,7 @@
 # What the exchange replicates
 
+Nodes now [agree on a head before signing it](agreeing-on-heads.md), and snapshots are [rarer with many symbols](packs.md).
+
 ## Trades as they come, and a small seal
 
 A subscriber's wait starts at the epoch's end, so as little as possible should be left to do then. One entry an

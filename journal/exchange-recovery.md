@@ -1,5 +1,7 @@
 # A node that cannot trust its disk
 
+Since extended to [a clean restart while another node is dead](slow-and-far-members.md), and to [nodes that are all old copies](agreeing-on-heads.md).
+
 ## The problem
 
 Raft is safe only if nodes remember. A trade is acknowledged on A and B while C is cut off; A stops; B returns with

@@ -1,6 +1,6 @@
 # Members that are slow, or far
 
-All figures are from `crates/lab/examples/acks`, with three processes at 400,000 trades/s, on four cores of a shared machine. With `--round-trip` each node has a network
+All figures are from `crates/lab/examples/acks`, with three processes at 400,000 trades/s, on four cores of a shared machine, or where it says *quiet* on 5 to 7 cores of a quiet one. With `--round-trip` each node has a network
 namespace of its own, with CUBIC and an MTU of 1,500.
 
 ## A slow follower stopped all trading
@@ -14,7 +14,14 @@ leader's log reached its limit after two minutes.
 | Cut it off once the log is large | It serves a feed that is a minute old, and is that far behind if the other follower dies |
 | **Cut it off when its oldest unanswered entry is due to be dropped** | Kept. It then gets the snapshot, exactly as after being dead |
 
-With a link of 6 MB/s to one follower, acknowledgements took 110 ms (p99) for the next 30 s, against 112 before, and the leader's log stayed under 80 MB.
+One follower is slowed, and the figures are the p99 of acknowledgements in ms, from a trade's submission:
+
+| Its fault | Run | Before | Since | The largest log at the end |
+|---|---|---|---|---|
+| A link of 6 MB/s, for ten minutes | Quiet, data in memory | 155 | 127 | 65 MB |
+| Syncs of 700 ms, for 38 s | Quiet, three runs | 124, 125, 121 | 123, 121, 120 | 53 MB |
+
+Two more quiet runs of the first case were made, and lost by the script that gathered them. With the cut-off taken out, the tests of a slow link and a slow disk fail.
 
 ## Pipelining
 
@@ -28,11 +35,14 @@ With members 20 ms apart, it took an epoch's acknowledgement from 62, 72 and 69 
 The old rule handed over only when nothing at all was applied for a second. Now every node judges itself, and a leader gives way when it has been slow for 500 ms while a
 majority without it says that it keeps up.
 
-| Slow | How a node sees it | Longest acknowledgement |
-|---|---|---|
-| Disk, or signing | A write, or a committed entry, has waited 250 ms | Tested for the hand-over, not timed |
-| Processor: it runs 2 ms in 50 | Its timers are late | 0.3 s. Without this sign, 1.8 s and no hand-over in 8 s |
-| Link: 6 MB/s | Commits are late although all keep up | 1.8 s; 2.0 and 4.9 s before the change below |
+| Slow | How a node sees it | Another leads after, s (quiet, three runs) | Longest acknowledgement, s |
+|---|---|---|---|
+| Disk (syncs of 700 ms), or signing | A write, or a committed entry, has waited 250 ms | 0.80, 0.85, 0.80 | 0.16, 1.15, 1.15 |
+| Processor: it runs 2 ms in 50 | Its timers are late. Without this sign there was no hand-over in 8 s | 0.89, 0.68, 0.85 | 0.73, 0.57, 0.63 |
+| Link: 6 MB/s | Commits are late although all keep up | 1.91, 1.85, 1.85 | 1.80, 1.72, 1.62; once 4.9 before the change below |
+
+The second's wait with a slow disk came *after* the hand-over. The old leader must store its successor's vote before it hears of it, and meanwhile kept its publishers. It now sends them on as
+it begins to give way. The wait had come in 3 runs of 14, and has come in none of 10 since.
 
 The starved processor was a wrong guess: it was expected to show as a backlog, but such a leader reads its publishers slowly and is never behind with what it has read. On
 the slow link, questions to the followers were lost among the entries, and each loss started the 500 ms again. They are now asked in the background, and an answer counts for 1.5 s.
@@ -51,13 +61,25 @@ handshakes, two round trips each for the pre-vote, the vote and the entries, so 
 
 | Round trip | Failover, p50 and longest | Before |
 |---|---|---|
-| 20 ms | 0.49 and 0.68 s, of 5 | 0.9 s |
-| 120 ms | 1.6 and 2.7 s, of 4 | Publishers were dropped over and over |
+| 20 ms | 0.51 and 0.71 s, of 5 (quiet) | 0.9 s |
+| 120 ms | 1.7 and 2.9 s, of 4 (quiet) | Publishers were dropped over and over |
 
 At 120 ms a returning member took 5 to 8 s to catch up, probably because Linux's socket buffers of 4 MB leave little above the feed's 10 MB/s.
 
-At 40 ms and 0.5% loss, CUBIC's usual formula gives 0.6 MB/s, so both ends ask for BBR. Then the whole rate was acknowledged, 130 ms after the epoch's end (p99 367), and with publishers
-as far away 163 ms (238); one run each. Nearly every epoch loses a packet and waits a round trip for it. An erasure code, as on the feed, would spare that, but members are meant to be near.
+## CUBIC or BBR
+
+The first answer to loss was that every link asks for BBR. Then, on separate machines with no loss at all, one member applied a `Seal` 120 to 150 ms late every few seconds. The guess was its disk.
+It was BBR, which drops to four packets a round trip for 200 ms every 10 s, to measure the line. Quiet runs, in ms from an epoch's end:
+
+| Option | 4 ms apart, no loss: the latest `Seal` on any node in 32 s | 40 ms apart, 0.5% loss: acknowledged, p50 and p99 |
+|---|---|---|
+| CUBIC always | As in the last row | 49,000 trades/s of 400,000, and three elections (one run) |
+| BBR always (040a7c0) | 147, 176, 137 | 130 and 367 (one run, not quiet) |
+| BBR beyond some round trip | Not built: a far line without loss would keep the pauses, and a near one with loss would fail | |
+| **BBR while the loss is too much for CUBIC** | 14, 110, 13 | 120 and 296, 123 and 471, 124 and 342 |
+
+Each connection looks at its retransmissions and round trip four times a second, and applies Mathis's formula. The one late `Seal` of 110 ms is unexplained. With publishers as far away, the last case takes 147, 144 and 151 ms (p50).
+Nearly every epoch then loses a packet and waits a round trip for it. An erasure code, as on the feed, would spare that, but members are meant to be near.
 
 ## A clean restart while another node is dead
 
