@@ -9,11 +9,18 @@ const MAX_BYTES: usize = 4 << 20;
 /// About what an entry takes beside its bundle and its stream.
 const ENTRY_BYTES: usize = 256;
 
-/// The bundles that have been proven against one view, each with the stream as it left that.
+struct Bundle {
+    bytes: Vec<u8>,
+    packed: Packed,
+    /// The stream that it was proven for, afterwards.
+    stream: Stream,
+}
+
+/// The bundles that have been proven against one view.
 #[derive(Default)]
 pub(crate) struct SharedBundles {
     /// Subscribers choose the keys, so the hash is keyed.
-    bundles: HashMap<(StreamKey, u32, Packing), (Vec<u8>, Packed, Stream)>,
+    bundles: HashMap<(StreamKey, u32, Packing), Bundle>,
     bytes: usize,
 }
 
@@ -40,15 +47,18 @@ impl SharedBundles {
         out: &mut Vec<u8>,
     ) -> Packed {
         let (key, start) = ((stream.key(), id, packing), out.len());
-        if let Some((bundle, packed, proven)) = self.bundles.get(&key) {
-            out.extend_from_slice(bundle);
+        if let Some(Bundle { bytes, packed, stream: proven }) = self.bundles.get(&key) {
+            out.extend_from_slice(bytes);
             stream.share(proven);
             return packed.clone();
         }
         let packed = prover.bundle(view, [(id, &mut *stream)], packing, out);
         self.bytes += out.len() - start + stream.memory_bytes() + ENTRY_BYTES;
         if self.bytes <= MAX_BYTES && packed.failed.is_empty() {
-            self.bundles.insert(key, (out[start..].into(), packed.clone(), stream.clone()));
+            self.bundles.insert(
+                key,
+                Bundle { bytes: out[start..].into(), packed: packed.clone(), stream: stream.clone() },
+            );
         }
         packed
     }
