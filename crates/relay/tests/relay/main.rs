@@ -4,6 +4,7 @@
 
 mod admission;
 mod datagrams;
+mod memory;
 mod overload;
 mod peer;
 mod serving;
