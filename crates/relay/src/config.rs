@@ -39,7 +39,7 @@ pub struct Config {
     pub threads: usize,
     /// Whether subscribers may use datagrams, on the listener's port.
     pub datagrams: bool,
-    /// The interface on which datagrams leave as raw frames, at a third of the cost. It is off by default because
+    /// The interface on which datagrams leave as raw frames, at half a socket's cost. It is off by default because
     /// they pass by the firewall and traffic control, and need `CAP_NET_RAW`. Turn it on where the relay's processor is
     /// what limits it. See `journal/raw-frames.md`.
     pub raw: Option<Arc<Interface>>,

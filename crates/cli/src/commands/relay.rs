@@ -81,7 +81,7 @@ pub struct Args {
     /// Send every update by TCP, and leave the UDP port closed
     #[arg(long)]
     no_datagrams: bool,
-    /// Send datagrams as raw frames on this interface, at a third of the cost. They pass by the firewall
+    /// Send datagrams as raw frames on this interface, at half a socket's cost. They pass by the firewall
     #[arg(long, value_name = "IFACE")]
     raw: Option<String>,
     /// Admit joiners however late updates are. Only for measuring what a relay can hold

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -71,13 +72,13 @@ fn wait_for_refusal(mut watch: Run, words: &str) {
 }
 
 /// Writes `chain.pem` and `key.pem`, and a copy of the chain called `name`.
-fn issue(network: &Network, name: &str, last_year: i32) {
+fn issue(dir: &Path, name: &str, last_year: i32) {
     let key = rcgen::KeyPair::generate().unwrap();
     let mut wanted = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
     wanted.not_after = rcgen::date_time_ymd(last_year, 1, 1);
     let chain = wanted.self_signed(&key).unwrap().pem();
     for (file, pem) in [(name, &chain), ("chain.pem", &chain), ("key.pem", &key.serialize_pem())] {
-        fs::write(network.dir().join(file), pem).unwrap();
+        fs::write(dir.join(file), pem).unwrap();
     }
 }
 
@@ -107,7 +108,7 @@ fn a_second_relay_on_a_folder_is_refused_and_touches_nothing() {
 #[test]
 fn a_certificate_is_renewed_and_watched_while_subscribers_stay() {
     let network = Network::start(1);
-    issue(&network, "first.pem", 4000);
+    issue(network.dir(), "first.pem", 4000);
     let mut relay =
         OwnRelay::start(&network, &["--tls-cert", "chain.pem", "--tls-key", "key.pem", "--tls-only"]);
     let secure = format!("tls://{}", relay.address);
@@ -115,20 +116,34 @@ fn a_certificate_is_renewed_and_watched_while_subscribers_stay() {
     staying.wait_for_event("it is served", |event| event["event"] == "result");
     wait_for_refusal(watch(&network, &relay.address, &[COUNT]), "only over TLS");
 
-    issue(&network, "second.pem", 4001);
+    issue(network.dir(), "second.pem", 4001);
     relay.run.signal(Signal::HUP);
     relay.wait_for_log("a new TLS certificate");
     fs::write(network.dir().join("key.pem"), "half").unwrap();
     relay.wait_for_log("keeps its old TLS certificate: cannot read a private key");
     watch(&network, &secure, &["--tls-ca", "second.pem", "--count", "1", COUNT]).succeeds();
 
-    issue(&network, "expired.pem", 2001);
+    issue(network.dir(), "expired.pem", 2001);
     relay.wait_for_page("/readyz", "its TLS certificate has expired");
     relay.wait_for_page("/metrics", "tickproof_relay_certificate_end_seconds 978307200");
     // It trusts only the first certificate, so its connection has lasted.
     let seen = staying.events().len();
     wait_until("it is still served", || staying.events()[seen..].iter().any(|event| event["fresh"] == true));
     assert!(relay.run.is_running());
+}
+
+#[test]
+fn status_names_a_listed_relay_whose_certificate_has_expired() {
+    let keys = tempfile::tempdir().unwrap();
+    issue(keys.path(), "first.pem", 4000);
+    let flags = [("cert", "chain.pem"), ("key", "key.pem")];
+    let flags = flags.map(|(flag, file)| format!("--tls-{flag}={}", keys.path().join(file).display()));
+    let network = Network::with(|spec| (spec.relays, spec.relay_args) = (1, flags.into()));
+    issue(keys.path(), "expired.pem", 2001);
+    wait_until("status says so", || {
+        let mut status = network.run(&["status", "--feed", "feed.toml", "--quick"]);
+        status.exit_code() == Some(1) && status.stdout().contains("its TLS certificate has expired")
+    });
 }
 
 #[test]
@@ -175,6 +190,30 @@ fn every_metric_has_help_and_the_alerts_name_only_real_ones() {
     for name in words.filter(|word| word.starts_with("tickproof_")).chain(["tickproof_build_info"]) {
         assert!(page.contains(&format!("\n{name} ")) || page.contains(&format!("\n{name}{{")), "{name}");
     }
+}
+
+#[test]
+fn a_second_address_gets_datagrams_and_its_heavy_user_is_named() {
+    let network = Network::start(1);
+    let relay = OwnRelay::start_by(Command::new(PROGRAM), &network, "0.0.0.0", &[]);
+    let second = relay.address.replace("0.0.0.0", "127.0.0.9");
+    watch(&network, &second, &["--count", "10", COUNT]).succeeds();
+    wait_until("they were counted", || relay.metric("datagrams_total") >= 5.0);
+    let _market = network.run(&["generate", "--to", "publisher.toml", "--rate", "5000"]);
+    let _heavy = watch(&network, &second, &["SELECT * FROM trades WINDOW 100ms"]);
+    relay.wait_for_page("/metrics", "heaviest_bytes_per_second{address=\"127.0.0.");
+}
+
+#[test]
+fn a_websocket_frame_with_a_reserved_bit_is_answered_with_a_code() {
+    let network = Network::start(1);
+    let (mut socket, mut answer) = (TcpStream::connect(network.relay(0)).unwrap(), Vec::new());
+    let request = "GET / HTTP/1.1\r\nHost: relay\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+        Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+    socket.write_all(&[request.as_bytes(), b"\xc2\x80\0\0\0\0"].concat()).unwrap();
+    socket.read_to_end(&mut answer).unwrap();
+    let close = &answer[answer.windows(4).position(|end| end == b"\r\n\r\n").unwrap() + 4..];
+    assert_eq!((close[0], &close[2..4]), (0x88, &1002u16.to_be_bytes()[..]));
 }
 
 /// Only a pause longer than nginx's patience shows anything, so this takes 40 s, nearly all of them idle.
