@@ -41,7 +41,7 @@ pub const NONCE_EVERY: Nanos = 70 * SECOND;
 pub const UNPROMPTED: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
 /// What opening and closing a connection takes of that.
 pub const CONNECTION_PACKETS: f64 = 4.0;
-/// The pause after the first step of a search: two round trips on a far network, in which most searches end.
+/// The pause after each of the first two steps of a search: two round trips on a far network, in which most searches end.
 pub const FIRST_STEP: Nanos = 160 * MS;
 /// Packets a second for a search that has asked every relay twice. The trouble is then everywhere.
 pub const LONG_SEARCH_RATE: f64 = 0.8;
@@ -99,8 +99,8 @@ pub const FULL_WAIT: [Nanos; 2] = [100 * MS, 150 * MS];
 pub const TIGHT: f64 = 0.6;
 /// How long the door stays shut before every joiner is refused: longer than the recovery from a brief outage.
 pub const FULL_AFTER: Nanos = 8 * SECOND;
-/// The most of the rate that refusals take ahead of updates.
-pub const REFUSAL_SHARE: f64 = 0.25;
+/// The most of the rate that refusals take ahead of updates. Each spares the link several requests.
+pub const REFUSAL_SHARE: f64 = 0.75;
 /// A live update that has waited this long is late anyway, and becomes a catch-up.
 pub const SHED_WAIT: Nanos = 200 * MS;
 /// Packets in about two seconds from which a lease goes after the small ones, and after everything.

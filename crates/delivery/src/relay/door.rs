@@ -1,5 +1,6 @@
 //! Who gets a lease. Those already served come first, then those who resume, then joiners, then racers.
 
+use rand::Rng;
 use tickproof_core::{Nanos, Refusal};
 use tickproof_protocol::{Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want};
 
@@ -30,6 +31,9 @@ impl<S: Source> Relay<S> {
     #[inline]
     pub(super) fn note_strain(&mut self, now: Nanos) {
         let wait = self.queues.take_wait() + 2 * self.rate.gauge().standing();
+        if self.strain.has_crowd(self.stats.leases) {
+            self.rate.note_crowd(now);
+        }
         self.strain.note(wait, FULL_WAIT[usize::from(!self.rate.is_tight())], now);
     }
 
@@ -85,6 +89,7 @@ impl<S: Source> Relay<S> {
             (Some(slot), Some(_)) => Ok(Some(slot)),
             (None, None) => self.judge(&want).and_then(|()| {
                 let seat = self.census.check_seat(&self.limits, user, false, want.intent);
+                let seat = seat.or_else(|full| self.must_yield(&want, user, false).map(drop).ok_or(full));
                 seat.map(|()| None).map_err(|full| told(&want, full))
             }),
             (None, Some(_)) => self.take_seat(&want, user, false).map(|()| {
@@ -128,7 +133,7 @@ impl<S: Source> Relay<S> {
         };
         match &outcome {
             Ok(()) => self.open(slot),
-            Err(Some(declined)) => self.refuse_stream(slot, declined),
+            Err(Some(declined)) => self.refuse_lease(slot, declined),
             Err(None) => {
                 self.stats.ignored += 1;
                 self.dismiss(slot, &Reply::Bye);
@@ -137,14 +142,32 @@ impl<S: Source> Relay<S> {
         outcome.is_ok()
     }
 
-    pub(super) fn refuse_stream(&mut self, slot: u32, Declined(refusal, reason): &Declined) {
+    pub(super) fn refuse_lease(&mut self, slot: u32, Declined(refusal, reason): &Declined) {
         self.stats.refused += 1;
         self.dismiss(slot, &Reply::Refused { id: None, refusal: *refusal, reason });
     }
 
-    fn take_seat(&self, want: &Want<'_>, user: User, is_stream: bool) -> Result<(), TurnedAway> {
+    fn take_seat(&mut self, want: &Want<'_>, user: User, is_stream: bool) -> Result<(), TurnedAway> {
         self.judge(want)?;
+        if self.census.check_seat(&self.limits, user, is_stream, want.intent).is_err()
+            && let Some(slot) = self.must_yield(want, user, is_stream)
+        {
+            self.refuse_lease(slot, &Declined::busy("this relay is full, and your address holds much of it"));
+        }
         self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))
+    }
+
+    /// A lease of a far heavier user, which makes room when seats have run out. Such a user is in any small sample.
+    fn must_yield(&mut self, want: &Want<'_>, user: User, is_stream: bool) -> Option<u32> {
+        const SAMPLE: usize = 32;
+        let slots = self.leases.capacity().max(1);
+        let sample: [usize; SAMPLE] = std::array::from_fn(|_| self.random.random_range(0..slots));
+        let holders = sample.into_iter().filter_map(|slot| {
+            let lease =
+                self.leases.get(slot).filter(|lease| lease.is_open && (lease.is_stream() || !is_stream))?;
+            Some((slot as u32, lease.user))
+        });
+        self.census.heaviest(user, holders).filter(|_| want.intent != Intent::Race)
     }
 
     fn open(&mut self, slot: u32) {

@@ -116,6 +116,14 @@ impl Census {
         Ok(())
     }
 
+    /// The first of `holders` that must give up a seat for `user`: one whose address has an eighth of all that are taken,
+    /// and several times what `user` has.
+    pub(super) fn heaviest<T>(&self, user: User, mut holders: impl Iterator<Item = (T, User)>) -> Option<T> {
+        let counts = self.lock();
+        let least = (counts.all.subscribers / 8).max(4 * (counts.of(user).subscribers + 1));
+        holders.find(|(_, holder)| counts.of(*holder).subscribers > least).map(|(lease, _)| lease)
+    }
+
     /// Counts a query of this `weight`, if a lease that `has` so much already may have it.
     pub(super) fn take_query(
         &self,

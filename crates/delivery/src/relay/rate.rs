@@ -9,8 +9,8 @@ use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
 use super::gauge::{Gauge, Outcome, Round};
 use super::{Limits, LinkStats};
 use crate::tuning::{
-    CARRIED_FADE, CLEAR, CONGESTED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH, LOWEST_RATE, LOWEST_SHARE, MARGIN,
-    MARKS_PER_SECOND, REFUSAL_SHARE, ROUND, TIGHT, TOLERANCE, TRAIN_BYTES,
+    CARRIED_FADE, CLEAR, CONGESTED, CROWDED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH, LOWEST_RATE,
+    LOWEST_SHARE, MARGIN, MARKS_PER_SECOND, REFUSAL_SHARE, ROUND, TIGHT, TOLERANCE, TRAIN_BYTES,
 };
 
 /// What may be saved up: two ticks of a driver's timer.
@@ -30,6 +30,8 @@ pub(super) struct Rate {
     /// Since when the link has been clear, and work has waited long for the rate.
     wanting_since: Nanos,
     /// Rounds that ended, and those that cut the rate for a loss and for a queue.
+    /// When a crowd was last turned away.
+    crowded_at: Nanos,
     rounds: u64,
     cuts: [u64; 2],
     second_began: Nanos,
@@ -66,6 +68,7 @@ impl Rate {
             unanswered: (0, NEVER),
             congested_at: -NEVER,
             wanting_since: NEVER,
+            crowded_at: -NEVER,
             rounds: 0,
             cuts: [0; 2],
             second_began: 0,
@@ -174,20 +177,30 @@ impl Rate {
                 (pacer.carried * (1.0 - CARRIED_FADE)).max(pacer.live * (1.0 - self.gauge.unpassed()));
             (pacer.sent, pacer.live) = ([0.0, pacer.sent[0]], 0.0);
         }
-        // After an outage the link is tried afresh, the more gently the longer a round of marks takes.
         if self.unanswered.0 >= ROUND / 2 && now - self.unanswered.1 > SECOND {
-            for pacer in &mut self.pacers {
-                pacer.per_second = pacer.per_second.min(
-                    (1.0 + leases as f64 / (2 * ROUND) as f64)
-                        * pacer.carried.max(pacer.unit * leases as f64),
-                );
-            }
+            self.restart(leases);
         }
         // A few leases make too few marks to steer by, and are held back by their own paths.
         if leases < ROUND / 2 {
             self.pacers.iter_mut().for_each(|pacer| pacer.per_second = pacer.highest);
             self.gauge = Gauge::default();
         }
+    }
+
+    /// Call after an outage, when all `leases` are about to catch up. The link is tried afresh, the more gently the longer
+    /// a round of marks takes.
+    fn restart(&mut self, leases: usize) {
+        for pacer in self.pacers.iter_mut().filter(|_| leases >= ROUND) {
+            let usual = pacer.carried.max(pacer.unit * leases as f64);
+            pacer.per_second =
+                pacer.per_second.min(usual * (1.0 + leases as f64 / (2 * ROUND) as f64).max(2.0));
+        }
+    }
+
+    /// Call while a crowd is turned away. Signs of a full link are then more likely to be true, and a higher rate would
+    /// only let in more than fit. So the rate is warier for a while.
+    pub fn note_crowd(&mut self, now: Nanos) {
+        self.crowded_at = now;
     }
 
     /// Call for every echo, whether or not it has an outcome.
@@ -206,7 +219,8 @@ impl Rate {
         if excess >= CLEAR || self.pacers.iter().all(|pacer| pacer.wanting < GROW_WAIT) {
             self.wanting_since = now;
         }
-        let tolerance = (TOLERANCE[1] * usage.powi(4)).clamp(TOLERANCE[0], TOLERANCE[2]);
+        let at_need = if self.is_crowded(now) { TOLERANCE[1] / 2.0 } else { TOLERANCE[1] };
+        let tolerance = (at_need * usage.powi(4)).clamp(TOLERANCE[0], TOLERANCE[2]);
         if excess > tolerance {
             self.cut(round, tolerance, now);
         } else if excess < CLEAR || usage > 1.0 {
@@ -237,12 +251,13 @@ impl Rate {
     /// quickly once many are late anyway. `behind` is the share of leases that are.
     fn grow(&mut self, round: Round, usage: f64, behind: f64, now: Nanos) {
         // A higher rate would only move the wait to the link, where the door does not see it.
-        if self.gauge.queue() > EMPTY_QUEUE && behind < 0.1 {
+        if self.is_crowded(now) && self.gauge.queue() > EMPTY_QUEUE && behind < 0.2 {
             return;
         }
         let seconds = (now - self.wanting_since).max(0) as f64 / SECOND as f64;
-        let late = (usage - 0.9).max(0.0) + (behind - 0.05).max(0.0);
-        let growth = (GROWTH[0] * (1.0 + 2.0 * seconds) + late / 2.0).min(GROWTH[1]);
+        let (haste, tight) = if self.is_crowded(now) { (0.5, 1.0) } else { (2.0, 0.9) };
+        let late = (usage - tight).max(0.0) + (behind - 0.15).max(0.0);
+        let growth = (GROWTH[0] * (1.0 + haste * seconds) + late / 2.0).min(GROWTH[1]);
         // Marks are few while the rate is low, which must not keep it there.
         let usual_span = ROUND as f64 * SECOND as f64 / f64::from(MARKS_PER_SECOND);
         let rounds = (round.span as f64 / usual_span).clamp(1.0, 4.0);
@@ -251,6 +266,10 @@ impl Rate {
                 pacer.per_second = pacer.per_second.max(marked * (1.0 + growth * rounds));
             }
         }
+    }
+
+    fn is_crowded(&self, now: Nanos) -> bool {
+        now - self.crowded_at < CROWDED.longest
     }
 
     /// The share of these rates that live updates need.

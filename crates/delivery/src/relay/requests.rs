@@ -49,14 +49,14 @@ impl<S: Source> Relay<S> {
         if !route.has_preamble && rest.len() >= PREAMBLE.len() {
             let Some(frames) = rest.strip_prefix(&PREAMBLE) else {
                 let reason = "this relay speaks version 2 of the protocol; use a client of the same release";
-                return self.refuse_stream(slot, &Declined::invalid(reason));
+                return self.refuse_lease(slot, &Declined::invalid(reason));
             };
             (route.has_preamble, rest) = (true, frames);
         }
         if route.has_preamble
             && let Err(declined) = self.read_frames(stream, slot, &mut rest, now)
         {
-            self.refuse_stream(slot, &declined);
+            self.refuse_lease(slot, &declined);
         }
         if self.by_stream.contains_key(&stream) {
             if let Route::Stream(route) = &mut self.leases[slot as usize].route {

@@ -55,9 +55,14 @@ impl Strain {
         self.knocks += 1;
     }
 
-    /// Whether joiners are told so, which keeps them away for longer. It takes a crowd of them that is a burden on the
-    /// `leases`, or a door that has stayed shut for longer than trouble takes to pass.
+    /// Whether so many are kept out that their requests are a burden on the `leases`.
+    #[inline]
+    pub fn has_crowd(&self, leases: usize) -> bool {
+        self.is_shut() && self.knocks > leases / 4
+    }
+
+    /// Whether joiners are refused, which keeps them away for longer than silence does.
     pub fn is_full(&self, leases: usize) -> bool {
-        self.is_shut() && (self.knocks > leases / 4 || self.slice * SLICE - self.shut_at >= FULL_AFTER)
+        self.has_crowd(leases) || self.slice * SLICE - self.shut_at >= FULL_AFTER
     }
 }

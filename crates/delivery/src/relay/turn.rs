@@ -116,7 +116,7 @@ impl<S: Source> Relay<S> {
         while self.stats.buffered_bytes > self.limits.buffered_bytes
             && let Some((slot, _)) = self.leases.iter().max_by_key(|(_, lease)| lease.outgoing.len())
         {
-            self.refuse_stream(
+            self.refuse_lease(
                 slot as u32,
                 &Declined::busy("this relay has no room for what you have yet to read"),
             );

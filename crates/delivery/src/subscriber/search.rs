@@ -84,7 +84,9 @@ impl Search {
     /// Notes that a relay of so many `listed` is full. One may lie or have stalled, so it takes several to show a crowd.
     pub fn note_full(&mut self, transport: Transport, listed: usize) {
         self.full_relays = self.full_relays.saturating_add(1);
-        self.is_crowded = usize::from(self.full_relays) >= listed.div_ceil(2).min(FIRST_STEPS as usize / 2);
+        let enough = listed.div_ceil(2).min(FIRST_STEPS as usize / 2);
+        self.is_crowded =
+            self.steps as usize >= enough && usize::from(self.full_relays) >= enough.div_ceil(2);
         (self.is_answered, self.refusal_cost) =
             (self.full_relays == 1 && !self.is_crowded, cost(transport) as u8);
     }
@@ -122,7 +124,8 @@ impl Subscriber {
                 Backoff { first: JOIN_STEP * 3 / 5, longest: JOIN_STEP }
                     .pause(search.steps.saturating_sub(1), search.jitter)
             }
-            () => Backoff::steady(if search.steps == 1 { FIRST_STEP } else { STEP }).pause(0, search.jitter),
+            () => Backoff::steady(if matches!(search.steps, 1 | 2) { FIRST_STEP } else { STEP })
+                .pause(0, search.jitter),
         };
         let packets = self.step_cost(self.next_transport(now), now);
         let farewell = self.least_promising(now).map_or(0.0, |worst| self.contacts[worst].farewell_packets());
