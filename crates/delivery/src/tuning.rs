@@ -95,6 +95,8 @@ pub const BUSY_WAIT: Nanos = 90 * MS;
 /// From this wait a relay is full, if its link is the limit and if its processor is. A link collapses where a
 /// processor merges updates, and its queue hides some of the wait.
 pub const FULL_WAIT: [Nanos; 2] = [100 * MS, 150 * MS];
+/// How long a link that was found full counts as a limit. Without that, a long wait is taken for a stall.
+pub const LIMIT_COUNTS: Nanos = 20 * SECOND;
 /// The share of the rate in use from which the link counts as the limit.
 pub const TIGHT: f64 = 0.6;
 /// How long the door stays shut before every joiner is refused: longer than the recovery from a brief outage.

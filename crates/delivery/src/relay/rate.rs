@@ -9,8 +9,8 @@ use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
 use super::gauge::{Gauge, Outcome, Round};
 use super::{Limits, LinkStats};
 use crate::tuning::{
-    CARRIED_FADE, CLEAR, CONGESTED, CROWDED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH, LOWEST_RATE,
-    LOWEST_SHARE, MARGIN, MARKS_PER_SECOND, REFUSAL_SHARE, ROUND, TIGHT, TOLERANCE, TRAIN_BYTES,
+    CARRIED_FADE, CLEAR, CONGESTED, CROWDED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH, LIMIT_COUNTS,
+    LOWEST_RATE, LOWEST_SHARE, MARGIN, MARKS_PER_SECOND, REFUSAL_SHARE, ROUND, TIGHT, TOLERANCE, TRAIN_BYTES,
 };
 
 /// What may be saved up: two ticks of a driver's timer.
@@ -32,6 +32,8 @@ pub(super) struct Rate {
     /// Rounds that ended, and those that cut the rate for a loss and for a queue.
     /// When a crowd was last turned away.
     crowded_at: Nanos,
+    /// When the link was last full beyond doubt.
+    limited_at: Nanos,
     rounds: u64,
     cuts: [u64; 2],
     second_began: Nanos,
@@ -69,6 +71,7 @@ impl Rate {
             congested_at: -NEVER,
             wanting_since: NEVER,
             crowded_at: -NEVER,
+            limited_at: -NEVER,
             rounds: 0,
             cuts: [0; 2],
             second_began: 0,
@@ -115,7 +118,7 @@ impl Rate {
     /// Whether the link, and not the processor, is what work waits for.
     #[inline]
     pub fn is_tight(&self) -> bool {
-        self.pacers.iter().any(|pacer| pacer.sent[1] > TIGHT * pacer.per_second)
+        self.was_limited() && self.pacers.iter().any(|pacer| pacer.sent[1] > TIGHT * pacer.per_second)
     }
 
     /// From when more may be sent.
@@ -213,17 +216,21 @@ impl Rate {
         let Some(round) = self.gauge.take_in(outcome, now) else { return };
         let (excess, usage) = (self.gauge.excess(), self.usage(round.rates));
         self.rounds += 1;
+        if excess > 1.5 * CONGESTED {
+            self.limited_at = now;
+        }
         if excess > CONGESTED {
             self.congested_at = now;
         }
         if excess >= CLEAR || self.pacers.iter().all(|pacer| pacer.wanting < GROW_WAIT) {
             self.wanting_since = now;
         }
-        let at_need = if self.is_crowded(now) { TOLERANCE[1] / 2.0 } else { TOLERANCE[1] };
-        let tolerance = (at_need * usage.powi(4)).clamp(TOLERANCE[0], TOLERANCE[2]);
+        let is_crowded = self.is_crowded(now);
+        let tolerance = if is_crowded { usage.powi(4) / 2.0 } else { usage.powi(2) };
+        let tolerance = (TOLERANCE[1] * tolerance).clamp(TOLERANCE[0], TOLERANCE[2]);
         if excess > tolerance {
             self.cut(round, tolerance, now);
-        } else if excess < CLEAR || usage > 1.0 {
+        } else if !is_crowded || excess < CLEAR || usage > 1.0 {
             self.grow(round, usage, behind as f64 / leases.max(1) as f64, now);
         }
         for pacer in &mut self.pacers {
@@ -269,7 +276,12 @@ impl Rate {
     }
 
     fn is_crowded(&self, now: Nanos) -> bool {
-        now - self.crowded_at < CROWDED.longest
+        now - self.crowded_at < CROWDED.longest && self.was_limited()
+    }
+
+    #[inline]
+    fn was_limited(&self) -> bool {
+        self.second_began - self.limited_at < LIMIT_COUNTS
     }
 
     /// The share of these rates that live updates need.

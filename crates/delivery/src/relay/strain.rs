@@ -8,6 +8,9 @@ use crate::tuning::FULL_AFTER;
 const SLICES: usize = 10;
 const SLICE: Nanos = SECOND / SLICES as Nanos;
 
+/// Those that one stall can reach.
+const STALL_SLICES: usize = 3;
+
 pub(super) struct Strain {
     /// The longest wait in each slice, the newest first.
     waits: [Nanos; SLICES + 1],
@@ -24,7 +27,7 @@ impl Strain {
         Self { waits: [0; SLICES + 1], slice: 0, longest: 0, shut_at: NEVER, knocks: 0 }
     }
 
-    /// Takes in a wait. From `limit` on, one shuts the door for a second.
+    /// Takes in a wait. The door shuts when a second has two that reach `limit`, or one that is far longer. It opens after a second with none.
     #[inline]
     pub fn note(&mut self, wait: Nanos, limit: Nanos, now: Nanos) {
         let passed = (now / SLICE - self.slice).clamp(0, SLICES as Nanos + 1) as usize;
@@ -35,8 +38,13 @@ impl Strain {
         }
         self.waits[0] = self.waits[0].max(wait);
         self.longest = self.longest.max(wait);
-        (self.shut_at, self.knocks) =
-            if self.longest < limit { (NEVER, 0) } else { (self.shut_at.min(now), self.knocks) };
+        if self.longest < limit {
+            (self.shut_at, self.knocks) = (NEVER, 0);
+        } else if wait >= limit
+            && (wait >= limit + limit / 3 || self.waits[STALL_SLICES..].iter().any(|wait| *wait >= limit))
+        {
+            self.shut_at = self.shut_at.min(now);
+        }
     }
 
     /// The longest wait of a live update in the last second.

@@ -66,9 +66,14 @@ impl Shaky {
         }
     }
 
+    /// Whether a subscriber is on the slow machine.
+    pub fn is_slow(user: usize) -> bool {
+        user.is_multiple_of(MACHINES)
+    }
+
     /// Those who were in first, but for the slow machine's.
     pub fn watched(&self) -> impl Iterator<Item = usize> + Clone + use<> {
-        self.crowd.settled().filter(|user| user % MACHINES > 0)
+        self.crowd.settled().filter(|user| !Self::is_slow(*user))
     }
 
     /// Their waits over the next so many milliseconds.

@@ -2,7 +2,7 @@
 
 use tickproof_sim::cases::shaky::Shaky;
 use tickproof_sim::cases::{Crowd, Limit, Setup};
-use tickproof_sim::judge::Waits;
+use tickproof_sim::judge::{Waits, quantile};
 use tickproof_sim::ms;
 use tickproof_sim::net::{Link, Unit};
 
@@ -71,5 +71,30 @@ fn a_machine_that_was_swamped_for_two_seconds_gets_clear() {
         let span = crowd.watch(15_000);
         let late = Waits::of(&crowd.world, span, sharing).late_by_second();
         assert!(late[0] > 0.5 && late[10..].iter().all(|late| *late < 0.15), "late: {late:.3?}");
+    });
+}
+
+/// Loss and jitter that no cut mends must not hold the rate down, and the door shut, while the load grows fourfold.
+#[test]
+fn joiners_get_in_over_lossy_and_jittery_lines() {
+    each(500, &[Limit::Processor], |setup| {
+        let mut shaky = Shaky::settle(Setup { relays: 3, load: 0.12, ..setup });
+        let net = &mut shaky.crowd.world.net;
+        net.links.iter_mut().for_each(|link| link.rate *= 4.0);
+        net.lines
+            .iter_mut()
+            .for_each(|line| (line.impairment.jitter, line.impairment.loss) = (ms(30), 0.015));
+        shaky.run(8000);
+        for _ in 0..100 {
+            shaky.crowd.join(15, 1);
+            shaky.run(200);
+        }
+        shaky.run(3000);
+        let joiners = shaky.crowd.world.users.iter().enumerate().skip(setup.subscribers);
+        let waits: Vec<_> = joiners
+            .filter(|(user, _)| !Shaky::is_slow(*user))
+            .map(|(_, user)| user.queries[0].first_wait())
+            .collect();
+        assert!(quantile(&waits, 0.99) <= ms(5000), "{:?}", quantile(&waits, 0.99));
     });
 }
