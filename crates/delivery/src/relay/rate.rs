@@ -270,7 +270,9 @@ impl Rate {
         let rounds = (round.span as f64 / usual_span).clamp(1.0, 4.0);
         for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
             if pacer.wanting > MARGIN {
-                pacer.per_second = pacer.per_second.max(marked * (1.0 + growth * rounds));
+                // Marks from before a cut must not undo it.
+                pacer.per_second =
+                    pacer.per_second.max(marked.min(pacer.per_second) * (1.0 + growth * rounds));
             }
         }
     }
