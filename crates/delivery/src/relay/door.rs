@@ -127,7 +127,7 @@ impl<S: Source> Relay<S> {
             self.strain.note_knock();
         }
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
-        let outcome = match is_backed_up {
+        let outcome = match is_backed_up && (self.limits.admission || want.intent != Intent::Join) {
             true => Err((want.intent == Intent::Join && self.is_full()).then(congested)),
             false => self.take_seat(want, self.leases[slot as usize].user, true),
         };

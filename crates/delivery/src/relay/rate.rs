@@ -190,9 +190,9 @@ impl Rate {
         }
     }
 
-    /// Call after an outage, when all `leases` are about to catch up. The link is tried afresh, the more gently the longer
+    /// Call after an outage or a halt, when all `leases` are about to catch up. The link is tried afresh, the more gently the longer
     /// a round of marks takes.
-    fn restart(&mut self, leases: usize) {
+    pub fn restart(&mut self, leases: usize) {
         for pacer in self.pacers.iter_mut().filter(|_| leases >= ROUND) {
             let usual = pacer.carried.max(pacer.unit * leases as f64);
             pacer.per_second =
