@@ -8,7 +8,7 @@ use crate::{Price, Qty};
 pub const MAX_SYMBOL_BYTES: usize = 64;
 /// The longest `ref`.
 pub const MAX_REFERENCE_BYTES: usize = 64;
-/// The most symbols in a feed. Each costs every node under a kilobyte of memory for ever, and work only while it trades.
+/// The most symbols in a feed. Each costs every node a kilobyte or more of memory for ever, and work only while it trades.
 pub const MAX_SYMBOLS: usize = 4_000_000;
 /// The most symbols that trade in one epoch, each of which needs room in its body.
 pub const MAX_EPOCH_SYMBOLS: usize = 50_000;
