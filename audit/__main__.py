@@ -64,7 +64,7 @@ def _parser() -> argparse.ArgumentParser:
 def _plan(args: argparse.Namespace, folder: Path, cluster: Path, liars: list[str]) -> Plan:
     return Plan(
         args.program,
-        args.old and args.old.resolve(),
+        args.old,
         cluster,
         folder,
         args.seed,
@@ -133,7 +133,7 @@ def main() -> int:
         parser.error("record needs --cluster")
     if args.command != "run" and args.old:
         parser.error("only run takes --old")
-    args.program = args.program.resolve()
+    args.program, args.old = args.program.resolve(), args.old and args.old.resolve()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         return _audit(args)

@@ -38,6 +38,8 @@ FLAGS = {
 LIAR = RELAYS - 1
 RETENTION_S = 480
 """Room for the longest window of single trades, a start in the past and an outage."""
+HISTORY_FLAGS = ["--keep-trades", f"{RETENTION_S}s", "--keep-summaries", "20m"]
+"""With a day of summaries, a relay would rightly warn that its disk is too small."""
 START_TIMEOUT_S = 120
 SPARE_PORTS = range(3000, 10_000, 500)
 """Each seat's block, for new members and for datagrams of the feed. `up` takes higher ports."""
@@ -168,7 +170,7 @@ def _feeder(plan: Plan, name: str, port: int) -> Json:
         "--dir",
         str(data),
     ]
-    argv += ["--listen", address, "--keep-trades", f"{RETENTION_S}s", "--threads", "1"]
+    argv += ["--listen", address, *HISTORY_FLAGS, "--threads", "1"]
     argv += _credentials(plan, name, address, "--own")
     return {"name": name, "role": "feeder", "address": address, "data_dir": data, "argv": argv}
 
@@ -196,7 +198,7 @@ def up(program: Path, folder: Path, members: int, children: Children) -> Iterato
     log = folder.with_name("up.log")
     argv = [str(program), "up", "--dir", str(folder), "--exchange", str(members)]
     argv += ["--relays", str(RELAYS), "--lie", f"{LIAR}=any", "--retention-s", str(RETENTION_S)]
-    argv += ["--", "--keep-trades", f"{RETENTION_S}s", *_certify(folder.with_name(CERTIFICATE))]
+    argv += ["--", *HISTORY_FLAGS, *_certify(folder.with_name(CERTIFICATE))]
     process = children.start(argv, log)
     deadline = time.monotonic() + START_TIMEOUT_S
     while "\nready" not in log.read_text():
