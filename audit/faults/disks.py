@@ -24,6 +24,10 @@ class Stored(NamedTuple):
     offset: int
     length: int
 
+    @property
+    def page(self) -> int:
+        return int(self.name.partition(".")[0])
+
     def read(self) -> bytes:
         with self.path.open("rb") as file:
             return os.pread(file.fileno(), self.length, self.offset)

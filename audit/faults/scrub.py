@@ -16,6 +16,8 @@ SCAN_BYTES_PER_S = 4 << 20
 """docs/feed.md: how fast a node reads its history back."""
 KEEP_S = 60
 """The trades that nodes keep from now on, so that a scan is short."""
+KEPT_PAGES = 17
+"""Of 3.2 s each, and surely within that."""
 RECENT_PAGES = {".trades": 8, ".page": 200}
 """Where the damage goes. Those pages outlast the wait."""
 
@@ -51,10 +53,17 @@ def scrub(nodes: list[Node], rng: random.Random, log: EventLog) -> None:
     log.add("stored", digests=digests, damaged=damaged, seconds=round(time.monotonic() - started))
 
 
+def _kept(node: Node) -> list[disks.Stored]:
+    """A pack may still hold a damaged file of trades that has expired, and is nobody's to mend."""
+    files = disks.history(node.data)
+    oldest = max((file.page for file in files), default=0) - KEPT_PAGES
+    return [file for file in files if file.name.endswith(".page") or file.page >= oldest]
+
+
 def _digests(nodes: list[Node], skip: dict[str, dict[str, str]]) -> dict[str, dict[str, str]]:
     digests: dict[str, dict[str, str]] = defaultdict(dict)
     for node in nodes:
-        for file in disks.history(node.data):
+        for file in _kept(node):
             if file.name not in skip:
                 with suppress(FileNotFoundError):  # it has just expired
                     digest = hashlib.sha256(file.read()).hexdigest()

@@ -45,13 +45,13 @@ def others(
     for client in desk.clients.values():
         small = client.name == "command-udp"  # a large update would need a stream
         if plan.liars:  # it has nowhere else to go
-            name, queries = f"{CAPTIVE}-{client.name}", questions.RESTART_QUERIES + drawn()
+            name, queries = f"{CAPTIVE}-{client.name}", questions.LIVELY + drawn()
             queries = [questions.SMALL_BAIT] if small else queries
             watchers.append(
                 Watcher(desk, name, queries, plan.liars, place=Place.NEW_FILE, client=client)
             )
         if client.scheme or client.library:
-            name, queries = f"{RESIDENT}-{client.name}", questions.RESTART_QUERIES + drawn()
+            name, queries = f"{RESIDENT}-{client.name}", questions.LIVELY + drawn()
             named = rng.sample(relays, len(relays)) if client.scheme else []
             watchers.append(Watcher(desk, name, queries, named, client=client))
     restarts = [

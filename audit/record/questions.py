@@ -26,6 +26,9 @@ BAIT = Query(COLUMNS, 20, symbols=("AU.EDGE", "AU.CROSS"), grouped=True)
 SMALL_BAIT = Query(SUMS, 20, symbols=("AU.EDGE",))
 """The same, with updates that always fit in datagrams."""
 
+LIVELY = [BAIT, Query((), 20, symbols=awkward.SYMBOLS[2:4]), Query(("count",), 5, 3)]
+"""One of each kind, for every client. The listing has the largest numbers and the oddest name."""
+
 RESTART_QUERIES = [BAIT, Query((), 20, symbols=awkward.SYMBOLS), Query(("count",), 5, 3)]
 """Two results an epoch to be killed between, and a first one that is too long for a pipe."""
 

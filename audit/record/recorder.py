@@ -231,9 +231,16 @@ class Recorder:
 
     @contextmanager
     def without_captives(self) -> Iterator[None]:
+        """They return once the liar serves again. It reads its orders only while epochs come."""
         for captive in self._named(cast.CAPTIVE):
             captive.stop()
         yield
+        scout = self.clients["command"].command("query", self._desk.feed, self._plan.liars)
+        scout += ["--timeout", "2", questions.SMALL_BAIT.text(self.settings.epoch_ns)]
+        self.wait_for(
+            lambda: subprocess.run(scout, capture_output=True, check=False).returncode == 0,
+            "the liar to serve again",
+        )
         for captive in self._named(cast.CAPTIVE):
             captive.start()
 
