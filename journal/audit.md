@@ -2,7 +2,8 @@
 
 The product's tests and its benchmark's oracle were written beside the product. A misreading of a promise could be in
 all three. The [audit](../docs/audit.md) was written from the manual and `--help` alone, in another language, with no
-look at the source.
+look at the source. [After the rewrite](#after-the-rewrite) says how it was extended for the new feed, delivery and proofs; the sections before
+that describe the first release's audit.
 
 ## Knowing the answer at 400,000 trades/s
 
@@ -315,3 +316,70 @@ Besides the retired key, the wiped member, the empty recording, the early epoch 
   and 179 of 6,330 epochs were heard from no member. A head names the one before, so a fork that lasts is seen all the same.
 - It did not say that sequence numbers start at 1 and have no gaps, or what the nodes in `status --json` hold. It does now.
 - Everything else that the audit needed was in the manual and right: rounding, edges, resuming, recordings and frames.
+
+## After the rewrite
+
+The feed, delivery, proof format and much of the exchange were replaced after a221f76. The audit was extended by a model that wrote none of the product. The manual then
+lagged the code, so the layouts of the feed's `Beat`, a format 2 head and a pack's table were read from the source, as was the code behind each finding. The expected
+results still come from `docs/queries.md` alone, and the oracle needed no change.
+
+| Need | Options | Choice |
+|---|---|---|
+| A far line on one machine | The kernel at hand has neither netem nor nfqueue. A namespace for each node would need addresses that `up` does not give | A node's packets are marked, routed out of a TUN device, and handed back late by a small process. It also makes narrow lines with a queue |
+| A slow or failing disk | A preloaded library needs a compiler; a cgroup changes the host | `strace` delays or fails each fsync of a running node. It drops no pages, so it tests the reaction and not the loss |
+| Knowing that a lie came by datagram | The client's own word | One subscriber runs under a group id whose TCP is dropped. Every client has a captive of the liar, and the run fails unless each rejects a lie |
+| Size filters over the whole market at 400,000 trades/s | Reading every trade is too slow in Python | The tape also keeps every trade of 100 or more (about 0.25%) and 31 quiet symbols, picked out by `grep` |
+| The Python publisher | A killed run never hears some acknowledgements, and the library cannot ask again | Each row has its own ref. One without an acknowledgement must be in the feed exactly once, in order |
+| A restore under load | It ends every stream, and the generator cannot resume | Backups are added to throughout. The restore comes after the market, under a publisher of its own, as does the return of all members to old disks |
+| Deadlines | With overlapping faults any delay has an excuse | One lane holds the members and the relays in use, and then requires results within the 2 s of freshness |
+
+The sandbox now has packets of 1,500 bytes, single datagrams and CUBIC.
+
+### Checks that changed
+
+- **Heads** came from subscribers' recordings, which now hold them inside bundles. The honest relays' announcements are compared instead.
+- **An honest relay may be rejected** while a fault rewrites its datagrams, and for 1 s after. The first release never blamed a relay for a datagram. Now a second bad train
+  shuns it, which the manual says, and a run has 40 to 90 such rejections. That is weaker than before; any other rejection still fails.
+- **A relay behind a retired key** is silent where it used to refuse, so that fault counts as a hit when the cut dropped packets. It must still yield no result.
+- **Expired trades are not compared** among nodes. A damaged copy can stay in an old pack after its page has expired, where nothing reads or mends it.
+
+### What it found after the rewrite
+
+| Finding | Seen on | Outcome |
+|---|---|---|
+| **Trades were given twice after an upgrade.** A cursor of the first release has no `size`, so a resumed `SELECT *` did not say what it repeated: 381 of 423 trades | 31a2aa6 | Fixed in 223c378 |
+| **A relay that was 4 s behind never caught up** on busy cores. Catching up yielded as history does, down to 300 KB/s: 6.8 epochs a second for 130 s, with every relay below it stale | b9d5dd8 | Fixed in 6d0271d, before it was reported |
+| A subscriber stayed on a relay that had left the list, after "switching" from it to itself | b9d5dd8 | F5OUT |
+| `stale` waited behind another query's backlog: 571 ms late under asyncio | 31a2aa6 | Fixed: it goes by the last result that was taken |
+| A place stored at the first `started` event was refused if the next run dropped that one query | b9d5dd8 | Fixed |
+| After a restore, `--resume` is refused even for a stream that never existed, and every documented recipe passes it | 31a2aa6 | The manual now says to go on as a new publisher |
+
+By hand, a restore from before a key rotation and a revocation took the relays' history back, and halted until `keys rotate`. The revoked publisher could publish again, as the manual warns.
+
+### Runs after the rewrite
+
+Every run is listed. Faults are those that hit a node or a link, a spell of lying included; clients were also killed or paused about six times a second. "Shared" means four cores of a machine
+with a load of 100 to 190 on 32, where the recorder itself stalled for up to 400 ms. All have both libraries unless they say otherwise.
+
+| Commit | Where | Seed | Seconds | Trades/s | Faults | Results | Outcome |
+|---|---|---|---|---|---|---|---|
+| 31a2aa6 | Shared, the old faults, no libraries | 1 | 30 | 5,000 | 28 | 20,528 | Passed, once the check knew the liar's address behind `tls://` |
+| 31a2aa6 | Shared, upgraded | 2 | 60 | 3,000 | 59 | 157,924 | **Failed**: trades twice after the upgrade; `--resume` after a restore |
+| 31a2aa6 | Shared | 3 | 600 | 3,000 | 407 | 813,725 | **Failed**: the same `--resume`; 80 rejections of damaged datagrams; one stale mark 849 ms late while the machine stalled; and the audit's own error (a) |
+| 31a2aa6 | Shared, three rehearsals of `record` | 5 | 25 | 2,000 | 1 each | | One passed. One **failed** on a JavaScript exit whose message was lost, probably the refused place; one on the late `stale` |
+| b9d5dd8 | Shared, `.ci/audit` | 1 | 30 | 5,000 | 39 | 65,507 | Passed |
+| b9d5dd8 | Shared, upgraded | 11 | 300 | 100,000 | 158 | 444,074 | **Failed**: no catching up; the unlisted relay; the refused place |
+| 18444f1 | **Eleven virtual machines** | 25 | 450 | 400,000 | 87, and the lies | 558,357 | Passed the 12 checks that apply |
+| 18444f1 | 8 cores, upgraded | 22 | 460 | 100,000 | 346 | 666,137 | Passed |
+| 18444f1 | 8 cores, five members | 23 | 480 | 20,000 | 405 | 756,891 | Passed |
+| 18444f1 | 8 cores | 21 | 330 | 400,000 | | | No verdict: stopped for the audit's own error (b) |
+| 18444f1 | 8 cores | 26 | 330 | 400,000 | | | No verdict: stopped for error (a) |
+| 18444f1 | 8 cores, upgraded | 24 | 480 | 3,500 | | | No verdict: it was waiting for an expired file to be mended when the machine was given back |
+MORERUNS
+(a) The liar's `refuse` rightly ended the queries of subscribers that had no other relay. They now stay away meanwhile, until it serves again. (b) Relays rightly warned that a day of
+summaries would not fit their disks, which the audit took for a node that had not recovered. They now keep twenty minutes.
+
+The eleven machines were three members, two operator's relays, four relays (two of them 40 ms away with 0.5% loss each way), the liar and the recorder, at MTU 1,500 with CUBIC. Their
+faults were scheduled from outside and are counted as scheduled: power losses that dropped unsynced writes (four of all members at once, and ten that also wiped a disk), partitions one way and
+both, every subscriber cut off, pauses, slow disks and narrow links. Of 180 million trades none was lost, and a copper window of 390,195 trades was exact. Each relay's machine also ran
+`watch --cursor` into a file: through 33 real power losses, 61,027 results had no gap or repeat.
