@@ -349,7 +349,7 @@ The sandbox now has packets of 1,500 bytes, single datagrams and CUBIC.
 |---|---|---|
 | **Trades were given twice after an upgrade.** A cursor of the first release has no `size`, so a resumed `SELECT *` did not say what it repeated: 381 of 423 trades | 31a2aa6 | Fixed in 223c378 |
 | **A relay that was 4 s behind never caught up** on busy cores. Catching up yielded as history does, down to 300 KB/s: 6.8 epochs a second for 130 s, with every relay below it stale | b9d5dd8 | Fixed in 6d0271d, before it was reported |
-| A subscriber stayed on a relay that had left the list, after "switching" from it to itself | b9d5dd8 | F5OUT |
+| A subscriber stayed on a relay that had left the list, after "switching" from it to itself | b9d5dd8 | Fixed |
 | `stale` waited behind another query's backlog: 571 ms late under asyncio | 31a2aa6 | Fixed: it goes by the last result that was taken |
 | A place stored at the first `started` event was refused if the next run dropped that one query | b9d5dd8 | Fixed |
 | After a restore, `--resume` is refused even for a stream that never existed, and every documented recipe passes it | 31a2aa6 | The manual now says to go on as a new publisher |
@@ -369,13 +369,14 @@ with a load of 100 to 190 on 32, where the recorder itself stalled for up to 400
 | 31a2aa6 | Shared, three rehearsals of `record` | 5 | 25 | 2,000 | 1 each | | One passed. One **failed** on a JavaScript exit whose message was lost, probably the refused place; one on the late `stale` |
 | b9d5dd8 | Shared, `.ci/audit` | 1 | 30 | 5,000 | 39 | 65,507 | Passed |
 | b9d5dd8 | Shared, upgraded | 11 | 300 | 100,000 | 158 | 444,074 | **Failed**: no catching up; the unlisted relay; the refused place |
-| 18444f1 | **Eleven virtual machines** | 25 | 450 | 400,000 | 87, and the lies | 558,357 | Passed the 12 checks that apply |
+| 18444f1 | **Eleven virtual machines** | 25 | 450 | 400,000 | 84, and the lies | 558,357 | Passed the 12 checks that apply |
 | 18444f1 | 8 cores, upgraded | 22 | 460 | 100,000 | 346 | 666,137 | Passed |
 | 18444f1 | 8 cores, five members | 23 | 480 | 20,000 | 405 | 756,891 | Passed |
 | 18444f1 | 8 cores | 21 | 330 | 400,000 | | | No verdict: stopped for the audit's own error (b) |
 | 18444f1 | 8 cores | 26 | 330 | 400,000 | | | No verdict: stopped for error (a) |
 | 18444f1 | 8 cores, upgraded | 24 | 480 | 3,500 | | | No verdict: it was waiting for an expired file to be mended when the machine was given back |
-MORERUNS
+| a504bd6 | Shared, upgraded | 24 | 480 | 3,500 | 376 | 703,623 | Passed |
+
 (a) The liar's `refuse` rightly ended the queries of subscribers that had no other relay. They now stay away meanwhile, until it serves again. (b) Relays rightly warned that a day of
 summaries would not fit their disks, which the audit took for a node that had not recovered. They now keep twenty minutes.
 
