@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tickproof_core::{Digest, Epoch};
-use tickproof_feed::{Limits, inspect};
+use tickproof_feed::{Limits, inspect, read_epochs, wire};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, Unavailable};
 
 use crate::rig::{Exchange, Fault, Market, Proxy, Relay, eventually, listener};
@@ -208,6 +208,7 @@ fn an_altered_file_is_not_stored() {
     let relay = Relay::in_folder(&exchange, &[&liar.address], dir);
     eventually("the lie was repeated", || relay.metric("lies") >= 2.0);
     assert_eq!(relay.view().archive().place(id), None);
+    assert!(relay.follower.want(id), "it has not expired");
     liar.set(Fault::None);
     comes_to_hold_everything(&relay, &exchange);
 }
@@ -249,5 +250,51 @@ async fn a_relay_never_leaves_its_history_for_another_even_after_a_restart() {
         exchange.run(true);
         relay.passes(&exchange, 1);
         assert_eq!((relay.jumps(), relay.metric("lies")), (0, 0.0));
+    }
+}
+
+#[test]
+fn a_stale_checkpoint_is_passed_over_and_another_feeds_is_a_lie() {
+    for is_genuine in [true, false] {
+        let [exchange, other] =
+            [(); 2].map(|()| Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new()));
+        exchange.advance(PAGE_EPOCHS);
+        let (stale, way) = (exchange.view(), Proxy::new(&exchange.file.upstreams[0], Fault::None));
+        exchange.advance(4 * PAGE_EPOCHS);
+        other.advance(5 * PAGE_EPOCHS);
+        way.show(&if is_genuine { stale } else { other.view() }.checkpoint().unwrap());
+        let relay = Relay::of(&exchange, &[&way.address]);
+        relay.passes(&exchange, 0);
+        assert_eq!((relay.metric("checkpoints"), relay.metric("lies") == 0.0), (0.0, is_genuine));
+    }
+}
+
+#[test]
+fn an_upstream_with_the_same_history_is_kept_through_a_jump() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    exchange.advance(PAGE_EPOCHS);
+    let relay = Relay::of(&exchange, &[]);
+    relay.passes(&exchange, 0);
+    let (dir, way) = (relay.stop(), Proxy::new(&exchange.file.upstreams[0], Fault::None));
+    exchange.advance(22 * PAGE_EPOCHS);
+    exchange.run(true);
+    let relay = Relay::in_folder(&exchange, &[&way.address], dir);
+    relay.passes(&exchange, 3);
+    assert_eq!((relay.metric("checkpoints"), way.links()), (1.0, 1));
+}
+
+#[tokio::test]
+async fn a_call_for_epochs_takes_them_only_in_order_and_says_if_some_are_lacking() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    exchange.advance(3);
+    for (fault, end, expected) in [
+        (Fault::None, 3, (Some(true), 3)),
+        (Fault::None, 5, (Some(false), 3)),
+        (Fault::Renumber, 3, (None, 0)),
+    ] {
+        let (way, mut taken) = (Proxy::new(&exchange.file.upstreams[0], fault), 0);
+        let mut socket = wire::connect(&way.address, (exchange.file.feed.id, 1), false, None).await.unwrap();
+        let outcome = read_epochs(&mut socket, Epoch(0)..Epoch(end), |_, _| taken += 1).await;
+        assert_eq!((outcome.ok(), taken), expected);
     }
 }

@@ -218,3 +218,26 @@ async fn changed_and_cut_frames_decode_to_an_error_or_to_what_they_say() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_frame_may_be_as_long_as_its_limit_and_must_be_whole() {
+    let frame = Reply::Part(vec![0; 99].into()).frame();
+    assert_eq!(wire::read_frame(&mut &frame[..], 100).await.unwrap(), frame);
+    assert!(wire::read_frame(&mut &frame[..], 99).await.is_err());
+    assert!(wire::read_frame(&mut &frame[..103], 100).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frame_that_trickles_is_given_up_and_a_merely_slow_one_is_not() {
+    for (bytes_per_s, is_read) in [(120_000, true), (60_000, false)] {
+        let (mut near, mut far) = tokio::io::duplex(1 << 20);
+        let frame = Reply::Part(vec![0; 1_000_000].into()).frame();
+        tokio::spawn(async move {
+            for chunk in frame.chunks(bytes_per_s) {
+                let _ = far.write_all(chunk).await;
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        });
+        assert_eq!(wire::read_frame(&mut near, usize::MAX).await.is_ok(), is_read);
+    }
+}

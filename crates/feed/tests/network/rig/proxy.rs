@@ -57,7 +57,9 @@ pub struct Proxy {
 struct State {
     fault: Mutex<Fault>,
     target: Mutex<String>,
+    checkpoint: Mutex<Option<Bytes>>,
     spoiled: AtomicUsize,
+    links: AtomicUsize,
 }
 
 impl Proxy {
@@ -67,8 +69,14 @@ impl Proxy {
 
     pub fn on(listener: TcpListener, target: &str, fault: Fault) -> Self {
         let address = listener.local_addr().unwrap().to_string();
-        let state =
-            Arc::new(State { fault: fault.into(), target: Mutex::new(target.into()), spoiled: 0.into() });
+        let (checkpoint, spoiled, links) = Default::default();
+        let state = Arc::new(State {
+            fault: fault.into(),
+            target: Mutex::new(target.into()),
+            checkpoint,
+            spoiled,
+            links,
+        });
         let (background, shared) = (Background::start("proxy").unwrap(), state.clone());
         listener.set_nonblocking(true).unwrap();
         background.handle().spawn(async move {
@@ -89,6 +97,16 @@ impl Proxy {
         *self.state.target.lock() = target.into();
     }
 
+    /// Gives this for any checkpoint or file.
+    pub fn show(&self, checkpoint: &Checkpoint) {
+        *self.state.checkpoint.lock() = Some(pack(&checkpoint.to_bytes()));
+    }
+
+    /// Links that have been opened through it.
+    pub fn links(&self) -> usize {
+        self.state.links.load(Relaxed)
+    }
+
     /// Frames that a fault has hit.
     pub fn spoiled(&self) -> usize {
         self.state.spoiled.load(Relaxed)
@@ -105,7 +123,11 @@ async fn carry(mut near: TcpStream, state: Arc<State>) -> io::Result<()> {
     let read = async {
         loop {
             let reply = match Reply::decode(&wire::read_frame(&mut replies, usize::MAX).await?).unwrap() {
-                Reply::Welcome(welcome) => Reply::Welcome(Welcome { port: 0, ..welcome }),
+                Reply::Welcome(welcome) => {
+                    state.links.fetch_add(1, Relaxed);
+                    Reply::Welcome(Welcome { port: 0, ..welcome })
+                }
+                Reply::Data(packed) => Reply::Data(state.checkpoint.lock().clone().unwrap_or(packed)),
                 reply => reply,
             };
             let fault = *state.fault.lock();
