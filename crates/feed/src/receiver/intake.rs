@@ -58,8 +58,9 @@ impl Receiver {
                 self.take_epoch(from, epoch, packed.into(), now)?;
             }
             Reply::Time(time) => self.take_time(time)?,
-            Reply::NoSlot => {
-                (self.upstreams[from].barred_until, self.upstreams[from].was_full) = (now + SECOND, true);
+            refusal @ (Reply::NoSlot | Reply::Lacking(_)) => {
+                self.upstreams[from].barred_until = now + SECOND;
+                self.upstreams[from].was_full |= refusal == Reply::NoSlot;
                 self.followed.take_if(|followed| *followed == from);
             }
             _ => return Err(Malformed("a reply that a link does not carry").into()),

@@ -35,7 +35,8 @@ impl Receiver {
         let able = self
             .preferred()
             .filter(|index| heard(&self.upstreams[*index]) && able(*index, &self.upstreams[*index]));
-        able.min_by_key(|index| self.upstreams[*index].rests_until.max(now))
+        // By any finer measure, all relays would choose alike.
+        able.min_by_key(|index| now < self.upstreams[*index].rests_until)
     }
 
     pub(super) fn follow(&mut self, upstream: Option<usize>, now: Nanos) {
@@ -73,8 +74,20 @@ impl Receiver {
         }
 
         let may_follow = |upstream: &Upstream| upstream.end() >= next && now >= upstream.barred_until;
+        let best = self.best(now, |_, it| may_follow(it) && (behind == 0 || it.end() > next));
+        // Only its home owes it the feed, so it goes there even from behind. A stranger that has a slot keeps it.
+        let home = best.filter(|best| {
+            let upstream = &self.upstreams[*best];
+            *best == home(self.place, self.upstreams.len())
+                && now >= upstream.rests_until
+                && !upstream.was_full
+        });
         if behind > LIVE_EPOCHS || room.end.0 < next.0 + LIVE_EPOCHS / 2 {
             self.follow(None, now);
+        } else if self.followed.is_none() || home.is_some() && home != self.followed {
+            if self.fetching.is_none() {
+                self.follow(best, now);
+            }
         } else if let Some(followed) = self.followed.filter(|_| behind > 0) {
             if self.is_due(self.deadline(followed), now) {
                 let rescuer =
@@ -90,19 +103,6 @@ impl Receiver {
                     self.upstreams[followed].barred_until =
                         if rescuer.is_some() { -NEVER } else { now + RETRY };
                 }
-            }
-        } else if self.fetching.is_none() {
-            let best =
-                self.best(now, |_, upstream| may_follow(upstream) && (behind == 0 || upstream.end() > next));
-            let is_rested = |best: &usize| now >= self.upstreams[*best].rests_until;
-            // A stranger that has a slot keeps it, as it may get no other.
-            let is_home = |best: &usize| {
-                *best == home(self.place, self.upstreams.len()) && !self.upstreams[*best].was_full
-            };
-            if best != self.followed
-                && (self.followed.is_none() || best.filter(is_rested).filter(is_home).is_some())
-            {
-                self.follow(best, now);
             }
         }
 

@@ -21,7 +21,9 @@ use tickproof_core::codec::Malformed;
 use tickproof_core::{Epoch, MS, NEVER, Nanos, Nonce, SECOND};
 use tickproof_protocol::{Allowance, TokenBucket};
 
-use crate::wire::{Beat, Channel, Datagram, KeyedHead, MAX_DATAGRAM_BYTES, Parcel, Reply, Request, Time};
+use crate::wire::{
+    Beat, Channel, Datagram, KeyedHead, Lack, MAX_DATAGRAM_BYTES, Parcel, Reply, Request, Time,
+};
 
 /// Epochs kept for followers, and the bytes of their bodies beside the newest's.
 const RECENT: (usize, usize) = (64, 64 << 20);
@@ -254,6 +256,7 @@ impl Sender {
     fn obey(&mut self, key: Key, number: u64, request: Request, now: Nanos) -> Result<(), Malformed> {
         let holds_slot = |link: &&Link| link.rank == Rank::Stranger && link.cursor.is_some();
         let full = || self.links.values().filter(holds_slot).count() >= self.slots;
+        let oldest = self.recent.front().map_or(Epoch(0), |oldest| oldest.signed().epoch());
         let (no_slot, end) = (matches!(request, Request::Follow(Some(_))) && full(), self.end());
         let Some(link) = self.links.get_mut(&key) else { return Ok(()) };
         match request {
@@ -264,6 +267,10 @@ impl Sender {
             Request::Follow(_) if number < link.followed_by => {}
             Request::Follow(_) if no_slot && link.rank == Rank::Stranger && link.cursor.is_none() => {
                 link.send(key, Reply::NoSlot.frame(), &mut self.outputs);
+            }
+            Request::Follow(Some(from)) if from < oldest => {
+                (link.cursor, link.followed_by) = (None, number);
+                link.send(key, Reply::Lacking(Lack::Expired).frame(), &mut self.outputs);
             }
             Request::Follow(from) => {
                 (link.cursor, link.followed_by) = (from, number);

@@ -79,7 +79,7 @@ pub enum Reply {
     NoSlot,
     /// A checkpoint or a history file, [packed](super::pack).
     Data(Bytes),
-    /// The server cannot give what was called for.
+    /// The server cannot give what was called for, or on a link the epoch that it was asked to start from.
     Lacking(Lack),
     /// Answers [`Request::Report`].
     Report(Box<Report>),

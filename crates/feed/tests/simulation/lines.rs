@@ -1,6 +1,7 @@
 //! Long, lossy and narrow lines, and machines that fail. Delays are in milliseconds from an epoch's signing.
 
 use tickproof_core::{MS, SECOND};
+use tickproof_feed::sender::Line;
 
 use crate::net::{Conditions, FAR};
 use crate::world::{USUAL_BYTES, World};
@@ -133,6 +134,26 @@ fn machines_that_stall_by_turns_cost_a_round_trip_and_each_keeps_its_own_sites()
         }
         let [longest] = world.delays(0, [1.0]);
         assert!(longest <= 30, "{longest}");
+    }
+}
+
+#[test]
+fn sites_that_have_crowded_one_machine_go_home_while_they_are_still_behind() {
+    // After the longer freeze the machines hear of the newest epoch first, and so never hold those before it.
+    for (frozen_ms, recovery_ms) in [(1950, 1000), (2000, 3000)] {
+        let mut world = World::new(1, 4, LINE, 24, FAR);
+        world.machines.iter_mut().for_each(|machine| machine.line = Line::new(None));
+        world.run(2 * SECOND);
+        world.machines[1..].iter_mut().for_each(|machine| machine.frozen = true);
+        world.run(frozen_ms * MS);
+        assert!(world.sites.iter().any(|site| site.delays.len() + 3 < world.exchange.epochs.len()));
+        (1..4).for_each(|machine| world.thaw(machine));
+        world.run(recovery_ms * MS);
+        let first = world.exchange.epochs.len();
+        world.run(SECOND);
+        let [longest] = world.delays(first, [1.0]);
+        assert!(longest <= 45, "{frozen_ms}: {longest}");
+        assert!(world.machines.iter().all(|machine| machine.sender.followers() == 6));
     }
 }
 
