@@ -88,21 +88,19 @@ impl Receiver {
             if self.fetching.is_none() {
                 self.follow(best, now);
             }
-        } else if let Some(followed) = self.followed.filter(|_| behind > 0) {
-            if self.is_due(self.deadline(followed), now) {
-                let rescuer =
-                    self.best(now, |index, it| index != followed && may_follow(it) && it.end() > next);
-                // With nobody else to follow, a call can still get what the upstream no longer sends unasked.
-                if rescuer.is_some() || now >= self.waiting_since + 2 * RETRY {
-                    // Only a trial shows whether one that announces an epoch also delivers it.
-                    if self.upstreams[followed].end() > next {
-                        self.upstreams[followed].rest(now);
-                    }
-                    self.patience = (self.patience * 2.0).min(MAX_PATIENCE);
-                    self.follow(rescuer, now);
-                    self.upstreams[followed].barred_until =
-                        if rescuer.is_some() { -NEVER } else { now + RETRY };
+        } else if let Some(followed) = self.followed.filter(|_| behind > 0)
+            && self.is_due(self.deadline(followed), now)
+        {
+            let rescuer = self.best(now, |index, it| index != followed && may_follow(it) && it.end() > next);
+            // With nobody else to follow, a call can still get what the upstream no longer sends unasked.
+            if rescuer.is_some() || now >= self.waiting_since + 2 * RETRY {
+                // Only a trial shows whether one that announces an epoch also delivers it.
+                if self.upstreams[followed].end() > next {
+                    self.upstreams[followed].rest(now);
                 }
+                self.patience = (self.patience * 2.0).min(MAX_PATIENCE);
+                self.follow(rescuer, now);
+                self.upstreams[followed].barred_until = if rescuer.is_some() { -NEVER } else { now + RETRY };
             }
         }
 

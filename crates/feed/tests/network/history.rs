@@ -206,9 +206,11 @@ fn an_altered_file_is_not_stored() {
     fs::remove_file(&path).unwrap();
     liar.set(Fault::AlterHistory);
     let relay = Relay::in_folder(&exchange, &[&liar.address], dir);
-    eventually("the lie was repeated", || relay.metric("lies") >= 2.0);
+    eventually("the lie was repeated", || {
+        assert!(relay.follower.want(id), "it has not expired");
+        relay.metric("lies") >= 30.0
+    });
     assert_eq!(relay.view().archive().place(id), None);
-    assert!(relay.follower.want(id), "it has not expired");
     liar.set(Fault::None);
     comes_to_hold_everything(&relay, &exchange);
 }

@@ -458,3 +458,12 @@ fn neither_a_first_beat_nor_a_repeated_one_is_late_but_one_of_an_older_epoch_is(
         relay.hears(0, beat(&epochs[2])).is_sent(1, &epochs[2..]);
     }));
 }
+
+#[test]
+fn later_epochs_do_not_excuse_an_upstream_that_withholds_the_next() {
+    let exchange = history(12);
+    let mut relay = Relay::new(&exchange);
+    relay.hears(0, beat(&exchange.epochs[0])).hears(1, beat(&exchange.epochs[0]));
+    exchange.epochs[1..].iter().for_each(|later| _ = relay.hears(0, whole(later)).waits(100));
+    assert_eq!(relay.receiver.followed(), Some(1));
+}
