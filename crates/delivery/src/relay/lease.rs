@@ -166,6 +166,17 @@ impl ByDatagram {
         if self.long_losses <= LONG_LOSS { MAX_DATAGRAM_BYTES } else { SAFE_DATAGRAM_BYTES }
     }
 
+    /// As many of these fragments as make about `bytes`, the first of them. The others wait for the next turn.
+    #[inline]
+    pub fn take_slice(&mut self, fragments: Holes, bytes: usize) -> u64 {
+        let mut rest = fragments.missing;
+        for _ in 0..(bytes / MAX_DATAGRAM_BYTES).min(rest.count_ones() as usize) {
+            rest &= rest - 1;
+        }
+        self.holes = (rest != 0).then_some(Holes { missing: rest, ..fragments });
+        fragments.missing & !rest
+    }
+
     /// Notes datagrams of this many bytes together.
     #[inline]
     pub fn note_sent(&mut self, bytes: usize) {

@@ -102,11 +102,16 @@ impl Rate {
         }
     }
 
-    /// What a train may aim at. It leaves at once, so on a narrow link a whole one would overflow the queue.
+    /// What may leave at once. On a narrow link a whole train would overflow the queue.
+    #[inline]
+    pub fn slice_bytes(&self) -> usize {
+        ((self.pacers[1].per_second * (MARGIN as f64 / SECOND as f64)) as usize).max(2 * MAX_DATAGRAM_BYTES)
+    }
+
+    /// What a train aims at.
     #[inline]
     pub fn train_bytes(&self) -> usize {
-        let bytes = self.pacers[1].per_second * (MARGIN as f64 / SECOND as f64);
-        (bytes as usize).clamp(2 * MAX_DATAGRAM_BYTES, TRAIN_BYTES)
+        self.slice_bytes().min(TRAIN_BYTES)
     }
 
     /// Whether the link was found full within about a second.
@@ -265,9 +270,10 @@ impl Rate {
         let (haste, tight) = if self.is_crowded(now) { (0.5, 1.0) } else { (2.0, 0.9) };
         let late = (usage - tight).max(0.0) + (behind - 0.15).max(0.0);
         let growth = (GROWTH[0] * (1.0 + haste * seconds) + late / 2.0).min(GROWTH[1]);
-        // Marks are few while the rate is low, which must not keep it there.
+        // Marks are few while the rate is below what is needed, which must not keep it there.
         let usual_span = ROUND as f64 * SECOND as f64 / f64::from(MARKS_PER_SECOND);
-        let rounds = (round.span as f64 / usual_span).clamp(1.0, 4.0);
+
+        let rounds = (round.span as f64 / usual_span).clamp(1.0, if usage > 1.0 { 4.0 } else { 1.0 });
         for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
             if pacer.wanting > MARGIN {
                 // Marks from before a cut must not undo it.

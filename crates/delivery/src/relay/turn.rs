@@ -4,7 +4,9 @@ use std::num::NonZeroU64;
 
 use tickproof_core::codec::Put;
 use tickproof_core::{Cursor, Epoch, NEVER, Nanos, Refusal};
-use tickproof_protocol::{Advice, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, Reply, SAFE_DATAGRAM_BYTES, Train};
+use tickproof_protocol::{
+    Advice, Holes, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, Reply, SAFE_DATAGRAM_BYTES, Train,
+};
 
 use super::lease::{Lease, Route, Served};
 use super::marks::Marks;
@@ -347,13 +349,20 @@ impl<S: Source> Relay<S> {
                 let train = Train { number: route.train, bytes: &self.frames, datagram_bytes };
                 route.kept = (train.count() > 1).then(|| self.recent.keep(&train));
                 if is_marked {
-                    lease.marks.mark(train.number, self.frames.len(), self.rate.per_second(), now);
+                    lease.marks.mark(
+                        train.number,
+                        self.frames.len().min(self.rate.slice_bytes()),
+                        self.rate.per_second(),
+                        now,
+                    );
                 }
                 self.packets.clear();
-                train.encode(route.tag, u64::MAX, is_marked, &mut self.packets);
+                let whole = Holes { train: train.number, missing: (1 << train.count()) - 1 };
+                let slice = route.take_slice(whole, self.rate.slice_bytes());
+                train.encode(route.tag, slice, is_marked, &mut self.packets);
                 route.note_sent(self.packets.len());
                 wire.datagrams(&route.path, &self.packets, datagram_bytes);
-                (train.count(), self.packets.len())
+                (slice.count_ones() as usize, self.packets.len())
             }
             Route::Stream(route) => {
                 if is_marked {
@@ -404,7 +413,10 @@ impl<S: Source> Relay<S> {
         let datagram_bytes = kept.datagram_bytes.into();
         Train { number: kept.number, bytes: &self.frames, datagram_bytes }.encode(
             route.tag,
-            holes.missing,
+            route.take_slice(
+                Holes { missing: holes.missing & ((1 << kept.count) - 1), ..holes },
+                self.rate.slice_bytes(),
+            ),
             false,
             &mut self.packets,
         );
