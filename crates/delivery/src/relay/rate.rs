@@ -224,6 +224,10 @@ impl Rate {
         if excess > 1.5 * CONGESTED {
             self.limited_at = now;
         }
+        // A crowd that has backed off will be back, so wariness lasts while the rate is nearly all needed.
+        if usage > 0.75 && self.is_crowded(now) {
+            (self.crowded_at, self.limited_at) = (now, now);
+        }
         if excess > CONGESTED {
             self.congested_at = now;
         }
