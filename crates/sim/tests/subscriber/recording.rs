@@ -15,6 +15,12 @@ fn replay(keyring: &Keyring, bytes: &[u8], piece: usize) -> (Vec<Entry>, Result<
     (entries, outcome.and_then(|()| replay.finish().map(drop)))
 }
 
+fn of_query(entries: &[Entry], wanted: u32) -> Vec<&Entry> {
+    let is_its =
+        |entry: &&Entry| matches!(entry, Entry::Query(id, _) | Entry::Result(id, _) if *id == wanted);
+    entries.iter().filter(is_its).collect()
+}
+
 #[test]
 fn it_replays_what_was_taken_through_a_lie_a_failover_and_a_new_key() {
     let mut world = started(DATAGRAMS, 3);
@@ -66,7 +72,9 @@ fn any_damage_yields_an_error_after_a_sound_beginning() {
         let mut damaged = bytes.clone();
         damaged[place] ^= 1 << (place % 8);
         let (entries, outcome) = replay(keyring, &damaged, usize::MAX);
-        assert!(sound.starts_with(&entries), "byte {place}");
+        // No proof covers the order between two queries' results.
+        let is_sound = |id| of_query(&sound, id).starts_with(&of_query(&entries, id));
+        assert!(entries.iter().all(|entry| sound.contains(entry)) && (0..2).all(is_sound), "byte {place}");
         assert!(outcome.is_err(), "byte {place}");
 
         let (entries, outcome) = replay(keyring, &bytes[..place], usize::MAX);
