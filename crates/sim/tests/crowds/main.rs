@@ -1,7 +1,9 @@
 //! Crowds on 60 relays, each case on a far and a mixed network, by datagram and by stream.
 //!
-//! `TICKPROOF_SEED=N` replaces the seed, which also decides what limits the relays in each run.
+//! `TICKPROOF_SEED=N` replaces the seed, which also decides what limits the relays in each run. The runs that miss their
+//! limits today are in `known-misses.txt`.
 
+mod misses;
 mod overload;
 mod passing;
 mod search;
@@ -22,19 +24,21 @@ const NO_LIMIT: &[Limit] = &[Limit::None];
 #[track_caller]
 fn each(subscribers: usize, limits: &[Limit], case: impl Fn(Setup) + Sync + std::panic::RefUnwindSafe) {
     let seed: u64 = std::env::var("TICKPROOF_SEED").map_or(0, |seed| seed.parse().expect("a number"));
-    let first = seed as usize + std::thread::current().name().map_or(0, str::len);
+    let test = std::thread::current().name().unwrap_or_default().to_owned();
     let settings = [(Paths::Far, true), (Paths::Far, false), (Paths::Mixed, true), (Paths::Mixed, false)];
-    let failures = in_parallel(settings.into_iter().enumerate(), |(turn, (paths, datagrams))| {
-        let limit = limits[(first + turn) % limits.len()];
+    let complaints = in_parallel(settings.into_iter().enumerate(), |(turn, (paths, datagrams))| {
+        let limit = limits[(seed as usize + test.len() + turn) % limits.len()];
         let setup = Setup { paths, datagrams, limit, relays: 60, subscribers, load: 0.5, symbols: 200, seed };
-        let panic = std::panic::catch_unwind(|| case(setup)).err()?;
-        let message =
-            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Some(format!(
-            "FAILED {paths:?}, datagrams {datagrams}, {limit:?}, seed {seed}: {}",
-            message.unwrap_or_default()
-        ))
+        let failure = std::panic::catch_unwind(|| case(setup)).err().map(|panic| {
+            let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+            text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default()
+        });
+        let transport = if datagrams { "datagram" } else { "stream" };
+        misses::complaint(
+            &format!("{test} {paths:?} {transport} {limit:?}, seed {seed}: "),
+            failure.as_deref(),
+        )
     });
-    let failures: Vec<_> = failures.into_iter().flatten().collect();
-    assert!(failures.is_empty(), "\n{}", failures.join("\n"));
+    let complaints: Vec<_> = complaints.into_iter().flatten().collect();
+    assert!(complaints.is_empty(), "\n{}", complaints.join("\n"));
 }

@@ -123,7 +123,7 @@ fn readers_stop_huge_queries_come_and_connections_say_nothing() {
         for user in readers.into_iter().chain([huge]) {
             assert!(
                 crowd.world.users[user].results(0).last().is_some_and(|last| last.fresh),
-                "subscriber {user}"
+                "reader {user} is not fresh"
             );
         }
     });
