@@ -12,7 +12,9 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &str, u8, u8)| {
     let at = usize::from(at) % words.len();
     words.splice(at..words.len().min(at + usize::from(removed)), [text]);
     let text = words.join(" ");
-    match text.parse::<Query>().and_then(|query| Plan::new(&world.feed, &query)) {
+    match text.parse::<Query>().and_then(|query| Plan::new(&world.feed, &query).map(|_| query)) {
+        // The oracle reads no dates or zones.
+        Ok(query) if query.anchor.is_some() || query.interval.is_some() => {}
         Ok(_) => world.subscribe(&text, 150).catch_up(152).assert_exact(),
         Err(error) => {
             assert!(error.text.get(error.place.clone()).is_some());

@@ -50,7 +50,7 @@ impl Question {
         let words: Vec<&str> = words.iter().map(String::as_str).collect();
         let epochs = |word: &str| {
             let (number, unit) = word.split_at(word.find(char::is_alphabetic).context("no unit")?);
-            let (_, unit_ms) = [("ms", 1), ("s", 1_000), ("m", 60_000), ("h", 3_600_000)]
+            let (_, unit_ms) = [("ms", 1), ("s", 1_000), ("m", 60_000), ("h", 3_600_000), ("d", 86_400_000)]
                 .into_iter()
                 .find(|(name, _)| *name == unit)
                 .context("unknown unit")?;
