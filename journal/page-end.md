@@ -1,5 +1,7 @@
 # Rebuilding 10,000 lanes
 
+Format 2 replaced the figures and the threads here: see [the cost of rebuilding](rebuild-cost.md).
+
 **Problem.** With 10,000 symbols the wait p99 was [93 to 133 ms](query-shapes.md). One epoch in 32 ends a page, and the exchange and then each
 relay pay for it. Timers at `2d8c7b6`, medians of two runs in ms:
 

@@ -1,5 +1,7 @@
 # Queries that the standard mix lacks
 
+Format 2 mended what is "left as it is" below: see [small proofs](small-proofs.md).
+
 Every layout so far was chosen on one mix. So each other shape was run small and at ten times the size, on new seeds, through
 the library (`bench`) and through `watch` (`python/benchmarks/shapes.py`, against DuckDB). No result was wrong.
 [The manual](../docs/performance.md#query-shapes) has the figures. All runs shared at most 12 cores with other work.
