@@ -92,13 +92,14 @@ pub const RECENT_BYTES: usize = 16 << 20;
 
 /// Live updates yield until they have waited this long: just under an epoch. It is a stranger's patience too.
 pub const BUSY_WAIT: Nanos = 90 * MS;
-/// From this wait a relay is full, if its link is the limit and if its processor is. A link collapses where a
+/// From this wait the door shuts, if its link is the limit and if its processor is. A link collapses where a
 /// processor merges updates, and its queue hides some of the wait.
 pub const FULL_WAIT: [Nanos; 2] = [100 * MS, 150 * MS];
 /// How long a link that was found full counts as a limit. Without that, a long wait is taken for a stall.
 pub const LIMIT_COUNTS: Nanos = 20 * SECOND;
-/// The share of the rate in use from which the link counts as the limit.
-pub const TIGHT: f64 = 0.6;
+/// The share of the rate in use from which such a link is what work waits for, and from which the rate stays wary.
+/// Loss that no cut mends leaves less than the second in use.
+pub const TIGHT: [f64; 2] = [0.6, 0.75];
 /// How long the door stays shut before every joiner is refused: longer than the recovery from a brief outage.
 pub const FULL_AFTER: Nanos = 8 * SECOND;
 /// The most of the rate that refusals take ahead of updates. Each spares the link several requests.
@@ -114,7 +115,7 @@ pub const SHARES: [usize; 2] = [16, 4];
 
 /// Leases that are marked each second: eight rounds, at a cost that does not grow with the crowd.
 pub const MARKS_PER_SECOND: u32 = 128;
-/// Marks in a round. No subscriber has more than one a second, so none can sway it.
+/// Marks in a round: enough that no one path sways it.
 pub const ROUND: usize = 16;
 /// How long a lease that has lost something is not marked. Its own path would otherwise slow the relay for everyone.
 pub const SUSPICION: Nanos = 10 * SECOND;
@@ -128,10 +129,17 @@ pub const STALL: Nanos = 150 * MS;
 pub const DRAIN: f64 = 0.1;
 /// The excess below which the link is clear: a few times what paths lose by themselves.
 pub const CLEAR: f64 = 0.025;
-/// The excess from which it is congested, which 1% of random loss hardly ever shows.
-pub const CONGESTED: f64 = 0.1;
-/// The excess that is put up with: at least, when live updates need all of the rate, and at most.
-pub const TOLERANCE: [f64; 3] = [0.01, 0.25, 0.3];
+/// The excess from which it is congested, which 1% of random loss hardly ever shows, and full, which 2% does not.
+pub const CONGESTED: [f64; 2] = [0.1, 0.15];
+/// The excess that is tolerated at least, which is what paths lose by themselves, and at most.
+pub const TOLERANCE: [f64; 2] = [0.01, 0.3];
+/// Usually, 6% of excess is tolerated while live updates need half of the rate. So noise leaves room for them.
+pub const BOLD: Temper = Temper { tolerance: 0.25, power: 2, haste: 2.0, short_from: 0.9 };
+/// Under a crowd, the least excess takes away the room with which more would be let in than fit.
+pub const WARY: Temper = Temper { tolerance: 0.125, power: 4, haste: 0.5, short_from: 1.0 };
+/// The share of leases behind from which the rate grows faster, and from which a queue no longer stops it. Overload
+/// sheds fewer, and an outage leaves more.
+pub const MANY_BEHIND: [f64; 2] = [0.15, 0.2];
 /// The rate grows ever faster while work waits this long for it, so that a burst has room before updates are late.
 pub const GROW_WAIT: Nanos = 60 * MS;
 /// The least and the most that it grows by in a round.
@@ -142,3 +150,15 @@ pub const CARRIED_FADE: f64 = 0.02;
 pub const LOWEST_SHARE: f64 = 0.4;
 /// Packets a second for each lease that it never falls below, so that marks keep coming.
 pub const LOWEST_RATE: f64 = 0.5;
+
+/// How readily the rate falls and rises.
+pub struct Temper {
+    /// The excess that is tolerated when live updates need all of the rate.
+    pub tolerance: f64,
+    /// The power of their share of it that this goes by.
+    pub power: i32,
+    /// What each second of long waits adds to the growth, as a multiple of the least.
+    pub haste: f64,
+    /// Their share from which the rate is too low, and grows quickly.
+    pub short_from: f64,
+}

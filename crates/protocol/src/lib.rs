@@ -18,7 +18,7 @@ pub use bucket::{Allowance, TokenBucket};
 pub use cookie::{Cookie, CookieKey};
 pub use datagram::{Datagram, Fragment, MAX_DATAGRAM_BYTES, MAX_FRAGMENTS, SAFE_DATAGRAM_BYTES, Tag, Train};
 pub use relay_list::{KnownRelays, RelayList};
-pub use reply::{Advice, MAX_REPLY_BYTES, Reply};
+pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply};
 pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want};
 
 /// A subscriber's first bytes on a stream and in each datagram. They end in the protocol's version.

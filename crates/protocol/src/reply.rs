@@ -8,6 +8,9 @@ use tickproof_core::evidence::{MAX_FRAME_BYTES, put_frame};
 /// The longest frame from a relay: one epoch of a very busy market, or a page of every symbol.
 pub const MAX_REPLY_BYTES: usize = MAX_FRAME_BYTES;
 
+/// How much of a refusal's reason is sent and kept. It may quote a long query, and many must fit a train.
+pub const MAX_REASON_BYTES: usize = 300;
+
 /// A refusal has this kind and one layout in every version, so that any peer can read why it is turned away.
 const REFUSED: u8 = 6;
 const REFUSALS: [Refusal; 6] = [

@@ -4,7 +4,7 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 
 use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
-use super::gauge::Outcome;
+use super::rate::Sample;
 use crate::tuning::{EMPTY_QUEUE, MARGIN, RETRANSMISSION, SHED_WAIT, SUSPICION};
 
 const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
@@ -67,7 +67,7 @@ impl Marks {
     }
 
     /// Takes in an echo, while the link is known to have this `queue`.
-    pub fn echo(&mut self, number: u8, is_stream: bool, queue: Nanos, now: Nanos) -> Option<Outcome> {
+    pub fn echo(&mut self, number: u8, is_stream: bool, queue: Nanos, now: Nanos) -> Option<Sample> {
         let (_, rates) = self.awaited.take_if(|(awaited, _)| *awaited == number)?;
         let round_trip = now - self.marked_at;
         let baseline = self.baseline.replace(round_trip)?;
@@ -75,7 +75,7 @@ impl Marks {
         let delay = Some(round_trip - baseline).filter(|delay| *delay < SECOND)?;
         self.baseline = Some(round_trip.min(baseline + EMPTY_QUEUE.max(delay / 32)));
         let lost_from = if is_stream { baseline + RETRANSMISSION } else { NEVER };
-        Some(Outcome {
+        Some(Sample {
             rates,
             marked_at: self.marked_at,
             delay: Some(if self.was_long && delay < SHED_WAIT { delay.min(queue) } else { delay }),
@@ -89,9 +89,9 @@ impl Marks {
     }
 
     /// Counts a mark from `before` then as lost, if it still has no echo.
-    pub fn give_up(&mut self, before: Nanos) -> Option<Outcome> {
+    pub fn give_up(&mut self, before: Nanos) -> Option<Sample> {
         let (_, rates) = self.awaited.take_if(|_| self.marked_at < before)?;
-        Some(Outcome { rates, marked_at: self.marked_at, delay: None, lost_from: NEVER })
+        Some(Sample { rates, marked_at: self.marked_at, delay: None, lost_from: NEVER })
     }
 
     /// Call when the subscriber has a new address. What went to the old one tells nothing.

@@ -3,7 +3,7 @@
 //! A driver passes in what it reads, and calls [`Relay::work`] between reads, so that neither starves the other.
 
 mod door;
-mod gauge;
+
 mod lease;
 mod limits;
 mod marks;
@@ -198,8 +198,8 @@ impl<S: Source> Relay<S> {
         let mut spent = 0;
         let has_more = loop {
             let leases = &self.leases;
-            let counts = |ticket: queues::Ticket| {
-                leases.get(ticket.slot as usize).is_some_and(|lease| lease.filing.has(ticket))
+            let counts = |turn: queues::Turn| {
+                leases.get(turn.slot as usize).is_some_and(|lease| lease.filing.has(turn))
             };
             self.stats.shed += self.queues.tidy(counts, now);
             let Some(next) = self.queues.next(!self.door.is_empty(), now) else { break false };
@@ -216,7 +216,7 @@ impl<S: Source> Relay<S> {
                 }
                 Next::Lease(queue) => {
                     self.fetch_ahead();
-                    self.queues.pop(queue).map_or(0, |ticket| self.serve(ticket.slot, wire, now))
+                    self.queues.pop(queue).map_or(0, |turn| self.serve(turn.slot, wire, now))
                 }
             };
             if next == Next::Lease(Queue::Live) {

@@ -23,10 +23,10 @@ pub(super) enum Queue {
     Bulk,
 }
 
-/// A lease's own note of where it waits. An entry of a queue counts only if it has the same ticket.
+/// A lease's own note of where it waits. An entry of a queue counts only if it has the same turn.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Filing {
-    ticket: u32,
+    turn: u32,
     place: Option<Waiting>,
 }
 
@@ -38,15 +38,15 @@ enum Waiting {
 
 /// A lease's place in a queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Ticket {
+pub(super) struct Turn {
     pub slot: u32,
     number: u32,
 }
 
 impl Filing {
     #[inline]
-    pub fn has(self, ticket: Ticket) -> bool {
-        self.place.is_some() && self.ticket == ticket.number
+    pub fn has(self, turn: Turn) -> bool {
+        self.place.is_some() && self.turn == turn.number
     }
 
     /// The queue that it is in, now that the source ends at `end`.
@@ -75,13 +75,13 @@ pub(super) struct Rank {
 
 pub(super) struct Queues {
     /// By epoch, each with its order.
-    wheel: Vec<Vec<(u64, Ticket)>>,
+    wheel: Vec<Vec<(u64, Turn)>>,
     /// The epochs before this have left the wheel.
     end: Epoch,
     /// Repairs, live updates and catch-ups, each with when it began to wait.
-    lines: [VecDeque<(Nanos, Ticket)>; 3],
-    bulk: BinaryHeap<Reverse<(u64, Nanos, Ticket)>>,
-    tickets: u32,
+    lines: [VecDeque<(Nanos, Turn)>; 3],
+    bulk: BinaryHeap<Reverse<(u64, Nanos, Turn)>>,
+    turns_issued: u32,
     /// The longest wait of a live update since it was last taken.
     longest_wait: Nanos,
 }
@@ -111,7 +111,7 @@ impl Queues {
             end,
             lines: Default::default(),
             bulk: BinaryHeap::new(),
-            tickets: 0,
+            turns_issued: 0,
             longest_wait: 0,
         }
     }
@@ -124,10 +124,10 @@ impl Queues {
     /// Puts a lease at the back of a queue, and out of any other.
     pub fn push(&mut self, filing: &mut Filing, rank: Rank, queue: Queue, now: Nanos) {
         let queue = if rank.is_bulk() { Queue::Bulk } else { queue };
-        let ticket = self.issue(filing, rank.slot, Waiting::In(queue));
+        let turn = self.issue(filing, rank.slot, Waiting::In(queue));
         match queue {
-            Queue::Bulk => self.bulk.push(Reverse((rank.order(), now, ticket))),
-            _ => self.lines[queue as usize].push_back((now, ticket)),
+            Queue::Bulk => self.bulk.push(Reverse((rank.order(), now, turn))),
+            _ => self.lines[queue as usize].push_back((now, turn)),
         }
     }
 
@@ -136,8 +136,8 @@ impl Queues {
     pub fn push_for(&mut self, filing: &mut Filing, rank: Rank, due: Epoch) {
         let due = Epoch(due.0.clamp(self.end.0, self.end.0 + WHEEL_EPOCHS - 1));
         if filing.place != Some(Waiting::For(due)) {
-            let ticket = self.issue(filing, rank.slot, Waiting::For(due));
-            self.wheel[(due.0 % WHEEL_EPOCHS) as usize].push((rank.order(), ticket));
+            let turn = self.issue(filing, rank.slot, Waiting::For(due));
+            self.wheel[(due.0 % WHEEL_EPOCHS) as usize].push((rank.order(), turn));
         }
     }
 
@@ -148,8 +148,8 @@ impl Queues {
             due.sort_unstable_by_key(|(order, _)| *order);
             let (light, heavy) = due.split_at(due.partition_point(|(order, _)| *order < BULK));
             let queue = if epoch < behind.0 { Queue::CatchUps } else { Queue::Live };
-            self.lines[queue as usize].extend(light.iter().map(|(_, ticket)| (now, *ticket)));
-            self.bulk.extend(heavy.iter().map(|(order, ticket)| Reverse((*order, now, *ticket))));
+            self.lines[queue as usize].extend(light.iter().map(|(_, turn)| (now, *turn)));
+            self.bulk.extend(heavy.iter().map(|(order, turn)| Reverse((*order, now, *turn))));
             // The next to be filled takes over the memory, or each list of the wheel would grow to the longest.
             let mut spare = std::mem::take(due);
             spare.clear();
@@ -163,23 +163,23 @@ impl Queues {
 
     /// Drops void entries from the fronts, notes how long live updates wait, and sheds those that are late anyway.
     #[inline]
-    pub fn tidy(&mut self, counts: impl Fn(Ticket) -> bool, now: Nanos) -> u64 {
+    pub fn tidy(&mut self, counts: impl Fn(Turn) -> bool, now: Nanos) -> u64 {
         let mut shed = 0;
-        while let Some(&(since, ticket)) = self.lines[Queue::Live as usize].front() {
-            if counts(ticket) {
+        while let Some(&(since, turn)) = self.lines[Queue::Live as usize].front() {
+            if counts(turn) {
                 self.longest_wait = self.longest_wait.max(now - since);
                 if now - since < SHED_WAIT {
                     break;
                 }
-                self.lines[Queue::CatchUps as usize].push_back((since, ticket));
+                self.lines[Queue::CatchUps as usize].push_back((since, turn));
                 shed += 1;
             }
             self.lines[Queue::Live as usize].pop_front();
         }
         for queue in [Queue::Repairs, Queue::CatchUps] {
-            while self.lines[queue as usize].pop_front_if(|(_, ticket)| !counts(*ticket)).is_some() {}
+            while self.lines[queue as usize].pop_front_if(|(_, turn)| !counts(*turn)).is_some() {}
         }
-        while self.bulk.peek().is_some_and(|Reverse((.., ticket))| !counts(*ticket)) {
+        while self.bulk.peek().is_some_and(|Reverse((.., turn))| !counts(*turn)) {
             self.bulk.pop();
         }
         shed
@@ -200,10 +200,10 @@ impl Queues {
     }
 
     #[inline]
-    pub fn pop(&mut self, queue: Queue) -> Option<Ticket> {
+    pub fn pop(&mut self, queue: Queue) -> Option<Turn> {
         match queue {
-            Queue::Bulk => self.bulk.pop().map(|Reverse((.., ticket))| ticket),
-            _ => self.lines[queue as usize].pop_front().map(|(_, ticket)| ticket),
+            Queue::Bulk => self.bulk.pop().map(|Reverse((.., turn))| turn),
+            _ => self.lines[queue as usize].pop_front().map(|(_, turn)| turn),
         }
     }
 
@@ -212,7 +212,7 @@ impl Queues {
     pub fn coming(&self, turns: usize) -> impl Iterator<Item = u32> + Clone {
         let live = &self.lines[Queue::Live as usize];
         let count = if live.len().is_multiple_of(turns) { turns } else { 0 };
-        live.iter().take(count).map(|(_, ticket)| ticket.slot)
+        live.iter().take(count).map(|(_, turn)| turn.slot)
     }
 
     /// Since when the first of a queue has waited.
@@ -243,9 +243,9 @@ impl Queues {
     }
 
     #[inline]
-    fn issue(&mut self, filing: &mut Filing, slot: u32, place: Waiting) -> Ticket {
-        self.tickets = self.tickets.wrapping_add(1);
-        *filing = Filing { ticket: self.tickets, place: Some(place) };
-        Ticket { slot, number: self.tickets }
+    fn issue(&mut self, filing: &mut Filing, slot: u32, place: Waiting) -> Turn {
+        self.turns_issued = self.turns_issued.wrapping_add(1);
+        *filing = Filing { turn: self.turns_issued, place: Some(place) };
+        Turn { slot, number: self.turns_issued }
     }
 }

@@ -3,7 +3,9 @@
 use rand::Rng;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Epoch, NEVER, Nanos, Refusal};
-use tickproof_protocol::{Entry, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, SAFE_DATAGRAM_BYTES, Want};
+use tickproof_protocol::{
+    Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, SAFE_DATAGRAM_BYTES, Want,
+};
 
 use super::lease::{Route, Served};
 use super::marks::Marks;
@@ -253,8 +255,6 @@ impl<S: Source> Relay<S> {
     }
 
     pub(super) fn refuse_query(&mut self, slot: u32, id: u32, Declined(refusal, reason): &Declined) {
-        /// An error may quote a long query, and many must fit a train.
-        const MAX_REASON_BYTES: usize = 300;
         self.drop_query(slot, id);
         self.stats.refused += 1;
         let reason = &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)];
@@ -276,10 +276,10 @@ impl<S: Source> Relay<S> {
         let is_stream = lease.is_stream();
         let queue = self.rate.gauge().queue();
         self.rate.note_echo();
-        let Some(outcome) = lease.marks.echo(number, is_stream, queue, now) else { return };
-        if outcome.is_lost(queue) {
+        let Some(sample) = lease.marks.echo(number, is_stream, queue, now) else { return };
+        if sample.is_lost(queue) {
             lease.marks.note_loss(&mut self.losses, now);
         }
-        self.rate.take_in(outcome, self.stats.leases, self.queues.catch_ups(), now);
+        self.rate.take_in(sample, self.stats.leases, self.queues.catch_ups(), now);
     }
 }

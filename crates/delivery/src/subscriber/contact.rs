@@ -47,7 +47,7 @@ pub(super) struct Contact {
     /// Whether its last Want had a nonce.
     pub has_nonce: bool,
     pub partial: Option<Box<Partial>>,
-    pub link: Option<Box<Link>>,
+    pub link: Option<Box<Connection>>,
     /// Unless it is home, the queries that it was asked for.
     pub asked: Vec<QueryId>,
     /// What its streams have brought, and what home's had when it was asked.
@@ -68,7 +68,7 @@ pub(super) struct Contact {
 
 /// A connection.
 #[derive(Debug)]
-pub(super) struct Link {
+pub(super) struct Connection {
     pub id: LinkId,
     /// What has not been read: the start of a frame, or more while the application is behind.
     pub inbox: Vec<u8>,

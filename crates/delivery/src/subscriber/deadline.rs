@@ -21,7 +21,7 @@ pub(super) struct Deadline {
 
 /// The local times at which epoch 0's result would have been overdue.
 #[derive(Clone, Copy)]
-pub(super) struct Limits {
+pub(super) struct Timetable {
     epoch: Nanos,
     /// By what is usual for home.
     deadline: Nanos,
@@ -32,23 +32,23 @@ pub(super) struct Limits {
 impl Deadline {
     /// There are none without a bound on exchange time.
     #[inline]
-    pub fn limits(&self, clock: &Clock, round_trip: Nanos, now: Nanos) -> Option<Limits> {
+    pub fn timetable(&self, clock: &Clock, round_trip: Nanos, now: Nanos) -> Option<Timetable> {
         let (end, epoch) = (clock.earliest_end(Epoch(0), now)?, clock.span(1));
         let cap = end + epoch + BEHIND + round_trip;
         let usual = self.peak.map_or(end + first_peak(epoch, round_trip), |(peak, _)| peak) + MARGIN;
-        Some(Limits { epoch, deadline: if self.is_full { cap } else { usual.min(cap) }, cap })
+        Some(Timetable { epoch, deadline: if self.is_full { cap } else { usual.min(cap) }, cap })
     }
 
     /// Takes in that the result for `epoch` has come from home at the first try. A stream hides its own second tries, so
     /// there one result raises the peak by little.
     pub fn note(&mut self, clock: &Clock, round_trip: Nanos, epoch: Epoch, transport: Transport, now: Nanos) {
-        let (Some(limits), Some(end)) =
-            (self.limits(clock, round_trip, now), clock.earliest_end(Epoch(0), now))
+        let (Some(timetable), Some(end)) =
+            (self.timetable(clock, round_trip, now), clock.earliest_end(Epoch(0), now))
         else {
             return;
         };
-        if now < limits.cap(epoch) {
-            let (peak, at) = self.peak.unwrap_or((end + first_peak(limits.epoch, round_trip), now));
+        if now < timetable.cap(epoch) {
+            let (peak, at) = self.peak.unwrap_or((end + first_peak(timetable.epoch, round_trip), now));
             let (faded, lateness) = (peak - (now - at) / PEAK_FADE, now - clock.span(epoch.0));
             let most = if transport == Transport::Stream { peak + MARGIN } else { lateness };
             self.peak = Some((faded.max(lateness.min(most)), now));
@@ -61,7 +61,7 @@ fn first_peak(epoch: Nanos, round_trip: Nanos) -> Nanos {
     epoch + FIRST_PEAK + round_trip
 }
 
-impl Limits {
+impl Timetable {
     #[inline]
     pub fn deadline(self, epoch: Epoch) -> Nanos {
         self.deadline + self.start(epoch)

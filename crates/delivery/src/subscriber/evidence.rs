@@ -118,7 +118,7 @@ impl Subscriber {
     /// Whether the result after an update would be past the cap already.
     fn leaves_late(&self, place: &Place, now: Nanos) -> bool {
         let step = self.verifier.progress(place.query).map_or(1, |progress| progress.step);
-        self.limits(now).is_some_and(|limits| limits.cap(Epoch(place.to.0 + step - 1)) < now)
+        self.timetable(now).is_some_and(|timetable| timetable.cap(Epoch(place.to.0 + step - 1)) < now)
     }
 
     /// Whether a candidate's update is as late as those that home goes on sending.
@@ -185,16 +185,16 @@ impl Subscriber {
             self.contacts[origin.contact].partial.take_if(|partial| partial.is_due(now));
         }
 
-        let (limits, query) = (self.limits(now), &mut self.queries[index]);
+        let (timetable, query) = (self.timetable(now), &mut self.queries[index]);
         self.home.deadline.was_past_cap =
-            !was_joining && limits.zip(due).is_some_and(|(limits, due)| limits.cap(due) < now);
+            !was_joining && timetable.zip(due).is_some_and(|(timetable, due)| timetable.cap(due) < now);
         self.own_path.round_trip.take_if(|_| !self.home.deadline.was_past_cap);
         self.home.deadline.lags = self.home.deadline.was_past_cap
             && !advice.more
-            && limits.is_some_and(|limits| limits.cap(Epoch(place.to.0.saturating_sub(1))) < now);
+            && timetable.is_some_and(|timetable| timetable.cap(Epoch(place.to.0.saturating_sub(1))) < now);
         let is_small =
             query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
-        if is_small && now < query.late_at(limits) {
+        if is_small && now < query.late_at(timetable) {
             (query.streamed_until, self.home.is_outdated) = (None, true);
         }
         // Its windows have moved, as daily bars do when the clocks change.

@@ -27,7 +27,7 @@ use tickproof_core::{Epoch, Event, NEVER, Nanos, Query, QueryError, QueryId, Sta
 use tickproof_protocol::{Backoff, TokenBucket};
 
 use self::contact::{Contact, Role};
-use self::deadline::Limits;
+use self::deadline::Timetable;
 use self::home::Home;
 use self::nonces::Nonces;
 use self::own_path::OwnPath;
@@ -239,8 +239,8 @@ impl Subscriber {
         self.home().map_or(FIRST_STEP / 2, |home| self.contacts[home].round_trip)
     }
 
-    fn limits(&self, now: Nanos) -> Option<Limits> {
-        self.home.deadline.limits(self.verifier.clock(), self.round_trip(), now)
+    fn timetable(&self, now: Nanos) -> Option<Timetable> {
+        self.home.deadline.timetable(self.verifier.clock(), self.round_trip(), now)
     }
 
     fn pause(&mut self, backoff: Backoff, earlier: u32) -> Nanos {

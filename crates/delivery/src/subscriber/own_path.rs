@@ -34,7 +34,7 @@ impl Subscriber {
     pub(super) fn note_round_trip(&mut self, round_trip: Nanos, now: Nanos) -> bool {
         let is_slow = round_trip > LONGEST_ROUND_TRIP + ANSWER_TIME;
         self.own_path.round_trip = is_slow.then_some(round_trip.min(2 * SECOND));
-        let late_at = |query: &Tracked| query.late_at(self.limits(now));
+        let late_at = |query: &Tracked| query.late_at(self.timetable(now));
         !is_slow
             || now - self.activity().0 > 2 * round_trip + SECOND
             || self.queries.iter().any(|query| now - late_at(query) > 2 * round_trip)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tickproof_core::{Epoch, NEVER, Nanos, Progress, QueryId};
 
 use super::contact::Transport;
-use super::deadline::Limits;
+use super::deadline::Timetable;
 use crate::tuning::{CATCH_UP_SPEED, FIRST_WINDOW_SPEED, PIECE_TIME};
 
 #[derive(Debug)]
@@ -82,25 +82,29 @@ impl Tracked {
 
     /// When its next update is late. Without a bound that is known only from its grace.
     #[inline]
-    pub fn late_at(&self, limits: Option<Limits>) -> Nanos {
+    pub fn late_at(&self, timetable: Option<Timetable>) -> Nanos {
         let Some(due) = self.due else { return NEVER };
-        match (self.at_home, limits) {
+        match (self.at_home, timetable) {
             (AtHome::Declined(since), _) => since,
-            (_, Some(limits)) if self.is_joining => self.grace.max(limits.deadline(due) + PIECE_TIME / 2),
-            (_, Some(limits)) => limits.deadline(due),
+            (_, Some(timetable)) if self.is_joining => {
+                self.grace.max(timetable.deadline(due) + PIECE_TIME / 2)
+            }
+            (_, Some(timetable)) => timetable.deadline(due),
             (_, None) => self.grace.max(self.advanced_at + PIECE_TIME),
         }
     }
 
     /// When to act on that. Grace ends early if home has been silent since `active_at`.
     #[inline]
-    pub fn overdue_at(&self, limits: Option<Limits>, active_at: Nanos, timeout: Nanos) -> Nanos {
-        match (self.at_home, limits.zip(self.due)) {
-            (AtHome::Declined(_), _) | (_, None) => self.late_at(limits),
-            (_, Some((limits, due))) if self.is_joining => {
-                self.grace.min(active_at + timeout + PIECE_TIME).max(limits.deadline(due) + PIECE_TIME / 2)
+    pub fn overdue_at(&self, timetable: Option<Timetable>, active_at: Nanos, timeout: Nanos) -> Nanos {
+        match (self.at_home, timetable.zip(self.due)) {
+            (AtHome::Declined(_), _) | (_, None) => self.late_at(timetable),
+            (_, Some((timetable, due))) if self.is_joining => {
+                self.grace.min(active_at + timeout + PIECE_TIME).max(timetable.deadline(due) + PIECE_TIME / 2)
             }
-            (_, Some((limits, due))) => self.grace.min(active_at + 2 * timeout).max(limits.deadline(due)),
+            (_, Some((timetable, due))) => {
+                self.grace.min(active_at + 2 * timeout).max(timetable.deadline(due))
+            }
         }
     }
 }

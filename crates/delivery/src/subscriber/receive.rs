@@ -6,16 +6,13 @@ use std::time::Duration;
 use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Event, NEVER, Nanos, QueryId, Refusal, Rejection, nanos};
-use tickproof_protocol::{Cookie, Datagram, Fragment, MAX_REPLY_BYTES, Reply, Request};
+use tickproof_protocol::{Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply, Request};
 
 use super::contact::{Role, Transport};
 use super::query::AtHome;
 use super::train::Partial;
 use super::{LinkId, Subscriber};
 use crate::tuning::{ANSWER_TIME, LEASE, MARGIN, RENEWAL, UNPROMPTED, WASTE, WASTED_FRAME_BYTES};
-
-/// How much of a relay's reason is kept.
-const MAX_REASON_BYTES: usize = 300;
 
 /// Where frames came from.
 #[derive(Clone, Copy)]

@@ -387,8 +387,8 @@ impl Subscriber {
 
     /// As many of the overdue queries as fit a datagram, the longest overdue first.
     fn overdue(&self, now: Nanos) -> Vec<QueryId> {
-        let (limits, (active_at, timeout)) = (self.limits(now), self.activity());
-        let when = |index: usize| (self.queries[index].overdue_at(limits, active_at, timeout), index);
+        let (timetable, (active_at, timeout)) = (self.timetable(now), self.activity());
+        let when = |index: usize| (self.queries[index].overdue_at(timetable, active_at, timeout), index);
         let mut overdue: Vec<_> = (0..self.queries.len()).map(when).filter(|(at, _)| *at <= now).collect();
         // Those that fewest have refused go first, or some would never be tried.
         overdue

@@ -6,7 +6,7 @@ use tickproof_protocol::{
     Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
 };
 
-use super::contact::{Link, Role, Transport};
+use super::contact::{Connection, Role, Transport};
 use super::query::{AtHome, Tracked};
 use super::{Action, LinkId, Subscriber};
 
@@ -90,7 +90,7 @@ impl Subscriber {
         if contact.link.is_none() {
             self.numbers += 1;
             let link =
-                Link { id: LinkId(self.numbers), inbox: Vec::new(), opened_at: now, has_spoken: false };
+                Connection { id: LinkId(self.numbers), inbox: Vec::new(), opened_at: now, has_spoken: false };
             self.actions.push_back(Action::Connect { link: link.id, relay: contact.relay.clone() });
             contact.link = Some(Box::new(link));
             frames = PREAMBLE.to_vec();
@@ -179,9 +179,14 @@ impl Subscriber {
             self.nonces.note_asked(self.random.random(), now);
         }
         // Only a relay that has the first late result is of use, if it is certain that there is one.
-        let limits = self.limits(now).filter(|_| !self.nonces.is_unsure());
+        let timetable = self.timetable(now).filter(|_| !self.nonces.is_unsure());
         let needs = |query: &Tracked| {
-            Some(query.due.filter(|due| limits.is_some_and(|limits| limits.deadline(*due) <= now))?.next())
+            Some(
+                query
+                    .due
+                    .filter(|due| timetable.is_some_and(|timetable| timetable.deadline(*due) <= now))?
+                    .next(),
+            )
         };
         let asked = ids.iter().filter_map(|query| self.find(*query)).map(|index| &self.queries[index]);
         let is_new = self.queries.iter().all(|query| query.is_joining && query.starts_now);
@@ -206,10 +211,10 @@ impl Subscriber {
     }
 
     fn entries(&self, contact: usize, ids: &[QueryId], holes: Option<Holes>, now: Nanos) -> Vec<Entry<'_>> {
-        let (limits, is_candidate) = (self.limits(now), self.contacts[contact].role == Role::Candidate);
+        let (timetable, is_candidate) = (self.timetable(now), self.contacts[contact].role == Role::Candidate);
         let entry = |id: &QueryId| {
             let query = &self.queries[self.find(*id)?];
-            let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(limits) <= now;
+            let lacking = is_candidate || holes.is_some() || query.has_gap || query.late_at(timetable) <= now;
             Some(Entry {
                 id: id.0,
                 lacking,

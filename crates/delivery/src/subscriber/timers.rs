@@ -166,10 +166,10 @@ impl Subscriber {
             is_declined: false,
             is_unstarted: false,
         };
-        let (limits, (active_at, timeout)) = (self.limits(now), self.activity());
+        let (timetable, (active_at, timeout)) = (self.timetable(now), self.activity());
         for query in &self.queries {
-            let overdue_at = query.overdue_at(limits, active_at, timeout);
-            survey.late_at = survey.late_at.min(query.late_at(limits));
+            let overdue_at = query.overdue_at(timetable, active_at, timeout);
+            survey.late_at = survey.late_at.min(query.late_at(timetable));
             survey.overdue_at = survey.overdue_at.min(overdue_at);
             survey.is_unstarted |= query.due.is_none();
             survey.is_declined |= matches!(query.at_home, AtHome::Declined(_));

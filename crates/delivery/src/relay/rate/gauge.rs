@@ -1,10 +1,10 @@
-//! What the outcomes of marks show of the relay's link, a round at a time.
+//! What the samples of marks show of the relay's link, a round at a time.
 
 use std::collections::VecDeque;
 
 use tickproof_core::{Nanos, SECOND};
 
-use crate::tuning::{ROUND, STALL, TOLERANCE};
+use crate::tuning::{BOLD, ROUND, STALL, TOLERANCE};
 
 /// Rounds over which a queue is seen to stand. After more, too little of a stall is excused to matter.
 const ROUNDS: usize = 6;
@@ -13,7 +13,7 @@ const LATELY: Nanos = SECOND / 2;
 
 /// What became of a mark.
 #[derive(Clone, Copy)]
-pub(super) struct Outcome {
+pub(in crate::relay) struct Sample {
     /// The rates of packets and bytes when it left.
     pub rates: [f32; 2],
     /// When it left.
@@ -24,7 +24,7 @@ pub(super) struct Outcome {
     pub lost_from: Nanos,
 }
 
-impl Outcome {
+impl Sample {
     /// Whether it was lost, while the link's queue added this much.
     pub fn is_lost(&self, queue: Nanos) -> bool {
         self.delay.is_none_or(|delay| delay >= queue + self.lost_from)
@@ -41,8 +41,8 @@ pub(super) struct Round {
 }
 
 #[derive(Default)]
-pub(super) struct Gauge {
-    outcomes: Vec<Outcome>,
+pub(in crate::relay) struct Gauge {
+    samples: Vec<Sample>,
     /// When the last echo came, and when the first after the last silence was marked.
     echoed_at: Nanos,
     resumed_at: Nanos,
@@ -83,33 +83,33 @@ impl Gauge {
         self.excess
     }
 
-    /// Takes in an outcome, which may end a round.
-    pub fn take_in(&mut self, outcome: Outcome, now: Nanos) -> Option<Round> {
+    /// Takes in a sample, which may end a round.
+    pub(super) fn take_in(&mut self, sample: Sample, now: Nanos) -> Option<Round> {
         // A full link still passes something, so a silence is an outage, and what was sent in it says nothing.
         let is_silent = now - self.echoed_at > LATELY;
-        if outcome.delay.is_some() {
+        if sample.delay.is_some() {
             (self.echoed_at, self.resumed_at) =
-                (now, if is_silent { outcome.marked_at } else { self.resumed_at });
+                (now, if is_silent { sample.marked_at } else { self.resumed_at });
         }
-        if (is_silent && outcome.delay.is_none()) || outcome.marked_at < self.resumed_at {
+        if (is_silent && sample.delay.is_none()) || sample.marked_at < self.resumed_at {
             return None;
         }
-        self.outcomes.push(outcome);
-        let (count, span) = (self.outcomes.len(), self.standing.back().map_or(0, |(at, _)| now - at));
+        self.samples.push(sample);
+        let (count, span) = (self.samples.len(), self.standing.back().map_or(0, |(at, _)| now - at));
         // A quarter of a round will do if it is all lost, or if marks are few and none is.
-        let missing = self.outcomes.iter().filter(|outcome| outcome.delay.is_none()).count();
+        let missing = self.samples.iter().filter(|sample| sample.delay.is_none()).count();
         if count < ROUND && missing < ROUND / 4 && (count < ROUND / 4 || missing > 0 || span < SECOND) {
             return None;
         }
         let mean = |kind: usize| {
-            self.outcomes.iter().map(|outcome| f64::from(outcome.rates[kind])).sum::<f64>() / count as f64
+            self.samples.iter().map(|sample| f64::from(sample.rates[kind])).sum::<f64>() / count as f64
         };
         let round = Round { rates: [0, 1].map(mean), span };
-        let mut delays: Vec<_> = self.outcomes.iter().filter_map(|outcome| outcome.delay).collect();
+        let mut delays: Vec<_> = self.samples.iter().filter_map(|sample| sample.delay).collect();
         delays.sort_unstable();
         // Each path has jitter of its own, and only the relay's link delays them all.
         let queue = delays.get(delays.len() / 4).map_or(0, |delay| (*delay).max(0));
-        let lost = self.outcomes.drain(..).filter(|outcome| outcome.is_lost(queue)).count();
+        let lost = self.samples.drain(..).filter(|sample| sample.is_lost(queue)).count();
         let weight = (round.span as f64 / LATELY as f64).clamp(0.25, 1.0);
         self.loss += (lost as f64 / count as f64 - self.loss) * weight;
 
@@ -125,7 +125,7 @@ impl Gauge {
         self.unpassed = self.loss + growth / 2.0;
         // Others may keep a queue full, so by itself it stays within what a rate that is all needed tolerates.
         self.excess =
-            self.unpassed + (standing as f64 / LATELY as f64).min((TOLERANCE[1] + TOLERANCE[2]) / 2.0);
+            self.unpassed + (standing as f64 / LATELY as f64).min((BOLD.tolerance + TOLERANCE[1]) / 2.0);
         Some(round)
     }
 

@@ -1,0 +1,157 @@
+//! When the rates fall and rise.
+//!
+//! Stalls and bad paths look much like a full link, and a needless cut makes results late. So the excess that is
+//! tolerated rises with *usage*, the share of the rate that live updates need. Only while a crowd is turned away from a
+//! link that was found full is the rate *wary*, since the signs are then likely to be true.
+
+use tickproof_core::{NEVER, Nanos, SECOND};
+
+use super::Rate;
+use super::gauge::{Round, Sample};
+use crate::tuning::{
+    BOLD, CLEAR, CONGESTED, CROWDED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH, LIMIT_COUNTS, LOWEST_RATE,
+    LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, TIGHT, TOLERANCE, WARY,
+};
+
+/// How long a round takes while marks are plenty.
+const USUAL_ROUND: f64 = ROUND as f64 * SECOND as f64 / MARKS_PER_SECOND as f64;
+
+pub(super) struct Steering {
+    /// When the link was last congested, and last full beyond doubt.
+    congested_at: Nanos,
+    limited_at: Nanos,
+    /// When a crowd was last turned away.
+    crowded_at: Nanos,
+    /// Since when the link has been clear, and work has waited long for the rate.
+    wanting_since: Nanos,
+    /// Rounds that ended, and those that cut the rate for a loss and for a queue.
+    pub rounds: u64,
+    pub cuts: [u64; 2],
+}
+
+impl Steering {
+    pub fn new() -> Self {
+        let long_ago = -NEVER;
+        Self {
+            congested_at: long_ago,
+            limited_at: long_ago,
+            crowded_at: long_ago,
+            wanting_since: NEVER,
+            rounds: 0,
+            cuts: [0; 2],
+        }
+    }
+}
+
+impl Rate {
+    /// Whether the link was congested within about a second.
+    #[inline]
+    pub fn was_congested(&self) -> bool {
+        self.second_began - self.steering.congested_at < SECOND
+    }
+
+    /// Whether the link, and not the processor, is what work waits for.
+    #[inline]
+    pub fn is_tight(&self) -> bool {
+        self.was_limited() && self.pacers.iter().any(|pacer| pacer.sent[1] > TIGHT[0] * pacer.per_second)
+    }
+
+    /// Call while a crowd is turned away.
+    pub fn note_crowd(&mut self, now: Nanos) {
+        self.steering.crowded_at = now;
+    }
+
+    /// Call after an outage or a halt, when all `leases` are about to catch up. The link is tried afresh, the more
+    /// gently the longer a round of marks takes.
+    pub fn restart(&mut self, leases: usize) {
+        let times = (1.0 + leases as f64 / (2 * ROUND) as f64).max(2.0);
+        for pacer in self.pacers.iter_mut().filter(|_| leases >= ROUND) {
+            pacer.per_second = pacer.per_second.min(pacer.carried.max(pacer.unit * leases as f64) * times);
+        }
+    }
+
+    /// Steers both rates at the end of a round. Of the `leases`, so many are `behind`.
+    pub fn take_in(&mut self, sample: Sample, leases: usize, behind: usize, now: Nanos) {
+        let Some(round) = self.gauge.take_in(sample, now) else { return };
+        let (excess, usage) = (self.gauge.excess(), self.usage(round.rates));
+        self.note_round(excess, usage, now);
+        let is_wary = self.is_wary(now);
+        let temper = if is_wary { WARY } else { BOLD };
+        let tolerance = (temper.tolerance * usage.powi(temper.power)).clamp(TOLERANCE[0], TOLERANCE[1]);
+        let behind = behind as f64 / leases.max(1) as f64;
+        // Growing into a queue would only move the wait to the link, where the door does not see it.
+        let is_clear = || {
+            (excess < CLEAR || usage > 1.0) && (self.gauge.queue() <= EMPTY_QUEUE || behind >= MANY_BEHIND[1])
+        };
+        if excess > tolerance {
+            self.cut(round, tolerance, now);
+        } else if !is_wary || is_clear() {
+            // Too much would spoil results that are on time, and costs nothing once many are late.
+            let late = (usage - temper.short_from).max(0.0) + (behind - MANY_BEHIND[0]).max(0.0);
+            let seconds = (now - self.steering.wanting_since).max(0) as f64 / SECOND as f64;
+            let growth = (GROWTH[0] * (1.0 + temper.haste * seconds) + late / 2.0).min(GROWTH[1]);
+            // Marks are few while the rate is below what is needed, which must not keep it there.
+            let rounds = if usage > 1.0 { (round.span as f64 / USUAL_ROUND).clamp(1.0, 4.0) } else { 1.0 };
+            self.grow(round, growth * rounds);
+        }
+        for pacer in &mut self.pacers {
+            let lowest = (pacer.unit * LOWEST_RATE * leases as f64).max(LOWEST_SHARE * pacer.carried);
+            (pacer.per_second, pacer.wanting) = (pacer.per_second.max(lowest).min(pacer.highest), 0);
+        }
+    }
+
+    /// The share of these rates that live updates need.
+    pub(super) fn usage(&self, rates: [f64; 2]) -> f64 {
+        (self.pacers[0].carried / rates[0]).max(self.pacers[1].carried / rates[1])
+    }
+
+    fn note_round(&mut self, excess: f64, usage: f64, now: Nanos) {
+        self.steering.rounds += 1;
+        if excess > CONGESTED[0] {
+            self.steering.congested_at = now;
+        }
+        if excess > CONGESTED[1] {
+            self.steering.limited_at = now;
+        }
+        // A crowd that has backed off will be back.
+        if usage > TIGHT[1] && self.is_wary(now) {
+            (self.steering.crowded_at, self.steering.limited_at) = (now, now);
+        }
+        if excess >= CLEAR || self.pacers.iter().all(|pacer| pacer.wanting < GROW_WAIT) {
+            self.steering.wanting_since = now;
+        }
+    }
+
+    /// Takes away the excess beyond the `tolerance`.
+    fn cut(&mut self, round: Round, tolerance: f64, now: Nanos) {
+        let gauge = &self.gauge;
+        self.steering.cuts[usize::from(gauge.loss() < gauge.excess() / 2.0)] += 1;
+        let share = (gauge.excess() - tolerance).min((gauge.unpassed() - tolerance).max(0.0) + DRAIN);
+        let is_certain = gauge.excess() > CONGESTED[0] || gauge.standing() > 0;
+        let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
+        for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
+            // A rate far above what is sent has never been tried. The epochs' bursts have tried twice their mean.
+            let sending = pacer.sent[0] + pacer.sent[1] * last_second;
+            let tried = if is_certain { marked.min(sending + sending.min(pacer.carried)) } else { marked };
+            pacer.per_second = pacer.per_second.min(tried * (1.0 - share));
+        }
+    }
+
+    /// Raises the rates that hold work back by this share of what was tried. Marks from before a cut do not undo it.
+    fn grow(&mut self, round: Round, share: f64) {
+        for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
+            if pacer.wanting > MARGIN {
+                pacer.per_second = pacer.per_second.max(marked.min(pacer.per_second) * (1.0 + share));
+            }
+        }
+    }
+
+    fn is_wary(&self, now: Nanos) -> bool {
+        now - self.steering.crowded_at < CROWDED.longest && self.was_limited()
+    }
+
+    #[inline]
+    fn was_limited(&self) -> bool {
+        self.second_began - self.steering.limited_at < LIMIT_COUNTS
+    }
+}
