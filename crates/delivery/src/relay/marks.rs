@@ -5,7 +5,7 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
 use super::rate::Sample;
-use crate::tuning::{EMPTY_QUEUE, MARGIN, RETRANSMISSION, SHED_WAIT, SUSPICION};
+use crate::tuning::{EMPTY_QUEUE, MARGIN, RETRANSMISSION, SUSPICION};
 
 const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 
@@ -78,7 +78,7 @@ impl Marks {
         Some(Sample {
             rates,
             marked_at: self.marked_at,
-            delay: Some(if self.was_long && delay < SHED_WAIT { delay.min(queue) } else { delay }),
+            delay: Some(if self.was_long { delay.min(queue) } else { delay }),
             lost_from,
         })
     }

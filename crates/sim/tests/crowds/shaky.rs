@@ -1,10 +1,14 @@
 //! Machines that stall, and one that is too slow for its subscribers, are not taken for a relay's full link.
 
+use std::sync::Arc;
+
+use tickproof_market::{Market, MarketSpec};
 use tickproof_sim::cases::shaky::Shaky;
 use tickproof_sim::cases::{Crowd, Limit, Setup};
 use tickproof_sim::judge::{Waits, quantile};
-use tickproof_sim::ms;
-use tickproof_sim::net::{Link, Unit};
+
+use tickproof_sim::net::{Link, Paths, Unit};
+use tickproof_sim::{Trading, World, ms};
 
 use crate::each;
 
@@ -12,9 +16,10 @@ fn each_shaky(case: impl Fn(Shaky) + Sync + std::panic::RefUnwindSafe) {
     each(1200, &[Limit::Processor], |setup| case(Shaky::settle(Setup { relays: 2, load: 0.4, ..setup })));
 }
 
-/// From the end of a trouble, the seconds until under a twentieth of the results are late for good.
+/// From the end of a trouble, the seconds until under a tenth of the results are late for good. The stalls alone
+/// make nearly that many late in some seconds.
 fn recovery(waits: &Waits) -> usize {
-    waits.late_by_second().iter().rposition(|late| *late > 0.05).map_or(0, |second| second + 1)
+    waits.late_by_second().iter().rposition(|late| *late > 0.1).map_or(0, |second| second + 1)
 }
 
 #[test]
@@ -97,4 +102,24 @@ fn joiners_get_in_over_lossy_and_jittery_lines() {
             .collect();
         assert!(quantile(&waits, 0.99) <= ms(5000), "{:?}", quantile(&waits, 0.99));
     });
+}
+
+/// A large update takes TCP several round trips, which are no queue on the relay's link.
+#[test]
+fn large_updates_on_long_paths_do_not_cut_the_rate() {
+    let (mut world, spec) =
+        (World::new(Paths::Mixed, 1, 0), MarketSpec { rate: 56_000, symbols: 1, ..MarketSpec::default() });
+    world.exchange.trading = Trading::Market(Arc::new(Market::new(&spec, 0).unwrap()));
+    world.options.datagrams = false;
+    world.run(1000);
+    for user in 0..150 {
+        world.join(&[format!(
+            "SELECT * FROM trades WINDOW 100ms EVERY {}",
+            if user % 5 == 0 { "100ms" } else { "1s" }
+        )]);
+        world.run(7);
+    }
+    world.run(15_000);
+    let stats = world.relays[0].stats();
+    assert!(stats.link.rounds > 20 && stats.link.usage < 0.25, "{stats:?}");
 }
