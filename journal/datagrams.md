@@ -1,5 +1,7 @@
 # TCP against datagrams
 
+The design here has been replaced: see [trains-streams-and-quic](trains-streams-and-quic.md).
+
 **The problem.** A relay that writes to TCP cannot cost less than a bare loop of TCP writes, and that loop cost 85% of what the whole relay did.
 
 **What a send costs.** A throwaway C program, 6,000 loopback sockets read only after each round, median of 15 rounds on

@@ -1,5 +1,7 @@
 # When to leave a relay
 
+The design here has been replaced: see [failover-rules](failover-rules.md).
+
 **The problem.** A frozen relay, an overloaded one and an exchange election all look the same to a subscriber: a
 result is late. The first calls for moving within a second. In the other two, moving makes things worse, and two million
 subscribers would do it together. The targets for a displaced subscriber's longest wait are a p99 of 500 ms after

@@ -1,5 +1,7 @@
 # When a link is full
 
+The design here has been replaced: see [rate-and-door](rate-and-door.md).
+
 **The problem.** Two runs on separate machines [collapsed and never recovered](scale.md#two-collapses), and the
 [first gauge](overload.md#the-link) had only damped that. Past capacity, the admitted should stay held and the rest be refused.
 

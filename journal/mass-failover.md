@@ -1,5 +1,7 @@
 # Forty thousand subscribers failing over at once
 
+The design here has been replaced: see [failover-rules](failover-rules.md).
+
 **The problem.** [The rules for leaving a relay](failover.md) were chosen in a model and tried with 6,000 displaced at an
 eighth of the feed's rate. The target is 40,000 at the peak of a burst to 1.2 million trades/s, with a longest wait of
 500 ms at p99 after a kill and 1 s after a freeze. This is what the full size showed. The first attempt missed both

@@ -1,5 +1,7 @@
 # Overload at the relay
 
+The design here has been replaced: see [rate-and-door](rate-and-door.md).
+
 **The order.** Live updates, then resumes, then joins. The first relay (5b34b88) had only a cap on connections, and proved first windows
 on the threads that sent live updates. [relay-io.md](relay-io.md) has its figures.
 

@@ -1,5 +1,7 @@
 # Keeping a crowd from holding a network down
 
+The design here has been replaced: see [delivery-layer](delivery-layer.md).
+
 **The problem.** A relay that ran out of processor [took every other relay with it](scale.md#a-million-twice). Traces by the second, on four relay machines, gave the order:
 
 1. Datagrams came 150 ms late, so everyone asked again over TCP. In one second the machine's datagrams fell from 49,000 to 4,000, and packets in rose from 12,000 to 48,000. Its load read 0.39.

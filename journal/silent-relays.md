@@ -1,5 +1,7 @@
 # Several silent relays in a row
 
+The design here has been replaced: see [failover-rules](failover-rules.md).
+
 **The problem.** On [separate machines](scale.md#the-second-run-with-faults) a fifth of the listed relays were lying, dead or
 silent. A few of 50,000 displaced subscribers waited 9 to 10 s, and first results took 1.5 s at p99.
 
