@@ -40,6 +40,6 @@ Over 100% is held where late updates merge.
 
 ## What it cost
 
-- The aim was 45 constants. `tuning.rs` has 63, some of them pairs, and the rate has 17 of them. Most came from [noise](rate-and-door.md) that the first model lacked.
+- The aim was 45 constants. `tuning.rs` has 63, some of them pairs, and the rate has 18 of them. Most came from [noise](rate-and-door.md) that the first model lacked.
 - The budget on packets makes a long search [slower](failover-rules.md#what-the-budgets-cost) than the release's.
 - A first simulation is not enough. Two rehearsals on separate machines each found a collapse that it had no way to show.
