@@ -95,6 +95,8 @@ pub const BUSY_WAIT: Nanos = 90 * MS;
 /// From this wait the door shuts, if its link is the limit and if its processor is. A link collapses where a
 /// processor merges updates, and its queue hides some of the wait.
 pub const FULL_WAIT: [Nanos; 2] = [100 * MS, 150 * MS];
+/// A link is found full if it seems so again after the first of these and within the second. A burst is over sooner.
+pub const CONFIRMATION: [Nanos; 2] = [2 * SECOND, 8 * SECOND];
 /// How long a link that was found full counts as a limit. Without that, a long wait is taken for a stall.
 pub const LIMIT_COUNTS: Nanos = 20 * SECOND;
 /// The share of the rate in use from which such a link is what work waits for, and from which the rate stays wary.

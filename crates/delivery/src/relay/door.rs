@@ -31,7 +31,7 @@ impl<S: Source> Relay<S> {
     #[inline]
     pub(super) fn note_strain(&mut self, now: Nanos) {
         let wait = self.queues.take_wait() + 2 * self.rate.gauge().standing();
-        if self.strain.has_crowd(self.stats.leases) {
+        if self.strain.has_crowd(self.stats.leases) || self.strain.had_rush(self.stats.leases) {
             self.rate.note_crowd(now);
         }
         self.strain.note(wait, FULL_WAIT[usize::from(!self.rate.is_tight())], now);

@@ -20,11 +20,13 @@ pub(super) struct Strain {
     shut_at: Nanos,
     /// Requests to join since then.
     knocks: usize,
+    /// Those of the last few seconds, whether or not it was shut.
+    recent_knocks: f32,
 }
 
 impl Strain {
     pub fn new() -> Self {
-        Self { waits: [0; SLICES + 1], slice: 0, longest: 0, shut_at: NEVER, knocks: 0 }
+        Self { waits: [0; SLICES + 1], slice: 0, longest: 0, shut_at: NEVER, knocks: 0, recent_knocks: 0.0 }
     }
 
     /// Takes in a wait. The door shuts when a second has two that reach `limit`, or one that is far longer. It opens after a second with none.
@@ -34,6 +36,7 @@ impl Strain {
         if passed > 0 {
             self.waits.rotate_right(passed);
             self.waits[..passed].fill(0);
+            self.recent_knocks *= 0.97f32.powi(passed as i32);
             (self.slice, self.longest) = (now / SLICE, self.waits.into_iter().fold(0, Nanos::max));
         }
         self.waits[0] = self.waits[0].max(wait);
@@ -61,6 +64,12 @@ impl Strain {
     /// Counts a request to join.
     pub fn note_knock(&mut self) {
         self.knocks += 1;
+        self.recent_knocks += 1.0;
+    }
+
+    /// Whether many of the `leases` may have only just come.
+    pub fn had_rush(&self, leases: usize) -> bool {
+        self.recent_knocks as usize > leases / 2
     }
 
     /// Whether so many are kept out that their requests are a burden on the `leases`.

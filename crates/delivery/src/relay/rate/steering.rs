@@ -9,16 +9,18 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use super::Rate;
 use super::gauge::{Round, Sample};
 use crate::tuning::{
-    BOLD, CLEAR, CONGESTED, CROWDED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH, LIMIT_COUNTS, LOWEST_RATE,
-    LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, TIGHT, TOLERANCE, WARY,
+    BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, CROWDED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH,
+    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, TIGHT, TOLERANCE,
+    WARY,
 };
 
 /// How long a round takes while marks are plenty.
 const USUAL_ROUND: f64 = ROUND as f64 * SECOND as f64 / MARKS_PER_SECOND as f64;
 
 pub(super) struct Steering {
-    /// When the link was last congested, and last full beyond doubt.
+    /// When the link was last congested, first seemed full of late, and was last full beyond doubt.
     congested_at: Nanos,
+    suspected_at: Nanos,
     limited_at: Nanos,
     /// When a crowd was last turned away.
     crowded_at: Nanos,
@@ -34,6 +36,7 @@ impl Steering {
         let long_ago = -NEVER;
         Self {
             congested_at: long_ago,
+            suspected_at: long_ago,
             limited_at: long_ago,
             crowded_at: long_ago,
             wanting_since: NEVER,
@@ -74,11 +77,12 @@ impl Rate {
     pub fn take_in(&mut self, sample: Sample, leases: usize, behind: usize, now: Nanos) {
         let Some(round) = self.gauge.take_in(sample, now) else { return };
         let (excess, usage) = (self.gauge.excess(), self.usage(round.rates));
-        self.note_round(excess, usage, now);
+        let behind = behind as f64 / leases.max(1) as f64;
+        self.note_round(excess, usage, behind, now);
         let is_wary = self.is_wary(now);
         let temper = if is_wary { WARY } else { BOLD };
         let tolerance = (temper.tolerance * usage.powi(temper.power)).clamp(TOLERANCE[0], TOLERANCE[1]);
-        let behind = behind as f64 / leases.max(1) as f64;
+
         // Growing into a queue would only move the wait to the link, where the door does not see it.
         let is_clear = || {
             (excess < CLEAR || usage > 1.0) && (self.gauge.queue() <= EMPTY_QUEUE || behind >= MANY_BEHIND[1])
@@ -87,7 +91,11 @@ impl Rate {
             self.cut(round, tolerance, now);
         } else if !is_wary || is_clear() {
             // Too much would spoil results that are on time, and costs nothing once many are late.
-            let late = (usage - temper.short_from).max(0.0) + (behind - MANY_BEHIND[0]).max(0.0);
+            let late = (usage - temper.short_from).max(0.0)
+                + if is_wary { 0.0 } else { (behind - MANY_BEHIND[0]).max(0.0) };
+            // Updates that are nearly late for the rate's sake may have all the room that is tolerated.
+            let is_pressed = !is_wary && self.pacers.iter().any(|pacer| pacer.wanting >= BUSY_WAIT);
+            let late = late + if is_pressed { tolerance - excess } else { 0.0 };
             let seconds = (now - self.steering.wanting_since).max(0) as f64 / SECOND as f64;
             let growth = (GROWTH[0] * (1.0 + temper.haste * seconds) + late / 2.0).min(GROWTH[1]);
             // Marks are few while the rate is below what is needed, which must not keep it there.
@@ -105,17 +113,23 @@ impl Rate {
         (self.pacers[0].carried / rates[0]).max(self.pacers[1].carried / rates[1])
     }
 
-    fn note_round(&mut self, excess: f64, usage: f64, now: Nanos) {
+    fn note_round(&mut self, excess: f64, usage: f64, behind: f64, now: Nanos) {
         self.steering.rounds += 1;
         if excess > CONGESTED[0] {
             self.steering.congested_at = now;
         }
+        // One burst of loss is no limit. A limit is met again, or lasts.
         if excess > CONGESTED[1] {
-            self.steering.limited_at = now;
+            if now - self.steering.suspected_at > CONFIRMATION[1] {
+                self.steering.suspected_at = now;
+            }
+            if now - self.steering.suspected_at >= CONFIRMATION[0] || self.was_limited() {
+                self.steering.limited_at = now;
+            }
         }
         // A crowd that has backed off will be back.
-        if usage > TIGHT[1] && self.is_wary(now) {
-            (self.steering.crowded_at, self.steering.limited_at) = (now, now);
+        if (usage > TIGHT[1] || behind > MANY_BEHIND[0]) && self.is_wary(now) {
+            self.steering.crowded_at = now;
         }
         if excess >= CLEAR || self.pacers.iter().all(|pacer| pacer.wanting < GROW_WAIT) {
             self.steering.wanting_since = now;
