@@ -1,5 +1,7 @@
 # Getting the feed to 120 relays
 
+Replaced by [direct feeds with an erasure code](feed-far.md).
+
 **Problem.** The feed is about 3 MB/s, and three times that in a burst. Sent to 120 relays it is a gigabit from
 each of three exchange nodes before any burst, and it grows with every relay. Relays can pass it on, since it is
 signed, but a relay that others depend on can withhold it, and there is no coordinator.

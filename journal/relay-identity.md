@@ -1,5 +1,7 @@
 # Telling relays from strangers, and changing the list
 
+Relays are now known by credentials, since a company could list a rival's address: see [the feed across distance](feed-far.md).
+
 **Problem.** The exchange's feed port is open, and a relay holds no secret. Yet the exchange must owe an honest
 relay its heads, pulls and nonces, and owe strangers nothing that grows.
 

@@ -7,7 +7,9 @@ use tickproof_core::merkle::{Path, Step};
 use tickproof_core::*;
 use tickproof_feed::Fork;
 use tickproof_feed::receiver::{Fault, Output, Receiver, Transmit};
-use tickproof_feed::wire::{Beat, Channel, KeyedHead, MAX_EPOCH_BYTES, Parcel, Reply, Request, Time, pack};
+use tickproof_feed::wire::{
+    Beat, Channel, KeyedHead, Lack, MAX_EPOCH_BYTES, Parcel, Reply, Request, Time, pack,
+};
 use tickproof_forest::SignedEpoch;
 
 use crate::world::{Exchange, signer};
@@ -466,4 +468,14 @@ fn later_epochs_do_not_excuse_an_upstream_that_withholds_the_next() {
     relay.hears(0, beat(&exchange.epochs[0])).hears(1, beat(&exchange.epochs[0]));
     exchange.epochs[1..].iter().for_each(|later| _ = relay.hears(0, whole(later)).waits(100));
     assert_eq!(relay.receiver.followed(), Some(1));
+}
+
+#[test]
+fn a_stranger_keeps_the_slot_that_it_found_but_returns_to_a_home_that_only_lacked_an_epoch() {
+    for (refusal, followed) in [(Reply::NoSlot, 1), (Reply::Lacking(Lack::Expired), 0)] {
+        let mut relay = Relay::new(&history(0));
+        relay.hears(0, Reply::Beat(Box::default())).hears(1, Reply::Beat(Box::default()));
+        assert_eq!(relay.hears(0, refusal).receiver.followed(), Some(1));
+        assert_eq!(relay.waits(1000).receiver.followed(), Some(followed));
+    }
 }
