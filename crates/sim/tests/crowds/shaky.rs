@@ -1,6 +1,7 @@
 //! Machines that stall, and one that is too slow for its subscribers, are not taken for a relay's full link.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tickproof_market::{Market, MarketSpec};
 use tickproof_sim::cases::shaky::Shaky;
@@ -79,28 +80,41 @@ fn a_machine_that_was_swamped_for_two_seconds_gets_clear() {
     });
 }
 
-/// Loss and jitter that no cut mends must not hold the rate down, and the door shut, while the load grows fourfold.
+/// The load grows fourfold in 20 s on lines with jitter and loss, which for a moment is `burst`. Gives the joiners'
+/// waits for a first result.
+fn ramp(setup: Setup, burst: f64, after_ms: u64) -> Vec<Duration> {
+    const LOSS: f64 = 0.015;
+    let mut shaky = Shaky::settle(Setup { relays: 3, load: 0.12, ..setup });
+    let net = &mut shaky.crowd.world.net;
+    net.links.iter_mut().for_each(|link| link.rate *= 4.0);
+    net.lines.iter_mut().for_each(|line| (line.impairment.jitter, line.impairment.loss) = (ms(30), LOSS));
+    shaky.run(8000);
+    for turn in 0..100 {
+        let loss = if (12..16).contains(&turn) { burst.max(LOSS) } else { LOSS };
+        shaky.crowd.world.net.lines.iter_mut().for_each(|line| line.impairment.loss = loss);
+        shaky.crowd.join(15, 1);
+        shaky.run(200);
+    }
+    shaky.run(after_ms);
+    let joiners = shaky.crowd.world.users.iter().enumerate().skip(setup.subscribers);
+    joiners.filter(|(user, _)| !Shaky::is_slow(*user)).map(|(_, user)| user.queries[0].first_wait()).collect()
+}
+
+/// Loss and jitter that no cut mends must not hold the rate down, and the door shut.
 #[test]
 fn joiners_get_in_over_lossy_and_jittery_lines() {
     each(500, &[Limit::Processor], |setup| {
-        let mut shaky = Shaky::settle(Setup { relays: 3, load: 0.12, ..setup });
-        let net = &mut shaky.crowd.world.net;
-        net.links.iter_mut().for_each(|link| link.rate *= 4.0);
-        net.lines
-            .iter_mut()
-            .for_each(|line| (line.impairment.jitter, line.impairment.loss) = (ms(30), 0.015));
-        shaky.run(8000);
-        for _ in 0..100 {
-            shaky.crowd.join(15, 1);
-            shaky.run(200);
-        }
-        shaky.run(3000);
-        let joiners = shaky.crowd.world.users.iter().enumerate().skip(setup.subscribers);
-        let waits: Vec<_> = joiners
-            .filter(|(user, _)| !Shaky::is_slow(*user))
-            .map(|(_, user)| user.queries[0].first_wait())
-            .collect();
-        assert!(quantile(&waits, 0.99) <= ms(5000), "{:?}", quantile(&waits, 0.99));
+        let p99 = quantile(&ramp(setup, 0.0, 3000), 0.99);
+        assert!(p99 <= ms(5000), "{p99:?}");
+    });
+}
+
+/// Those who were refused meanwhile have backed off for seconds.
+#[test]
+fn a_burst_of_loss_keeps_no_door_shut() {
+    each(500, &[Limit::Processor], |setup| {
+        let p90 = quantile(&ramp(setup, 0.35, 10_000), 0.9);
+        assert!(p90 <= ms(10_000), "{p90:?}");
     });
 }
 
