@@ -24,22 +24,23 @@ a limited processor, with the worst in brackets, from one seed.
 
 | | Far, by datagram | Far, by stream | Mixed, by datagram | Mixed, by stream |
 |---|---|---|---|---|
-| Undisturbed wait p99, s | 0.11 (0.13) | 0.11 (0.11) | 0.14 (0.15) | 0.14 (0.14) |
+| Undisturbed wait p99, s | 0.11 (0.12) | 0.11 (0.11) | 0.14 (0.14) | 0.14 (0.14) |
 | Packets a second, both ways | 3.3 | 6.4 | 3.3 | 6.7 |
-| Recovery from a 5 s cut, s | 2.8 (4.1) | 3.8 (5.5) | 2.8 (3.2) | 3.9 (6.1) |
-| From a third of the demand for 15 s | 3.8 (4.1) | 6.2 (11) | 3.7 (4.0) | 5.6 (8.0) |
-| From a halt of 3 s | 1.4 (3.4) | 2.4 (4.6) | 1.8 (2.7) | 3.1 (3.8) |
-| From a halt of 20 s | 4.2 (7.3) | 6.7 (8.8) | 2.3 (6.2) | 3.0 (5.1) |
-| A relay loses power: longest wait p99, s | 0.49 (0.81) | 0.47 (0.73) | 0.80 (0.97) | 0.81 (1.1) |
-| Twice a link's capacity, slowly: % held | 100 (66) | 96 (57) | 99 (85) | 96 (64) |
-| The same within 2 s | 90 (68) | 89 (41) | 98 (65) | 92 (59) |
-| Twice a processor's, slowly; within 2 s | 108; 71 | 76; 55 | 105; 72 | 80; 55 |
+| Recovery from a 5 s cut, s | 2.8 (3.8) | 3.9 (5.4) | 2.9 (3.2) | 3.8 (5.9) |
+| From a third of the demand for 15 s | 5.2 (7.1) | 5.8 (13) | 6.2 (6.6) | 5.5 (9.3) |
+| From a halt of 3 s | 1.6 (3.1) | 2.3 (4.3) | 1.7 (2.5) | 2.7 (3.8) |
+| From a halt of 20 s | 4.1 (6.2) | 5.8 (8.5) | 2.2 (6.2) | 2.9 (7.3) |
+| A relay loses power: longest wait p99, s | 0.49 (0.78) | 0.47 (0.73) | 0.80 (0.97) | 0.81 (1.1) |
+| Twice a link's capacity, slowly: % held | 93 (53) | 95 (61) | 90 (84) | 96 (65) |
+| The same within 2 s | 96 (58) | 96 (48) | 95 (56) | 91 (46) |
+| Twice a processor's, slowly; within 2 s | 108; 72 | 76; 56 | 105; 76 | 80; 55 |
 | A relay returns empty: % of its share in a minute | 74 | 86 | 83 | 80 |
 
-Over 100% is held where late updates merge.
+Over 100% is held where late updates merge. Catching up is cheaper than what was missed, repeats included: far, with a limited processor, the relays sent 1.1 s of their usual bytes
+more after a cut of 5 s, and 2.3 s after one of 10 s. By stream it was 4.0 and 1.6 s.
 
 ## What it cost
 
-- The aim was 45 constants. `tuning.rs` has 63, some of them pairs, and the rate has 18 of them. Most came from [noise](rate-and-door.md) that the first model lacked.
+- The aim was 45 constants. `tuning.rs` has 64, some of them pairs, and about a third are the rate's. Most came from [noise](rate-and-door.md) that the first model lacked.
 - The budget on packets makes a long search [slower](failover-rules.md#what-the-budgets-cost) than the release's.
 - A first simulation is not enough. Two rehearsals on separate machines each found a collapse that it had no way to show.

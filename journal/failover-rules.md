@@ -12,7 +12,7 @@ may ignore, so the cost to a network in trouble is bounded by a budget: 4 packet
 |---|---|---|
 | After an outage the budget was spent, so a subscriber heard home's updates for 4 s, could not ask for the gap, and moved | A repair that home's train prompts is free | A 30 s cut on small relays: from 29 s or never to 18–21 s. A 5 s cut on a link that counts packets: 3.7 to 2.6 s |
 | The same for a train's holes | Tried, and dropped | None |
-| On separate machines, one relay's "full" paused a joiner for 4 to 8 s: first results took 5.6 s at p99 | The next relay is asked at once, and patience starts at the fourth step with two refusals | The price is a sudden crowd's extra knocks: 60 small relays hold 60–64% of their processors' capacity after it |
+| On separate machines, one relay's "full" paused a joiner for 4 to 8 s: first results took 5.6 s at p99 | The next relay is asked at once, and patience starts at the fourth step with two refusals | The price is a sudden crowd's extra knocks: 60 small relays hold 50–63% of their processors' capacity after it |
 | With a tenth of the relays lying, over 1% draw two bad ones | The third step follows after 160 ms, not 250 | Up to 90 ms at p99, by arithmetic |
 | A late relay answered first, and the honest one was dismissed just before its answer | While home lags, a candidate is kept for the next result | With the above, all relays but one slipping: from 110–116 of 120 to at least 119 |
 | A search could end at the relay that had left the list | The wish to leave outlives a move | |

@@ -26,6 +26,8 @@ setting did both.
 | Tolerate 25% × usage⁴, where usage is the share of the rate that live updates need (7cebf73) | Nobody refused; 54–95/4–43. With 2% of loss and jitter on all paths, 1,460 of 1,500 joiners never got in | No |
 | 25% × usage² | Those all get in, with a first result at p99 after 1.4 s. Overload fails more often: 47/52 | Usually |
 | 12.5% × usage⁴ and no growth into a queue, only while a crowd is turned away from a link that was found full | 79–104/0–6, against 47–85 and 1–52 without it | Yes |
+| Stay wary while the rate is nearly all needed (4c69160) | A trap: after 0.8 s of heavy loss on noisy paths, 900–1,280 of 1,535 joiners were refused and the door stayed shut | No |
+| Be wary only after a second sign, for 20 s from the last; otherwise grow by all that is tolerated once updates wait 90 ms | With waits of 70 and 100 ms, 180–640 refused, against 260–315 with no burst, and 99% got in. Overload as before | Yes |
 | A baseline that is the least of four round trips | It absorbed a 300 ms queue in 4 s. It now rises by 3 ms a mark | No |
 | A floor of 200 packets a second | No gain once outages were discounted, and many small relays on one link would pass it together | No |
 | After an outage, start from a multiple of the demand that rises with the leases | 30 leases a relay, by stream, after a 5 s cut: from 9–13 s to 4–5 | Yes |
@@ -51,5 +53,7 @@ from 52–61% to 63–74%. The limit on waits is 100 ms only on a link that was 
 
 - **Relays of 30 leases** give a round a second at best, so they overshoot a deep queue and recover up to a few times too slowly. One rate for all of a relay's
   threads would help, and is not built.
-- **A sudden crowd** costs the link or the processor more than it may before it has been told to wait, so 60–64% is held where 65% is asked.
+- **A sudden crowd** costs the link or the processor more than it may before it has been told to wait, so 50–63% is held where 65% is asked.
 - **Nobody is sent away.** Whoever gets in before the marks show a full link stays, and a heavy reader's catch-up fills a deep queue before any cut.
+  With real processes, far, 4,500 who came by stream within 2 s to a link for about 2,250: 3,700 got in, and 20 s later a third of their results were on time (one run).
+  Their baselines are measured inside the queue, so only loss shows it. A ceiling on admissions cannot tell that from a crowd that fits, and one who is sent away comes back as a resume.
