@@ -376,6 +376,7 @@ with a load of 100 to 190 on 32, where the recorder itself stalled for up to 400
 | 18444f1 | 8 cores | 26 | 330 | 400,000 | | | No verdict: stopped for error (a) |
 | 18444f1 | 8 cores, upgraded | 24 | 480 | 3,500 | | | No verdict: it was waiting for an expired file to be mended when the machine was given back |
 | a504bd6 | Shared, upgraded | 24 | 480 | 3,500 | 376 | 703,623 | Passed |
+| 4c69160 | Shared, upgraded | 31 | 320 | 400,000 | 165 | 784,745 | **Failed** two checks of time, [below](#on-starved-cores). The other 16 passed |
 
 (a) The liar's `refuse` rightly ended the queries of subscribers that had no other relay. They now stay away meanwhile, until it serves again. (b) Relays rightly warned that a day of
 summaries would not fit their disks, which the audit took for a node that had not recovered. They now keep twenty minutes.
@@ -384,3 +385,12 @@ The eleven machines were three members, two operator's relays, four relays (two 
 faults were scheduled from outside and are counted as scheduled: power losses that dropped unsynced writes (four of all members at once, and ten that also wiped a disk), partitions one way and
 both, every subscriber cut off, pauses, slow disks and narrow links. Of 180 million trades none was lost, and a copper window of 390,195 trades was exact. Each relay's machine also ran
 `watch --cursor` into a file: through 33 real power losses, 61,027 results had no gap or repeat.
+
+### On starved cores
+
+Four shared cores are too few for 400,000 trades/s: in seed 31 members and relays were up to 22 s behind at times. Nothing was wrong, lost, skipped, repeated or falsely fresh. Two checks failed, and neither was changed.
+
+- **13 stale marks came 0.5 to 2.2 s late**, all from the two subscribers that hold 13 market-wide queries each. In the worst, the process printed nothing for 2.5 s amid a catch-up. A client verifies and keeps its timers on
+  one thread, which is the likely cause. With the same queries and rate on eleven machines, the latest mark was 25 ms late.
+- **A member's replacement took over 120 s.** History is fetched at a low priority, and another member then needed about a minute for 17 files. That points to the lack of processor, but the new member's own progress was not recorded.
+  The audit then killed the old member, and so waited in vain for it too. `members replace`, repeated by hand during the run, returned in 0.1 s.
