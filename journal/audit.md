@@ -367,7 +367,7 @@ with a load of 100 to 190 on 32, where the recorder itself stalled for up to 400
 | 31a2aa6 | Shared, upgraded | 2 | 60 | 3,000 | 59 | 157,924 | **Failed**: trades twice after the upgrade; `--resume` after a restore |
 | 31a2aa6 | Shared | 3 | 600 | 3,000 | 407 | 813,725 | **Failed**: the same `--resume`; 80 rejections of damaged datagrams; one stale mark 849 ms late while the machine stalled; and the audit's own error (a) |
 | 31a2aa6 | Shared, three rehearsals of `record` | 5 | 25 | 2,000 | 1 each | | One passed. One **failed** on a JavaScript exit whose message was lost, probably the refused place; one on the late `stale` |
-| b9d5dd8 | Shared, `.ci/audit` | 1 | 30 | 5,000 | 39 | 65,507 | Passed |
+| b9d5dd8 | Shared, `.ci/audit`, no libraries | 1 | 30 | 5,000 | 39 | 65,507 | Passed |
 | b9d5dd8 | Shared, upgraded | 11 | 300 | 100,000 | 158 | 444,074 | **Failed**: no catching up; the unlisted relay; the refused place |
 | 18444f1 | **Eleven virtual machines** | 25 | 450 | 400,000 | 84, and the lies | 558,357 | Passed the 12 checks that apply |
 | 18444f1 | 8 cores, upgraded | 22 | 460 | 100,000 | 346 | 666,137 | Passed |
@@ -377,6 +377,8 @@ with a load of 100 to 190 on 32, where the recorder itself stalled for up to 400
 | 18444f1 | 8 cores, upgraded | 24 | 480 | 3,500 | | | No verdict: it was waiting for an expired file to be mended when the machine was given back |
 | a504bd6 | Shared, upgraded | 24 | 480 | 3,500 | 376 | 703,623 | Passed |
 | 4c69160 | Shared, upgraded | 31 | 320 | 400,000 | 165 | 784,745 | **Failed** two checks of time, [below](#on-starved-cores). The other 16 passed |
+| 2088666 | Shared, five members, beside the judging of seed 31 | 32 | 300 | 20,000 | 226 | 461,910 | **Failed**: six stale marks [were late](#on-starved-cores). The other 16 checks that apply passed |
+| 51990a6 | Two shared cores, `.ci/audit`, no libraries | 1 | 30 | 5,000 | 38 | 68,127 | Passed |
 
 (a) The liar's `refuse` rightly ended the queries of subscribers that had no other relay. They now stay away meanwhile, until it serves again. (b) Relays rightly warned that a day of
 summaries would not fit their disks, which the audit took for a node that had not recovered. They now keep twenty minutes.
@@ -392,5 +394,6 @@ Four shared cores are too few for 400,000 trades/s: in seed 31 members and relay
 
 - **13 stale marks came 0.5 to 2.2 s late**, all from the two subscribers that hold 13 market-wide queries each. In the worst, the process printed nothing for 2.5 s amid a catch-up. A client verifies and keeps its timers on
   one thread, which is the likely cause. With the same queries and rate on eleven machines, the latest mark was 25 ms late.
+  In seed 32 one of them was silent for 1.6 s while the others ran, just before the catch-up of a board with `qty >= 5`. Alone at that rate, such a catch-up is 4.6 MB and takes 0.15 s of processor. This is not fixed.
 - **A member's replacement took over 120 s.** History is fetched at a low priority, and another member then needed about a minute for 17 files. That points to the lack of processor, but the new member's own progress was not recorded.
   The audit then killed the old member, and so waited in vain for it too. `members replace`, repeated by hand during the run, returned in 0.1 s.
