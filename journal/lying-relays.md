@@ -1,5 +1,7 @@
 # Liars that are worth catching
 
+The proxy below was replaced by a liar inside the relay, which lies on every transport and [runs in the simulation](simulation.md). The fork for all who are waiting is unchanged.
+
 ## The problem
 
 A liar that flips bytes tests only the decoder. The lie that matters is well formed, agrees with itself, and differs

@@ -1,0 +1,74 @@
+# Simulating both ends of delivery
+
+**The problem.** The released layer's two ends had never met outside the wall clock. Subscribers were tested against a stand-in relay on a network
+without queues, so [each collapse](pings.md) was found on real machines and patched there.
+
+| Option | Verdict |
+|---|---|
+| Real processes on a shaped line | Needed as the judge, and [used](trouble-table.md). But a case takes a minute and ten quiet cores, no run repeats, and no line has three continents |
+| A model of the rules alone | It chose the first rules. It cannot find a fault in the code |
+| A simulated runtime under sockets and threads | Not built. The hard part is the model of links and processors, which it does not bring |
+| **Both ends as state machines, driven by one seeded loop** | Chosen. 1,800 subscribers on 60 relays go through a cut in about 5 s of one core |
+
+## What it models
+
+The subscriber, the relay's machine, the prover, the forest and the liar are the production code. Every result is compared with the oracle.
+
+| Part | Model |
+|---|---|
+| Paths | Far: 41 ms and 0.5% loss each way. Mixed: 5 to 250 ms on three continents, a third wireless with a long tail of jitter, and loss in bursts |
+| Bottlenecks | Packets or bytes, behind 13, 100 or 300 ms of queue, for each relay or for all; a policer; the processor; a link in front of some subscribers |
+| TCP | CUBIC, selective acknowledgements, a tail probe, timeouts that double, and competing downloads |
+| Processor | A fixed price for each packet, lease and proof. Socket buffers overflow, and machines stall |
+| Subscribers' lines | Cuts each way, a NAT, a small MTU, no UDP, replays and forgeries |
+
+It leaves out TLS, the feed's network, the cost of rebuilding, subscribers' own processors, and **a relay's threads**: a simulated relay has one rate and one door, and a real one has up to four.
+Its capacity is the demand divided by the load, and is not measured.
+
+## Were the released layer's failures reproduced?
+
+In kind, and only with half of the code. The released relay needs sockets, so f6eb761 runs the released subscriber against a stand-in with no admission or pacing.
+Nothing recorded its output then. This is one later run of its `table` example:
+
+| Real failure | By datagram | By stream | Reproduced? |
+|---|---|---|---|
+| A cut of 5 s, near: 13 to 17 s; by stream 10 to 11 | 2.7 s | 18.6 s | By stream only |
+| The same, far: 29 s; by stream 37 | Over 60 s | 2.0 s on three relays, over 60 s on sixty | Yes, and worse |
+| 59 of 60 frozen: 58% still searching after 45 s | 63% | 63% | Yes, closely |
+| A pause of 3 s: a longest wait of 9 s | Over 60 s to recover | 5.6 s | Worse |
+| Hiccups: thousands of stale results | Over 60 s | Over 60 s | Worse |
+| A narrow link: 20 to 25 s more | Over 60 s | 3.1 s; far 11.2 s | Worse by datagram |
+| Processor; short queue: nobody held | 1%; 1% | 3%; 5% | It proves nothing: the released relay had cured both by admission, which the stand-in lacks |
+| Collapses with 2 million | | | Not tried |
+
+## Against real runs
+
+Pending the final runs.
+
+## What it found
+
+The commits name about a dozen faults of the new layer, among them a search that repairs starved (f560256), a train asked for again while it was still coming (485611b), late relays
+that misled a search (d6dbf73), and a race's winner taken to be far away (331dc6d). Later it showed a search that dismissed the honest relay 23 ms before its answer, because a late one had answered first,
+and a door that 2% of steady loss kept shut for good (e765273).
+
+## What it missed
+
+- **Machines that stall.** On virtual machines the first rate took a host's pauses and one saturated machine of subscribers for a full link. No simulated machine had stalled briefly or been shared.
+  The cases in `shaky.rs` were written afterwards.
+- **Overload on a link,** as above.
+- **Its own tests were off.** The crowds' cases were left out of `cargo test` while rules were tuned, and 13 of 39 were red when they next ran.
+
+## What is not met
+
+`crates/sim/tests/crowds/known-misses.txt` lists each run that misses a limit. A listed run must still keep every promise, and the test fails if it passes or fails in another way.
+Only seed 0 is listed, and each run meets one kind of bottleneck, so other seeds show further misses. Three limits are looser on the mixed network than on the far one: a failover, the undisturbed wait, and finding one honest relay (45 s).
+Overload and a few other cases list 1 to 6 relays, since 30 subscribers a relay are too few to fill a link evenly.
+
+The budget of 4 packets a second, and a joiner's patience, also cost something that the released layer had. All are simulated:
+
+| Case | Released | Now |
+|---|---|---|
+| A displaced subscriber passes 117 full relays | 1.2 s | Under 30 s; by stream under 2 minutes |
+| Joiners find the one relay with room among 120 | 2 minutes | 18 minutes for the last of 40 |
+| Packets in the first 20 s of a halt | Under 12 | Up to 88 |
+| Two damaged datagrams with good checksums | Count as losses | The relay is shunned for 30 s |
