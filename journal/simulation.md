@@ -43,11 +43,23 @@ Nothing recorded its output then. This is one later run of its `table` example:
 
 ## Against real runs
 
-Pending the final runs.
+It was never fitted to real runs. Here it is beside them afterwards, far, at 31aaeb5 and with one seed. The [real runs](trouble-table.md) shared five cores, and some are of earlier commits.
+
+| Case | Simulated | Real |
+|---|---|---|
+| One relay alive of 60: p99 without service | 19 s; by stream 52 s | 18 s at best; by stream 53 s |
+| 4,000 on 60 relays: undisturbed wait p99 | 100 ms | 124 ms |
+| A cut of 5 s | 1.9 s; by stream 3.0 s | 1.8 s; by stream 3.9 and 6.1 s |
+| The link at a third | 3.4 s; by stream 5.6 s | 4.5 s; by stream 16.9 s |
+| A halt of 20 s | 3.6 s | 2.6 s on 4 relays. Over 17 s on 60, which rebuilt on the same cores |
+| A relay falls silent: longest wait p99 | 340 ms | 782 ms |
+| Twice a link's capacity within 2 s, on 4 relays: served on time | 101%; by stream 99% | 58 to 89%; by stream 2 to 73% |
+
+So it predicts searches well, and is too kind wherever a processor or a link is short. With one thread a relay, the real overload by stream was still only a quarter on time, so threads are not the whole cause. I did not find the rest.
 
 ## What it found
 
-The commits name about a dozen faults of the new layer, among them a search that repairs starved (f560256), a train asked for again while it was still coming (485611b), late relays
+The fixes that followed its first tests include a search that repairs starved (f560256), a train asked for again while it was still coming (485611b), late relays
 that misled a search (d6dbf73), and a race's winner taken to be far away (331dc6d). Later it showed a search that dismissed the honest relay 23 ms before its answer, because a late one had answered first,
 and a door that 2% of steady loss kept shut for good (e765273).
 
@@ -62,7 +74,7 @@ and a door that 2% of steady loss kept shut for good (e765273).
 
 `crates/sim/tests/crowds/known-misses.txt` lists each run that misses a limit. A listed run must still keep every promise, and the test fails if it passes or fails in another way.
 Only seed 0 is listed, and each run meets one kind of bottleneck, so other seeds show further misses. Three limits are looser on the mixed network than on the far one: a failover, the undisturbed wait, and finding one honest relay (45 s).
-Overload and a few other cases list 1 to 6 relays, since 30 subscribers a relay are too few to fill a link evenly.
+Most cases of overload, the stalling machines and a few others list 1 to 6 relays, and not 60.
 
 The budget of 4 packets a second, and a joiner's patience, also cost something that the released layer had. All are simulated:
 
@@ -71,4 +83,4 @@ The budget of 4 packets a second, and a joiner's patience, also cost something t
 | A displaced subscriber passes 117 full relays | 1.2 s | Under 30 s; by stream under 2 minutes |
 | Joiners find the one relay with room among 120 | 2 minutes | 18 minutes for the last of 40 |
 | Packets in the first 20 s of a halt | Under 12 | Up to 88 |
-| Two damaged datagrams with good checksums | Count as losses | The relay is shunned for 30 s |
+| Two damaged datagrams with good checksums | Count as losses | May be taken for a lie |
