@@ -13,7 +13,19 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [leaving-edge](leaving-edge.md) | Held spans open in turns, and bars lie in a chain and then in columns |
 | [page-end](page-end.md) | Blocks of lanes rebuild side by side, and a page file is hashed in parts |
 | [signature-check](signature-check.md) | A table of the signing key's multiples, and not a faster backend |
+| [small-proofs](small-proofs.md) | Format 2: each mechanism's gain, the sweep of the language, and what lost |
+| [following-lanes](following-lanes.md) | A subscriber holds its leaves, and a catch-up replays the updates missed |
+| [signed-cut](signed-cut.md) | The exchange signs nodes across a directory that has its busy lanes first |
+| [ladders](ladders.md) | Sums by size and by price, for quiet lanes too |
+| [tables-and-tiles](tables-and-tiles.md) | Columns, tiles and eras for a row of every symbol |
+| [rebuild-cost](rebuild-cost.md) | What format 2 adds to each epoch and page's end, and how that was halved |
+| [trusted-crate](trusted-crate.md) | One crate holds all that the promises rest on |
+| [times-in-queries](times-in-queries.md) | Fixed intervals and times of day |
 | **Exchange** | |
+| [agreeing-on-heads](agreeing-on-heads.md) | Members compare heads before signing, and a restored exchange takes history back from relays |
+| [slow-and-far-members](slow-and-far-members.md) | A slow member costs no more than a dead one, and links use BBR only under loss |
+| [packs](packs.md) | History in packs, rare checkpoints, and what outages and idle symbols cost |
+| [whole-rows](whole-rows.md) | Only whole rows are published, and only the same rows are skipped |
 | [exchange-log](exchange-log.md) | Trades are replicated as they come, and a small seal ends the epoch |
 | [exchange-elections](exchange-elections.md) | Short election timeouts, and a publisher that asks every node |
 | [exchange-recovery](exchange-recovery.md) | A node distrusts its disk at every start |
@@ -22,6 +34,11 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [exchange-time](exchange-time.md) | Exchange time is the latest that a majority of clocks has reached |
 | [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
 | **Feed and relay** | |
+| [feed-far](feed-far.md) | An erasure code against TCP with BBR, direct against a tree, and what 60 far sites showed |
+| [relay-cost](relay-cost.md) | What a subscriber costs against Valkey, and each change's own gain |
+| [raw-frames](raw-frames.md) | AF_XDP, and not a packet socket |
+| [history-cache](history-cache.md) | A relay forgets only the oldest pages that proofs have read |
+| [tls-handshakes](tls-handshakes.md) | Handshakes yield to updates |
 | [feed-distribution](feed-distribution.md) | A self-arranging tree, with heads on every link and pulls when a push is late |
 | [relay-identity](relay-identity.md) | A relay is known by its address on a signed list |
 | [relay-io](relay-io.md) | A few event loops, and not a task for each connection |
@@ -31,6 +48,12 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [overload](overload.md) | Admission by measured load, and the first gauge of the link |
 | [full-links](full-links.md) | The retries of refused subscribers fill a link; updates should queue in the relay, where they merge |
 | **Subscribers** | |
+| [delivery-layer](delivery-layer.md) | Leases over datagrams, with both ends as state machines |
+| [trains-streams-and-quic](trains-streams-and-quic.md) | Trains for all but the largest updates, and why not QUIC |
+| [rate-and-door](rate-and-door.md) | A bold rate against noise, a wary one under a crowd, and a door that shuts before it refuses |
+| [failover-rules](failover-rules.md) | Ask everyone in turn within a budget, and do not guess why a result is late |
+| [local-time](local-time.md) | A result's age is the most that any clock shows |
+| [places-and-waits](places-and-waits.md) | No result is lost on its way to the application |
 | [freshness](freshness.md) | A nonce in a signed head bounds exchange time |
 | [failover](failover.md) | Probe another relay, and move only if it delivers first |
 | [mass-failover](mass-failover.md) | A resume does only what is urgent, and probes that do not help are held back |
@@ -40,6 +63,12 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [python-client](python-client.md) | Python does all the waiting, and Rust never blocks |
 | [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
 | **Checking and measuring** | |
+| [simulation](simulation.md) | Both ends' production code on a modelled network: what that found, and what it missed |
+| [trouble-table](trouble-table.md) | Each kind of trouble with real processes |
+| [two-million](two-million.md) | Every run across two far hops, up to the whole network |
+| [format-2-review](format-2-review.md) | What attempts to break format 2 found |
+| [mutation-testing](mutation-testing.md), [mutation-feed](mutation-feed.md) | Mutants of the trusted crate, and of a relay's checks on its upstream |
+| [benchmark-lines](benchmark-lines.md) | A wire and a far line under the benchmark |
 | [oracle](oracle.md) | Results are checked by code that shares nothing with the product |
 | [lying-relays](lying-relays.md) | Liars run the real prover on a doctored fork |
 | [verifier-review](verifier-review.md) | What attacks on the verifier found, and what is left open |

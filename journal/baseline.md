@@ -1,5 +1,7 @@
 # The baseline
 
+[relay-cost.md](relay-cost.md) has the latest comparison with the baseline.
+
 Commit `1cced69728050109d3e37f938ba9cbe460b36a05`, tagged `baseline`, is the first at which
 `bench workloads/kestrel.toml --subscribers 5000` held every subscriber at 400,000 trades/s.
 

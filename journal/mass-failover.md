@@ -5,7 +5,7 @@ The design here has been replaced: see [failover-rules](failover-rules.md).
 **The problem.** [The rules for leaving a relay](failover.md) were chosen in a model and tried with 6,000 displaced at an
 eighth of the feed's rate. The target is 40,000 at the peak of a burst to 1.2 million trades/s, with a longest wait of
 500 ms at p99 after a kill and 1 s after a freeze. This is what the full size showed. The first attempt missed both
-targets, and [the second](#the-second-attempt) led to the [current figures](../docs/performance.md#under-faults). No failover gave a wrong or repeated result.
+targets, and [the second](#the-second-attempt) led to the current figures (`docs/performance.md` at a221f76). No failover gave a wrong or repeated result.
 
 ## Every run of the first attempt
 

@@ -4,7 +4,7 @@ Format 2 mended what is "left as it is" below: see [small proofs](small-proofs.m
 
 Every layout so far was chosen on one mix. So each other shape was run small and at ten times the size, on new seeds, through
 the library (`bench`) and through `watch` (`python/benchmarks/shapes.py`, against DuckDB). No result was wrong.
-[The manual](../docs/performance.md#query-shapes) has the figures. All runs shared at most 12 cores with other work.
+The manual (`docs/performance.md` at a221f76) has the figures. All runs shared at most 12 cores with other work.
 
 ## The worst gap: 10,000 symbols
 

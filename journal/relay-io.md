@@ -1,5 +1,7 @@
 # The relay's I/O: a task for each connection, or a loop for each core
 
+[relay-cost.md](relay-cost.md) has the costs of the relay that replaced this one. It keeps the loop for each core.
+
 **The problem.** At 18,000 subscribers of the standard mix a relay sends 50,400 results a second, most of them a few
 hundred bytes. Whatever it spends around each write is the cost of a subscriber.
 

@@ -1,7 +1,9 @@
 # Taking it to separate machines
 
+[two-million.md](two-million.md) has the runs of the layer that replaced this one.
+
 All runs were at 400,000 trades/s on the standard mix, on virtual machines whose traffic passes through a single-threaded tunnel
-process on each machine. The figures of the runs that count are in [performance](../docs/performance.md#scale).
+process on each machine. The figures of the runs that count are in performance (`docs/performance.md` at a221f76).
 
 ## Two collapses
 
@@ -87,7 +89,7 @@ history file for want of files. I stopped it three minutes later, so its results
 only the growing gap between probes holds them back. In the simulation, with every relay's writes three times as dear, 8,000 subscribers opened 102,000 to 112,000 connections in 20 s and
 none moved.
 
-**700,000 on 60 machines with two each: no promise broken.** [Performance](../docs/performance.md#with-faults) has its figures. It missed the p99 after the power loss by 42 ms, and 1,743 subscribers were refused for a time.
+**700,000 on 60 machines with two each: no promise broken.** Performance (`docs/performance.md` at a221f76) has its figures. It missed the p99 after the power loss by 42 ms, and 1,743 subscribers were refused for a time.
 Its worst moment was the leader's loss, which I had thought the mildest fault. Each relay told all its connections of the stall at once, by TCP and outside its pace. The median machine dropped
 11,000 packets in that second, then read its link as full and refused for several seconds. The longest waits, of up to 18 s, fit the backoff after such refusals, but I did not trace them.
 
@@ -117,7 +119,7 @@ All of these are `scale.toml` on 60 relay machines of 6 cores, with [pings](ping
 | 0a8bbd8 | **Failed.** Sending one address's packets together cut the tunnels to 47%, with everyone in. It tipped over at the same moment. Of 590 million results checked, 324,146 were undelivered, and 164,984 subscribers were refused |
 | f5e567e | **Failed.** One subscriber machine with a stolen processor ran away by TCP during the ramp. At the burst the feed fell 1, 2, 5 and then 33 epochs behind, with parents pushing 100 MB/s. Stopped unchecked |
 | 83c61ab | No promise broken in 2,464 million results. **Missed:** 25,754 refused, 64 unserved, and a p99 of 5.3 s after the cut. After the power loss it was 771 ms |
-| 71d4924 | No promise broken, 6 refused, none unserved, 712 and 766 ms. [The figures](../docs/performance.md#with-faults) |
+| 71d4924 | No promise broken, 6 refused, none unserved, 712 and 766 ms. The figures (`docs/performance.md` at a221f76) |
 
 In the first three, the failed sites came back after 30 s, which is the easier case. In the last two they stay away, as they had before.
 

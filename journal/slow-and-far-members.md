@@ -21,7 +21,7 @@ One follower is slowed, and the figures are the p99 of acknowledgements in ms, f
 | A link of 6 MB/s, for ten minutes | Quiet, data in memory | 155 | 127 | 65 MB |
 | Syncs of 700 ms, for 38 s | Quiet, three runs | 124, 125, 121 | 123, 121, 120 | 53 MB |
 
-Two more quiet runs of the first case were made, and lost by the script that gathered them. With the cut-off taken out, the tests of a slow link and a slow disk fail.
+Two more quiet runs of the first case were made, and lost by the script that gathered them. Two on a busy machine gave 155 then 134 ms, and 132 then 130. With the cut-off taken out, the tests of a slow link and a slow disk fail.
 
 ## Pipelining
 

@@ -1,0 +1,1 @@
+# Mutating the trusted crate

@@ -1,0 +1,100 @@
+# What a subscriber costs a relay
+
+**Problem.** A verified result was to cost 0.3 of what Valkey spends on a bare one with raw frames, 0.6 on sockets and 0.9 by TCP. **All three are missed:** it costs 0.45 to 0.56, 0.67 to 0.75 and 1.2 to 1.4. On sockets each added subscriber is a little cheaper than at a221f76, but the whole relay is dearer, since following the feed costs more.
+
+## How it is measured
+
+`tickproof bench workloads/kestrel.toml --wire --server-cores 4 --relays 1 --duration 13s --subscribers N`, on an otherwise idle 32-core EPYC virtual machine, with two
+to four runs side by side on separate cores. [The wire](benchmark-lines.md) charges a server all the busy time of its cores. The runs end before the workload's burst, and nearly every
+subscriber is still in its first window, when updates are largest.
+
+`--against datagrams,frames` replays the bare results through one loop that only sends, which is the floor. Valkey gets the bare results too.
+
+This kernel runs a hook on each datagram that a socket sends, about a tenth of the live thread's time. The floor pays it too.
+
+Three rounds, with the old builds and the new one alternating. a221f76's relay ran under the new benchmark (7cf2ea5). Figures are cores, one for each round.
+
+| Server | 2,000 subscribers | 18,000 | The difference, over Valkey's | Wait p99 in the worst class at 18,000, ms |
+|---|---|---|---|---|
+| Raw frames | 0.266, 0.266, 0.248 | 0.565, 0.517, 0.575 | 0.45, 0.47, 0.56 | 88, 88, 82 |
+| Sockets | 0.264, 0.263, 0.265 | 0.707, 0.662, 0.703 | 0.67, 0.75, 0.75 | 88, 81, 73 |
+| TCP | 0.310, 0.307, 0.289 | 1.112, 1.072, 1.119 | 1.21, 1.44, 1.42 | 97, 81, 92 |
+| WebSocket inside TLS | Not all held | 1.273, 1.224, 1.283 | | 100, 92, 99 |
+| a221f76, sockets | 0.132, 0.143, 0.130 | 0.642, 0.606, 0.574 | 0.77, 0.87, 0.76 | 56, 53, 49 |
+| Valkey | 0.077, 0.096, 0.082 | 0.742, 0.628, 0.665 | | |
+| A bare loop of datagrams | 0.044, 0.028, 0.031 | 0.247, 0.225, 0.259 | 0.31, 0.37, 0.39 | |
+
+The runs of 2,000 had late heads (p99 75 to 203 ms) and so waits past 100 ms. The three by WebSocket held 1,500, 0 and 0.
+
+| On loopback, 18,000 | Cores |
+|---|---|
+| `baseline` | 0.781, 0.786, 0.817 |
+| a221f76 | 0.555, 0.557, 0.579 |
+| Now | 0.742, 0.686, 0.805 (17,663 held in the last) |
+
+| Case | Cores | Subscribers a core | Aim | Wait p99, ms |
+|---|---|---|---|---|
+| 100,000 with raw frames, one run | 2.00 | 49,900 | 100,000 | 106 |
+| 100,000 on sockets, one run | 2.78 | 36,000 | 50,000 | 139 |
+| `desks.toml`, 20,000 | 1.76, 1.52, 1.47 | 11,300 (19,844 held), 13,200, 13,600 | 15,000 | 213, 160, 162 |
+
+## Where the time goes
+
+Shares of a live thread with raw frames, from a profile on a busy machine.
+
+| Part | Share |
+|---|---|
+| Proving: the entering edge 18, the leaving edge 12, paths 6, boards 3 | 42% |
+| The kernel, for frames and for the trains that take the socket | 23% |
+| Building frames and finding their hops | 11% |
+| Reading requests, and waking | 10% |
+| The order of turns, and the rest | 14% |
+
+On sockets, with `desks.toml`, the kernel's sending is 40% and proving 44%. By TCP the kernel is 70%. No function of ours has more than 8%.
+
+## Each change's own gain
+
+Two runs differ by more than any of these changes. So a trial build turned each on or off at random for every epoch, and the live threads' time for each
+bundle was fitted to those choices over 30 s. Switches that did nothing showed up to 2%, which is the noise.
+
+| Change | Standard mix | Elsewhere | Outcome |
+|---|---|---|---|
+| Hand the kernel a whole turn's datagrams, not 24 KiB at a time | −4.2% raw | −1.7% desks | Kept |
+| Make a turn's small TCP writes together | −3.6% by TCP † | | Kept |
+| Remember the paths to tables for an epoch | −1.7% | −9% boards alone † | Kept |
+| Prove equal queries over the whole market once an epoch | +0.1% | −15% boards alone † | Kept. Their bytes are equal only once the first window has passed |
+| Sweep a new epoch's busiest lanes into the cache | +0.5% | +0.3% desks | Removed |
+| Prefetch the lanes of the next 16 subscribers | −0.7% | −1.4% desks | Removed |
+| Read a batch's hops ahead | −0.7% | | Removed |
+| Serve similar queries and lanes one after another | −0.3% † | +0.5% by TCP † | Not committed |
+| Turns of 256 packets, not 128 | +0.7% † | −1.3% by TCP † | Not committed |
+
+† On a busy machine. The three that were removed are in dcbe18f.
+
+One thread in place of four took 8% less on sockets and 10% less with raw frames, in one pair of runs each, but 18,000 subscribers then waited over 100 ms at p99.
+[Raw frames](raw-frames.md), [handshakes](tls-handshakes.md) and [the cache of history](history-cache.md) have their own entries. Letting requests share a wake-up (b5a3b9f) and building
+frames in the ring (5544188) have no recorded gain.
+
+## Wrong guesses
+
+- **Cache misses.** In the profile, the first load of each lane stood out, and I built three ways to fetch ahead. The profile came from a machine whose caches other work was
+  emptying. On an idle one they gained nothing.
+- **That raw frames made a relay refuse subscribers.** In the first run they seemed to. It did not recur with the default time for joining and a steadier rule for the rate.
+- **That the rewrite was cheaper.** Its first measurement took 0.86 core for 18,000 subscribers against a221f76's 0.65. It sent two fifths fewer bytes, but a small
+  datagram costs nearly as much as a large one, and format 2's ladders had made rebuilding four times as dear.
+
+## Memory
+
+A subscriber by datagram takes 1.5 KB of heap on a mix like the standard one, which a test holds under 2 KB. The process grows by more, because subscribers fill what they
+share: [the cache of history](history-cache.md), and 16 MiB a thread of recent trains. From 2,000 to 42,000 subscribers on a slow market, its peak grew by 11 KB for each.
+
+## The burst
+
+`wide-burst.toml` has 1.2 million trades/s in 10,000 symbols. Over three runs, p50 and p99 in ms after the epoch's end:
+
+| Committed | Built | Agreed | Offered | Received | Rebuilt |
+|---|---|---|---|---|---|
+| 3, 7–8 | 20–22, 40–43 | 23–24, 44–46 | 26–28, 47–50 | 40–43, 63–64 | 49–52, 91–93 |
+
+The aim of 60 ms at p99 is missed. The epoch is built twice in a row, at the exchange and at the relay, and [page ends](rebuild-cost.md) set the tail. Sending a committed body while
+the exchange still builds it would let the two overlap. That is not built.

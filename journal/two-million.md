@@ -1,0 +1,29 @@
+# Across two far hops, up to the whole network
+
+**Problem.** The one passing run of 2 million had chosen machines, three tuning flags and round trips of 1 to 3 ms. These runs have default settings, machines as they came, and 40 ms with 0.5% loss
+from the operator to each site and again to its subscribers, at MTU 1,500 with CUBIC. History was 75 to 90 s, so five-minute windows were full only late in a run. Clocks were set first, and drifted by up to 8 ms.
+
+## The floor
+
+All traffic passes through a single-threaded tunnel on each virtual machine. Bare datagrams (`examples/floor.rs`) passed at 90,000 a second with a p99 of 80 to 106 ms, and broke down at 160,000.
+Half of about 130,000 is 19,000 subscribers a machine.
+
+## Every run
+
+None gave a wrong, repeated or falsely fresh result.
+
+| Build | Subscribers; machines for relays and for them | Outcome |
+|---|---|---|
+| 5c82b4a | 140,000; 10 and 8 | **Collapsed.** None held, 10,694 refused, 2,896 results undelivered. Subscribers' machines had too few cores, and relays took their stalls for a full link |
+| With 7cebf73 | 170,000; 12 and 9 | **Failed.** None held, 4,103 refused, 843 undelivered, and 70% on time 25 s after the cut |
+| The same | 85,000; 12 and 9 | 84,931 held and 69 refused. p99 668 ms after the power loss and 560 after the silent cut; on time 4.1 s after the cut of everyone. The leader was lost 3 s late, which fails the run |
+| e765273 | 200,000; 60 and 28 | **Lost.** The machines were given up before their reports were fetched |
+| 51990a6 | 200,000; 60 and 28 | **No pass:** neither loss of power was injected. 199,989 held, 9 refused, wait p99 157 ms. Silent cut p99 652 ms; on time 3.8 s after the cut of everyone |
+
+## What they taught
+
+- **Half of the floor was the wrong size.** A search costs five packets a step, four times a second, which is six times a subscriber's usual traffic. A tunnel that was 65% busy
+  stayed full for 30 s after one hiccup. At 43% it recovered. [Failover](failover-rules.md) now makes steps cheaper behind a queue, but a stale search may not be slowed.
+- **One relay's "full" paused a joiner for 4 to 8 s** while ten others had room. It now takes four.
+- **Every 256th epoch was 120 to 190 ms late,** as all lanes ended a span together. They now [take turns](rebuild-cost.md).
+- **The benchmark watched the wrong heads** once the operator's relays were the upstreams. `bench load --exchange` names the nodes.
