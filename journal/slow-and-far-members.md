@@ -19,8 +19,10 @@ One follower is slowed, and the figures are the p99 of acknowledgements in ms, f
 | Its fault | Run | Before | Since | The largest log at the end |
 |---|---|---|---|---|
 | A link of 6 MB/s, for ten minutes | Quiet, data in memory | 155 | 127 | 65 MB |
+| The same, with 20 symbols | Three cores of a busy machine, two runs | 155, 132 | 134, 130 | 68 MB |
 | Syncs of 700 ms, for 38 s | Quiet, three runs | 124, 125, 121 | 123, 121, 120 | 53 MB |
 
+The p99 never rose. It fell by up to 28 ms, probably because the 40 s before include the start, and a node that is cut off leaves the shared cores to the others.
 Two more quiet runs of the first case were made, and lost by the script that gathered them. Two on a busy machine gave 155 then 134 ms, and 132 then 130. With the cut-off taken out, the tests of a slow link and a slow disk fail.
 
 ## Pipelining
