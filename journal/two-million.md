@@ -10,7 +10,7 @@ Half of about 130,000 is 19,000 subscribers a machine.
 
 ## Every run
 
-None gave a wrong, repeated or falsely fresh result.
+None that was checked gave a wrong, repeated or falsely fresh result.
 
 | Build | Subscribers; machines for relays and for them | Outcome |
 |---|---|---|
@@ -19,8 +19,33 @@ None gave a wrong, repeated or falsely fresh result.
 | The same | 85,000; 12 and 9 | 84,931 held and 69 refused. p99 668 ms after the power loss and 560 after the silent cut; on time 4.1 s after the cut of everyone. The leader was lost 3 s late, which fails the run |
 | e765273 | 200,000; 60 and 28 | **Lost.** The machines were given up before their reports were fetched |
 | 51990a6 | 200,000; 60 and 28 | **No pass:** neither loss of power was injected. 199,989 held, 9 refused, wait p99 157 ms. Silent cut p99 652 ms; on time 3.8 s after the cut of everyone |
+| 51990a6 | 2,000,000; 180 and 200 | **Collapsed** 8 s in, before any planned fault, and never recovered. None held, 400,603 refused. 906 million results checked and 892 million undelivered at the end |
 
-## What they taught
+## The collapse of 2 million
+
+Sixty sites had three relays each, on machines of 3 cores, and subscribers' machines had 4. The leader was killed, and did not lose power. Only 92 to 98% were on time in the first seconds. Medians over machines:
+
+| Second | 7 | 8 | 9 | 12 | 20 | 30 |
+|---|---|---|---|---|---|---|
+| Mean time until the operator's relays had an epoch, ms | 41 | 57 | 42 | 39 | 47 | 48 |
+| The same at a site | 74 | 107 | 162 | 433 | 974 | 75 epochs behind |
+| A relay machine's cores, busy and withheld | 1.4 | 2.1 | 2.8 | 2.8 | 2.8 | 2.8 |
+| Requests that a relay ignored | 0 | 91 | 17,396 | 21,691 | 17,768 | 17,051 |
+| Its connections | 1 | 1 | 1 | 213 | 2,010 | 4,355 |
+| A subscribers' tunnel, % busy | 59 | 73 | 78 | 77 | 80 | 82 |
+
+My reading, which no experiment has confirmed: about 160 ms of delay in one second of the feed made everyone overdue at once, and everyone searched. That filled the relays' processors, so their rebuilding fell
+behind, which kept everyone overdue. Subscribers then turned to streams, until relays ran out of files. With 180 relays listed, a search keeps its full pace for 90 s.
+
+I sized it wrongly too. Tunnels were 60% busy at 10,000 subscribers, where 9,400 had taken 43% with 12 relays: more peers make smaller batches. The simulation says that they need room for three times the demand.
+
+To try next, in the simulation first, with a relay's rebuilding sharing its processor:
+
+- Rebuilding and the feed go before requests.
+- A relay whose epoch is late says so, so that one late head does not set everyone searching.
+- No stream is opened while datagrams still arrive.
+
+## What the smaller runs taught
 
 - **Half of the floor was the wrong size.** A search costs five packets a step, four times a second, which is six times a subscriber's usual traffic. A tunnel that was 65% busy
   stayed full for 30 s after one hiccup. At 43% it recovered. [Failover](failover-rules.md) now makes steps cheaper behind a queue, but a stale search may not be slowed.
