@@ -282,7 +282,7 @@ It repeats with no load. Twelve subscribers know two relays, all members are pau
 | During it | 0.1 s after | 0.5 to 6.2 s | 0.6 to 5.1 s | 0.4 to 0.6 s |
 | During it | 6 s after | 0.4 to 0.6 s | 0.4 to 0.6 s | 0.4 to 0.6 s |
 
-So the delay was the product's, and older than 2f86dcf. The gaps between [pings](../docs/freshness.md#pings) grew to 4 s during a stall, and started over only after 5 s without trouble.
+So the delay was the product's, and older than 2f86dcf. The gaps between pings (`docs/freshness.md` at a221f76) grew to 4 s during a stall, and started over only after 5 s without trouble.
 Since fd7817a they start over when the stall ends. No check was changed. In seed 71 on fd7817a, the slowest of the moves that were made within the 5 s took 2.1 s. Three others were excused, because the other relay was late too.
 A seed does not repeat timing, so the table is the better evidence.
 

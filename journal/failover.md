@@ -8,7 +8,7 @@ subscribers would do it together. The targets for a displaced subscriber's longe
 a kill and 1 s after a freeze.
 
 **The choice.** Keep the connection, probe another relay, and move only to one that delivers the overdue result.
-[The rules](../docs/freshness.md#moving) are in the manual. [The full size](mass-failover.md) changed some of them later.
+The rules (`docs/freshness.md` at a221f76) are in the manual. [The full size](mass-failover.md) changed some of them later.
 
 ## The model
 

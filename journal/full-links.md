@@ -5,7 +5,7 @@ The design here has been replaced: see [rate-and-door](rate-and-door.md).
 **The problem.** Two runs on separate machines [collapsed and never recovered](scale.md#two-collapses), and the
 [first gauge](overload.md#the-link) had only damped that. Past capacity, the admitted should stay held and the rest be refused.
 
-**The test.** A [shaped loopback](../docs/benchmarking.md#a-full-link): all subscribers' packets, both ways, pass one queue that carries
+**The test.** A shaped loopback (`docs/benchmarking.md` at a221f76): all subscribers' packets, both ways, pass one queue that carries
 15,000 a second. Two relays of one thread are offered 5,500 subscribers of the standard mix, about a fifth more than fit. They join at 185 a second,
 which alone takes a sixth of the link. The market has 20,000 trades/s, and up to three runs shared three cores.
 

@@ -11,7 +11,7 @@ The design here has been replaced: see [delivery-layer](delivery-layer.md).
 
 No starved relay was needed. Heads that were 450 ms late did the same, and so did pausing the exchange for 3 s. I had blamed the probes, which come third.
 
-**The tests.** These run on one machine, at 20,000 trades/s. *The link* is the [shaped loopback](../docs/benchmarking.md#a-full-link) of 15,000 packets a second.
+**The tests.** These run on one machine, at 20,000 trades/s. *The link* is the shaped loopback (`docs/benchmarking.md` at a221f76) of 15,000 packets a second.
 
 | Case | Set-up |
 |---|---|

@@ -86,4 +86,4 @@ The fuzzers found nothing in the product, and one bug in the oracle. They ran on
 - A first window with a high, low, open or close for every symbol is one frame: 9.0 MB for 10,000 symbols and 46 MB for 50,000, over 100 s. It grows
   with the logarithm of the window, and no frame may pass 64 MiB.
 - Two relays that both refuse as congested, or three slow answers to probes, still hold a subscriber back by the waits in
-  [freshness](../docs/freshness.md#full-links), although another relay has room. No relay can prove either.
+  freshness (`docs/freshness.md` at a221f76), although another relay has room. No relay can prove either.
