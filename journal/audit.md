@@ -397,3 +397,7 @@ Four shared cores are too few for 400,000 trades/s: in seed 31 members and relay
   In seed 32 one of them was silent for 1.6 s while the others ran, just before the catch-up of a board with `qty >= 5`. Alone at that rate, such a catch-up is 4.6 MB and takes 0.15 s of processor. This is not fixed.
 - **A member's replacement took over 120 s.** History is fetched at a low priority, and another member then needed about a minute for 17 files. That points to the lack of processor, but the new member's own progress was not recorded.
   The audit then killed the old member, and so waited in vain for it too. `members replace`, repeated by hand during the run, returned in 0.1 s.
+
+## After the last fixes
+
+On 32 cores, `.ci/audit --seconds 120 --rate 400000 --subscribers 12 --old PROGRAM` (seed 114221) passed all 18 checks on the code of 51990a6. The latest stale mark was 30 ms past its time.
