@@ -36,6 +36,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | **Feed and relay** | |
 | [feed-far](feed-far.md) | An erasure code against TCP with BBR, direct against a tree, and what 60 far sites showed |
 | [relay-cost](relay-cost.md) | What a subscriber costs against Valkey, and each change's own gain |
+| [relay-priority](relay-priority.md) | The feed outranks subscribers when processors are short |
 | [raw-frames](raw-frames.md) | AF_XDP, and not a packet socket |
 | [history-cache](history-cache.md) | A relay forgets only the oldest pages that proofs have read |
 | [tls-handshakes](tls-handshakes.md) | Handshakes yield to updates |

@@ -14,6 +14,7 @@ mod heaviest;
 mod listener;
 mod mailbox;
 mod metrics;
+mod priority;
 mod prover;
 mod relay;
 mod shared;

@@ -7,13 +7,7 @@ use tickproof_forest::Prover;
 use crate::mailbox::Mail;
 use crate::shared::Shared;
 
-/// The niceness of these threads, which lets workers take the core when it is short.
-const NICENESS: i32 = 5;
-
 pub(crate) fn run(shared: &Shared, follower: &Follower) {
-    if let Err(error) = rustix::process::nice(NICENESS) {
-        tracing::debug!(%error, "first windows keep the priority of live updates");
-    }
     let mut prover = Prover::default();
     while let Some((worker, task, view)) = shared.backlog.next() {
         let proved = match task.run(&view, &mut prover) {

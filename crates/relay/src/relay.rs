@@ -18,6 +18,7 @@ use tickproof_udp::Port;
 use crate::disk::DiskLimit;
 use crate::listener::Listener;
 use crate::mailbox::{Mail, Mailbox};
+use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::worker::Worker;
 use crate::{Config, metrics, prover, upkeep};
@@ -56,16 +57,18 @@ impl Relay {
         let mut relay =
             Self { address, shared, follower, close_listener, upkeep: Some(upkeep), threads, _lock };
         for (index, (poll, port)) in polls.into_iter().zip(ports).enumerate() {
-            relay.spawn("relay-live", move |shared, follower| {
+            relay.spawn("relay-live", Priority::Live, move |shared, follower| {
                 Worker::new(index, poll, port, shared, follower).run()
             })?;
         }
         // Twice as many, since they wait for the disk.
         for _ in 0..2 * relay.shared.config.threads {
-            relay.spawn("relay-backlog", prover::run)?;
+            relay.spawn("relay-backlog", Priority::Backlog, prover::run)?;
         }
-        relay.spawn("relay-listener", |shared, _| listener.run(shared))?;
-        relay.spawn("relay-upkeep", move |shared, follower| upkeep::run(shared, follower, &asked))?;
+        relay.spawn("relay-listener", Priority::Live, |shared, _| listener.run(shared))?;
+        relay.spawn("relay-upkeep", Priority::Feed, move |shared, follower| {
+            upkeep::run(shared, follower, &asked)
+        })?;
         Ok(relay)
     }
 
@@ -111,9 +114,17 @@ impl Relay {
         }
     }
 
-    fn spawn(&mut self, name: &str, body: impl FnOnce(&Shared, &Follower) + Send + 'static) -> Result<()> {
+    fn spawn(
+        &mut self,
+        name: &str,
+        priority: Priority,
+        body: impl FnOnce(&Shared, &Follower) + Send + 'static,
+    ) -> Result<()> {
         let (shared, follower) = (self.shared.clone(), self.follower.clone());
-        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || body(&shared, &follower))?);
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            priority.take();
+            body(&shared, &follower)
+        })?);
         Ok(())
     }
 }

@@ -229,3 +229,23 @@ fn the_limit_on_disk_lets_the_oldest_history_go() {
         });
     }
 }
+
+#[test]
+fn threads_that_serve_subscribers_yield_to_the_feed() {
+    let source = Source::new(20);
+    let relay = source.relay(|_| {});
+    Peer::held(&source, &relay, VWAP);
+    let threads = || {
+        std::fs::read_dir("/proc/self/task").unwrap().flatten().filter_map(|task| {
+            let stat = std::fs::read_to_string(task.path().join("stat")).ok()?;
+            let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
+            Some((name.to_owned(), fields.split(' ').nth(16)?.parse::<i32>().ok()?))
+        })
+    };
+    let own = rustix::process::getpriority_process(None).unwrap();
+    for (name, added) in [("relay-live", 5), ("relay-listener", 5), ("relay-backlog", 10)] {
+        wait_until(name, || threads().any(|thread| thread == (name.into(), (own + added).min(19))));
+    }
+    let feed = Vec::from_iter(threads().filter(|(name, _)| ["feed", "rebuild"].contains(&&**name)));
+    assert!(feed.len() >= 2 && feed.iter().all(|(_, niceness)| *niceness == own), "{feed:?}");
+}
