@@ -4,7 +4,7 @@
 so it fell behind, which kept every subscriber asking.
 
 **Trial.** A real relay on one core, at 400,000 trades/s with a burst of three times that. For 16 s, 10,000 subscribers of the standard mix each asked again for a first window four
-times a second (`examples/storm.rs` of STORM). One run each, on a busy machine. Four threads on one core stand for a machine whose cores are partly withheld.
+times a second (`examples/storm.rs` of 713b5ee). One run each, on a busy machine. Four threads on one core stand for a machine whose cores are partly withheld.
 
 | Niceness of live threads, and of the backlog | One live thread: rebuilding waited for the core | Epoch's end to rebuilt, p50 and p99 in ms | Four: waited | p50, p99 |
 |---|---|---|---|---|
