@@ -103,7 +103,9 @@ impl NodeStatus {
             shared.clock.now().map_or(0, |now| now.reached_ns.saturating_sub(signed_ns) / 1_000_000_000);
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
         let fork = shared.ledger.lock().fork.clone().map(|(_, reason)| reason);
-        let waiting = consensus.waiting().or(fork).or(shared.agreement.complaint()).or(obstacle).or(behind);
+        let recorded = shared.ledger.lock().recorded;
+        let waiting =
+            consensus.waiting().or(fork).or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
         let members = consensus.members().borrow().addresses.clone();
         // Read first: a node that serves has counted its missing files.
         let serving = shared.outlet.is_serving();

@@ -1,7 +1,8 @@
-//! The members compare the heads that they have built, so that none signs what only it has computed.
+//! The members compare the heads that they have built, and the leader records a majority's in the log.
 //!
 //! Each member streams its heads' digests to every other. A head names the one before, so agreeing on one epoch is
-//! agreeing on all before it.
+//! agreeing on all before it. A member's word binds it to nothing, and is gone when it restarts: only the log decides
+//! what is signed. Asking a majority first keeps out of the log a head that sound nodes could not build.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -22,7 +23,7 @@ use crate::peer::{Dialer, Peer, Service};
 /// unsigned, and is what an outage's backlog gains in one round of agreement.
 pub(crate) const MAX_UNAGREED_EPOCHS: u64 = 256;
 
-/// The heads that a node remembers of each member. For older ones there is the log.
+/// The heads that a node remembers of each member, which reach back to the last one recorded.
 const KEPT_HEADS: usize = 2 * MAX_UNAGREED_EPOCHS as usize;
 
 /// A member reports at least this often, and is called again after [`SILENCE`] without a report.
@@ -33,6 +34,8 @@ const REDIAL: Duration = Duration::from_millis(50);
 /// The digests of consecutive heads.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Heads {
+    /// The index in the log at which their builder last started afresh, from a snapshot or from history taken back.
+    since: u64,
     first: u64,
     digests: VecDeque<[u8; 32]>,
 }
@@ -48,7 +51,7 @@ impl Heads {
 
     /// Adds heads that follow these, or replaces these by any others.
     fn merge(&mut self, next: Self) {
-        if next.first == self.end() {
+        if (next.since, next.first) == (self.since, self.end()) {
             self.digests.extend(next.digests);
         } else {
             *self = next;
@@ -60,26 +63,34 @@ impl Heads {
 
     /// What to merge into `known` to make it end as these do.
     fn news_for(&self, known: &Self) -> Self {
-        let last = known.end().checked_sub(1);
+        let last = known.end().checked_sub(1).filter(|_| known.since == self.since);
         match last.filter(|last| self.get(*last).is_some_and(|own| Some(own) == known.get(*last))) {
             Some(last) => {
                 let digests = self.digests.range((last + 1 - self.first) as usize..).copied().collect();
-                Self { first: last + 1, digests }
+                Self { since: self.since, first: last + 1, digests }
             }
             None => self.clone(),
         }
     }
 }
 
-/// What the members say of one head that this node has built.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
-    /// A majority has built it.
-    Agreed,
-    /// A majority has built another.
-    Outvoted,
-    /// Too few have built that epoch, and these among them have another head.
-    Open(Vec<NodeId>),
+/// What the log has fixed, on which every later record must build. One that did not would stop every node for good.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Recorded {
+    /// The heads before this epoch are fixed.
+    pub(crate) end: Epoch,
+    /// The last of them.
+    pub(crate) head: Digest,
+    /// The index in the log at which history was last taken back, which dropped the epochs after it.
+    pub(crate) taken_back_at: u64,
+}
+
+impl Recorded {
+    /// Whether these heads may follow. Their builder can be far behind in the log, and not yet know that they do not.
+    fn leads_to(&self, heads: &Heads) -> bool {
+        let last = self.end.0.checked_sub(1).and_then(|last| heads.get(last));
+        heads.since >= self.taken_back_at && last.is_none_or(|last| last == self.head.0)
+    }
 }
 
 pub(crate) struct Agreement {
@@ -88,22 +99,27 @@ pub(crate) struct Agreement {
     own: watch::Sender<Heads>,
     others: Mutex<BTreeMap<NodeId, Heads>>,
     changed: Notify,
-    /// An epoch that cannot be signed yet, and a member that has another head for it.
-    dispute: Mutex<Option<(Epoch, NodeId)>>,
     caught_up: AtomicBool,
     current: AtomicBool,
 }
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
-        let (own, others, changed, dispute, caught_up, current) = Default::default();
-        Self { id, members, own, others, changed, dispute, caught_up, current }
+        let (own, others, changed, caught_up, current) = Default::default();
+        Self { id, members, own, others, changed, caught_up, current }
     }
 
-    /// Tells the members of consecutive heads that this node has built or restored.
-    pub(crate) fn announce(&self, first: Epoch, heads: &[Digest]) {
+    /// Tells the members that this node has started afresh at index `since` of the log, from the head before `end`.
+    pub(crate) fn start_from(&self, since: u64, end: Epoch, head: Digest) {
+        let digests = VecDeque::from_iter((end.0 > 0).then_some(head.0));
+        self.own.send_replace(Heads { since, first: end.0.saturating_sub(1), digests });
+    }
+
+    /// Tells the members of the next heads that this node has built.
+    pub(crate) fn announce(&self, heads: &[Digest]) {
         let digests = heads.iter().map(|head| head.0).collect();
-        self.own.send_modify(|own| own.merge(Heads { first: first.0, digests }));
+        self.own.send_modify(|own| own.merge(Heads { since: own.since, first: own.end(), digests }));
+        self.changed.notify_one();
     }
 
     /// This node's head of a recent epoch, signed or not.
@@ -116,13 +132,13 @@ impl Agreement {
         self.own.subscribe().wait_for(|own| own.end() >= end.0).await.ok();
     }
 
-    /// Waits until a [`verdict`](Self::verdict) may have changed.
+    /// Waits until [`agreed`](Self::agreed) may have changed.
     pub(crate) async fn changed(&self) {
         self.changed.notified().await;
     }
 
     /// Whether this node's log is known not to be an old copy that all members share. Until then, members who agree
-    /// may all be replaying what was once signed otherwise, so it signs only the heads that the log records.
+    /// may all be replaying what was once signed otherwise, so it records nothing as leader.
     pub(crate) fn is_current(&self) -> bool {
         self.current.load(Ordering::SeqCst)
     }
@@ -130,7 +146,6 @@ impl Agreement {
     /// The relays have been heard, by this node as leader.
     pub(crate) fn declare_current(&self) {
         self.current.store(true, Ordering::SeqCst);
-        self.changed.notify_one();
     }
 
     /// All that was logged before this node started has been applied.
@@ -140,34 +155,33 @@ impl Agreement {
 
     /// The log has recorded a head. Only a current leader does that, so a record since this start makes all current.
     pub(crate) fn note_record(&self) {
-        if self.caught_up.load(Ordering::SeqCst) && !self.is_current() {
+        if self.caught_up.load(Ordering::SeqCst) {
             self.declare_current();
         }
     }
 
-    pub(crate) fn verdict(&self, epoch: Epoch, head: Digest) -> Verdict {
-        let (members, others) = (self.members.borrow(), self.others.lock());
-        let built = |id: &NodeId| Some((*id, others.get(id)?.get(epoch.0)?));
-        let built: Vec<_> = members.voters.iter().filter_map(built).collect();
-        let count = |digest: [u8; 32]| built.iter().filter(|(_, other)| *other == digest).count();
-        // A node without a vote is never a majority by itself.
-        let needed = members.majority.max(if members.voters.contains(&self.id) { 1 } else { 2 });
-        if self.is_current() && 1 + count(head.0) >= needed {
-            Verdict::Agreed
-        } else if built.iter().any(|(_, other)| *other != head.0 && count(*other) >= members.majority) {
-            Verdict::Outvoted
-        } else {
-            Verdict::Open(built.iter().filter(|(_, other)| *other != head.0).map(|(id, _)| *id).collect())
-        }
-    }
-
-    pub(crate) fn set_dispute(&self, dispute: Option<(Epoch, NodeId)>) {
-        *self.dispute.lock() = dispute;
+    /// The newest head past `recorded` that a majority of each set of voters has built. This node need not be one.
+    pub(crate) fn agreed(&self, recorded: Recorded) -> Option<Recorded> {
+        let (members, own, others) = (self.members.borrow(), self.own.borrow(), self.others.lock());
+        let all = others.iter().chain([(&self.id, &*own)]);
+        let built: BTreeMap<_, _> = all.filter(|(_, heads)| recorded.leads_to(heads)).collect();
+        let newest_of = |heads: &&Heads| {
+            let is_agreed = |epoch: &u64| {
+                members.is_majority(|id| built.get(&id).is_some_and(|it| it.get(*epoch) == heads.get(*epoch)))
+            };
+            let epoch = (recorded.end.0.max(heads.first)..heads.end()).rev().find(is_agreed)?;
+            Some(Recorded { end: Epoch(epoch + 1), head: Digest(heads.get(epoch)?), ..recorded })
+        };
+        built.values().filter_map(newest_of).max_by_key(|agreed| agreed.end)
     }
 
     /// Says so if signing waits for a member that could settle a difference.
-    pub(crate) fn complaint(&self) -> Option<String> {
-        let (epoch, other) = (*self.dispute.lock())?;
+    pub(crate) fn complaint(&self, recorded: Recorded) -> Option<String> {
+        let epoch = recorded.end;
+        let own = self.own_head(epoch).filter(|_| self.agreed(recorded).is_none())?;
+        let differs =
+            |heads: &Heads| recorded.leads_to(heads) && heads.get(epoch.0).is_some_and(|it| it != own.0);
+        let other = *self.others.lock().iter().find(|(_, heads)| differs(heads))?.0;
         Some(format!(
             "exchange-{other} has built another head for epoch {epoch}, and neither has a majority: start the \
              members that are down, which will show who is wrong"
@@ -213,33 +227,65 @@ mod tests {
     use super::*;
 
     fn heads(first: u64, digests: &[u8]) -> Heads {
-        Heads { first, digests: digests.iter().map(|byte| [*byte; 32]).collect() }
+        Heads { since: 0, first, digests: digests.iter().map(|byte| [*byte; 32]).collect() }
     }
 
-    /// Node `id`'s verdict on its head 1, among `voters` nodes of which the last have built `others`.
-    fn verdict(id: NodeId, voters: u64, others: &[u8], current: bool) -> Verdict {
-        let members = Members {
-            voters: (0..voters).collect(),
-            majority: voters as usize / 2 + 1,
-            ..Members::default()
-        };
-        let agreement = Agreement::new(id, watch::channel(members).1);
-        agreement.others.lock().extend((0..voters).rev().zip(others.iter().map(|head| heads(7, &[*head]))));
-        agreement.current.store(current, Ordering::SeqCst);
-        agreement.verdict(Epoch(7), Digest([1; 32]))
+    /// The log has fixed head 0 for epoch 6.
+    const RECORDED: Recorded = Recorded { end: Epoch(7), head: Digest([0; 32]), taken_back_at: 0 };
+
+    /// The epoch and head that node 0 would record, if node N has built `built[N]`.
+    fn agreed(sets: &[&[NodeId]], recorded: Recorded, built: Vec<Heads>) -> Option<(u64, u8)> {
+        let sets = sets.iter().map(|set| set.iter().copied().collect()).collect();
+        let agreement = Agreement::new(0, watch::channel(Members { sets, ..Members::default() }).1);
+        agreement.own.send_replace(built[0].clone());
+        agreement.others.lock().extend((0..).zip(built).skip(1));
+        agreement.agreed(recorded).map(|agreed| (agreed.end.0 - 1, agreed.head.0[0]))
+    }
+
+    /// The head for epoch 7 that is recorded, if node N has built `built[N]`.
+    fn chosen(sets: &[&[NodeId]], built: &[u8]) -> Option<u8> {
+        let built = built.iter().map(|head| heads(6, &[0, *head])).collect();
+        agreed(sets, RECORDED, built).map(|(_, head)| head)
     }
 
     #[test]
     fn only_a_majority_decides_a_head() {
-        assert_eq!(verdict(0, 1, &[], true), Verdict::Agreed);
-        assert_eq!(verdict(0, 3, &[], true), Verdict::Open(vec![]));
-        assert_eq!(verdict(0, 3, &[2], true), Verdict::Open(vec![2]));
-        assert_eq!(verdict(0, 3, &[2, 1], true), Verdict::Agreed);
-        assert_eq!(verdict(0, 3, &[2, 2], true), Verdict::Outvoted);
-        assert_eq!(verdict(0, 5, &[2, 2, 1], true), Verdict::Open(vec![3, 4]));
-        assert_eq!(verdict(0, 5, &[2, 2, 1, 1], true), Verdict::Agreed);
-        assert_eq!(verdict(0, 3, &[1, 1], false), Verdict::Open(vec![]), "all may be old copies");
-        assert_eq!(verdict(9, 1, &[], true), Verdict::Open(vec![]), "a lone node's successor");
+        let (three, five): (&[&[_]], &[&[_]]) = (&[&[0, 1, 2]], &[&[0, 1, 2, 3, 4]]);
+        assert_eq!(chosen(&[], &[1]), None, "the members are not known");
+        assert_eq!(chosen(&[&[0]], &[1]), Some(1));
+        assert_eq!(chosen(three, &[1]), None);
+        assert_eq!(chosen(three, &[1, 2]), None);
+        assert_eq!(chosen(three, &[1, 2, 1]), Some(1));
+        assert_eq!(chosen(three, &[1, 2, 2]), Some(2), "the leader is outvoted");
+        assert_eq!(chosen(five, &[1, 2, 2, 1]), None);
+        assert_eq!(chosen(five, &[1, 2, 2, 1, 1]), Some(1));
+    }
+
+    #[test]
+    fn a_replacement_needs_a_majority_of_those_before_and_of_those_after() {
+        assert_eq!(chosen(&[&[0, 1, 2]], &[1, 3, 2, 2]), None, "a learner");
+        assert_eq!(chosen(&[&[1, 2, 3]], &[1, 1, 2]), None, "a leader that has been replaced");
+        let joint: &[&[_]] = &[&[0, 1, 2], &[0, 1, 3]];
+        assert_eq!(chosen(joint, &[1, 2, 1, 2]), None);
+        assert_eq!(chosen(joint, &[1, 1, 2, 2]), Some(1));
+        assert_eq!(chosen(joint, &[1, 2, 2, 2]), Some(2));
+    }
+
+    #[test]
+    fn the_newest_head_is_recorded_that_follows_what_the_log_has_fixed() {
+        let agreed = |recorded, built| agreed(&[&[0, 1, 2]], recorded, built);
+        let built = vec![heads(6, &[0, 1]), heads(5, &[9, 0, 1, 2, 3]), heads(6, &[0, 1, 2])];
+        assert_eq!(agreed(RECORDED, built.clone()), Some((8, 2)));
+        assert_eq!(
+            agreed(Recorded { head: Digest([5; 32]), ..RECORDED }, built.clone()),
+            None,
+            "another build"
+        );
+        assert_eq!(
+            agreed(Recorded { taken_back_at: 4, ..RECORDED }, built),
+            None,
+            "epochs that were dropped"
+        );
     }
 
     #[test]
@@ -251,11 +297,12 @@ mod tests {
             (heads(0, &[1, 2, 3]), 0),
             (heads(31, &[4, 5]), 2),
             (heads(32, &[6]), 1),
+            (Heads { since: 4, ..heads(32, &[6]) }, 1),
         ] {
             let news = own.news_for(&known);
             assert_eq!(news.digests.len(), sent);
             known.merge(news);
-            assert_eq!((known.first, &known.digests), (own.first, &own.digests));
+            assert_eq!((known.since, known.first, &known.digests), (own.since, own.first, &own.digests));
         }
     }
 }

@@ -92,7 +92,7 @@ impl Clock {
             Some(reading) if now - reading.answered < READING_LIFE => Some(reading.at(now, own_ns)),
             _ => None,
         };
-        agreed(members.voters.iter().filter_map(clock).collect(), members.majority)
+        agreed(members.voters.iter().filter_map(clock).collect(), members.beyond_faults())
     }
 
     /// Reads the other members' clocks for ever. Followers do too, so a new leader has the time at once.

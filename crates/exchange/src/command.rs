@@ -28,7 +28,7 @@ pub(crate) enum Command {
     RevokePublisher { name: String },
     /// The key signs from the open epoch on.
     Rotate(WrappedKey),
-    /// The digest of a head that a majority has built. No node signs another for that epoch, whatever its build.
+    /// The digest of a head that a majority has built. Nodes sign it and those before it, and no other.
     Record { epoch: Epoch, head: [u8; 32] },
     /// Moves to history that was signed and then lost, as a relay holds it: a checkpoint, and the epochs after it.
     TakeBack { checkpoint: Option<Bytes>, epochs: Vec<Bytes> },

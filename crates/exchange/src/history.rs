@@ -1,4 +1,4 @@
-//! The leader's guard over the one history: it logs the signed heads, and compares them with the relays'.
+//! The leader's guard over the one history: it records the heads that may be signed, and compares them with the relays'.
 //!
 //! Members that were all restored from copies agree with each other, and only relays hold proof of what came after.
 //! So a leader that started from cold hears them before anything is signed, and takes back what its log lacks.
@@ -68,7 +68,10 @@ async fn lead(shared: &Shared, shown: &mut Shown) -> Result<()> {
 async fn start_from_cold(shared: &Shared, term: Term, shown: &mut Shown) -> Result<()> {
     loop {
         shown.extend(hear_relays(shared, true).await);
+        // A node that builds other heads than the log's stops here, before it can call a relay's a fork.
         let open = shared.ledger.lock().open.epoch;
+        let recorded = shared.ledger.lock().recorded.end;
+        shared.outlet.signed().wait_for(|signed| *signed >= recorded).await?;
         shared.agreement.built(open).await;
         let mut ahead = Vec::new();
         for (relay, head) in shown.iter() {
@@ -125,22 +128,19 @@ async fn fetch(shared: &Shared, relay: &str) -> Result<Command> {
     Ok(command)
 }
 
-/// Logs the newest signed head as the feed moves.
+/// Commits each head that a majority builds, upon which the nodes sign it.
 async fn record_heads(shared: &Shared, term: Term) -> Result<()> {
-    let (mut signed, mut proposed) = (shared.outlet.signed(), shared.ledger.lock().recorded);
-    let mut outcomes = FuturesUnordered::new();
+    let (mut proposed, mut outcomes) = (shared.ledger.lock().recorded, FuturesUnordered::new());
     loop {
-        signed.mark_unchanged();
-        if let Some(view) = shared.outlet.view().filter(|view| view.end() > proposed) {
-            proposed = view.end();
-            let command = Command::Record { epoch: Epoch(proposed.0 - 1), head: view.head().0 };
-            drop(view);
+        if let Some(agreed) = shared.agreement.agreed(proposed) {
+            proposed = agreed;
+            let command = Command::Record { epoch: Epoch(agreed.end.0 - 1), head: agreed.head.0 };
             outcomes.push(shared.consensus.propose(term, command).await);
             sleep(RECORD_GAP).await;
         }
         tokio::select! {
             Some(outcome) = outcomes.next() => drop(outcome.context("the lead was lost")?),
-            _ = signed.changed() => {}
+            () = shared.agreement.changed() => {}
         }
     }
 }
@@ -191,9 +191,9 @@ enum Finding {
 }
 
 async fn compare(shared: &Shared, head: &Head) -> Finding {
-    let (open, recorded, key) = {
+    let (open, key) = {
         let ledger = shared.ledger.lock();
-        (ledger.open.epoch, ledger.recorded, ledger.delegation)
+        (ledger.open.epoch, ledger.delegation)
     };
     let (Some(view), epoch) = (shared.outlet.view(), head.epoch) else { return Finding::Nothing };
     // An earlier key may have been replaced for leaking, and its holder must not be able to halt or move the feed.
@@ -203,9 +203,9 @@ async fn compare(shared: &Shared, head: &Head) -> Finding {
     if epoch >= open {
         return Finding::Lacking;
     }
-    let is_signed = epoch < recorded.max(view.end());
+    let is_signed = epoch < view.end();
     let own = match shared.agreement.own_head(epoch) {
-        None if epoch < view.end() => {
+        None if is_signed => {
             let stored = move || Some(view.epoch(epoch).ok()?.head.head.digest(view.feed()));
             spawn_blocking(stored).await.ok().flatten()
         }

@@ -13,7 +13,7 @@ use tickproof_core::{Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer
 use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
 use tokio::sync::watch;
 
-use crate::agreement::Agreement;
+use crate::agreement::{Agreement, Recorded};
 use crate::command::{Command, Outcome, Stamped};
 use crate::ledger::{Ledger, OpenEpoch};
 use crate::member::NodeId;
@@ -99,8 +99,8 @@ impl Replica {
         }
     }
 
-    /// An error is this node's own failure, and stops it.
-    pub(crate) async fn apply(&mut self, command: Command) -> Result<Outcome> {
+    /// Applies the log's entry at `index`. An error is this node's own failure, and stops it.
+    pub(crate) async fn apply(&mut self, index: u64, command: Command) -> Result<Outcome> {
         Ok(match command {
             Command::Add { epoch, batches, nonce_roots } => self.add(epoch, &batches, nonce_roots)?,
             Command::Seal { until } => self.seal(until).await?,
@@ -112,7 +112,7 @@ impl Replica {
             Command::RevokePublisher { name } => self.ledger.lock().streams.revoke_publisher(&name).into(),
             Command::Rotate(key) => self.rotate(key)?,
             Command::Record { epoch, head } => self.record(epoch, Digest(head)).await?,
-            Command::TakeBack { checkpoint, epochs } => self.take_back(checkpoint, &epochs).await?,
+            Command::TakeBack { checkpoint, epochs } => self.take_back(index, checkpoint, &epochs).await?,
             Command::Fork { serial, reason } => self.fork(serial, reason),
             Command::Upgrade => {
                 self.ledger.lock().upgraded = true;
@@ -182,17 +182,24 @@ impl Replica {
     async fn record(&mut self, epoch: Epoch, head: Digest) -> Result<Outcome> {
         self.sealer.record(epoch, head).await?;
         let mut ledger = self.ledger.lock();
-        ledger.recorded = ledger.recorded.max(epoch.next());
+        if epoch >= ledger.recorded.end {
+            (ledger.recorded.end, ledger.recorded.head) = (epoch.next(), head);
+        }
         self.agreement.note_record();
         Ok(Outcome::Done)
     }
 
-    async fn take_back(&mut self, checkpoint: Option<Bytes>, epochs: &[Bytes]) -> Result<Outcome> {
+    async fn take_back(
+        &mut self,
+        index: u64,
+        checkpoint: Option<Bytes>,
+        epochs: &[Bytes],
+    ) -> Result<Outcome> {
         let checkpoint = checkpoint.as_deref().map(Checkpoint::from_bytes).transpose()?;
         let epochs = epochs.iter().map(|epoch| SignedEpoch::from_bytes(epoch).map(Arc::new));
         let view = self
             .sealer
-            .restore(SignedPlace { checkpoint, epochs: epochs.collect::<Result<_, _>>()? })
+            .restore(SignedPlace { index, checkpoint, epochs: epochs.collect::<Result<_, _>>()? })
             .await?;
         let latest = view.latest().context("no epoch was taken back")?;
         tracing::warn!(epoch = latest.epoch().0, "took back history that only a relay held");
@@ -203,7 +210,8 @@ impl Replica {
         if latest.details.trade_count != ledger.trades || had_open_trades || view.end() < ledger.open.epoch {
             ledger.streams.forget_all();
         }
-        (ledger.open, ledger.recorded) = (OpenEpoch::new(view.end()), view.end());
+        ledger.open = OpenEpoch::new(view.end());
+        ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: index };
         ledger.trades = latest.details.trade_count;
         if ledger.delegation.is_none_or(|own| own.serial < latest.delegation.serial) {
             // That key is lost with the log, and subscribers refuse earlier ones, so the feed waits for a later one.
@@ -249,16 +257,17 @@ impl Replica {
         self.image.take()
     }
 
-    /// Replaces all state by that of an [`image`].
-    pub(crate) async fn restore(&mut self, image: &[u8]) -> Result<()> {
+    /// Replaces all state by that of an [`image`], which was made at the log's `index`.
+    pub(crate) async fn restore(&mut self, index: u64, image: &[u8]) -> Result<()> {
         let (ledger, checkpoint): (&[u8], _) = (postcard::from_bytes(image)?, checkpoint_in(image)?);
         let mut ledger = Ledger::decode(ledger)?;
         let signer =
             ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault_key)?;
         ledger.delegation = Some(*signer.delegation());
-        let view = self.sealer.restore(SignedPlace { checkpoint, epochs: Vec::new() }).await?;
+        let view = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new() }).await?;
         self.resume_at(&view);
-        (ledger.recorded, self.signer) = (view.end(), Some(Arc::new(signer)));
+        ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
+        self.signer = Some(Arc::new(signer));
         *self.ledger.lock() = ledger;
         self.choose_format();
         Ok(())

@@ -4,14 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
 use tickproof_forest::{Batch, Checkpoint, Draft, Forest, Location, Retention, SignedEpoch, Tip, View};
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::agreement::{Agreement, Verdict};
+use crate::agreement::Agreement;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
 use crate::outlet::Outlet;
@@ -39,6 +38,8 @@ pub(crate) struct ClosedEpoch {
 
 /// A signed place in the feed: a checkpoint, or the genesis, and the epochs after it.
 pub(crate) struct SignedPlace {
+    /// Where the log has it.
+    pub(crate) index: u64,
     pub(crate) checkpoint: Option<Checkpoint>,
     pub(crate) epochs: Vec<Arc<SignedEpoch>>,
 }
@@ -54,8 +55,6 @@ enum Step {
     Closed(Vec<ClosedEpoch>),
     /// The log has recorded this head.
     Recorded(Epoch, Digest),
-    /// A member has reported its heads.
-    Reported,
 }
 
 /// What the thread works with.
@@ -74,12 +73,12 @@ pub(crate) struct Sealer(mpsc::Sender<Job>);
 
 impl Sealer {
     pub(crate) fn start(around: Surroundings, halt: Halt) -> Result<(Self, thread::JoinHandle<()>)> {
-        let ((jobs, mut queue), runtime) = (mpsc::channel(QUEUE), Handle::current());
+        let (jobs, mut queue) = mpsc::channel(QUEUE);
         let helpers = thread::available_parallelism().map_or(1, usize::from).min(INDEX_THREADS);
         let pool = ThreadPoolBuilder::new().num_threads(helpers).thread_name(|_| "sealer".into()).build()?;
         let thread = thread::Builder::new().name("sealer".into()).spawn(move || {
             let queue = &mut queue;
-            if let Err(error) = pool.install(move || work(&around, queue, &runtime)) {
+            if let Err(error) = pool.install(move || work(&around, queue)) {
                 halt.because(&error.context("this node signs and acknowledges nothing more"));
             }
         })?;
@@ -110,31 +109,23 @@ fn stopped() -> anyhow::Error {
     anyhow!("the signing thread has stopped")
 }
 
-fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>, runtime: &Handle) -> Result<()> {
+fn work(around: &Surroundings, queue: &mut mpsc::Receiver<Job>) -> Result<()> {
     let mut worker: Option<Worker<'_>> = None;
-    loop {
-        let waits = worker.as_ref().is_some_and(|worker| !worker.unsigned.is_empty());
-        let job = runtime.block_on(async {
-            tokio::select! {
-                biased;
-                job = queue.recv() => job,
-                () = around.agreement.changed(), if waits => Some(Job::Commit(Step::Reported)),
-            }
-        });
+    while let Some(job) = queue.blocking_recv() {
         match job {
-            Some(Job::Commit(step)) => {
+            Job::Commit(step) => {
                 worker.as_mut().context("an entry was applied before any snapshot")?.commit(step)?;
             }
-            Some(Job::Restore(place, done)) => {
+            Job::Restore(place, done) => {
                 let restored = Worker::restore(around, worker.take().map(|worker| worker.forest), *place)?;
                 done.send(worker.insert(restored).forest.view()).ok();
             }
-            None => return Ok(()),
         }
     }
+    Ok(())
 }
 
-/// An epoch that is built, and waits for the members' agreement.
+/// An epoch that is built, and waits for the log to record a head.
 struct Unsigned {
     draft: Draft,
     head: Digest,
@@ -162,26 +153,23 @@ impl<'a> Worker<'a> {
         //    A crash before that loses rows that nobody was told of, and their publisher sends them again.
         // 2. At the epoch's end the same has happened to its `Seal`, which `replica` has applied. From here on no
         //    crash changes the epoch's trades; before, the next leader seals it with those that were committed.
-        let mut recorded = None;
-        match step {
+        let recorded = match step {
             // 3. Build the trees and the head, in memory, and tell the members. A crash leaves nothing of this.
             Step::Closed(epochs) => {
-                let first = epochs.first().context("a seal has closed nothing")?.epoch;
                 let heads =
                     epochs.into_iter().map(|closed| self.build(closed)).collect::<Result<Vec<_>>>()?;
-                self.around.agreement.announce(first, &heads);
+                self.around.agreement.announce(&heads);
+                0
             }
-            Step::Recorded(epoch, head) => recorded = Some((epoch, head)),
-            Step::Reported => {}
-        }
-
-        // 4. Go on only with heads that a majority has built, or that the log has recorded. A node that built
-        //    another stops here, with nothing of it signed or on disk.
-        for _ in 0..self.agreed(recorded)? {
+            // 4. The leader has committed a head that a majority built (`history`). From here on no crash, lost disk
+            //    or new build changes it. A node that built another stops, with nothing of it signed or on disk.
+            Step::Recorded(epoch, head) => self.covered_by(epoch, head)?,
+        };
+        for _ in 0..recorded {
             let Unsigned { draft, head, signer, checkpoint, times_ns } =
                 self.unsigned.pop_front().expect("only unsigned epochs are counted");
             // Held until after the offer, since freeing what only it holds takes milliseconds at a page end.
-            let (_previous, agreed_ns) = (self.forest.view(), RealHost.wall_ns());
+            let (_previous, recorded_ns) = (self.forest.view(), RealHost.wall_ns());
 
             // 5. Sign. At a page's end its files are written behind, and a crash may tear them: the log makes
             //    them again. Ed25519 is deterministic, so a second signing gives the same bytes.
@@ -189,10 +177,9 @@ impl<'a> Worker<'a> {
             ensure!(view.head() == head, "the head of epoch {} changed in memory", view.end().0 - 1);
 
             // 6. Offer it to relays, and only then let `ingest` acknowledge it. After a crash in between, the next
-            //    leader acknowledges from the replicated streams. This one logs the head (`history`), against which
-            //    every later build of the epoch is checked.
+            //    leader acknowledges from the replicated streams.
             self.offer(&view);
-            self.trace(&view, times_ns, agreed_ns);
+            self.trace(&view, times_ns, recorded_ns);
             if let Some(waiting) = checkpoint {
                 let checkpoint = view.checkpoint().context("no page has ended")?;
                 self.held_back.push_back((view.end(), checkpoint, waiting));
@@ -220,37 +207,17 @@ impl<'a> Worker<'a> {
         Ok(head)
     }
 
-    /// How many of the unsigned epochs may be signed. It is an error if this node's heads are not the exchange's.
-    fn agreed(&self, recorded: Option<(Epoch, Digest)>) -> Result<usize> {
-        let agreement = &self.around.agreement;
-        let differs = |epoch: Epoch, whose: &str| {
-            bail!(
-                "its head for epoch {epoch} is not the one that {whose}, and was not offered to any relay. Start \
-                 it with the build that signed before; if it stops again, test its memory, erase its data folder \
-                 and start it once more, to copy the other members"
-            )
-        };
-        let mut dispute = None;
-        if let Some((epoch, head)) = recorded
-            && agreement.own_head(epoch).is_some_and(|own| own != head)
-        {
-            return differs(epoch, "the log records");
-        }
-        let mut agreed = 0;
-        for (count, unsigned) in (1..self.unsigned.len() + 1).zip(&self.unsigned).rev() {
-            let epoch = unsigned.draft.head().epoch;
-            match agreement.verdict(epoch, unsigned.head) {
-                _ if recorded == Some((epoch, unsigned.head)) => agreed = count,
-                Verdict::Agreed => agreed = count,
-                Verdict::Outvoted => return differs(epoch, "a majority of the members has built"),
-                Verdict::Open(others) => dispute = others.first().map(|other| (epoch, *other)).or(dispute),
-            }
-            if agreed > 0 {
-                break;
-            }
-        }
-        agreement.set_dispute(dispute.filter(|_| agreed == 0));
-        Ok(agreed)
+    /// How many of the unsigned epochs a recorded head stands for. It is an error if this node has built another.
+    fn covered_by(&self, epoch: Epoch, head: Digest) -> Result<usize> {
+        let place = self.unsigned.iter().position(|unsigned| unsigned.draft.head().epoch == epoch);
+        let own = place.map(|place| self.unsigned[place].head).or(self.around.agreement.own_head(epoch));
+        ensure!(
+            own.is_none_or(|own| own == head),
+            "its head for epoch {epoch} is not the one that the log records, which a majority of the members built, \
+             and was not offered to any relay. Start it with the build that signed before; if it stops again, test \
+             its memory, erase its data folder and start it once more, to copy the other members"
+        );
+        Ok(place.map_or(0, |place| place + 1))
     }
 
     fn offer(&self, view: &Arc<View>) {
@@ -258,12 +225,12 @@ impl<'a> Worker<'a> {
         self.around.outlet.offer(view.clone());
     }
 
-    fn trace(&self, view: &View, [closed_ns, built_ns]: [u64; 2], agreed_ns: u64) {
-        let [committed_us, built_us, agreed_us, offered_us] =
-            [closed_ns, built_ns, agreed_ns, RealHost.wall_ns()]
+    fn trace(&self, view: &View, [closed_ns, built_ns]: [u64; 2], recorded_ns: u64) {
+        let [committed_us, built_us, recorded_us, offered_us] =
+            [closed_ns, built_ns, recorded_ns, RealHost.wall_ns()]
                 .map(|time_ns| time_ns.saturating_sub(self.around.feed.start_ns(view.end())) / 1000);
         let epoch = view.end().0 - 1;
-        tracing::debug!(epoch, committed_us, built_us, agreed_us, offered_us, "after the epoch's end");
+        tracing::debug!(epoch, committed_us, built_us, recorded_us, offered_us, "after the epoch's end");
     }
 
     fn restore(around: &'a Surroundings, forest: Option<Forest>, place: SignedPlace) -> Result<Self> {
@@ -279,7 +246,7 @@ impl<'a> Worker<'a> {
         let view = forest.view();
         let (unsigned, held_back) = Default::default();
         let worker = Self { around, forest, tip: view.tip(), unsigned, held_back };
-        view.latest().inspect(|latest| around.agreement.announce(latest.epoch(), &[view.head()]));
+        around.agreement.start_from(place.index, view.end(), view.head());
         worker.offer(&view);
         Ok(worker)
     }

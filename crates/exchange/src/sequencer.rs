@@ -185,7 +185,7 @@ impl Tenure<'_> {
     async fn close_ended_epochs(&mut self, now_ns: u64) {
         let signable = {
             let ledger = self.shared.ledger.lock();
-            ledger.signable().min(Epoch(ledger.recorded.0 + MAX_UNAGREED_EPOCHS))
+            ledger.signable().min(Epoch(ledger.recorded.end.0 + MAX_UNAGREED_EPOCHS))
         };
         let target = self.shared.feed.epoch_at(now_ns).unwrap_or_default().min(signable);
         while self.open.epoch < target {

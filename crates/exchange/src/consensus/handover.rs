@@ -141,8 +141,7 @@ impl Consensus {
     /// Whether there is a majority without this node, in which nobody is slow.
     fn others_keep_up(&self, keeping_up: &KeepingUp) -> bool {
         let (members, keeping_up) = (self.members.borrow(), keeping_up.lock());
-        let said = members.voters.iter().filter_map(|id| *keeping_up.get(id)?);
-        said.filter(|at| at.elapsed() < ANSWER_LIFE).count() >= members.majority
+        members.is_majority(|id| matches!(keeping_up.get(&id), Some(Some(at)) if at.elapsed() < ANSWER_LIFE))
     }
 
     /// If this node leads, makes the most advanced follower lead, which spares the feed an election timeout. False if

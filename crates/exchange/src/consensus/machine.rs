@@ -60,7 +60,9 @@ impl RaftStateMachine<Types> for Machine {
             self.applied.last_log_id = Some(entry.log_id);
             let outcome = match entry.payload {
                 EntryPayload::Blank => Outcome::Done,
-                EntryPayload::Normal(command) => self.replica.apply(command).await.map_err(fatal)?,
+                EntryPayload::Normal(command) => {
+                    self.replica.apply(entry.log_id.index, command).await.map_err(fatal)?
+                }
                 EntryPayload::Membership(membership) => {
                     self.replica.set_members(membership.nodes().map(|(id, _)| *id).collect());
                     self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
@@ -84,7 +86,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Bytes) -> io::Result<()> {
-        self.replica.restore(&image).await.map_err(fatal)?;
+        self.replica.restore(meta.last_log_id.map_or(0, |last| last.index), &image).await.map_err(fatal)?;
         self.applied = meta.clone();
         self.snapshots.save_in_background(meta.clone(), image).await.map_err(fatal)
     }

@@ -51,6 +51,7 @@ impl Consensus {
     pub(crate) fn is_settled(&self) -> bool {
         let Standing { members, snapshot: (_, committed), last, .. } = self.standing();
         members == committed
+            && members.sets.len() == 1
             && members.addresses.keys().eq(&members.voters)
             && last.is_some_and(|last| members.voters.contains(&last.leader_id.node_id))
     }

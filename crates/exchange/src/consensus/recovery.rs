@@ -71,7 +71,7 @@ fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
         ));
     }
     let lost = those(&|id| members.voters.contains(id) && !round[id].whole);
-    if lost.len() >= members.majority {
+    if lost.len() >= members.beyond_faults() {
         return Err(format!(
             "the disks of {} are empty or damaged, so acknowledged trades may be lost; restore one, \
              or restart this node with --vouch to go on from what is left",
@@ -194,7 +194,7 @@ impl Consensus {
         {
             return;
         }
-        let (mut peers, needed) = (BTreeMap::new(), members.majority - 1);
+        let (mut peers, needed) = (BTreeMap::new(), members.voters.len() / 2);
         self.meet(&mut peers, &members.addresses);
         let tickets = join_all(peers.into_values().map(|mut peer| async {
             let ticket = ask::<Ticket>(&mut peer, Message::Ticket(members.clone()), ANSWER_TIME).await;
@@ -220,7 +220,8 @@ mod tests {
     fn members_of(ids: impl IntoIterator<Item = NodeId>) -> Members {
         let member = Member { address: String::new(), feed: String::new() };
         let addresses: BTreeMap<_, _> = ids.into_iter().map(|id| (id, member.clone())).collect();
-        Members { voters: addresses.keys().copied().collect(), majority: 3, addresses }
+        let voters: BTreeSet<_> = addresses.keys().copied().collect();
+        Members { sets: vec![voters.clone()], voters, addresses }
     }
 
     /// A round of five members, in which member N's log ends at index N.

@@ -20,11 +20,10 @@ pub(super) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
 impl From<&Membership> for Members {
     fn from(membership: &Membership) -> Self {
-        let majorities = membership.get_joint_config().iter().map(|voters| voters.len() / 2 + 1);
         Self {
             addresses: membership.nodes().map(|(id, node)| (*id, node.clone())).collect(),
             voters: membership.voter_ids().collect(),
-            majority: majorities.min().unwrap_or(0),
+            sets: membership.get_joint_config().clone(),
         }
     }
 }

@@ -11,6 +11,7 @@ use tickproof_publisher::Ack;
 use tickproof_publisher::protocol::Rows;
 
 pub(crate) use self::streams::{MAX_LIVE_STREAMS, Streams};
+use crate::agreement::Recorded;
 use crate::command::Stamped;
 use crate::member::NodeId;
 use crate::vault::WrappedKey;
@@ -64,9 +65,8 @@ pub(crate) struct Ledger {
     /// What `key` may sign.
     #[serde(skip)]
     pub(crate) delegation: Option<Delegation>,
-    /// The log or the snapshot fixes the heads before this epoch.
     #[serde(skip)]
-    pub(crate) recorded: Epoch,
+    pub(crate) recorded: Recorded,
     /// The key under which a relay holds another history, and what to tell the operator. No epoch is closed
     /// meanwhile, so no snapshot holds it.
     #[serde(skip)]

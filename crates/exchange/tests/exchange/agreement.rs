@@ -1,9 +1,12 @@
 //! A node's build or memory gives other heads. The witness fails any epoch that is signed two ways.
 
+use std::time::Duration;
+
 use tickproof_core::Epoch;
 use tickproof_exchange::NodeId;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
+use crate::machine::{Disk, names};
 
 fn miscompute(cluster: &Cluster, id: NodeId, does: bool) {
     *cluster.machines[&id].miscomputes_from.lock() = does.then_some(Epoch(0));
@@ -55,7 +58,7 @@ fn nodes_that_all_restart_on_another_build_sign_no_epoch_again() {
     for nodes in [&[0][..], &[0, 1, 2]] {
         let mut cluster = Cluster::start(nodes.len() as u64);
         // No snapshot is saved, so the trades are still in the log.
-        cluster.machines.values().for_each(|it| *it.disk.lock() = crate::machine::Disk::HistoryHangs);
+        cluster.machines.values().for_each(|it| *it.disk.lock() = Disk::HistoryHangs);
         cluster.stream("a").publish(5);
         cluster.wait_for_compaction();
         cluster.kill(nodes);
@@ -67,4 +70,78 @@ fn nodes_that_all_restart_on_another_build_sign_no_epoch_again() {
         nodes.iter().for_each(|id| (miscompute(&cluster, *id, false), cluster.restart(*id)).1);
         cluster.finish(5);
     }
+}
+
+/// The leader's signing stands still, so nothing that follows its own signature can protect the others'.
+fn restart_on_another_build_just_after_signing(all_lose_power: bool) {
+    let mut cluster = Cluster::start(3);
+    cluster.machines.values().for_each(|it| *it.disk.lock() = Disk::HistoryHangs);
+    let (mut stream, [leader, b, c]) = (cluster.stream("a"), cluster.roles());
+    let signing = cluster.signing[&leader].clone();
+    let held = signing.write();
+    stream.send(5);
+    eventually("the followers sign", || (cluster.witness.lock().trades.len() == 5).then_some(()));
+    cluster.join_only(&[]);
+    *cluster.machines[&c].muzzle.lock() = (!all_lose_power).then(|| Box::new(|| true) as _);
+    drop(held);
+
+    let stopped = if all_lose_power { vec![leader, b, c] } else { vec![leader, b] };
+    cluster.kill(&stopped);
+    if !all_lose_power {
+        cluster.wipe(b);
+    }
+    cluster.heal();
+    stopped.iter().for_each(|id| (miscompute(&cluster, *id, true), cluster.restart(*id)).1);
+    let failed = cluster.first_failure();
+    assert!(failed.contains("the log records"), "{failed}");
+    *cluster.machines[&c].muzzle.lock() = None;
+    cluster.kill(&stopped);
+    stopped.iter().for_each(|id| (miscompute(&cluster, *id, false), cluster.restart(*id)).1);
+    cluster.finish(5);
+}
+
+#[test]
+fn a_head_that_was_only_just_signed_outlives_a_power_cut_and_another_build() {
+    restart_on_another_build_just_after_signing(true);
+}
+
+#[test]
+fn a_head_that_was_only_just_signed_outlives_a_wiped_disk_and_another_build() {
+    restart_on_another_build_just_after_signing(false);
+}
+
+#[test]
+fn a_voter_and_a_learner_that_build_the_same_wrong_head_are_no_majority() {
+    let mut cluster = Cluster::start(3);
+    let (mut operator, new) = (cluster.operator(), 3);
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(new);
+    let [_, faulty, old, _] = cluster.roles();
+    // The operator gives up as soon as the new node has been admitted.
+    let ((admit, admitted), (give_up, given_up)) =
+        (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+    let address = cluster.machines[&new].address.clone();
+    *cluster.machines[&new].on_write.lock() = Some(Box::new(move |bytes| {
+        if names(bytes, &address) {
+            admit.send(()).ok();
+            given_up.recv().ok();
+        }
+    }));
+    let replacing = cluster.runtime.spawn(async move { operator.replace_member(old, new).await });
+    admitted.recv_timeout(PATIENCE).unwrap();
+    replacing.abort();
+    drop(give_up);
+    cluster.wait_until_all_serve();
+
+    // The learner knows the faulty voter's head by the time that it has built its own.
+    *cluster.machines[&new].build_delay.lock() = Duration::from_millis(10);
+    let from = Some(Epoch(cluster.status(faulty).next_epoch + 10));
+    [faulty, new].iter().for_each(|id| *cluster.machines[id].miscomputes_from.lock() = from);
+    let rows = cluster.stream("a").during(|| {
+        for id in [faulty, new] {
+            assert!(cluster.failure(id).contains("was not offered to any relay"));
+            cluster.crash(id);
+        }
+    });
+    cluster.finish(rows);
 }

@@ -35,6 +35,11 @@ pub fn has_ending(path: &Path, ending: &str) -> bool {
         .ends_with(ending)
 }
 
+/// Whether bytes on their way to a disk hold a member's address, by which a membership is known.
+pub fn names(bytes: &[u8], address: &str) -> bool {
+    bytes.windows(address.len()).any(|part| part == address.as_bytes())
+}
+
 /// The links between members, which are named by their addresses.
 #[derive(Default)]
 pub struct Network {

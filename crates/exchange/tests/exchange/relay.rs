@@ -4,7 +4,8 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tickproof_feed::{Config, Event, Follower};
+use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server};
+use tickproof_forest::View;
 
 use crate::cluster::{Cluster, eventually};
 
@@ -38,4 +39,14 @@ impl Relay {
         let is_whole = || self.end.load(Ordering::Relaxed) >= end && self.follower.missing_files() == 0;
         eventually("the relay has the feed", || is_whole().then_some(()));
     }
+}
+
+/// The first listed relay, which got as far as `view` and follows no more.
+pub fn stuck_relay(cluster: &Cluster, view: Arc<View>) -> Server {
+    let (file, dir) = (cluster.feed_file(), cluster.dir.path());
+    let credentials = Credentials::of_member(&file.relays[0], &[0; 32]);
+    let server = Server::start(&file, dir, Limits::EXCHANGE, credentials, |_| {}).unwrap();
+    server.publish(view);
+    server.listen(TcpListener::bind(&file.relays[0]).unwrap()).unwrap();
+    server
 }

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use tickproof_exchange::NodeId;
 
 use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
+use crate::machine::names;
 
 /// Cuts `id` off from all as it logs a membership with `with` and no `without`, which it then cannot confirm.
-/// A membership is known by the addresses in it.
 fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Option<NodeId>) -> Receiver<()> {
     let address = |id| cluster.machines[&id].address.clone();
     let (own, with, without) = (address(id), address(with), without.map(address));
@@ -17,7 +17,7 @@ fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Optio
     let (network, (done, was_cut)) = (cluster.network.clone(), channel());
     let mut done = Some(done);
     *cluster.machines[&id].on_write.lock() = Some(Box::new(move |bytes| {
-        let names = |address: &String| bytes.windows(address.len()).any(|part| part == address.as_bytes());
+        let names = |address: &String| names(bytes, address);
         if let Some(done) = done.take_if(|_| names(&with) && !without.as_ref().is_some_and(names)) {
             let mut network = network.lock();
             for other in &others {
@@ -34,13 +34,13 @@ fn cut_at_membership(cluster: &Cluster, id: NodeId, with: NodeId, without: Optio
 /// what a voter has since forgotten.
 #[test]
 fn a_replaced_leader_is_waited_for_while_it_can_commit_on_a_forgotten_copy() {
-    assert!((0..3).any(|_| replace_a_leader_and_lose_its_only_copy()), "the old leader never signed");
+    assert!((0..3).any(|_| replace_a_leader_and_lose_its_only_copy()), "the old leader never committed");
 }
 
-/// Checks every promise, and returns whether the old leader signed on the lost copy. It has nothing to sign if the
+/// Checks every promise, and returns whether the old leader committed on the lost copy. It has nothing to commit if the
 /// machine stalls from the last cut to the end of its lease.
 fn replace_a_leader_and_lose_its_only_copy() -> bool {
-    let (mut cluster, mut has_signed) = (Cluster::start(3), false);
+    let (mut cluster, mut has_committed) = (Cluster::start(3), false);
     let (mut operator, mut stream, new) = (cluster.operator(), cluster.stream("a"), 3);
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
     cluster.restart(new);
@@ -72,11 +72,11 @@ fn replace_a_leader_and_lose_its_only_copy() -> bool {
         }
 
         // With `late` they are on two of the three voters, as far as `old` knows. The other two must elect nobody.
-        let signed = cluster.status(old).next_epoch;
+        let committed = cluster.status(old).trades;
         cluster.join_only(&[[old, late], [forgetful, new]]);
         eventually("`late` catches up", || (!cluster.status(late).members.contains_key(&old)).then_some(()));
         thread::sleep(QUIET);
-        has_signed = cluster.status(old).next_epoch > signed;
+        has_committed = cluster.status(old).trades > committed;
         thread::sleep(QUIET);
         cluster.witness.lock().check();
         assert!(reason.starts_with(&format!("no answer from exchange-{old},")), "{reason}");
@@ -86,7 +86,7 @@ fn replace_a_leader_and_lose_its_only_copy() -> bool {
         cluster.stop(old);
     });
     cluster.finish(rows);
-    has_signed
+    has_committed
 }
 
 #[test]

@@ -7,12 +7,21 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::{Publisher, Start};
 
 use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
-use crate::relay::Relay;
+use crate::relay::{Relay, stuck_relay};
 
 const ALL: [u64; 3] = [0, 1, 2];
 
 fn start_all(cluster: &mut Cluster) {
     ALL.into_iter().for_each(|id| cluster.restart(id));
+}
+
+fn copy(cluster: &Cluster, id: u64) {
+    copy_folder(&cluster.data_dir(id), &cluster.dir.path().join(format!("copy-{id}")));
+}
+
+fn put_back(cluster: &Cluster, id: u64) {
+    cluster.wipe(id);
+    copy_folder(&cluster.dir.path().join(format!("copy-{id}")), &cluster.data_dir(id));
 }
 
 /// An exchange with five trades, a relay that follows it, and copies of its stopped nodes' folders.
@@ -25,9 +34,7 @@ fn copied(relay_answers: bool) -> (Cluster, Relay) {
     start_all(&mut cluster);
     cluster.stream("before").publish(5);
     cluster.kill(&ALL);
-    for id in ALL {
-        copy_folder(&cluster.data_dir(id), &cluster.dir.path().join(format!("copy-{id}")));
-    }
+    ALL.into_iter().for_each(|id| copy(&cluster, id));
     start_all(&mut cluster);
     cluster.wait_until_all_serve();
     (cluster, relay)
@@ -40,10 +47,7 @@ fn put_copies_back(cluster: &mut Cluster, relay: &Relay) {
     relay.catch_up(cluster);
     cluster.kill(&ALL);
     cluster.heal();
-    for id in ALL {
-        cluster.wipe(id);
-        copy_folder(&cluster.dir.path().join(format!("copy-{id}")), &cluster.data_dir(id));
-    }
+    ALL.into_iter().for_each(|id| put_back(cluster, id));
 }
 
 #[test]
@@ -114,4 +118,40 @@ fn silence_only_delays_a_start_and_another_history_that_is_shown_later_halts_the
     }
     cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
     cluster.wait_until_all_serve();
+}
+
+/// The leader's copy ends in trades that were never committed, and the relay's newest epoch is among theirs.
+#[test]
+fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
+    let all = [0, 1, 2, 3, 4];
+    let mut cluster = Cluster::init(5, vec![fresh_addresses().address]);
+    all.into_iter().for_each(|id| cluster.restart(id));
+    cluster.wait_until_all_serve();
+    let (mut stream, [leader, late, c, d, e]) = (cluster.stream("a"), cluster.roles());
+    cluster.join_only(&[]);
+    stream.send(5);
+    stream.assert_unacknowledged();
+    drop(stream);
+    let newest = cluster.status(leader).next_epoch + 3;
+    cluster.kill(&[leader]);
+    all.into_iter().for_each(|id| copy(&cluster, id));
+
+    cluster.witness.lock().wanted = Some((newest, None));
+    cluster.heal();
+    let view = eventually("the others sign", || cluster.witness.lock().wanted.as_mut()?.1.take());
+    cluster.kill(&[late, c, d, e]);
+    // What no relay holds is given up.
+    cluster.witness.lock().heads.split_off(&(newest + 1));
+    cluster.witness.lock().trades.retain(|_, (epoch, _)| *epoch <= newest);
+    let trades = cluster.witness.lock().trades.len() as u64;
+    for id in all {
+        put_back(&cluster, id);
+        cluster.restart(id);
+    }
+    eventually("it has applied the copies' logs", || cluster.status(late).serving.then_some(()));
+    cluster.cut(&[leader], &[late]);
+    let _relay = stuck_relay(&cluster, view);
+    cluster.wait_for_compaction();
+    cluster.heal();
+    cluster.finish(trades);
 }

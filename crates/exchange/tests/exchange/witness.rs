@@ -1,6 +1,7 @@
 //! Records all that any node signs and any publisher is told, and judges it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tickproof_core::{Price, Qty, Side, SignedHead, Submission, Trade};
 use tickproof_exchange::{Host, RealHost};
@@ -22,6 +23,8 @@ pub struct Witness {
     pub heads: BTreeMap<u64, SignedHead>,
     /// By sequence number, with their epochs.
     pub trades: BTreeMap<u64, (u64, Trade)>,
+    /// An epoch, and its view once that is signed.
+    pub wanted: Option<(u64, Option<Arc<View>>)>,
     broken: Vec<String>,
 }
 
@@ -34,6 +37,9 @@ impl Witness {
         }
         if *self.heads.entry(epoch.0).or_insert(latest.head) != latest.head {
             self.broken.push(format!("epoch {epoch} was signed two ways"));
+        }
+        if let Some((_, kept)) = self.wanted.as_mut().filter(|(wanted, _)| *wanted == epoch.0) {
+            *kept = Some(Arc::new(view.clone()));
         }
         let trades = latest.body.trades(view.feed(), epoch);
         self.trades.extend(trades.into_iter().map(|trade| (trade.seq.0, (epoch.0, trade))));

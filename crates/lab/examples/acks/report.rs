@@ -73,7 +73,7 @@ pub fn epochs(feed: &Feed, timed: &[Timed], strikes: &[(u64, u64)]) {
 /// When the nodes, all taken together, logged each stage of the epochs that have trades.
 pub fn stages(log: &[Value], timed: &[Timed]) {
     let epochs = timed.first().map(|timed| timed.ack.epoch)..=timed.last().map(|timed| timed.ack.epoch);
-    for stage in ["committed", "built", "agreed", "offered"] {
+    for stage in ["committed", "built", "recorded", "offered"] {
         let events = log.iter().filter(|event| epochs.contains(&event["epoch"].as_u64()));
         let times = events.filter_map(|event| Some((1000 * event[format!("{stage}_us")].as_u64()?, 1)));
         quantiles(&format!("  to {stage}"), times);
