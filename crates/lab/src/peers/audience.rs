@@ -14,7 +14,7 @@ use super::dialect::{self, Item};
 use super::{CONNECT_EVERY_NS, Orders, Peer};
 use crate::bench::run::{Clock, MS};
 use crate::bench::waits::{FOR_EVER_NS, Waits};
-use crate::swarm::{BREATH, Link, bind_datagrams};
+use crate::swarm::{BREATH, Dialled, bind_datagrams};
 use crate::threads::joined;
 
 /// How long before its first frame a subscription starts, and after its last it ends.
@@ -38,7 +38,7 @@ struct Listener {
 
 /// A subscriber's socket. Datagrams are read as one stream, so a lost one fails the run.
 enum Ear {
-    Stream(Link),
+    Stream(Dialled),
     Datagrams(UdpSocket),
 }
 
@@ -163,7 +163,7 @@ impl Listener {
 impl Ear {
     fn open(orders: &Orders, seat: u64) -> io::Result<Self> {
         if !orders.peer.uses_datagrams() {
-            return Link::open(orders.address, seat).map(Self::Stream);
+            return Dialled::open(orders.address, seat).map(Self::Stream);
         }
         let socket = bind_datagrams(orders.address, seat)?;
         socket.connect(orders.address).map(|()| Self::Datagrams(socket))

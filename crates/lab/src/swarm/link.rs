@@ -14,13 +14,13 @@ use super::browser::Browser;
 pub const DATAGRAM: usize = 1 << (usize::BITS - 2);
 
 /// A connection and what is waiting to be sent on it.
-pub struct Link {
+pub struct Dialled {
     stream: TcpStream,
     unsent: Vec<u8>,
     browser: Option<Box<Browser>>,
 }
 
-impl Link {
+impl Dialled {
     /// Starts to connect. A failure may also show at the first read or write.
     pub fn open(address: SocketAddr, seat: u64) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;

@@ -25,7 +25,7 @@ use crate::bench::run::{Clock, Run};
 use crate::market::Market;
 use crate::workload::Template;
 pub(crate) use browser::issue_certificate;
-pub(crate) use link::{Link, bind_datagrams};
+pub(crate) use link::{Dialled, bind_datagrams};
 pub use processes::{Swarm, serve_orders};
 pub use record::{Arrival, Stint, Track, Visit};
 use seat::Seat;

@@ -14,7 +14,7 @@ use tickproof_delivery::{Action, Event, LinkId, Options, Start, Subscriber};
 
 use super::Scene;
 use super::browser::Browser;
-use super::link::{DATAGRAM, Link, bind_datagrams};
+use super::link::{DATAGRAM, Dialled, bind_datagrams};
 use super::record::{Arrival, Stint, Track, Visit};
 use crate::bench::run::{Clock, SECOND};
 use crate::market::Random;
@@ -60,7 +60,7 @@ pub struct Seat {
 
 struct Guest {
     subscriber: Subscriber,
-    links: Vec<(LinkId, Link)>,
+    links: Vec<(LinkId, Dialled)>,
     datagrams: Option<UdpSocket>,
     relay: Option<Arc<str>>,
     visit: Visit,
@@ -278,14 +278,14 @@ impl Guest {
         Ok(())
     }
 
-    fn link(&mut self, id: LinkId) -> Option<&mut Link> {
+    fn link(&mut self, id: LinkId) -> Option<&mut Dialled> {
         self.links.iter_mut().find(|(open, _)| *open == id).map(|(_, link)| link)
     }
 
     fn connect(&mut self, id: LinkId, relay: &str, turn: &Turn<'_>) -> io::Result<()> {
         let (_, address) =
             turn.scene.relays.get(relay).ok_or_else(|| io::Error::other("not in the feed file"))?;
-        let mut link = Link::open(*address, self.visit.seat)?;
+        let mut link = Dialled::open(*address, self.visit.seat)?;
         link.speak_as(turn.scene.tls.clone().map(Browser::new).transpose()?);
         link.register(turn.registry, turn.token)?;
         self.links.push((id, link));
