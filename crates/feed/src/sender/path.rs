@@ -15,13 +15,15 @@ const PLANNED_LOSS: [f64; 2] = [0.01, 0.25];
 const DEVIATIONS: f64 = 3.5;
 /// Datagrams in a sample of the loss, at least, and about how many the estimate remembers.
 const SAMPLE: [u64; 2] = [16, 1000];
-/// A sample that loses this share, and more than a few, may mean that pieces leave too closely.
-const CROWDED: (f64, u64) = (0.03, 3);
+/// A sample that loses this share, and more than chance explains, may mean that pieces leave too closely.
+const CROWDED: f64 = 0.03;
+/// The most loss that is put down to the path itself. A slower pace would not lessen that.
+const RANDOM_LOSS: f64 = 0.1;
 /// The slowest, first and fastest pace of pieces, in bytes a second.
 const PACES: [f64; 3] = [2e6, 32e6, 112e6];
 /// A crowded sample cuts the pace to this much of the share that arrived.
 const SLOWING: f64 = 0.8;
-/// Any other sample raises it by this share for each that has passed since, counting at most so many.
+/// Any other sample raises it by this share for each clean one in a row, counting at most so many.
 const QUICKENING: (f64, u32) = (0.001, 50);
 /// It raises it by this share while epochs wait for the follower.
 const CATCHING_UP: f64 = 0.1;
@@ -41,7 +43,7 @@ pub(super) struct Path {
     carried_at: Option<Nanos>,
     loss: f64,
     pub bytes_per_s: f64,
-    /// Samples since the last crowded one.
+    /// Samples since the last that lost a crowded share, by chance or not. Else the pace could drive up the loss it is judged by.
     clean: u32,
     open_until: Nanos,
     trips: u32,
@@ -80,9 +82,9 @@ impl Path {
         if !in_use {
             return false;
         }
+        let crowded = share > CROWDED && lost as f64 > most_lost(sent as f64 * self.loss.clamp(PLANNED_LOSS[0], RANDOM_LOSS));
         self.loss += (share - self.loss) * sent as f64 / sent.saturating_add(SAMPLE[1]) as f64;
-        let crowded = share > CROWDED.0 && lost > CROWDED.1;
-        self.clean = if crowded { 0 } else { QUICKENING.1.min(self.clean + 1) };
+        self.clean = if share > CROWDED { 0 } else { QUICKENING.1.min(self.clean + 1) };
         let quickening = if behind { CATCHING_UP } else { QUICKENING.0 * f64::from(self.clean) };
         let step = if crowded { SLOWING * (1.0 - share) } else { 1.0 + quickening };
         self.bytes_per_s = (self.bytes_per_s * step).clamp(PACES[0], PACES[2]);
@@ -113,6 +115,10 @@ pub(super) fn fewest_pieces_for(needed: usize) -> usize {
 }
 
 fn with_spare(needed: usize, loss: f64) -> usize {
-    let lost = needed as f64 * loss / (1.0 - loss);
-    needed + (lost + DEVIATIONS * lost.sqrt()).ceil() as usize
+    needed + most_lost(needed as f64 * loss / (1.0 - loss)).ceil() as usize
+}
+
+/// What chance rarely exceeds, where so many losses are `expected`.
+fn most_lost(expected: f64) -> f64 {
+    expected + DEVIATIONS * expected.sqrt()
 }
