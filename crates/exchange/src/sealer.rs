@@ -201,7 +201,9 @@ impl<'a> Worker<'a> {
         let (feed, closed_ns) = (&self.around.feed, RealHost.wall_ns());
         self.around.host.before_building(epoch, &mut trades);
         self.tip.format = format;
-        let draft = self.tip.draft(trades.index(feed, epoch), nonce_roots, signer.delegation().serial)?;
+        let body = trades.index(feed, epoch);
+        self.around.outlet.server.publish_body(epoch, &body, &signer);
+        let draft = self.tip.draft(body, nonce_roots, signer.delegation().serial)?;
         let (head, times_ns) = (draft.head().digest(feed), [closed_ns, RealHost.wall_ns()]);
         self.unsigned.push_back(Unsigned { draft, head, signer, checkpoint, times_ns });
         Ok(head)

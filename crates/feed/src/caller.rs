@@ -156,7 +156,7 @@ pub async fn read_epochs(
     wire::write_frame(socket, &Request::Epochs(range.clone()).frame()).await?;
     for due in (range.start.0..range.end.0).map(Epoch) {
         match wire::read_reply(socket, MAX_EPOCH_BYTES).await? {
-            Reply::Epoch(epoch, packed) if epoch == due => take(epoch, packed),
+            Reply::Epoch(label, packed) if label == due.into() => take(due, packed),
             Reply::Lacking(_) => return Ok(false),
             _ => return Err(invalid("the answer is not the epoch that was called for").into()),
         }

@@ -44,6 +44,8 @@ pub(crate) struct Standing {
     pub bytes_per_s: f64,
     pub fork: Option<Fork>,
     pub warnings: Vec<String>,
+    /// Why it cannot go on, after a signed epoch has not rebuilt.
+    pub stuck: Option<String>,
     /// The newest head that was checked before this start.
     pub floor: Option<KeyedHead>,
 }
@@ -116,7 +118,7 @@ impl Node {
             missing_files: self.meters.missing_files.get(),
             relays: self.roster.signed().as_deref().cloned(),
             fork: standing.fork,
-            warnings: standing.warnings.clone(),
+            warnings: standing.warnings.iter().chain(&standing.stuck).cloned().collect(),
         }
     }
 }

@@ -5,8 +5,8 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 
-use tickproof_core::{Epoch, FeedFile, MS, Nanos, Nonce};
-use tickproof_forest::View;
+use tickproof_core::{Epoch, FeedFile, MS, Nanos, Nonce, Signer};
+use tickproof_forest::{Body, SignedBody, View};
 use tickproof_ops::{Background, Registry, gauge};
 
 use crate::caller::Source;
@@ -23,6 +23,8 @@ use crate::wire::Parcel;
 const ROOT_GAP: Nanos = 5 * MS;
 /// How often an exchange node looks for roots that an election lost.
 const ROOT_CHECK: Nanos = 100 * MS;
+/// A smaller body is rebuilt in less time than it takes to sign and check, so it waits for its head.
+const AHEAD_BYTES: usize = 4 << 10;
 
 /// Serves the feed until it is dropped.
 pub struct Server {
@@ -84,6 +86,14 @@ impl Server {
     pub(crate) fn bind(&self, address: SocketAddr) {
         if let Err(error) = self.door.links.bind(address) {
             tracing::warn!(%address, %error, "no UDP port for the feed, so followers are sent epochs by TCP");
+        }
+    }
+
+    /// Sends followers the body of a committed epoch that is still to be built and signed, so that they rebuild it meanwhile.
+    pub fn publish_body(&self, epoch: Epoch, body: &Body, signer: &Signer) {
+        if body.bytes().len() >= AHEAD_BYTES && self.node.meters.followers.get() > 0 {
+            let signed = SignedBody::new(&self.node.feed, epoch, body.clone(), signer);
+            self.door.links.publish_body(Parcel::new(Arc::new(signed)));
         }
     }
 

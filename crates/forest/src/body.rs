@@ -4,6 +4,7 @@
 //! it without hashing or reading further. An epoch without trades has no bytes.
 
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader, utf8};
@@ -23,8 +24,16 @@ const MAX_DEPTH: u32 = 160;
 const JOB_BYTES: usize = 64 << 10;
 
 /// An epoch's indexed trades.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Body(Bytes);
+#[derive(Clone, Debug, Default)]
+pub struct Body(Bytes, Arc<OnceLock<Digest>>);
+
+impl PartialEq for Body {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for Body {}
 
 /// Where some bytes lie, such as a segment in its epoch's body.
 #[derive(Clone, Copy, Debug, Default)]
@@ -92,7 +101,7 @@ pub(crate) fn put_sum_header(sum: Node<'_>, child: &Digest, child_len: usize, ou
 
 impl From<Vec<u8>> for Body {
     fn from(bytes: Vec<u8>) -> Self {
-        Self(bytes.into())
+        Self(bytes.into(), Arc::default())
     }
 }
 
@@ -102,9 +111,9 @@ impl Body {
         &self.0
     }
 
-    /// What a head's details hold of it.
+    /// What a head's details hold of it. It is worked out once for all copies.
     pub fn digest(&self) -> Digest {
-        Digest::of(Tag::Body, &self.0)
+        *self.1.get_or_init(|| Digest::of(Tag::Body, &self.0))
     }
 
     /// Every trade, in sequence order.

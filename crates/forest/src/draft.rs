@@ -35,6 +35,12 @@ impl Draft {
     pub fn head(&self) -> &Head {
         &self.head
     }
+
+    /// The same with this root of nonces, for the key numbered `serial`.
+    pub(crate) fn stamped(mut self, nonces: Digest, serial: u32) -> Self {
+        self.details.nonces = nonces;
+        Self { head: Head { serial, details: self.details.digest(), ..self.head }, ..self }
+    }
 }
 
 impl Tip {
@@ -43,19 +49,14 @@ impl Tip {
         if nonces.len() > MAX_NONCE_ROOTS {
             return Err(ForestError::OverLimit("too many nonces"));
         }
-        let draft = self.rebuild(body, Tree::new(nonces.iter().copied()).root(), serial, Threads::new)?;
+        let draft =
+            self.rebuild(body, Threads::new)?.stamped(Tree::new(nonces.iter().copied()).root(), serial);
         (self.state, self.head) = (draft.state.clone(), draft.head.digest(&self.feed));
         Ok(Draft { nonces: nonces.into(), ..draft })
     }
 
-    /// The next epoch, given only the root of its nonces.
-    pub(crate) fn rebuild(
-        &self,
-        body: Body,
-        nonces: Digest,
-        serial: u32,
-        threads: fn(usize) -> Threads,
-    ) -> Result<Draft, ForestError> {
+    /// The next epoch, which is yet to be [stamped](Draft::stamped).
+    pub(crate) fn rebuild(&self, body: Body, threads: fn(usize) -> Threads) -> Result<Draft, ForestError> {
         if body.bytes().len() > MAX_BODY_BYTES {
             return Err(ForestError::OverLimit("too many trades"));
         }
@@ -66,16 +67,16 @@ impl Tip {
             body: body_digest,
             page: state.carried,
             tables: state.market.root(),
-            nonces,
+            nonces: Digest::default(),
         };
         let (lanes, directory) = (state.lanes() as u32, state.root(&details.tables));
         let head = Head {
             epoch: Epoch(self.state.end),
-            serial,
+            serial: 0,
             format: self.format,
             lanes,
             directory,
-            details: details.digest(),
+            details: Digest::default(),
         };
         Ok(Draft {
             state: Arc::new(state),

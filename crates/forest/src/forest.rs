@@ -4,17 +4,21 @@ use std::io;
 use std::sync::Arc;
 
 use tickproof_core::proof::node::PAGE_EPOCHS;
-use tickproof_core::{Epoch, Feed, Keyring, Nonce, Signer};
+use tickproof_core::{Epoch, Feed, Format, Keyring, Nonce, Signer};
 
 use crate::state::State;
 use crate::store::Writer;
-use crate::{Archive, Body, Checkpoint, Draft, ForestError, Location, Retention, SignedEpoch, View};
+use crate::{
+    Archive, Body, Checkpoint, Draft, ForestError, Location, Retention, SignedBody, SignedEpoch, View,
+};
 
 /// Grows by one epoch at a time. A restart resumes at the last stored checkpoint, which is at a page's end.
 ///
 /// Dropping it waits for its files. Drop it before opening another on the same folder.
 pub struct Forest {
     view: Arc<View>,
+    /// The next epoch, if its body has come ahead of its head.
+    prepared: Option<Draft>,
     writer: Writer,
 }
 
@@ -60,7 +64,7 @@ impl Forest {
     fn start(view: View) -> Result<Self, ForestError> {
         view.archive.expire(view.pages());
         view.archive.check_from(view.pages())?;
-        Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view) })
+        Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view), prepared: None })
     }
 
     /// The newest view.
@@ -94,13 +98,22 @@ impl Forest {
         Ok(self.adopt(self.view.sign(draft, signer)?))
     }
 
+    /// Rebuilds a checked body ahead of its head, which leaves [`Self::follow`] little to do if the head names it. Nothing
+    /// is shown or stored, and any body but the first for the next epoch is ignored.
+    pub fn prepare(&mut self, signed: &SignedBody) {
+        if signed.epoch() == self.view.end() && self.prepared.is_none() {
+            self.prepared = self.view.rebuild(signed.body.clone(), Format::default()).ok();
+        }
+    }
+
     /// Adds the next epoch, if it rebuilds to its signed head.
     pub fn follow(
         &mut self,
         signed: Arc<SignedEpoch>,
         keyring: &mut Keyring,
     ) -> Result<Arc<View>, ForestError> {
-        Ok(self.adopt(self.view.follow(signed, keyring)?))
+        let view = self.view.follow_from(self.prepared.take(), signed, keyring)?;
+        Ok(self.adopt(view))
     }
 
     fn adopt(&mut self, view: View) -> Arc<View> {

@@ -142,18 +142,33 @@ impl View {
 
     /// The view after the next epoch, if rebuilding it gives the head that the exchange signed.
     pub fn follow(&self, signed: Arc<SignedEpoch>, keyring: &mut Keyring) -> Result<Self, ForestError> {
+        self.follow_from(None, signed, keyring)
+    }
+
+    /// Rebuilds what may become the next epoch.
+    pub(crate) fn rebuild(&self, body: Body, format: Format) -> Result<Draft, ForestError> {
+        Tip { format, ..self.tip() }.rebuild(body, Threads::thrifty)
+    }
+
+    /// [`Self::follow`], which need not rebuild the epoch if that is what `prepared` holds.
+    pub(crate) fn follow_from(
+        &self,
+        prepared: Option<Draft>,
+        signed: Arc<SignedEpoch>,
+        keyring: &mut Keyring,
+    ) -> Result<Self, ForestError> {
         if signed.epoch() != self.end() {
             return Err(ForestError::OutOfOrder { expected: self.end(), got: signed.epoch() });
         }
-        let verified = signed.check_head(keyring)?;
-        let tip = Tip { format: verified.head().format, ..self.tip() };
-        let draft = tip.rebuild(
-            signed.body.clone(),
-            signed.details.nonces,
-            signed.delegation.serial,
-            Threads::thrifty,
-        )?;
-        if draft.head != *verified.head() {
+        let head = *signed.check_head(keyring)?.head();
+        let fits = |draft: &Draft| {
+            (draft.details.previous, draft.head.format, &draft.body)
+                == (self.head(), head.format, &signed.body)
+        };
+        let draft =
+            prepared.filter(fits).map_or_else(|| self.rebuild(signed.body.clone(), head.format), Ok)?;
+        let draft = draft.stamped(signed.details.nonces, signed.delegation.serial);
+        if draft.head != head {
             return Err(Rejection::WrongRoot.into());
         }
         Ok(self.with(draft.state, draft.finished, signed))

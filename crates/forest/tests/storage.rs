@@ -26,16 +26,19 @@ struct Origin {
     forest: Forest,
 }
 
+fn signer(feed: &Feed) -> Signer {
+    let delegation = RootKey::new(&[1; 32]).delegate(feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    Signer::new(&[3; 32], delegation).unwrap()
+}
+
 fn origin() -> Origin {
     origin_of(|random| random.random::<u8>().leading_zeros())
 }
 
 fn origin_of(symbol: fn(&mut StdRng) -> u32) -> Origin {
-    let root = RootKey::new(&[1; 32]);
-    let feed = Feed { id: Digest([2; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 100_000_000 };
-    let signer =
-        Signer::new(&[3; 32], root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX))
-            .unwrap();
+    let root_key = RootKey::new(&[1; 32]).public();
+    let feed = Feed { id: Digest([2; 32]), root_key, genesis_ns: 0, epoch_ns: 100_000_000 };
+    let signer = signer(&feed);
     let dir = TempDir::new().unwrap();
     let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
     let (mut random, mut seq) = (StdRng::seed_from_u64(1), 1);
@@ -322,4 +325,28 @@ fn many_pages_and_a_restart_make_few_files_which_expire_whole() {
     idle_until(&mut forest, 1041);
     assert_eq!((archive.files().count(), fs::read_dir(&dir).unwrap().count()), (105, 6));
     assert_eq!(archive.missing(&forest.view()), []);
+}
+
+#[test]
+fn a_body_that_is_prepared_changes_nothing_whether_or_not_the_head_names_it() {
+    let (origin, dir) = (origin(), TempDir::new().unwrap());
+    let (view, keyring) = (origin.forest.view(), &mut Keyring::new(origin.feed, 0));
+    let mut forest = Forest::create(&dir, origin.feed, Retention::FOR_EVER).unwrap();
+    for epoch in (0..EPOCHS).map(Epoch) {
+        let (signed, before) = (view.epoch(epoch).unwrap(), forest.view().head());
+        let body = match epoch.0 % 3 {
+            0 => signed.body.clone(),
+            1 => view.epoch(Epoch(0)).unwrap().body.clone(),
+            _ => vec![9; 9].into(),
+        };
+        forest.prepare(&SignedBody::new(&origin.feed, epoch, body, &signer(&origin.feed)));
+        assert_eq!(forest.view().head(), before);
+        // The genuine body's work must not vouch for another.
+        if epoch.0 % 6 == 0 {
+            let swapped = SignedEpoch { body: vec![9; 9].into(), ..SignedEpoch::clone(&signed) };
+            assert!(forest.follow(swapped.into(), keyring).is_err());
+        }
+        forest.follow(signed, keyring).unwrap();
+    }
+    assert_eq!(forest.view().checkpoint().unwrap().to_bytes(), view.checkpoint().unwrap().to_bytes());
 }

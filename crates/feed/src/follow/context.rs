@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -48,6 +49,14 @@ pub(super) struct Context {
     /// The receiver's window bounds what waits here.
     pub done: mpsc::UnboundedSender<Done>,
     pub progress: Arc<Progress>,
+}
+
+impl Context {
+    /// The time since an epoch's end, by this machine's clock.
+    pub fn delay_us(&self, epoch: Epoch) -> i64 {
+        let wall_ns = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as i64);
+        wall_ns.saturating_sub_unsigned(self.node.feed.end_ns(epoch)) / 1000
+    }
 }
 
 /// How far the relay has come.

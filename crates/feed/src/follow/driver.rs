@@ -115,8 +115,17 @@ impl Driver {
                     self.hang_up(to);
                 }
             }
+            Output::Body(body) => {
+                tracing::trace!(
+                    epoch = body.signed().epoch().0,
+                    body_us = context.delay_us(body.signed().epoch())
+                );
+                let _ = self.jobs.send(Job::Prepare(body.signed().clone()));
+                self.followers.publish_body(body);
+            }
             Output::Epoch(parcel) => {
-                tracing::trace!(epoch = parcel.signed().epoch().0, bytes = parcel.packed().len(), "received");
+                let epoch = parcel.signed().epoch();
+                tracing::trace!(epoch = epoch.0, received_us = context.delay_us(epoch));
                 let _ = self.jobs.send(Job::Follow(parcel.signed().clone()));
                 self.followers.publish(parcel);
                 *context.progress.took_at.lock() = Some(now());

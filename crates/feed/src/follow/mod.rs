@@ -26,7 +26,7 @@ use crate::caller::Source;
 use crate::credentials::Credentials;
 use crate::fill::Filler;
 use crate::limits::Limits;
-use crate::node::Node;
+use crate::node::{Node, Standing};
 use crate::nonces::{Busy, Proofs};
 use crate::pace::now;
 use crate::receiver::Receiver;
@@ -173,8 +173,9 @@ impl Follower {
     pub fn ready(&self) -> Result<(), String> {
         let (node, behind) = (&self.server.node, self.progress.behind());
         let quiet = self.progress.took_at.lock().map(|at| Duration::from_nanos((now() - at) as u64));
-        let fork = node.standing.lock().fork;
+        let Standing { fork, ref stuck, .. } = *node.standing.lock();
         match quiet {
+            _ if let Some(stuck) = stuck => Err(stuck.clone()),
             _ if let Some(fork) = fork.filter(|_| quiet.is_none_or(|quiet| quiet > READY_WITHIN)) => {
                 Err(fork.to_string())
             }

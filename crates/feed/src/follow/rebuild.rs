@@ -2,17 +2,17 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::SystemTime;
 use std::{io, thread};
 
 use tickproof_core::{Epoch, Keyring};
-use tickproof_forest::{Checkpoint, Forest, ForestError, SignedEpoch, View};
+use tickproof_forest::{Checkpoint, Forest, ForestError, SignedBody, SignedEpoch, View};
 use tokio::sync::oneshot;
 
 use super::context::{Context, Done, Event};
 
 /// Work for the thread. The receiver's window bounds how much can wait.
 pub(super) enum Job {
+    Prepare(Arc<SignedBody>),
     Follow(Arc<SignedEpoch>),
     Jump(Checkpoint, oneshot::Sender<Result<Arc<View>, ForestError>>),
 }
@@ -24,8 +24,6 @@ struct Worker {
     forest: Forest,
     keyring: Keyring,
     context: Arc<Context>,
-    /// A signed epoch did not rebuild, so only a checkpoint helps.
-    stuck: bool,
     /// The end of the last view handed out.
     shown: Epoch,
     disk_failed: bool,
@@ -39,8 +37,7 @@ impl Rebuilder {
     ) -> io::Result<(Self, mpsc::Sender<Job>)> {
         let (jobs, queued) = mpsc::channel();
         context.progress.rebuilt.store(forest.view().end().0, Relaxed);
-        let mut worker =
-            Worker { forest, keyring, context, stuck: false, shown: Epoch(0), disk_failed: false };
+        let mut worker = Worker { forest, keyring, context, shown: Epoch(0), disk_failed: false };
         let thread = thread::Builder::new().name("rebuild".into()).spawn(move || {
             worker.show(worker.forest.view());
             queued.into_iter().for_each(|job| worker.work(job));
@@ -59,22 +56,28 @@ impl Drop for Rebuilder {
 
 impl Worker {
     fn work(&mut self, job: Job) {
-        let end = self.forest.view().end();
+        let (end, standing) = (self.forest.view().end(), &self.context.node.standing);
+        // Then only a checkpoint helps.
+        let is_stuck = standing.lock().stuck.is_some();
         match job {
+            Job::Prepare(body) => self.forest.prepare(&body),
             // Epochs that were on their way during a jump.
-            Job::Follow(signed) if self.stuck || signed.epoch() != end => {}
+            Job::Follow(signed) if is_stuck || signed.epoch() != end => {}
             Job::Follow(signed) => match self.forest.follow(signed, &mut self.keyring) {
                 Ok(view) => {
                     self.time(end);
                     self.show(view);
                 }
                 Err(error) => {
-                    tracing::error!(epoch = end.0, %error, "a signed epoch does not rebuild");
-                    self.stuck = true;
+                    let why = format!(
+                        "signed epoch {end} does not rebuild ({error}): check this node's release and memory"
+                    );
+                    tracing::error!("{why}");
+                    standing.lock().stuck = Some(why);
                     let _ = self.context.done.send(Done::Stuck);
                 }
             },
-            Job::Jump(checkpoint, done) if checkpoint.epoch() < end && !self.stuck => {
+            Job::Jump(checkpoint, done) if checkpoint.epoch() < end && !is_stuck => {
                 let _ = done.send(Err(ForestError::OutOfOrder { expected: end, got: checkpoint.epoch() }));
             }
             Job::Jump(checkpoint, done) => {
@@ -82,7 +85,7 @@ impl Worker {
                 let mut keyring = self.keyring.clone();
                 let jumped = self.forest.jump(&checkpoint, &mut keyring);
                 if let Ok(view) = &jumped {
-                    (self.keyring, self.stuck) = (keyring, false);
+                    (self.keyring, standing.lock().stuck) = (keyring, None);
                     self.show(view.clone());
                 }
                 let _ = done.send(jumped);
@@ -91,8 +94,7 @@ impl Worker {
     }
 
     fn time(&self, epoch: Epoch) {
-        let wall_ns = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as i64);
-        let delay_us = wall_ns.saturating_sub_unsigned(self.context.node.feed.end_ns(epoch)) / 1000;
+        let delay_us = self.context.delay_us(epoch);
         self.context.progress.delays.observe(delay_us as f64 / 1e6);
         tracing::trace!(epoch = epoch.0, delay_us, "rebuilt");
     }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use bytes::Bytes;
 use tickproof_core::codec::Malformed;
 use tickproof_core::{Epoch, Keyring, Rejection, SignedHead};
+use tickproof_forest::SignedBody;
 
 use crate::wire::{Fork, KeyedHead, Parcel};
 
@@ -89,15 +89,19 @@ impl Chain {
     }
 
     /// Checks and holds an epoch that is [needed](Self::needs).
-    pub fn offer(&mut self, upstream: usize, epoch: Epoch, packed: Bytes) -> Result<(), Rejection> {
-        let (parcel, keyring) = (Parcel::read(packed)?, &mut self.keyring.clone());
+    pub fn offer(&mut self, upstream: usize, epoch: Epoch, parcel: Parcel) -> Result<(), Rejection> {
+        let keyring = &mut self.keyring.clone();
         KeyedHead::of(parcel.signed()).verify(keyring)?;
-        let got = parcel.signed().check(keyring)?.epoch();
-        if got != epoch {
-            return Err(Rejection::OutOfPlace { expected: epoch, got });
-        }
+        in_place(epoch, parcel.signed().check(keyring)?.epoch())?;
         self.early.insert(epoch, (parcel, upstream));
         Ok(())
+    }
+
+    /// Checks a body that has come ahead of its head. As with a head, only a genuine one is excused for a retired key.
+    pub fn check_body(&self, epoch: Epoch, body: &SignedBody) -> Result<(), Rejection> {
+        let by_any_key = || body.check(&mut Keyring::new(*self.keyring.feed(), 0));
+        body.check(&mut self.keyring.clone()).or_else(|error| by_any_key().and(Err(error)))?;
+        in_place(epoch, body.epoch())
     }
 
     /// Links the epochs that are now in order. An error names the upstream that gave one of another history.
@@ -129,4 +133,8 @@ impl Chain {
         self.heads.push_back(parcel.signed().head);
         Some(parcel)
     }
+}
+
+fn in_place(expected: Epoch, got: Epoch) -> Result<(), Rejection> {
+    if got == expected { Ok(()) } else { Err(Rejection::OutOfPlace { expected, got }) }
 }

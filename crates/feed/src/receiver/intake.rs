@@ -4,9 +4,13 @@ use bytes::Bytes;
 use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::MAX_PATH_STEPS;
 use tickproof_core::{Epoch, MS, Nanos, Rejection, SECOND};
+use tickproof_forest::SignedBody;
 
+use super::upstream::Link;
 use super::{Fault, Output, PROBATION, Receiver};
-use crate::wire::{Beat, KeyedHead, MAX_EPOCH_BYTES, Piece, Reply, Time};
+use crate::wire::{
+    Beat, KeyedHead, Label, MAX_EPOCH_BYTES, MAX_REST_BYTES, Parcel, Piece, Portion, Reply, Time,
+};
 
 /// How long a piece may trail the word that all were sent, or the piece before.
 const REORDERING: Nanos = 2 * MS;
@@ -46,16 +50,13 @@ impl Receiver {
     pub(super) fn read(&mut self, from: usize, frame: &Bytes, now: Nanos) -> Result<(), Fault> {
         match Reply::decode(frame)? {
             Reply::Beat(beat) => self.take_beat(from, *beat, now)?,
-            Reply::Sent(epoch) => {
-                let needed = self.chain.needs(epoch);
-                if let Some(link) = self.link(from).filter(|_| needed) {
-                    link.repairs.insert(epoch, now + REORDERING);
-                }
+            Reply::Sent(label) => {
+                _ = self.wanting(from, label).map(|link| link.repairs.insert(label, now + REORDERING))
             }
             Reply::Part(part) => _ = self.add_part(from, &part, now)?,
-            Reply::Epoch(epoch, rest) => {
+            Reply::Epoch(label, rest) => {
                 let packed = self.add_part(from, &rest, now)?.map(std::mem::take).unwrap_or_default();
-                self.take_epoch(from, epoch, packed.into(), now)?;
+                self.take_packed(from, label, packed.into(), now)?;
             }
             Reply::Time(time) => self.take_time(time)?,
             refusal @ (Reply::NoSlot | Reply::Lacking(_)) => {
@@ -110,20 +111,55 @@ impl Receiver {
         }
     }
 
-    pub(super) fn take_piece(&mut self, from: usize, piece: Piece, now: Nanos) -> Result<(), Fault> {
-        let (epoch, wanted) = (piece.epoch, self.chain.needs(piece.epoch));
-        let Some(link) = self.link(from).filter(|_| wanted) else { return Ok(()) };
-        link.piece_at = now;
-        link.repairs.entry(epoch).and_modify(|at| *at = now + REORDERING);
-        let Some(packed) = link.assemblies.entry(epoch).or_default().add(piece)? else { return Ok(()) };
-        link.coded = true;
-        self.take_epoch(from, epoch, packed.into(), now)
+    /// An upstream's link, if what has this label is still wanted from it.
+    fn wanting(&mut self, from: usize, label: Label) -> Option<&mut Link> {
+        self.upstreams[from].link.as_mut().filter(|link| self.chain.needs(label.0) && !link.holds(label))
     }
 
-    pub(super) fn take_epoch(
+    pub(super) fn take_piece(&mut self, from: usize, piece: Piece, now: Nanos) -> Result<(), Fault> {
+        let label = piece.label;
+        let Some(link) = self.wanting(from, label) else { return Ok(()) };
+        link.piece_at = now;
+        link.repairs.entry(label).and_modify(|at| *at = now + REORDERING);
+        let Some(packed) = link.assemblies.entry(label).or_default().add(piece)? else { return Ok(()) };
+        link.coded = true;
+        link.repairs.remove(&label);
+        self.take_packed(from, label, packed.into(), now)
+    }
+
+    /// Checks and holds a portion of an epoch that is needed, and says whether that has made the epoch whole.
+    fn offer(
         &mut self,
         from: usize,
-        epoch: Epoch,
+        label @ Label(epoch, portion): Label,
+        packed: Bytes,
+    ) -> Result<bool, Rejection> {
+        if portion == Portion::Whole {
+            return self.chain.offer(from, epoch, Parcel::read(packed)?).map(|()| true);
+        }
+        let Some(link) = self.upstreams[from].link.as_mut().filter(|link| !link.holds(label)) else {
+            return Ok(false);
+        };
+        if portion == Portion::Body {
+            let body = Parcel::<SignedBody>::read(packed)?;
+            self.chain.check_body(epoch, body.signed())?;
+            link.bodies.insert(epoch, body.signed().body.clone());
+            self.outputs.extend((epoch == self.chain.next()).then_some(Output::Body(body)));
+        } else if packed.len() <= MAX_REST_BYTES {
+            link.rests.insert(epoch, packed);
+        } else {
+            return Err(Malformed("too long").into());
+        }
+        let Some((body, rest)) = link.bodies.get(&epoch).zip(link.rests.get(&epoch)) else {
+            return Ok(false);
+        };
+        self.chain.offer(from, epoch, Parcel::join(body.clone(), rest)?).map(|()| true)
+    }
+
+    pub(super) fn take_packed(
+        &mut self,
+        from: usize,
+        label @ Label(epoch, _): Label,
         packed: Bytes,
         now: Nanos,
     ) -> Result<(), Fault> {
@@ -134,12 +170,14 @@ impl Receiver {
             }
             return Ok(());
         }
-        let (before, offered) = (self.chain.next(), self.chain.offer(from, epoch, packed));
+        let (before, offered) = (self.chain.next(), self.offer(from, label, packed));
         if let Err(Rejection::RetiredKey(_)) = offered {
             // Nobody has that epoch under another key, so only a checkpoint gets past it.
             self.upstreams[from].declined_at = now;
         }
-        offered?;
+        if !offered? {
+            return Ok(());
+        }
         self.link(from).into_iter().for_each(|link| link.end = link.end.max(epoch.next()));
         if let Err((giver, fork)) = self.chain.link() {
             self.leave(giver, Fault::Fork(fork), now);

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use chain::Chain;
 pub use chain::Fault;
 use tickproof_core::{Epoch, Keyring, MS, NEVER, Nanos, Nonce, SignedHead};
+use tickproof_forest::SignedBody;
 pub use upstream::Transmit;
 use upstream::{Link, Upstream};
 
@@ -39,6 +40,8 @@ const RETRY: Nanos = 500 * MS;
 pub enum Output {
     /// Send something to an upstream.
     Transmit(usize, Transmit),
+    /// Rebuild and pass on the next epoch's body, which is checked and has come ahead of its head.
+    Body(Parcel<SignedBody>),
     /// Rebuild and pass on the next epoch, which is checked.
     Epoch(Parcel),
     /// Hand out a checked time proof.
@@ -194,7 +197,9 @@ impl Receiver {
     pub fn handle_fetched(&mut self, from: usize, fetched: Result<(Epoch, Bytes), bool>, now: Nanos) {
         match fetched {
             _ if self.fetching != Some(from) => {}
-            Ok((epoch, packed)) => self.judge(from, now, |this| this.take_epoch(from, epoch, packed, now)),
+            Ok((epoch, packed)) => {
+                self.judge(from, now, |this| this.take_packed(from, epoch.into(), packed, now))
+            }
             Err(true) => self.fetching = None,
             Err(false) => (self.fetching, self.upstreams[from].declined_at) = (None, now),
         }
@@ -278,11 +283,13 @@ impl Receiver {
     fn tend_links(&mut self, now: Nanos) {
         for upstream in &mut self.upstreams {
             let Some(link) = &mut upstream.link else { continue };
-            link.assemblies.retain(|epoch, _| self.chain.needs(*epoch));
-            link.repairs.retain(|epoch, _| self.chain.needs(*epoch));
-            let lacking = |epoch| link.assemblies.get(&epoch).and_then(|assembly| assembly.lacking());
+            link.assemblies.retain(|label, _| self.chain.needs(label.0));
+            link.repairs.retain(|label, _| self.chain.needs(label.0));
+            link.bodies.retain(|epoch, _| self.chain.needs(*epoch));
+            link.rests.retain(|epoch, _| self.chain.needs(*epoch));
+            let lacking = |label| link.assemblies.get(&label).and_then(|assembly| assembly.lacking());
             let repair =
-                |(epoch, _)| Request::Repair(epoch, lacking(epoch).map_or(u32::MAX, |count| count as u32));
+                |(label, _)| Request::Repair(label, lacking(label).map_or(u32::MAX, |count| count as u32));
             let mut requests: Vec<_> = link.repairs.extract_if(.., |_, at| *at <= now).map(repair).collect();
             self.stats.repairs += requests.len() as u64;
             if now >= link.receipt_at || !requests.is_empty() {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tickproof_core::{Epoch, MS, NEVER, Nanos, SECOND};
+use tickproof_forest::Body;
 use tickproof_protocol::Backoff;
 
-use crate::wire::{Assembly, Channel, Fork, Request};
+use crate::wire::{Assembly, Channel, Fork, Label, Portion, Request};
 
 /// How long an upstream may take to announce an epoch that another has: beside the round trip that a
 /// move costs, and at most.
@@ -53,9 +54,12 @@ pub(super) struct Link {
     pub parts: Vec<u8>,
     /// When some of an epoch last came.
     pub piece_at: Nanos,
-    pub assemblies: BTreeMap<Epoch, Assembly>,
-    /// When to ask for what these epochs still lack.
-    pub repairs: BTreeMap<Epoch, Nanos>,
+    pub assemblies: BTreeMap<Label, Assembly>,
+    /// When to ask for what these still lack.
+    pub repairs: BTreeMap<Label, Nanos>,
+    /// The checked bodies, and the packed rests, that wait for their epoch's other portion.
+    pub bodies: BTreeMap<Epoch, Body>,
+    pub rests: BTreeMap<Epoch, Bytes>,
     pub receipt_at: Nanos,
     pub outbox: VecDeque<Transmit>,
 }
@@ -96,12 +100,18 @@ impl Upstream {
 }
 
 impl Link {
+    /// Whether it has brought this portion of an epoch, which waits for the other.
+    pub fn holds(&self, Label(epoch, portion): Label) -> bool {
+        portion == Portion::Body && self.bodies.contains_key(&epoch)
+            || portion == Portion::Rest && self.rests.contains_key(&epoch)
+    }
+
     pub fn announce_within(&self) -> Nanos {
         (ANNOUNCE_WITHIN[0] + self.round_trip).min(ANNOUNCE_WITHIN[1])
     }
 
     pub fn new(key: u64, round_trip: Nanos, now: Nanos) -> Self {
-        let (channel, (end, depth, heard, coded, assemblies, repairs, outbox)) =
+        let (channel, (end, depth, heard, coded, assemblies, repairs, bodies, rests, outbox)) =
             (Channel::new(key), Default::default());
         Self {
             channel,
@@ -112,6 +122,8 @@ impl Link {
             coded,
             assemblies,
             repairs,
+            bodies,
+            rests,
             parts: Vec::new(),
             piece_at: now,
             receipt_at: now,

@@ -19,10 +19,12 @@ pub use line::{Class, Line, even};
 use path::{Path, fewest_pieces_for};
 use tickproof_core::codec::Malformed;
 use tickproof_core::{Epoch, MS, NEVER, Nanos, Nonce, SECOND};
+use tickproof_forest::SignedBody;
 use tickproof_protocol::{Allowance, TokenBucket};
 
 use crate::wire::{
-    Beat, Channel, Datagram, KeyedHead, Lack, MAX_DATAGRAM_BYTES, Parcel, Reply, Request, Time,
+    Beat, Channel, Datagram, KeyedHead, Label, Lack, MAX_DATAGRAM_BYTES, Packed, Parcel, Portion, Reply,
+    Request, Time,
 };
 
 /// Epochs kept for followers, and the bytes of their bodies beside the newest's.
@@ -91,7 +93,10 @@ pub struct Sender {
     epoch_ns: Nanos,
     slots: usize,
     /// Consecutive, up to the one that `beat` announces.
-    recent: VecDeque<Arc<Parcel>>,
+    recent: VecDeque<Recent>,
+    /// The body of the epoch after those, if it has come ahead.
+    ahead: Option<Parcel<SignedBody>>,
+    copy_bytes: usize,
     beat: Beat,
     beat_at: Nanos,
     links: BTreeMap<Key, Link>,
@@ -100,6 +105,12 @@ pub struct Sender {
     wake_at: Nanos,
     /// What it has done.
     pub stats: Stats,
+}
+
+struct Recent {
+    whole: Parcel,
+    /// For the followers that were sent its body ahead.
+    rest: Option<Arc<Packed>>,
 }
 
 struct Link {
@@ -112,7 +123,7 @@ struct Link {
     cursor: Option<Epoch>,
     /// The number of the frame that set the cursor, since frames can pass each other.
     followed_by: u64,
-    transfers: BTreeMap<Epoch, Transfer>,
+    transfers: BTreeMap<Label, Transfer>,
     /// Whether epochs go in pieces, as the path was last found. If not, its datagrams are probes.
     coded: bool,
     writing: bool,
@@ -126,7 +137,7 @@ struct Link {
 
 /// One epoch's way to one follower.
 struct Transfer {
-    parcel: Arc<Parcel>,
+    packed: Arc<Packed>,
     /// Pieces sent, and to be sent in all. A whole epoch on the stream counts as one.
     sent: usize,
     goal: usize,
@@ -139,8 +150,21 @@ struct Transfer {
 impl Sender {
     /// For epochs of this length. At most `slots` strangers may follow.
     pub fn new(epoch_ns: Nanos, slots: usize) -> Self {
-        let (recent, beat, links, outputs, stats) = Default::default();
-        Self { epoch_ns, slots, recent, beat, beat_at: 0, links, outputs, turns: 0, wake_at: 0, stats }
+        let (recent, ahead, copy_bytes, beat, links, outputs, stats) = Default::default();
+        Self {
+            epoch_ns,
+            slots,
+            recent,
+            ahead,
+            copy_bytes,
+            beat,
+            beat_at: 0,
+            links,
+            outputs,
+            turns: 0,
+            wake_at: 0,
+            stats,
+        }
     }
 
     /// The first epoch not held.
@@ -148,9 +172,14 @@ impl Sender {
         self.beat.newest.map_or(Epoch(0), |newest| newest.epoch().next())
     }
 
+    /// What one copy of the newest epoch takes.
+    pub fn copy_bytes(&self) -> usize {
+        self.copy_bytes
+    }
+
     /// What one copy of the feed takes, by the newest epoch.
     pub fn bytes_per_s(&self) -> f64 {
-        self.recent.back().map_or(0.0, |newest| newest.packed().len() as f64 * 1e9 / self.epoch_ns as f64)
+        self.copy_bytes as f64 * 1e9 / self.epoch_ns as f64
     }
 
     /// How many links follow.
@@ -163,6 +192,15 @@ impl Sender {
         (self.beat.depth, self.beat.list_serial) = (depth, list_serial);
     }
 
+    /// Offers a checked body ahead of its head, if it is the first for the next epoch.
+    pub fn publish_body(&mut self, body: Parcel<SignedBody>) {
+        if body.signed().epoch() == self.end() && self.ahead.is_none() {
+            self.copy_bytes = body.packed().bytes.len();
+            self.owe(body.packed());
+            self.ahead = Some(body);
+        }
+    }
+
     /// Offers a checked epoch, unless a later one is held. One that leaves a gap replaces all the others.
     pub fn publish(&mut self, parcel: Parcel, now: Nanos) {
         let signed = parcel.signed();
@@ -170,24 +208,43 @@ impl Sender {
             return;
         }
         let mut bytes = 0;
-        let fits = |parcel: &&Arc<Parcel>| {
-            bytes += parcel.signed().body.bytes().len();
+        let fits = |held: &&Recent| {
+            bytes += held.whole.signed().body.bytes().len();
             bytes <= RECENT.1 && signed.epoch() == self.end()
         };
         let kept = self.recent.iter().rev().take(RECENT.0 - 1).take_while(fits).count();
         self.recent.drain(..self.recent.len() - kept);
         self.beat.newest = Some(KeyedHead::of(signed));
-        let owed = (OWED_COPIES * parcel.packed().len() as f64) as usize;
-        let first = parcel
-            .needed()
-            .map_or(parcel.packed().len(), |needed| fewest_pieces_for(needed) * MAX_DATAGRAM_BYTES);
-        self.recent.push_back(Arc::new(parcel));
-        let oldest = self.recent[0].signed().epoch();
+        let is_its_body = |ahead: &Parcel<SignedBody>| {
+            (ahead.signed().epoch(), &ahead.signed().body) == (signed.epoch(), &signed.body)
+        };
+        let rest = self.ahead.take().filter(is_its_body).map(|_| parcel.rest());
+        let last = rest.as_ref().unwrap_or_else(|| parcel.packed());
+        self.copy_bytes = last.bytes.len() + if rest.is_some() { self.copy_bytes } else { 0 };
+        self.owe(last);
+        self.recent.push_back(Recent { whole: parcel, rest });
+        let oldest = self.oldest();
         for link in self.links.values_mut() {
-            link.transfers.retain(|epoch, transfer| *epoch >= oldest || transfer.streamed > 0);
-            (link.first, link.owed) = (first, (link.owed + owed).min(2 * owed).max(first));
+            link.transfers.retain(|label, transfer| label.0 >= oldest || transfer.streamed > 0);
         }
         self.beat_at = now;
+    }
+
+    /// Adds a portion of the newest epoch to what each link is owed.
+    fn owe(&mut self, packed: &Packed) {
+        let first = packed
+            .needed()
+            .map_or(packed.bytes.len(), |needed| fewest_pieces_for(needed) * MAX_DATAGRAM_BYTES);
+        let [owed, most] =
+            [packed.bytes.len(), 2 * self.copy_bytes].map(|bytes| (OWED_COPIES * bytes as f64) as usize);
+        for link in self.links.values_mut() {
+            link.first = first + if packed.label.1 == Portion::Rest { link.first } else { 0 };
+            link.owed = (link.owed + owed).min(most).max(link.first);
+        }
+    }
+
+    fn oldest(&self) -> Epoch {
+        self.recent.front().map_or(Epoch(0), |oldest| oldest.whole.signed().epoch())
     }
 
     /// Adds a link that has been welcomed.
@@ -256,7 +313,7 @@ impl Sender {
     fn obey(&mut self, key: Key, number: u64, request: Request, now: Nanos) -> Result<(), Malformed> {
         let holds_slot = |link: &&Link| link.rank == Rank::Stranger && link.cursor.is_some();
         let full = || self.links.values().filter(holds_slot).count() >= self.slots;
-        let oldest = self.recent.front().map_or(Epoch(0), |oldest| oldest.signed().epoch());
+        let oldest = self.oldest();
         let (no_slot, end) = (matches!(request, Request::Follow(Some(_))) && full(), self.end());
         let Some(link) = self.links.get_mut(&key) else { return Ok(()) };
         match request {
@@ -276,13 +333,13 @@ impl Sender {
                 (link.cursor, link.followed_by) = (from, number);
                 link.transfers.retain(|_, transfer| transfer.streamed > 0);
             }
-            Request::Repair(epoch, pieces) => {
+            Request::Repair(label, pieces) => {
                 let idle = |transfer: &&mut Transfer| !transfer.whole && transfer.sent == transfer.goal;
-                if let Some(transfer) = link.transfers.get_mut(&epoch).filter(idle) {
+                if let Some(transfer) = link.transfers.get_mut(&label).filter(idle) {
                     self.stats.repairs += 1;
                     transfer.repairs += 1;
                     transfer.whole = transfer.repairs > MAX_REPAIRS;
-                    let pieces = (pieces as usize).clamp(1, transfer.parcel.needed().unwrap_or(1));
+                    let pieces = (pieces as usize).clamp(1, transfer.packed.needed().unwrap_or(1));
                     transfer.goal += if transfer.whole { 1 } else { link.path.pieces_for(pieces) + 1 };
                 }
             }
@@ -318,11 +375,11 @@ impl Sender {
     fn transmit(&mut self, line: &mut Line, now: Nanos) {
         let homes = self.links.values().filter(|link| link.rank == Rank::Home).count();
         line.owe(if homes > 0 { homes as f64 * self.bytes_per_s() } else { 0.0 });
-        let (mut best, mut wake_at) = (None, NEVER);
+        let (mut best, mut wake_at, oldest) = (None, NEVER, self.oldest());
         for (key, link) in &mut self.links {
-            let Some(epoch) = link.due(&self.recent, now) else { continue };
-            let transfer = &link.transfers[&epoch];
-            let pace = link.pace_of(transfer, self.epoch_ns);
+            let Some(label) = link.due(oldest, &self.recent, self.ahead.as_ref(), now) else { continue };
+            let transfer = &link.transfers[&label];
+            let pace = link.pace_of(transfer, self.copy_bytes, self.epoch_ns);
             let class = match link.rank {
                 Rank::Home if link.first > 0 => Class::First,
                 Rank::Home if link.owed > 0 => Class::Owed,
@@ -335,19 +392,20 @@ impl Sender {
             if ready_at > now {
                 wake_at = wake_at.min(ready_at);
             } else if best.is_none_or(|(best, _, _, _)| turn < best) {
-                best = Some((turn, class, epoch, pace));
+                best = Some((turn, class, label, pace));
             }
         }
         self.wake_at = wake_at;
-        let Some(((.., key), class, epoch, pace)) = best else { return };
+        let Some(((.., key), class, label, pace)) = best else { return };
         let (end, link) = (self.end(), self.links.get_mut(&key).expect("it was just seen"));
-        if link.transfers[&epoch].whole && epoch.0 + 2 < end.0 && now >= link.remeasure_at {
+        if link.transfers[&label].whole && label.0.0 + 2 < end.0 && now >= link.remeasure_at {
             link.remeasure_at = now + REMEASURE_EVERY;
             self.outputs.push_back(Output::Remeasure(key));
         }
-        let bytes = link.transmit(key, epoch, pace, &mut self.outputs);
-        self.stats.streamed +=
-            u64::from(link.transfers[&epoch].whole && link.transfers[&epoch].streamed == 0);
+        let bytes = link.transmit(key, label, pace, &mut self.outputs);
+        self.stats.streamed += u64::from(
+            label.1 != Portion::Body && link.transfers[&label].whole && link.transfers[&label].streamed == 0,
+        );
         line.spend(class, bytes, now);
         link.pace.spend(pace, bytes as f64, now);
         self.turns += 1;
@@ -367,17 +425,30 @@ impl Link {
         outputs.push_back(Output::Frame(key, frame));
     }
 
-    /// The oldest epoch that has more to be sent. If none has, it starts on the next.
-    fn due(&mut self, recent: &VecDeque<Arc<Parcel>>, now: Nanos) -> Option<Epoch> {
+    /// The oldest transfer that has more to be sent. If none has, it starts on the next. `recent` starts at `oldest`.
+    fn due(
+        &mut self,
+        oldest: Epoch,
+        recent: &VecDeque<Recent>,
+        ahead: Option<&Parcel<SignedBody>>,
+        now: Nanos,
+    ) -> Option<Label> {
         self.coded = self.path.takes_pieces(now);
         let unfinished = self.transfers.iter().filter(|(_, transfer)| transfer.sent < transfer.goal);
-        if let Some((epoch, transfer)) = unfinished.min_by_key(|(_, transfer)| transfer.streamed == 0) {
-            return (!(transfer.whole && self.writing)).then_some(*epoch);
+        if let Some((label, transfer)) = unfinished.min_by_key(|(_, transfer)| transfer.streamed == 0) {
+            return (!(transfer.whole && self.writing)).then_some(*label);
         }
         let cursor = self.cursor?;
-        let index = usize::try_from(cursor.0.checked_sub(recent.front()?.signed().epoch().0)?).ok()?;
-        let parcel = recent.get(index)?.clone();
-        let needed = parcel.needed().filter(|_| self.coded);
+        let index = usize::try_from(cursor.0.checked_sub(oldest.0)?).ok()?;
+        let has_body = self.transfers.contains_key(&Label(cursor, Portion::Body));
+        let packed = match recent.get(index) {
+            Some(Recent { whole, rest }) => {
+                self.cursor = Some(cursor.next());
+                rest.as_ref().filter(|_| has_body).unwrap_or_else(|| whole.packed())
+            }
+            None => ahead.filter(|body| !has_body && body.signed().epoch() == cursor)?.packed(),
+        };
+        let needed = packed.needed().filter(|_| self.coded);
         // To a follower that is catching up, the line's room is worth more than the round trip of a repair.
         let is_live = index + 2 >= recent.len();
         let goal =
@@ -385,31 +456,39 @@ impl Link {
                 1,
                 |needed| if is_live { self.path.pieces_for(needed) } else { fewest_pieces_for(needed) },
             );
-        let transfer = Transfer { parcel, sent: 0, goal, whole: needed.is_none(), streamed: 0, repairs: 0 };
-        self.transfers.insert(cursor, transfer);
-        self.cursor = Some(cursor.next());
-        self.due(recent, now)
+        let transfer = Transfer {
+            packed: packed.clone(),
+            sent: 0,
+            goal,
+            whole: needed.is_none(),
+            streamed: 0,
+            repairs: 0,
+        };
+        self.transfers.insert(packed.label, transfer);
+        self.due(oldest, recent, ahead, now)
     }
 
     /// The stream paces itself.
-    fn pace_of(&self, transfer: &Transfer, epoch_ns: Nanos) -> Allowance {
-        let needed = transfer.parcel.needed().unwrap_or(1);
+    fn pace_of(&self, transfer: &Transfer, copy_bytes: usize, epoch_ns: Nanos) -> Allowance {
+        let needed = transfer.packed.needed().unwrap_or(1);
         let spare = self.path.pieces_for(needed) as f64 / needed as f64;
-        let least = transfer.parcel.packed().len() as f64 * spare * 1e9 / (WIDEST_SPREAD * epoch_ns as f64);
+        let bytes =
+            if transfer.packed.label.1 == Portion::Whole { transfer.packed.bytes.len() } else { copy_bytes };
+        let least = bytes as f64 * spare * 1e9 / (WIDEST_SPREAD * epoch_ns as f64);
         even(if transfer.whole { STREAM_BYTES_PER_S } else { self.path.bytes_per_s.max(least) })
     }
 
     /// Sends the next part of an epoch, and returns its bytes.
-    fn transmit(&mut self, key: Key, epoch: Epoch, pace: Allowance, outputs: &mut VecDeque<Output>) -> usize {
-        let transfer = self.transfers.get_mut(&epoch).expect("it is due");
+    fn transmit(&mut self, key: Key, label: Label, pace: Allowance, outputs: &mut VecDeque<Output>) -> usize {
+        let transfer = self.transfers.get_mut(&label).expect("it is due");
         if transfer.whole {
-            let rest = transfer.parcel.packed().slice(transfer.streamed..);
+            let rest = transfer.packed.bytes.slice(transfer.streamed..);
             let frame = if rest.len() > PART_BYTES {
                 transfer.streamed += PART_BYTES;
                 Reply::Part(rest.slice(..PART_BYTES)).frame()
             } else {
                 (transfer.sent, transfer.streamed) = (transfer.goal, 0);
-                Reply::Epoch(epoch, rest).frame()
+                Reply::Epoch(label, rest).frame()
             };
             self.writing = true;
             self.channel.send_alone();
@@ -420,13 +499,13 @@ impl Link {
             (pace.burst as usize / MAX_DATAGRAM_BYTES / 2).clamp(1, TRAIN).min(transfer.goal - transfer.sent);
         let mut train = Vec::with_capacity(count * MAX_DATAGRAM_BYTES);
         for sent in transfer.sent..transfer.sent + count {
-            self.channel.put_piece(&transfer.parcel.piece(sent), &mut train);
+            self.channel.put_piece(&transfer.packed.piece(sent), &mut train);
         }
         transfer.sent += count;
         let (bytes, done) = (train.len(), transfer.sent == transfer.goal);
         outputs.push_back(Output::Datagrams(key, bytes / count, train));
         if done {
-            self.send(key, Reply::Sent(epoch).frame(), outputs);
+            self.send(key, Reply::Sent(label).frame(), outputs);
         }
         bytes
     }

@@ -104,7 +104,7 @@ impl Call<'_> {
         let read = move |view: &View| {
             let signed =
                 if epoch < view.end() { view.epoch(epoch).map_err(lack) } else { Err(Lack::Missing) };
-            Ok(Reply::Epoch(epoch, pack(&signed?.to_bytes())))
+            Ok(Reply::Epoch(epoch.into(), pack(&signed?.to_bytes())))
         };
         self.give(Bulk::CatchUp, read).await
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tickproof_core::{Nanos, Nonce};
+use tickproof_forest::SignedBody;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -32,6 +33,7 @@ enum Queued {
 /// Each follower's requests are paced before they get here, which bounds the queue.
 enum Input {
     Bound(Udp),
+    PublishBody(Parcel<SignedBody>),
     Publish(Parcel),
     Open(Key, Link),
     Frame(Key, Bytes),
@@ -81,6 +83,11 @@ impl Links {
     pub fn bind(&self, address: SocketAddr) -> io::Result<()> {
         let _entered = self.live.enter();
         Udp::bind(address).map(|udp| _ = self.inputs.send(Input::Bound(udp)))
+    }
+
+    /// Offers a checked body to followers, ahead of its head.
+    pub fn publish_body(&self, body: Parcel<SignedBody>) {
+        let _ = self.inputs.send(Input::PublishBody(body));
     }
 
     /// Offers a checked epoch to followers.
@@ -178,7 +185,12 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         match input {
             Input::Bound(udp) => self.udp = Some(udp),
-            Input::Publish(parcel) => self.sender.publish(parcel, now()),
+            Input::PublishBody(body) => self.sender.publish_body(body),
+            Input::Publish(parcel) => {
+                let epoch = parcel.signed().epoch().0;
+                self.sender.publish(parcel, now());
+                tracing::trace!(epoch, bytes = self.sender.copy_bytes());
+            }
             Input::Open(key, link) => self.open(key, link),
             Input::Frame(key, frame) => {
                 if self.sender.handle_frame(key, &frame, now()).is_err() {

@@ -6,12 +6,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tickproof_core::Epoch;
-use tickproof_core::codec::{Malformed, Reader};
+use tickproof_core::codec::{Encoded, Malformed, Reader};
 
-use super::parcel::{MAX_PIECE_BYTES, Piece};
+use super::parcel::{Label, MAX_PIECE_BYTES, Piece};
 
-/// The longest datagram: a piece, behind its key, serial, kind, epoch, length and index.
+/// The longest datagram: a piece, behind its key, serial, kind, label, length and index.
 pub const MAX_DATAGRAM_BYTES: usize = 31 + MAX_PIECE_BYTES;
 /// Frames that datagrams may bring ahead of the stream: some seconds of them. Further ones wait for it.
 const MAX_AHEAD: u64 = 1024;
@@ -86,7 +85,7 @@ impl Channel {
     /// Appends the datagram that carries `piece`.
     pub fn put_piece(&mut self, piece: &Piece, out: &mut Vec<u8>) {
         self.start(1, out);
-        out.extend(piece.epoch.0.to_le_bytes());
+        piece.label.encode(out);
         out.extend(piece.length.to_le_bytes());
         out.extend(piece.index.to_le_bytes());
         out.extend_from_slice(&piece.bytes);
@@ -115,9 +114,9 @@ impl Channel {
         let (serial, kind) = (u64::from_le_bytes(reader.array()?), reader.byte()?);
         self.receipt =
             Receipt { received: self.receipt.received + 1, through: self.receipt.through.max(serial) };
-        let number = u64::from_le_bytes(reader.array()?);
         match kind {
             0 => {
+                let number = u64::from_le_bytes(reader.array()?);
                 let length = u32::from_le_bytes(reader.clone().array()?) as usize;
                 let frame = datagram.slice_ref(reader.take(length.saturating_add(4))?);
                 let room = self.frames_read..self.frames_read + MAX_AHEAD;
@@ -125,10 +124,13 @@ impl Channel {
                 Ok(new.then_some(Datagram::Frame(number, frame)))
             }
             1 => {
-                let (length, index) =
-                    (u32::from_le_bytes(reader.array()?), u16::from_le_bytes(reader.array()?));
+                let (label, length, index) = (
+                    Label::decode(reader)?,
+                    u32::from_le_bytes(reader.array()?),
+                    u16::from_le_bytes(reader.array()?),
+                );
                 let bytes = datagram.slice_ref(reader.rest());
-                Ok(Some(Datagram::Piece(Piece { epoch: Epoch(number), length, index, bytes })))
+                Ok(Some(Datagram::Piece(Piece { label, length, index, bytes })))
             }
             _ => Err(Malformed("unknown datagram")),
         }

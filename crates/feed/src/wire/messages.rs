@@ -8,6 +8,7 @@ use tickproof_protocol::RelayList;
 
 use super::codec::{KeyedHead, choice, flag, frame, optional, put_optional};
 use super::datagram::Receipt;
+use super::parcel::Label;
 use super::report::Report;
 use crate::credentials::Answer;
 
@@ -30,7 +31,7 @@ pub enum Request {
     /// Asks on a link for every epoch from this one on, or for no more.
     Follow(Option<Epoch>),
     /// Asks on a link for so many more pieces of an epoch.
-    Repair(Epoch, u32),
+    Repair(Label, u32),
     /// Asks on a link for a [`Reply::Time`] for each root.
     Nonces(Vec<Nonce>),
     /// Offers a relay list, and calls for a [`Report`].
@@ -70,9 +71,9 @@ pub enum Reply {
     /// Announces each epoch, and keeps a link alive while none comes.
     Beat(Box<Beat>),
     /// The server has sent all the pieces of an epoch that it will send unless it is asked again.
-    Sent(Epoch),
-    /// An epoch, [packed](super::pack), or on a link what the [`Self::Part`]s since the last have left of it.
-    Epoch(Epoch, Bytes),
+    Sent(Label),
+    /// An epoch or a portion of one, [packed](super::pack), or on a link what the [`Self::Part`]s since the last have left of it.
+    Epoch(Label, Bytes),
     /// Answers a nonce root.
     Time(Box<Time>),
     /// Declines a [`Request::Follow`], since strangers hold all the slots.
@@ -166,8 +167,8 @@ impl Request {
                 out.put_varint(receipt.through);
             }),
             Self::Follow(from) => frame(3, |out| put_optional(out, from.as_ref(), Epoch::encode)),
-            Self::Repair(epoch, pieces) => frame(4, |out| {
-                epoch.encode(out);
+            Self::Repair(label, pieces) => frame(4, |out| {
+                label.encode(out);
                 out.put_varint((*pieces).into());
             }),
             Self::Nonces(roots) => frame(5, |out| roots.encode(out)),
@@ -195,7 +196,7 @@ impl Request {
             1 => Self::Answer(Box::new(Answer::decode(reader)?)),
             2 => Self::Receipt(Receipt { received: reader.varint()?, through: reader.varint()? }),
             3 => Self::Follow(optional(reader, Epoch::decode)?),
-            4 => Self::Repair(Epoch::decode(reader)?, reader.varint32()?),
+            4 => Self::Repair(Label::decode(reader)?, reader.varint32()?),
             5 if reader.clone().length()? <= MAX_ROOTS => Self::Nonces(Vec::decode(reader)?),
             6 => Self::Relays(RelayList::decode(reader)?),
             7 => Self::Checkpoint,
@@ -224,9 +225,9 @@ impl Reply {
                 put_optional(out, beat.depth, |depth, out| out.push(depth));
                 out.put_varint(beat.list_serial);
             }),
-            Self::Sent(epoch) => frame(4, |out| epoch.encode(out)),
-            Self::Epoch(epoch, packed) => frame(5, |out| {
-                epoch.encode(out);
+            Self::Sent(label) => frame(4, |out| label.encode(out)),
+            Self::Epoch(label, packed) => frame(5, |out| {
+                label.encode(out);
                 out.extend_from_slice(packed);
             }),
             Self::Time(time) => frame(6, |out| {
@@ -260,8 +261,8 @@ impl Reply {
                 depth: optional(reader, Reader::byte)?,
                 list_serial: reader.varint()?,
             })),
-            4 => Self::Sent(Epoch::decode(reader)?),
-            5 => return Ok(Self::Epoch(Epoch::decode(reader)?, frame.slice_ref(reader.rest()))),
+            4 => Self::Sent(Label::decode(reader)?),
+            5 => return Ok(Self::Epoch(Label::decode(reader)?, frame.slice_ref(reader.rest()))),
             6 => Self::Time(Box::new(Time {
                 root: Nonce::decode(reader)?,
                 delegation: Delegation::decode(reader)?,

@@ -16,7 +16,9 @@ pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
 pub use messages::{
     Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request, Time, Welcome,
 };
-pub use parcel::{Assembly, MAX_EPOCH_BYTES, Parcel, Piece, pack, unpack};
+pub use parcel::{
+    Assembly, Label, MAX_EPOCH_BYTES, MAX_REST_BYTES, Packed, Parcel, Piece, Portion, Signed, pack, unpack,
+};
 pub use report::{Fork, Report};
 pub(crate) use socket::{Acking, remeasure, round_trip, tune};
 pub use socket::{

@@ -5,11 +5,15 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tickproof_core::Epoch;
-use tickproof_core::codec::{Encoded, Malformed};
-use tickproof_forest::{MAX_BODY_BYTES, SignedEpoch};
+use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_forest::{Body, MAX_BODY_BYTES, SignedBody, SignedEpoch};
+
+use super::codec::choice;
 
 /// The longest epoch, packed or not.
 pub const MAX_EPOCH_BYTES: usize = MAX_BODY_BYTES + (8 << 20);
+/// The longest [`Portion::Rest`], which is mostly its cut.
+pub const MAX_REST_BYTES: usize = 256 << 10;
 /// The longest piece. With its headers it fits a tunnel's 1,420 bytes over IPv4.
 pub(super) const MAX_PIECE_BYTES: usize = 1344;
 /// The longest packed epoch that goes in pieces, which is over thirty times the usual. A longer one goes by stream.
@@ -46,11 +50,43 @@ impl Cut {
     }
 }
 
+/// What of an epoch is sent. A follower that is level gets its body as soon as that is committed, and then the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Portion {
+    /// A [`SignedBody`].
+    Body,
+    /// The [`SignedEpoch`] with an empty body.
+    Rest,
+    /// All of the [`SignedEpoch`].
+    Whole,
+}
+
+/// Names what is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Label(pub Epoch, pub Portion);
+
+impl From<Epoch> for Label {
+    fn from(epoch: Epoch) -> Self {
+        Self(epoch, Portion::Whole)
+    }
+}
+
+impl Encoded for Label {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+        out.push(self.1 as u8);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self(Epoch::decode(reader)?, choice(reader, [Portion::Body, Portion::Rest, Portion::Whole])?))
+    }
+}
+
 /// One piece of an epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
-    /// The epoch.
-    pub epoch: Epoch,
+    /// What it is a piece of.
+    pub label: Label,
     /// The length of the whole, packed.
     pub length: u32,
     /// Which piece it is.
@@ -59,41 +95,91 @@ pub struct Piece {
     pub bytes: Bytes,
 }
 
-/// An epoch for all of a node's followers. It is packed and coded once, and only if one of them needs that.
-#[derive(Debug)]
-pub struct Parcel {
-    signed: Arc<SignedEpoch>,
-    packed: OnceLock<Bytes>,
-    added: OnceLock<Vec<Bytes>>,
+/// What the exchange signs, and a [`Parcel`] holds.
+pub trait Signed: Encoded {
+    /// What it is sent as.
+    fn label(&self) -> Label;
 }
 
-impl Parcel {
+impl Signed for SignedEpoch {
+    fn label(&self) -> Label {
+        self.epoch().into()
+    }
+}
+
+impl Signed for SignedBody {
+    fn label(&self) -> Label {
+        Label(self.epoch(), Portion::Body)
+    }
+}
+
+/// An epoch or its body, for all of a node's followers. It is packed once, and only if one of them needs that.
+#[derive(Debug)]
+pub struct Parcel<T = SignedEpoch> {
+    signed: Arc<T>,
+    packed: OnceLock<Arc<Packed>>,
+}
+
+impl<T: Signed> Parcel<T> {
     /// Does no work yet.
-    pub fn new(signed: Arc<SignedEpoch>) -> Self {
-        Self { signed, packed: OnceLock::new(), added: OnceLock::new() }
+    pub fn new(signed: Arc<T>) -> Self {
+        Self { signed, packed: OnceLock::new() }
     }
 
-    /// Reads a packed epoch, which is then passed on without being packed again. Nothing is checked.
+    /// Reads a packed one, which is then passed on without being packed again. Nothing is checked.
     pub fn read(packed: Bytes) -> Result<Self, Malformed> {
         let bytes = unpack(&packed, MAX_EPOCH_BYTES)?;
+        let parcel = Self::new(Arc::new(T::from_bytes(&bytes)?));
         // Padding would multiply what this node sends its own followers.
-        let packed = if packed.len() <= bytes.len() { packed.into() } else { OnceLock::new() };
-        Ok(Self { signed: Arc::new(SignedEpoch::from_bytes(&bytes)?), packed, added: OnceLock::new() })
+        if packed.len() <= bytes.len() {
+            parcel.packed.get_or_init(|| Packed::new(parcel.signed.label(), packed));
+        }
+        Ok(parcel)
     }
 
-    /// The epoch.
-    pub fn signed(&self) -> &Arc<SignedEpoch> {
+    /// What it holds.
+    pub fn signed(&self) -> &Arc<T> {
         &self.signed
     }
 
-    /// The whole of it.
-    pub fn packed(&self) -> &Bytes {
-        self.packed.get_or_init(|| pack(&self.signed.to_bytes()))
+    /// The same as it is sent.
+    pub fn packed(&self) -> &Arc<Packed> {
+        self.packed.get_or_init(|| Packed::new(self.signed.label(), pack(&self.signed.to_bytes())))
+    }
+}
+
+impl Parcel {
+    /// What a follower that has its body still needs.
+    pub fn rest(&self) -> Arc<Packed> {
+        let rest = SignedEpoch { body: Body::default(), ..SignedEpoch::clone(&self.signed) };
+        Packed::new(Label(rest.epoch(), Portion::Rest), pack(&rest.to_bytes()))
+    }
+
+    /// Puts a body and the packed [rest](Self::rest) together. Nothing is checked.
+    pub fn join(body: Body, rest: &[u8]) -> Result<Self, Malformed> {
+        let rest = SignedEpoch::from_bytes(&unpack(rest, MAX_REST_BYTES)?)?;
+        Ok(Self::new(Arc::new(SignedEpoch { body, ..rest })))
+    }
+}
+
+/// What is sent under one label. It is coded once, and only if a follower needs that.
+#[derive(Debug)]
+pub struct Packed {
+    /// What it is.
+    pub label: Label,
+    /// All of it.
+    pub bytes: Bytes,
+    added: OnceLock<Vec<Bytes>>,
+}
+
+impl Packed {
+    fn new(label: Label, bytes: Bytes) -> Arc<Self> {
+        Arc::new(Self { label, bytes, added: OnceLock::new() })
     }
 
     /// How many pieces restore it. `None` if it is too long to go in pieces.
     pub fn needed(&self) -> Option<usize> {
-        Cut::of(self.packed().len()).map(|cut| cut.needed)
+        Cut::of(self.bytes.len()).map(|cut| cut.needed)
     }
 
     /// The piece to send after `sent` others. They repeat only after twice as many as are needed.
@@ -101,7 +187,7 @@ impl Parcel {
     /// # Panics
     /// If it is too long to go in pieces.
     pub fn piece(&self, sent: usize) -> Piece {
-        let (packed, cut) = (self.packed(), Cut::of(self.packed().len()).expect("the epoch goes in pieces"));
+        let (packed, cut) = (&self.bytes, Cut::of(self.bytes.len()).expect("the epoch goes in pieces"));
         let own = |index: usize| match packed.slice(index * cut.piece_bytes..) {
             rest if rest.len() >= cut.piece_bytes => rest.slice(..cut.piece_bytes),
             rest => [&rest[..], &vec![0; cut.piece_bytes - rest.len()]].concat().into(),
@@ -115,7 +201,7 @@ impl Parcel {
         let bytes = index
             .checked_sub(cut.needed)
             .map_or_else(|| own(index), |added| self.added.get_or_init(encode)[added].clone());
-        Piece { epoch: self.signed.epoch(), length: packed.len() as u32, index: index as u16, bytes }
+        Piece { label: self.label, length: packed.len() as u32, index: index as u16, bytes }
     }
 }
 

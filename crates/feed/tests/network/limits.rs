@@ -167,8 +167,8 @@ async fn opening_links_without_end_is_held_to_a_rate() {
 async fn a_flood_from_an_upstream_is_read_slowly_and_the_more_so_the_longer_its_frames() {
     let exchange = Exchange::small(1);
     // The longer is no epoch that the relay wants, so it is not a lie.
-    let long = Reply::Epoch(Epoch::MAX, vec![0; 1 << 20].into());
-    for (frame, per_s) in [(Reply::Sent(Epoch(0)).frame(), 2000.0), (long.frame(), 120.0)] {
+    let long = Reply::Epoch(Epoch::MAX.into(), vec![0; 1 << 20].into());
+    for (frame, per_s) in [(Reply::Sent(Epoch(0).into()).frame(), 2000.0), (long.frame(), 120.0)] {
         let upstream = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let _relay = Relay::of(&exchange, &[&upstream.local_addr().unwrap().to_string()]);
         let (mut socket, started) = (upstream.accept().await.unwrap().0, Instant::now());
@@ -191,7 +191,7 @@ async fn changed_and_cut_frames_decode_to_an_error_or_to_what_they_say() {
     let mut socket = connect(&exchange, true, None).await;
     let requests = [
         Request::Follow(Some(Epoch(0))),
-        Request::Repair(Epoch(0), 3),
+        Request::Repair(Epoch(0).into(), 3),
         Request::Nonces(vec![Digest([3; 32])]),
     ];
     let mut frames = Vec::from_iter(requests.iter().map(Request::frame));

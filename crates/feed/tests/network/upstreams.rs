@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tickproof_core::Epoch;
+use tickproof_feed::Limits;
+use tickproof_forest::PAGE_EPOCHS;
 
-use crate::rig::{Exchange, Fault, Proxy, Relay, eventually, listener};
+use crate::rig::{Exchange, Fault, Market, Proxy, Relay, eventually, listener};
 
 #[test]
 fn a_chain_of_relays_rebuilds_every_epoch_in_order() {
@@ -153,4 +155,38 @@ fn two_relays_that_follow_each_other_find_the_way_back_to_the_exchange() {
     way_in.set(Fault::None);
     second.passes(&exchange, 2);
     eventually("the chain is as it was", || (first.metric("depth"), second.metric("depth")) == (1.0, 2.0));
+}
+
+#[test]
+fn bodies_that_come_ahead_give_a_chain_of_relays_the_same_epochs() {
+    let market = Market { trades_per_epoch: 2000, ..Market::SMALL };
+    let exchange = Exchange::new(1, Limits::EXCHANGE, market, Vec::new());
+    exchange.run(true);
+    let first = Relay::of(&exchange, &[]);
+    let second = Relay::of(&exchange, &[&first.address]);
+    second.passes(&exchange, 5);
+    exchange.rotate_key();
+    second.passes(&exchange, PAGE_EPOCHS);
+    let view = second.view();
+    assert_eq!(view.latest(), Some(&exchange.view().epoch(Epoch(view.end().0 - 1)).unwrap()));
+    assert_eq!((second.jumps(), first.metric("lies"), second.metric("lies")), (0, 0.0, 0.0));
+}
+
+#[test]
+fn a_signed_epoch_that_does_not_rebuild_is_never_shown_or_stored_and_is_reported() {
+    // It would have ended a page, and so been written.
+    let (exchange, wrong) =
+        (Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new()), Epoch(PAGE_EPOCHS - 1));
+    let proxy = Proxy::new(&exchange.file.upstreams[0], Fault::Misbuild(exchange.file.feed, wrong));
+    exchange.advance(PAGE_EPOCHS);
+    let relay = Relay::of(&exchange, &[&proxy.address]);
+    let complaint = format!("signed epoch {wrong} does not rebuild");
+    eventually("it says so", || relay.follower.ready().is_err_and(|why| why.starts_with(&complaint)));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let report = runtime.block_on(tickproof_feed::inspect(&exchange.file.feed, &relay.address)).unwrap();
+    assert!(report.warnings.iter().any(|warning| warning.starts_with(&complaint)), "{report:?}");
+    assert_eq!((relay.view().end(), report.newest.unwrap().1.head.epoch.next()), (wrong, wrong));
+    let archive = relay.view().archive().clone();
+    let _folder = relay.stop();
+    assert_eq!(archive.bytes_on_disk(), 0);
 }

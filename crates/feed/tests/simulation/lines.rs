@@ -8,8 +8,25 @@ use crate::world::{USUAL_BYTES, World};
 
 const LINE: u64 = 250_000_000;
 
+/// Each seed with whole epochs, and with bodies ahead of their heads.
 fn worlds(conditions: Conditions) -> impl Iterator<Item = World> {
-    (0..3).map(move |seed| World::new(seed, 3, LINE, 6, conditions))
+    [None, Some(10 * MS)].into_iter().flat_map(move |ahead| {
+        (0..3).map(move |seed| {
+            let mut world = World::new(seed, 3, LINE, 6, conditions);
+            world.ahead = ahead;
+            world
+        })
+    })
+}
+
+#[test]
+fn a_body_that_goes_ahead_leaves_only_the_distance_to_wait_for_and_is_not_sent_again() {
+    let mut world = World::new(1, 3, LINE, 6, FAR);
+    (world.ahead, world.epoch_bytes) = (Some(30 * MS), 3 * USUAL_BYTES);
+    world.run(6 * SECOND);
+    let [late] = world.delays(1, [0.99]);
+    assert!(late <= 23 && world.copies() < 1.12, "{late} {}", world.copies());
+    assert!(world.sites.iter().all(|site| site.bodies + 1 >= site.delays.len()));
 }
 
 #[test]
@@ -52,6 +69,15 @@ fn a_bad_line_never_leaves_a_site_behind() {
             "{conditions:?}: {usual} {late} {}",
             world.copies()
         );
+    }
+}
+
+#[test]
+fn random_loss_is_not_taken_for_a_full_queue() {
+    for mut world in worlds(Conditions { loss: 0.05, ..FAR }) {
+        world.run(15 * SECOND);
+        let [usual] = world.delays(50, [0.5]);
+        assert!(usual <= 45, "{usual}");
     }
 }
 

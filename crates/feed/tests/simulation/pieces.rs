@@ -15,25 +15,25 @@ fn any_large_enough_set_of_pieces_restores_an_epoch_of_any_length() {
     let mut random = StdRng::seed_from_u64(1);
     for bytes in (0..3000).step_by(97).chain([21_000, 22_000, 190_000, 3_000_000]) {
         let parcel = Parcel::new(Exchange::new().sign(bytes));
-        let (needed, mut assembly) = (parcel.needed().unwrap(), Assembly::default());
+        let (needed, mut assembly) = (parcel.packed().needed().unwrap(), Assembly::default());
         let mut order = Vec::from_iter(0..needed + needed.max(16));
         order.shuffle(&mut random);
         for (held, sent) in order[..needed - 1].iter().enumerate() {
-            [(); 2].iter().for_each(|()| assert_eq!(assembly.add(parcel.piece(*sent)), Ok(None)));
+            [(); 2].iter().for_each(|()| assert_eq!(assembly.add(parcel.packed().piece(*sent)), Ok(None)));
             assert_eq!(assembly.lacking(), Some(needed - held - 1));
         }
-        assert_eq!(parcel.piece(order.len() + 1), parcel.piece(1));
-        let packed = assembly.add(parcel.piece(order[needed - 1])).unwrap().unwrap();
+        assert_eq!(parcel.packed().piece(order.len() + 1), parcel.packed().piece(1));
+        let packed = assembly.add(parcel.packed().piece(order[needed - 1])).unwrap().unwrap();
         assert!(unpack(&packed, usize::MAX).unwrap() == parcel.signed().to_bytes());
     }
-    assert_eq!(Parcel::new(Exchange::new().sign(9 << 20)).needed(), None);
+    assert_eq!(Parcel::new(Exchange::new().sign(9 << 20)).packed().needed(), None);
 }
 
 #[test]
 fn a_piece_that_does_not_fit_is_an_error() {
     let parcel = Parcel::new(Exchange::new().sign(10_000));
-    let (first, good) = (parcel.piece(0), parcel.piece(1));
-    let past_the_end = (parcel.needed().unwrap() + 16) as u16;
+    let (first, good) = (parcel.packed().piece(0), parcel.packed().piece(1));
+    let past_the_end = (parcel.packed().needed().unwrap() + 16) as u16;
     let bad = [
         Piece { index: past_the_end, ..good.clone() },
         Piece { bytes: good.bytes.slice(2..), ..good.clone() },
@@ -49,7 +49,7 @@ fn a_piece_that_does_not_fit_is_an_error() {
     // The same cut, but of another length.
     let mut assembly = Assembly::default();
     assembly.add(first).unwrap();
-    let whole = (good.bytes.len() * parcel.needed().unwrap()) as u32;
+    let whole = (good.bytes.len() * parcel.packed().needed().unwrap()) as u32;
     assert!(
         assembly.add(Piece { length: if good.length == whole { whole - 1 } else { whole }, ..good }).is_err()
     );
@@ -92,7 +92,10 @@ fn an_epoch_is_passed_on_as_it_came_unless_that_is_padded() {
         let skippable =
             [&0x184D_2A50_u32.to_le_bytes()[..], &padding.to_le_bytes(), &vec![0; padding as usize]].concat();
         let padded = Bytes::from([&packed[..], &skippable].concat());
-        assert_eq!(Parcel::read(padded.clone()).unwrap().packed(), if kept { &padded } else { &packed });
+        assert_eq!(
+            <Parcel>::read(padded.clone()).unwrap().packed().bytes,
+            if kept { &padded } else { &packed }
+        );
     }
 }
 
@@ -100,5 +103,5 @@ fn an_epoch_is_passed_on_as_it_came_unless_that_is_padded() {
 fn the_longest_body_is_read_with_room_for_the_rest_of_its_epoch() {
     let mut signed = (*Exchange::new().sign(0)).clone();
     signed.body = vec![0; MAX_BODY_BYTES].into();
-    assert!(**Parcel::read(pack(&signed.to_bytes())).unwrap().signed() == signed);
+    assert!(**<Parcel>::read(pack(&signed.to_bytes())).unwrap().signed() == signed);
 }

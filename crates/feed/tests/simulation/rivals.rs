@@ -53,7 +53,7 @@ fn is_as_early(told: bool) {
         &|_, turn| [receipt(turn, 75)].into_iter().chain(follow(turn % 1000)).collect(),
         // They ask for each epoch again and again.
         &|newest, turn| {
-            [receipt(turn, 100), Request::Repair(newest, u32::MAX)]
+            [receipt(turn, 100), Request::Repair(newest.into(), u32::MAX)]
                 .into_iter()
                 .chain(follow(turn % 1000))
                 .collect()

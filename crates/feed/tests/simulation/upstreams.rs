@@ -8,7 +8,8 @@ use tickproof_core::*;
 use tickproof_feed::Fork;
 use tickproof_feed::receiver::{Fault, Output, Receiver, Transmit};
 use tickproof_feed::wire::{
-    Beat, Channel, KeyedHead, Lack, MAX_EPOCH_BYTES, Parcel, Reply, Request, Time, pack,
+    Beat, Channel, KeyedHead, Label, Lack, MAX_EPOCH_BYTES, MAX_REST_BYTES, Parcel, Portion, Reply, Request,
+    Time, pack,
 };
 use tickproof_forest::SignedEpoch;
 
@@ -19,6 +20,7 @@ struct Relay {
     receiver: Receiver,
     now: Nanos,
     taken: Vec<u64>,
+    bodies: usize,
     times: usize,
     fetches: Vec<usize>,
     repairs: Vec<(Epoch, u32)>,
@@ -39,6 +41,7 @@ impl Relay {
             receiver,
             now: 0,
             taken: Vec::new(),
+            bodies: 0,
             times: 0,
             fetches: Vec::new(),
             repairs: Vec::new(),
@@ -56,13 +59,14 @@ impl Relay {
         while let Some(output) = self.receiver.poll(self.now) {
             match output {
                 Output::Epoch(parcel) => self.taken.push(parcel.signed().epoch().0),
+                Output::Body(_) => self.bodies += 1,
                 Output::Fetch(from, _) => self.fetches.push(from),
                 Output::Time(_) => self.times += 1,
                 Output::Leave(from, fault) => self.left.push((from, fault)),
                 Output::Jump { oldest, held } => self.jumps.push((oldest, held)),
                 Output::Transmit(_, Transmit::Frame(frame)) => {
-                    if let Ok(Request::Repair(epoch, pieces)) = Request::decode(&frame) {
-                        self.repairs.push((epoch, pieces));
+                    if let Ok(Request::Repair(label, pieces)) = Request::decode(&frame) {
+                        self.repairs.push((label.0, pieces));
                     }
                 }
                 _ => {}
@@ -77,7 +81,7 @@ impl Relay {
 
     fn gets_piece(&mut self, from: usize, parcel: &Parcel, sent: usize) -> &mut Self {
         let mut datagram = Vec::new();
-        Channel::new(7).put_piece(&parcel.piece(sent), &mut datagram);
+        Channel::new(7).put_piece(&parcel.packed().piece(sent), &mut datagram);
         self.receiver.handle_datagram(from, &datagram.into(), self.now);
         self.poll()
     }
@@ -110,7 +114,14 @@ fn forked(exchange: &Exchange, at: usize) -> Exchange {
 }
 
 fn whole(signed: &SignedEpoch) -> Reply {
-    Reply::Epoch(signed.epoch(), pack(&signed.to_bytes()))
+    Reply::Epoch(signed.epoch().into(), pack(&signed.to_bytes()))
+}
+
+/// An epoch's body, and its rest.
+fn portions(exchange: &Exchange, epoch: usize) -> [Reply; 2] {
+    let signed = &exchange.epochs[epoch];
+    [Parcel::new(Arc::new(exchange.body(signed))).packed().clone(), Parcel::new(signed.clone()).rest()]
+        .map(|packed| Reply::Epoch(packed.label, packed.bytes.clone()))
 }
 
 fn beat(signed: &SignedEpoch) -> Reply {
@@ -129,16 +140,47 @@ fn no_changed_byte_of_an_epoch_is_taken_and_the_genuine_one_then_is() {
         (0..genuine.len()).map(|at| [&genuine[..at], &[genuine[at] ^ 1], &genuine[at + 1..]].concat());
     for bytes in changed.chain([genuine[1..].to_vec(), [&genuine[..], &[0]].concat()]) {
         let mut relay = Relay::new(&exchange);
-        relay.hears(0, Reply::Epoch(Epoch(0), pack(&bytes))).caught_a_lie();
+        relay.hears(0, Reply::Epoch(Epoch(0).into(), pack(&bytes))).caught_a_lie();
         assert_eq!(relay.is_sent(1, &exchange.epochs).taken, [0]);
     }
+}
+
+#[test]
+fn a_body_is_rebuilt_once_and_taken_only_with_its_own_rest_in_either_order() {
+    let exchange = history(2);
+    let [[body, rest], [next_body, next_rest]] = [0, 1].map(|epoch| portions(&exchange, epoch));
+    let mut relay = Relay::new(&exchange);
+    relay.hears(0, body.clone()).hears(0, body.clone()).hears(0, next_rest);
+    assert_eq!((relay.bodies, relay.taken.len(), relay.receiver.announced()), (1, 0, Epoch(0)));
+    assert_eq!(relay.hears(0, rest.clone()).hears(0, next_body).taken, [0, 1]);
+
+    // One faulty node may sign a body that the exchange then does not.
+    let [other, _] = portions(&forked(&exchange, 0), 0);
+    Relay::new(&exchange).hears(0, other.clone()).hears(0, rest.clone()).caught_a_lie();
+    let mut relay = Relay::new(&exchange);
+    assert_eq!(relay.hears(0, other).hears(1, body).hears(1, rest).taken, [0]);
+}
+
+#[test]
+fn no_body_is_rebuilt_or_passed_on_unless_the_exchange_signed_all_of_it_for_that_epoch() {
+    let exchange = history(2);
+    let [genuine, next] = [0, 1].map(|epoch| exchange.body(&exchange.epochs[epoch]).to_bytes());
+    let changed =
+        (0..genuine.len()).map(|at| [&genuine[..at], &[genuine[at] ^ 1], &genuine[at + 1..]].concat());
+    for bytes in changed.chain([next]) {
+        let mut relay = Relay::new(&exchange);
+        relay.hears(0, Reply::Epoch(Label(Epoch(0), Portion::Body), pack(&bytes))).caught_a_lie();
+        assert_eq!(relay.bodies, 0);
+    }
+    let long = Reply::Epoch(Label(Epoch(0), Portion::Rest), vec![0; MAX_REST_BYTES + 1].into());
+    Relay::new(&exchange).hears(0, long).caught_a_lie();
 }
 
 #[test]
 fn a_genuine_epoch_under_another_number_is_a_lie() {
     let exchange = history(2);
     Relay::new(&exchange)
-        .hears(0, Reply::Epoch(Epoch(0), pack(&exchange.epochs[1].to_bytes())))
+        .hears(0, Reply::Epoch(Epoch(0).into(), pack(&exchange.epochs[1].to_bytes())))
         .caught_a_lie();
 }
 
@@ -159,7 +201,7 @@ fn a_head_that_nobody_signed_announces_nothing() {
 fn an_epoch_in_parts_is_joined_and_endless_parts_are_a_lie() {
     let (exchange, part) = (history(2), Reply::Part(vec![0; MAX_EPOCH_BYTES / 2].into()));
     let (packed, mut relay) = (pack(&exchange.epochs[0].to_bytes()), Relay::new(&exchange));
-    relay.hears(0, Reply::Part(packed.slice(..9))).hears(0, Reply::Epoch(Epoch(0), packed.slice(9..)));
+    relay.hears(0, Reply::Part(packed.slice(..9))).hears(0, Reply::Epoch(Epoch(0).into(), packed.slice(9..)));
     assert_eq!(relay.is_sent(0, &exchange.epochs[1..]).taken, [0, 1]);
     let mut relay = Relay::new(&exchange);
     assert_eq!(relay.hears(0, part.clone()).hears(0, part).left, []);
@@ -216,9 +258,9 @@ fn pieces_count_only_with_the_links_key_and_spoiled_ones_blame_their_sender() {
     let exchange = &mut Exchange::new();
     let parcel = Parcel::new(exchange.sign(5000));
     let send = |relay: &mut Relay, from, key, spoiled: bool| {
-        for sent in 0..parcel.needed().unwrap() {
+        for sent in 0..parcel.packed().needed().unwrap() {
             let mut datagram = Vec::new();
-            Channel::new(key).put_piece(&parcel.piece(sent), &mut datagram);
+            Channel::new(key).put_piece(&parcel.packed().piece(sent), &mut datagram);
             datagram[200] ^= u8::from(spoiled);
             relay.receiver.handle_datagram(from, &datagram.into(), 0);
         }
@@ -344,11 +386,11 @@ fn an_upstream_that_drips_an_epoch_is_borne_for_under_a_second() {
 fn pieces_that_trail_the_word_that_they_were_sent_are_awaited_and_the_rest_asked_for() {
     let exchange = &mut Exchange::new();
     let (parcel, mut relay) = (Parcel::new(exchange.sign(30_000)), Relay::new(exchange));
-    relay.waits(10).hears(0, Reply::Sent(Epoch(0)));
+    relay.waits(10).hears(0, Reply::Sent(Epoch(0).into()));
     (0..20).for_each(|sent| _ = relay.waits(1).gets_piece(0, &parcel, sent));
     assert_eq!(relay.repairs, []);
-    assert_eq!(relay.waits(2).repairs, [(Epoch(0), parcel.needed().unwrap() as u32 - 20)]);
-    assert_eq!(relay.hears(0, Reply::Sent(Epoch(0))).waits(1).repairs.len(), 1);
+    assert_eq!(relay.waits(2).repairs, [(Epoch(0), parcel.packed().needed().unwrap() as u32 - 20)]);
+    assert_eq!(relay.hears(0, Reply::Sent(Epoch(0).into())).waits(1).repairs.len(), 1);
     assert_eq!(relay.waits(1).repairs.len(), 2);
 }
 

@@ -11,7 +11,7 @@ use tickproof_core::*;
 use tickproof_feed::receiver::{self, Fault, Receiver, Transmit, home};
 use tickproof_feed::sender::{self, Line, Rank, Sender};
 use tickproof_feed::wire::{self, Channel, Parcel, Request};
-use tickproof_forest::{Body, Forest, Retention, SignedEpoch};
+use tickproof_forest::{Body, Forest, Retention, SignedBody, SignedEpoch};
 
 use crate::net::{Bottleneck, Conditions};
 
@@ -57,6 +57,10 @@ impl Exchange {
         Keyring::new(self.feed, 5)
     }
 
+    pub fn body(&self, signed: &SignedEpoch) -> SignedBody {
+        SignedBody::new(&self.feed, signed.epoch(), signed.body.clone(), &self.signer)
+    }
+
     pub fn sign(&mut self, bytes: usize) -> Arc<SignedEpoch> {
         self.sign_with(bytes, Digest::default())
     }
@@ -99,6 +103,8 @@ pub struct Site {
     entry: Bottleneck,
     /// For each epoch, the time from its end until the site had it.
     pub delays: Vec<Nanos>,
+    /// How many bodies it has had ahead of their heads.
+    pub bodies: usize,
     pub faults: Vec<Fault>,
     /// If so, the test speaks for it by these, and it hears nothing.
     pub rogue: Option<Vec<Channel>>,
@@ -109,6 +115,8 @@ pub struct Site {
 type Link = (usize, usize);
 
 enum Event {
+    Commit,
+    PublishBody(usize, Arc<SignedBody>),
     Sign,
     Publish(usize, Arc<SignedEpoch>),
     WakeMachine(usize),
@@ -123,6 +131,9 @@ pub struct World {
     pub now: Nanos,
     pub exchange: Exchange,
     pub epoch_bytes: usize,
+    /// How long before its head each body is committed and sent, if at all.
+    pub ahead: Option<Nanos>,
+    committed: Option<Arc<SignedEpoch>>,
     pub machines: Vec<Machine>,
     pub sites: Vec<Site>,
     pub random: StdRng,
@@ -166,8 +177,8 @@ impl World {
             receiver.set_place(index);
             (0..machines)
                 .for_each(|machine| receiver.handle_linked(machine, key(index), conditions.round_trip, 0));
-            let (entry, delays, faults, rogue) = Default::default();
-            Site { receiver, conditions, entry, delays, faults, rogue, wake_at: NEVER }
+            let (entry, delays, bodies, faults, rogue) = Default::default();
+            Site { receiver, conditions, entry, delays, bodies, faults, rogue, wake_at: NEVER }
         };
         let (machines, sites) = ((0..machines).map(machine).collect(), (0..sites).map(site).collect());
         let (random, (events, serial, streams, closed)) = (StdRng::seed_from_u64(seed), Default::default());
@@ -175,6 +186,8 @@ impl World {
             now: 0,
             exchange,
             epoch_bytes: USUAL_BYTES,
+            ahead: None,
+            committed: None,
             machines,
             sites,
             random,
@@ -263,11 +276,26 @@ impl World {
         let now = self.now;
         match event {
             Event::Down(link, ..) | Event::Up(link, ..) if self.closed.contains(&link) => {}
-            Event::Publish(machine, _) | Event::Up((machine, _), ..) if self.machines[machine].frozen => {
+            Event::Publish(machine, _) | Event::PublishBody(machine, _) | Event::Up((machine, _), ..)
+                if self.machines[machine].frozen =>
+            {
                 self.at(now + SECOND / 2 - now % (SECOND / 2), event);
             }
-            Event::Sign => {
+            Event::Commit => {
                 let signed = self.exchange.sign(self.epoch_bytes);
+                let body = Arc::new(self.exchange.body(&signed));
+                for machine in 0..self.machines.len() {
+                    self.at(now + self.machines[machine].lag, Event::PublishBody(machine, body.clone()));
+                }
+                self.committed = Some(signed);
+            }
+            Event::PublishBody(machine, body) => {
+                self.machines[machine].sender.publish_body(Parcel::new(body));
+                self.poll_machine(machine);
+            }
+            Event::Sign => {
+                let signed = self.committed.take().unwrap_or_else(|| self.exchange.sign(self.epoch_bytes));
+                self.ahead.into_iter().for_each(|ahead| self.at(now + EPOCH - ahead, Event::Commit));
                 for machine in 0..self.machines.len() {
                     let lag = self.machines[machine].lag + self.random.random_range(0..2 * MS);
                     self.at(now + lag, Event::Publish(machine, signed.clone()));
@@ -411,6 +439,10 @@ impl World {
             let site = &mut self.sites[index];
             match output {
                 receiver::Output::Transmit(machine, transmit) => self.send_up((machine, index), transmit),
+                receiver::Output::Body(body) => {
+                    assert!(body.signed().body == self.exchange.epochs[site.delays.len()].body);
+                    site.bodies += 1;
+                }
                 receiver::Output::Epoch(parcel) => {
                     let signed = parcel.signed();
                     assert!(*signed == self.exchange.epochs[site.delays.len()]);

@@ -185,6 +185,7 @@ impl Inner {
             batch.push(view.feed().start_ns(epoch) + index * view.feed().epoch_ns / trades_per_epoch, &trade);
         }
         let body = batch.index(view.feed(), epoch);
+        self.nodes.lock().iter().flatten().for_each(|(server, _)| server.publish_body(epoch, &body, signer));
         let mut roots = std::mem::take(&mut *self.roots.lock());
         roots.retain(|_| !self.loses_roots.load(Relaxed));
         let view = forest.extend(body, roots, signer).unwrap();
@@ -192,7 +193,7 @@ impl Inner {
     }
 }
 
-fn signer(root: &RootKey, feed: &Feed, serial: u32, first: Epoch) -> Signer {
+pub fn signer(root: &RootKey, feed: &Feed, serial: u32, first: Epoch) -> Signer {
     let secret = [serial as u8 + 1; 32];
     Signer::new(&secret, root.delegate(feed, serial, PublicKey::of(&secret), first, Epoch::MAX)).unwrap()
 }

@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::codec::Encoded;
-use tickproof_feed::wire::{self, Lack, Reply, Welcome, pack, unpack};
+use tickproof_core::{Epoch, Feed, RootKey, SignedHead};
+use tickproof_feed::wire::{self, Label, Lack, Reply, Welcome, pack, unpack};
 use tickproof_forest::{Checkpoint, SignedEpoch};
 use tickproof_ops::Background;
 use tokio::io::AsyncWriteExt;
@@ -17,8 +18,12 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::exchange::signer;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
+    /// Has the exchange's key sign a root that this epoch's trades do not give, and has no checkpoint.
+    Misbuild(Feed, Epoch),
     None,
     /// Everything comes this much later.
     Delay(Duration),
@@ -177,7 +182,9 @@ fn spoil(reply: Reply, fault: Fault) -> Option<Reply> {
         (Fault::Alter, Reply::Epoch(epoch, packed)) => Reply::Epoch(epoch, altered(&packed)),
         (Fault::Alter | Fault::AlterHistory, Reply::Data(packed)) => Reply::Data(altered(&packed)),
         (Fault::Deny, Reply::Epoch(..)) => Reply::Lacking(Lack::Missing),
-        (Fault::Renumber, Reply::Epoch(epoch, packed)) => Reply::Epoch(epoch.next(), packed),
+        (Fault::Renumber, Reply::Epoch(Label(epoch, portion), packed)) => {
+            Reply::Epoch(Label(epoch.next(), portion), packed)
+        }
         (Fault::ForgeHead, Reply::Beat(mut beat)) => {
             beat.newest.iter_mut().for_each(|newest| newest.1.head.epoch.0 += 1 << 20);
             Reply::Beat(beat)
@@ -187,10 +194,27 @@ fn spoil(reply: Reply, fault: Fault) -> Option<Reply> {
             (signed.delegation.serial, signed.head.head.serial) = (0, 0);
             Reply::Epoch(epoch, pack(&signed.to_bytes()))
         }
+        (Fault::Misbuild(feed, epoch), Reply::Beat(mut beat)) => {
+            beat.newest.iter_mut().for_each(|newest| misbuild(&feed, epoch, &mut newest.1));
+            Reply::Beat(beat)
+        }
+        (Fault::Misbuild(feed, epoch), Reply::Epoch(label, packed)) => {
+            let mut signed = SignedEpoch::from_bytes(&unpack(&packed, usize::MAX).unwrap()).unwrap();
+            misbuild(&feed, epoch, &mut signed.head);
+            Reply::Epoch(label, pack(&signed.to_bytes()))
+        }
+        (Fault::Misbuild(..), Reply::Data(_)) => Reply::Lacking(Lack::Missing),
         (Fault::WrongTime, Reply::Time(mut time)) => {
             time.proof.path.0.pop();
             Reply::Time(time)
         }
         (_, reply) => reply,
     })
+}
+
+fn misbuild(feed: &Feed, epoch: Epoch, signed: &mut SignedHead) {
+    if signed.head.epoch == epoch {
+        signed.head.directory.0[0] ^= 1;
+        *signed = signer(&RootKey::new(&[1; 32]), feed, 1, Epoch(0)).sign(feed, signed.head);
+    }
 }
