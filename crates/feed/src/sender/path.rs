@@ -82,7 +82,8 @@ impl Path {
         if !in_use {
             return false;
         }
-        let crowded = share > CROWDED && lost as f64 > most_lost(sent as f64 * self.loss.clamp(PLANNED_LOSS[0], RANDOM_LOSS));
+        let crowded = share > CROWDED
+            && lost as f64 > most_lost(sent as f64 * self.loss.clamp(PLANNED_LOSS[0], RANDOM_LOSS));
         self.loss += (share - self.loss) * sent as f64 / sent.saturating_add(SAMPLE[1]) as f64;
         self.clean = if share > CROWDED { 0 } else { QUICKENING.1.min(self.clean + 1) };
         let quickening = if behind { CATCHING_UP } else { QUICKENING.0 * f64::from(self.clean) };
