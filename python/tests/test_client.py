@@ -280,6 +280,18 @@ def test_a_query_that_no_relay_serves_raises(network: Network, tmp_path: Path) -
     assert {event.refusal for event in events if isinstance(event, tickproof.Refused)} == {"invalid"}
 
 
+def test_a_query_past_every_relays_budget_raises(tmp_path: Path) -> None:
+    board = "SELECT symbol, count FROM trades WHERE qty > 0 GROUP BY symbol WINDOW 1s EVERY 1s"
+    with Network.up(tmp_path, "--relays", "1", "--", "--max-query-bytes", "1KiB") as own:
+        last = own.publish([(f"S{number}", "1", "1", None, None) for number in range(5000)])[-1]
+        with tickproof.subscribe(own.feed, TICK) as counts:
+            next(result for result in counts if result.end_ns > last.time_ns)
+        with pytest.raises(tickproof.SubscriptionEnded, match="budget"):
+            next(tickproof.subscribe(own.feed, board))
+        events = Client(own.feed, board)
+        assert {event.refusal for event in events if isinstance(event, tickproof.Refused)} == {"over_limit"}
+
+
 def test_mistakes_are_named(network: Network) -> None:
     with pytest.raises(tickproof.QueryError, match=r"\^{7}"):
         tickproof.subscribe(network.feed, "SELECT average FROM trades WINDOW 1s")

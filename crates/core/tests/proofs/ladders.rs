@@ -130,6 +130,10 @@ fn a_filtered_first_window_is_small_and_every_byte_of_its_ladders_is_checked() {
         let (client, view) = (world.subscribe(&query, world.last()), world.views.last().unwrap());
         let (frame, mut honest) = (client.peek(view).unwrap(), [client.clone()]);
         assert!(take_bundles(view, &mut honest, usize::MAX) < 4500, "{} B: {query}", frame.len());
+        let one_page_and_a_span = query.replace("WINDOW 1h", "WINDOW 208s");
+        let bytes =
+            take_bundles(view, &mut [world.subscribe(&one_page_and_a_span, world.last())], usize::MAX);
+        assert!(bytes < 4000, "{bytes} B: {one_page_and_a_span}");
         honest[0].assert_exact();
         for proof in damaged(update(&frame).proof, 8).filter(|proof| proof != update(&frame).proof) {
             assert!(

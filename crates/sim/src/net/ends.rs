@@ -1,5 +1,6 @@
 //! How each subscriber and each relay is attached to the network, and what can go wrong there.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -77,8 +78,8 @@ pub struct Line {
     pub packets: [u64; 2],
     /// The bytes that it has sent, headers included.
     pub bytes: u64,
-    /// Its datagrams that had a byte changed, and passed their checksum.
-    pub damaged: u64,
+    /// By subscriber, its datagrams that had a byte changed and passed their checksum.
+    pub damaged: BTreeMap<usize, u64>,
     /// Whether the relay's kernel drops new connections, as it does when its queue for them has no room.
     pub ignores_connections: bool,
     pub(super) kernel: Kernel,
@@ -147,7 +148,7 @@ impl Line {
             link: None,
             packets: [0; 2],
             bytes: 0,
-            damaged: 0,
+            damaged: BTreeMap::new(),
             ignores_connections: false,
             kernel: Kernel::Listening,
             place,

@@ -207,7 +207,7 @@ impl Net {
         let is_repeated = self.happens(repeats);
         if to == End::User && self.happens(damage) && !bytes.is_empty() {
             let place = self.random.below(bytes.len() as u64) as usize;
-            self.lines[relay].damaged += 1 + u64::from(is_repeated);
+            *self.lines[relay].damaged.entry(user).or_default() += 1 + u64::from(is_repeated);
             bytes[place] ^= self.random.between(1, 255) as u8;
         }
         if is_repeated {

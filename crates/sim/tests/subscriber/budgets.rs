@@ -31,7 +31,8 @@ fn an_exchange_outage_opens_no_lease_and_ends_with_its_cause() {
     world.exchange.down = true;
     let before = admitted(&world);
     packets(&mut world, 40_000);
-    assert!(packets(&mut world, 20_000) < 20);
+    let sent = packets(&mut world, 20_000);
+    assert!(sent < 20, "{sent} packets");
     assert_eq!(admitted(&world), before);
     world.exchange.down = false;
     world.run(1500);
@@ -47,7 +48,7 @@ fn a_search_dies_down_while_every_relay_is_late() {
     for trouble in troubles {
         let mut world = crowd(DATAGRAMS, 4, 100, Choice::Spread);
         (0..4).for_each(|relay| trouble(&mut world, relay, 1500));
-        packets(&mut world, 45_000);
+        packets(&mut world, 30_000);
         let sent = packets(&mut world, 60_000);
         assert!(sent < 60, "{sent} packets in a minute");
         (0..4).for_each(|relay| trouble(&mut world, relay, 0));
@@ -74,8 +75,8 @@ fn the_refused_wait_cheaply_and_come_in_when_there_is_room() {
     let sent = packets(&mut world, 60_000);
     assert!(sent < 40, "{sent} packets");
     (0..20).for_each(|relay| set_full(&mut world, relay, false));
-    // A joiner's longest pause.
-    world.run(11_000);
+    // A joiner's longest pause, which is 8 s and a quarter.
+    world.run(10_300);
     assert_well(&world);
 }
 

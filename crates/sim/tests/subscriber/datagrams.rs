@@ -8,8 +8,8 @@ use tickproof_sim::{Trading, World, ms};
 use crate::support::*;
 
 /// One subscriber for each of a few small queries, all taking datagrams from relay 0.
-fn by_datagram() -> World {
-    let mut world = started(true, 1);
+fn by_datagram(relays: usize) -> World {
+    let mut world = started(true, relays);
     world.exchange.trading = Trading::Few(3);
     [&[VWAP][..], &[TRADES], &[TABLE], &[VWAP, TABLE]].iter().for_each(|queries| _ = world.join(queries));
     world.run(1500);
@@ -25,7 +25,7 @@ fn assert_undisturbed(world: &World, longest: u64) {
 
 #[test]
 fn without_loss_nothing_is_asked_for_twice_and_nobody_connects() {
-    let mut world = by_datagram();
+    let mut world = by_datagram(1);
     world.run(45_000);
     assert_undisturbed(&world, 50);
     assert!(world.relays[0].stats().datagrams > 1000 && world.users.iter().all(|user| user.connections == 0));
@@ -33,23 +33,83 @@ fn without_loss_nothing_is_asked_for_twice_and_nobody_connects() {
 }
 
 #[test]
-fn lost_repeated_late_and_damaged_datagrams_cost_only_time() {
+fn one_relays_lost_repeated_late_and_damaged_datagrams_cost_under_a_quarter_second() {
+    for impairment in [
+        Impairment { loss: 0.2, ..Impairment::default() },
+        Impairment { loss: 1.0, ..Impairment::default() },
+        Impairment { repeats: 0.5, jitter: ms(400), ..Impairment::default() },
+        Impairment { damage: 0.5, ..Impairment::default() },
+    ] {
+        let mut world = by_datagram(2);
+        world.net.lines[0].impairment = impairment;
+        world.run(30_000);
+        assert_well(&world);
+        assert!(longest_wait(&world) < ms(250), "{impairment:?}: {:?}", longest_wait(&world));
+        assert!(world.relays[0].stats().repairs > 0, "{impairment:?}");
+    }
+}
+
+#[test]
+fn with_no_other_relay_they_make_nothing_stale() {
     for (impairment, longest) in [
         (Impairment { loss: 0.2, ..Impairment::default() }, 250),
         (Impairment { loss: 1.0, ..Impairment::default() }, 400),
         (Impairment { damage: 0.5, ..Impairment::default() }, 400),
-        (Impairment { repeats: 0.5, jitter: ms(400), ..Impairment::default() }, 2000),
-        (Impairment { loss: 0.4, request_loss: 0.4, ..Impairment::default() }, 3000),
+        // The deadline's cap and one repair, at the longest round trip that is believed.
+        (Impairment { repeats: 0.5, jitter: ms(400), ..Impairment::default() }, 1200),
+        (Impairment { loss: 0.4, request_loss: 0.4, ..Impairment::default() }, 2000),
     ] {
-        let mut world = by_datagram();
+        let mut world = by_datagram(1);
         world.net.lines[0].impairment = impairment;
         world.run(30_000);
         world.net.lines[0].impairment = Impairment::default();
-        world.run(3000);
+        world.run(1000);
         assert_well(&world);
+        assert!(never_stale(&world), "{impairment:?}");
         assert!(longest_wait(&world) < ms(longest), "{impairment:?}: {:?}", longest_wait(&world));
         assert!(world.relays[0].stats().repairs > 0, "{impairment:?}");
     }
+}
+
+#[test]
+fn a_damaged_datagram_is_a_loss_wherever_it_is_hit() {
+    let mut world = started(true, 1);
+    join(&mut world, 600, &[VWAP]);
+    world.run(1500);
+    world.net.lines[0].impairment.damage = 1.0;
+    while world.net.lines[0].damaged.len() < 600 {
+        world.run(1);
+    }
+    world.net.lines[0].impairment.damage = 0.0;
+    assert!(world.net.lines[0].damaged.values().all(|count| *count == 1));
+    world.run(3000);
+    assert_undisturbed(&world, 250);
+    assert!(world.users.iter().all(|user| user.rejections().is_empty() && user.connections == 0));
+}
+
+#[test]
+fn a_lossy_network_is_repaired_by_datagram_with_hardly_a_connection() {
+    for (request_loss, most) in [(0.0, 20), (0.4, 40)] {
+        let mut world = crowd(true, 6, 40, Choice::Spread);
+        let lossy = Impairment { loss: 0.4, request_loss, ..Impairment::default() };
+        for (impairment, milliseconds) in [(lossy, 30_000), (Impairment::default(), 3000)] {
+            world.net.lines.iter_mut().for_each(|line| line.impairment = impairment);
+            world.run(milliseconds);
+        }
+        assert_well(&world);
+        let opened: usize = world.users.iter().map(|user| user.connections).sum();
+        assert!(opened < most, "{opened} connections");
+    }
+}
+
+#[test]
+fn where_no_datagram_gets_through_no_result_waits_for_one() {
+    let mut world = started(true, 1);
+    world.join(&[VWAP]);
+    world.net.accesses[0].blocks_datagrams = true;
+    world.run(60_000);
+    assert_undisturbed(&world, 50);
+    assert!((3..10).contains(&world.net.accesses[0].dropped), "tries go on, and back off");
 }
 
 #[test]
@@ -93,7 +153,7 @@ fn the_only_good_relay_is_found_although_it_takes_no_datagrams() {
 
 #[test]
 fn a_strangers_datagrams_change_nothing() {
-    let mut world = by_datagram();
+    let mut world = by_datagram(1);
     for (length, to) in (0..200).flat_map(|length| [(length, End::User), (length, End::Relay)]) {
         let address = world.net.accesses[0].address();
         world.net.send(Overheard { address, relay: 0, to, bytes: vec![length as u8; length] });

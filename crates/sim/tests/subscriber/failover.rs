@@ -120,6 +120,7 @@ fn a_run_of_silent_or_full_relays_is_passed_without_long_pauses() {
         world.run(40_000);
         assert_well(&world);
         assert!(longest_wait(&world) < ms(longest), "{are_full}: {:?}", longest_wait(&world));
+        assert_eq!(world.relays[8].stats().admitted, 20, "one lease each");
     }
 }
 
@@ -201,13 +202,20 @@ fn a_relay_that_loses_its_upstream_is_left_before_anything_is_stale() {
 
 #[test]
 fn an_election_causes_next_to_no_move() {
-    let mut world = crowd(DATAGRAMS, 4, 200, Choice::Spread);
-    world.exchange.down = true;
-    world.run(700);
-    world.exchange.down = false;
-    world.run(1500);
-    assert_well(&world);
-    assert!(never_stale(&world));
+    let elect = |choice| {
+        let mut world = crowd(DATAGRAMS, 4, 200, choice);
+        world.exchange.down = true;
+        world.run(700);
+        world.exchange.down = false;
+        world.run(1500);
+        assert_well(&world);
+        assert!(never_stale(&world));
+        world
+    };
+    // Relays that are tried in order are not raced, so here every move counts.
+    let moved = movers(&elect(Choice::InOrder));
+    assert!(moved <= 2, "{moved} moved");
+    let world = elect(Choice::Spread);
     let is_flight = |(_, event): &&(_, Event)| matches!(event, Event::Switched { reason, .. } if !reason.contains("quicker"));
     let flights = world.users.iter().flat_map(|user| &user.events).filter(is_flight).count();
     assert!(flights <= 2, "{flights} moves that no race caused");

@@ -35,7 +35,7 @@ fn a_quiet_market_stays_fresh_at_one_relay_with_about_a_nonce_a_minute() {
     world.run(300_000);
     assert_well(&world);
     assert!(never_stale(&world));
-    assert_eq!((world.users[0].switches(), world.relays[0].stats().admitted), (vec![], 1));
+    assert_eq!((world.users[0].switches(), admitted(&world)), (vec![], 1));
     assert!((5..=9).contains(&world.relays[0].nonces), "{}", world.relays[0].nonces);
 }
 

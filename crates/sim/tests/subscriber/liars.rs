@@ -35,8 +35,9 @@ fn every_kind_of_liar_serves_for_a_second_and_is_left_before_anything_is_stale()
                 !Mode::ALL.contains(&mode) || (ms(1000)..ms(2500)).contains(&moved_at),
                 "{mode}: {moved_at:?}"
             );
-            // A genuine update for another place is no proof of a lie, since networks repeat and lose packets.
-            let is_provable = FALSIFY.contains(&mode) && !matches!(mode, Mode::Replay | Mode::Skip);
+            // A network may repeat and lose datagrams, and the subscriber may have left before a second bad one.
+            let is_provable =
+                FALSIFY.contains(&mode) && !(DATAGRAMS && matches!(mode, Mode::Replay | Mode::Skip));
             assert!(!is_provable || rejections.len() == 1, "{mode}: {query}: {rejections:?}");
             if matches!(mode, Mode::Drop | Mode::Forge | Mode::Alter) {
                 // Nothing but the cryptography gives these away.

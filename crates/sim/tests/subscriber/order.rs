@@ -48,7 +48,31 @@ fn a_relay_may_die_at_any_point_of_a_first_window_a_catch_up_or_a_message() {
     world.kill(0);
     world.run(1500);
     assert_well(&world);
-    assert!(world.users.iter().all(|user| user.switches().len() <= 1 && user.relay() == Some(1)));
+    for (user, served) in world.users.iter().zip(served) {
+        let switches = user.switches();
+        assert!(switches == [(0, 1)] || (served == 0 && switches.is_empty()), "{served}: {switches:?}");
+        assert_eq!(user.relay(), Some(1));
+    }
+}
+
+#[test]
+fn a_relay_may_die_between_the_results_of_a_catch_up() {
+    let mut world = started(DATAGRAMS, 2);
+    world.exchange.trading = Trading::Few(4000);
+    world.run(6000);
+    world.exchange.trading = Trading::Few(2);
+    for _ in 0..10 {
+        let (user, first) = (world.join(NO_QUERY), Epoch(60));
+        world.net.accesses[user].link = Some(world.net.add_link(Link::queueing(Unit::Bytes, 3e6, ms(1000))));
+        world.subscribe(user, "SELECT * FROM trades WINDOW 100ms", Start::At(first));
+        world.run(50);
+    }
+    let served: Vec<_> = world.users.iter().map(|user| user.results(0).len()).collect();
+    assert!(served.iter().filter(|count| (1..50).contains(*count)).count() >= 3, "{served:?}");
+    world.kill(0);
+    world.run(1500);
+    assert_well(&world);
+    assert!(world.users.iter().zip(served).all(|(user, count)| count == 0 || user.switches() == [(0, 1)]));
 }
 
 #[test]
@@ -146,8 +170,8 @@ fn trades_that_enter_and_expire_during_an_outage_are_all_delivered() {
     world.run(40_000);
     assert!((0..4).all(|id| world.users[0].stales(id).len() == 1));
     world.restart(2);
-    // A long search asks two relays in three seconds.
-    world.run(if DATAGRAMS { 9000 } else { 2500 });
+    // A long search asks a relay every 2 s, give or take a quarter. A stream hears at once that one is dead.
+    world.run(if DATAGRAMS { 7500 } else { 2500 });
     assert_well(&world);
     assert_eq!(world.users[0].switches(), [(0, 2)]);
 }
@@ -196,6 +220,7 @@ fn queries_come_and_go_in_one_lease() {
             world.set_activity(0, Activity::Busy);
             world.run(300);
             let (gone, taken) = (QueryId(id.0 - 1), world.users[0].results(id.0 - 1).len());
+            let notices = world.users[0].events.len();
             world.unsubscribe(0, gone);
             world.set_activity(0, Activity::Reading);
             world.run(300);
@@ -203,6 +228,7 @@ fn queries_come_and_go_in_one_lease() {
                 (world.users[0].results(gone.0).len(), world.users[0].stales(gone.0).len()),
                 (taken, 0)
             );
+            assert!(world.users[0].events[notices..].iter().all(|(_, event)| event.query() != Some(gone)));
         }
     }
     assert_safe(&world);

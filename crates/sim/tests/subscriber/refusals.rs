@@ -60,8 +60,8 @@ fn a_query_does_not_end_while_a_relay_that_may_serve_it_is_down_or_busy() {
     assert_eq!(world.users[0].endings(), []);
     assert!(world.relays[1].stats().admitted < 20);
     world.restart(2);
-    // A joiner's longest pause, for each relay and for a try by stream.
-    world.run(40_000);
+    // A joiner's longest pause, for each relay.
+    world.run(30_000);
     assert_well(&world);
 }
 
