@@ -73,16 +73,24 @@ async fn start_from_cold(shared: &Shared, term: Term, shown: &mut Shown) -> Resu
         let recorded = shared.ledger.lock().recorded.end;
         shared.outlet.signed().wait_for(|signed| *signed >= recorded).await?;
         shared.agreement.built(open).await;
-        let mut ahead = Vec::new();
+        let (mut ahead, mut unrecorded) = (Vec::new(), Vec::new());
         for (relay, head) in shown.iter() {
             match compare(shared, head).await {
                 Finding::Nothing => {}
+                Finding::Unrecorded => unrecorded.push(head),
                 Finding::Lacking => ahead.push((relay, head)),
                 Finding::Contradicted => return declare_fork(shared, term, relay, head).await,
             }
         }
         ahead.sort_by_key(|(_, head)| std::cmp::Reverse((head.serial, head.epoch)));
-        let Some((first, newest)) = ahead.first() else { return Ok(()) };
+        let Some((first, newest)) = ahead.first() else {
+            // A majority on another build would not come to the same head.
+            if let Some(head) = unrecorded.into_iter().max_by_key(|head| head.epoch) {
+                let command = Command::Record { epoch: head.epoch, head: head.digest(&shared.feed).0 };
+                shared.consensus.propose(term, command).await.await.context("the lead was lost")?;
+            }
+            return Ok(());
+        };
         let reason = format!(
             "relay {first} holds epoch {}, signed by this exchange, whose log lacks it, as after a restore from \
              copies. It goes on once a relay has handed that history over; `tickproof keys rotate` gives it up, \
@@ -132,7 +140,8 @@ async fn fetch(shared: &Shared, relay: &str) -> Result<Command> {
 async fn record_heads(shared: &Shared, term: Term) -> Result<()> {
     let (mut proposed, mut outcomes) = (shared.ledger.lock().recorded, FuturesUnordered::new());
     loop {
-        if let Some(agreed) = shared.agreement.agreed(proposed) {
+        let is_halted = shared.ledger.lock().fork.is_some();
+        if !is_halted && let Some(agreed) = shared.agreement.agreed(proposed) {
             proposed = agreed;
             let command = Command::Record { epoch: Epoch(agreed.end.0 - 1), head: agreed.head.0 };
             outcomes.push(shared.consensus.propose(term, command).await);
@@ -158,7 +167,7 @@ async fn watch_relays(shared: &Shared, term: Term) -> Result<()> {
         let open = shared.ledger.lock().open.epoch;
         shared.outlet.signed().wait_for(|signed| *signed >= open).await?;
         for (relay, head) in &shown {
-            if compare(shared, head).await != Finding::Nothing {
+            if matches!(compare(shared, head).await, Finding::Lacking | Finding::Contradicted) {
                 declare_fork(shared, term, relay, head).await?;
             }
         }
@@ -184,6 +193,8 @@ async fn declare_fork(shared: &Shared, term: Term, relay: &str, head: &Head) -> 
 #[derive(PartialEq, Eq)]
 enum Finding {
     Nothing,
+    /// This node has built the same, and the log has not recorded it.
+    Unrecorded,
     /// It is past the log, or differs from an epoch that is not signed yet.
     Lacking,
     /// It differs from a signed epoch.
@@ -211,10 +222,11 @@ async fn compare(shared: &Shared, head: &Head) -> Finding {
         }
         recent => recent,
     };
-    match own.filter(|own| *own != head.digest(&shared.feed)) {
-        None => Finding::Nothing,
-        Some(_) if is_signed => Finding::Contradicted,
-        Some(_) => Finding::Lacking,
+    match (own.map(|own| own == head.digest(&shared.feed)), is_signed) {
+        (None, _) | (Some(true), true) => Finding::Nothing,
+        (Some(true), false) => Finding::Unrecorded,
+        (Some(false), true) => Finding::Contradicted,
+        (Some(false), false) => Finding::Lacking,
     }
 }
 

@@ -1,9 +1,11 @@
 //! Every node is restored from a copy, and only relays know what was signed since.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tickproof_core::Epoch;
 use tickproof_exchange::DEFAULT_KEY_LIFE;
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tickproof_publisher::{Publisher, Start};
 
 use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
@@ -120,6 +122,54 @@ fn silence_only_delays_a_start_and_another_history_that_is_shown_later_halts_the
     cluster.wait_until_all_serve();
 }
 
+/// Stops the nodes once they have signed the witness's wanted epoch, and gives up what they signed after it.
+fn stop_and_keep_only_the_wanted(cluster: &mut Cluster, running: &[u64]) -> Arc<View> {
+    let view = eventually("it is signed", || cluster.witness.lock().wanted.as_mut()?.1.take());
+    cluster.kill(running);
+    let mut witness = cluster.witness.lock();
+    witness.heads.retain(|epoch, _| *epoch < view.end().0);
+    witness.trades.retain(|_, (epoch, _)| *epoch < view.end().0);
+    view
+}
+
+/// The copies have sealed the epoch and not recorded it. The leader builds it as the relay holds it, and the others do not.
+#[test]
+fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
+    let mut cluster = Cluster::init(3, vec![fresh_addresses().address]);
+    start_all(&mut cluster);
+    cluster.wait_until_all_serve();
+    let (mut stream, [leader, b, c]) = (cluster.stream("a"), cluster.roles());
+    let miscompute = |cluster: &Cluster, from| {
+        [b, c].iter().for_each(|id| *cluster.machines[id].miscomputes_from.lock() = from);
+    };
+    cluster.kill(&[c]);
+    miscompute(&cluster, Some(Epoch(0)));
+    stream.send(5);
+    cluster.wait_for_reason(leader, "has built another head");
+    let newest = cluster.status(leader).next_epoch + 1;
+    // The leader's log ends up the longest, so it leads again.
+    cluster.kill(&[b]);
+    stream.assert_unacknowledged();
+    drop(stream);
+    cluster.kill(&[leader]);
+    ALL.into_iter().for_each(|id| copy(&cluster, id));
+
+    miscompute(&cluster, None);
+    cluster.witness.lock().wanted = Some((newest, None));
+    start_all(&mut cluster);
+    let view = stop_and_keep_only_the_wanted(&mut cluster, &ALL);
+    let _relay = stuck_relay(&cluster, view);
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    miscompute(&cluster, Some(Epoch(0)));
+    start_all(&mut cluster);
+    eventually("it is signed again", || ALL.into_iter().find(|id| cluster.status(*id).next_epoch > newest));
+    cluster.kill(&ALL);
+    miscompute(&cluster, None);
+    cluster.witness.lock().check();
+    start_all(&mut cluster);
+    cluster.finish(5);
+}
+
 /// The leader's copy ends in trades that were never committed, and the relay's newest epoch is among theirs.
 #[test]
 fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
@@ -138,11 +188,7 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
 
     cluster.witness.lock().wanted = Some((newest, None));
     cluster.heal();
-    let view = eventually("the others sign", || cluster.witness.lock().wanted.as_mut()?.1.take());
-    cluster.kill(&[late, c, d, e]);
-    // What no relay holds is given up.
-    cluster.witness.lock().heads.split_off(&(newest + 1));
-    cluster.witness.lock().trades.retain(|_, (epoch, _)| *epoch <= newest);
+    let view = stop_and_keep_only_the_wanted(&mut cluster, &[late, c, d, e]);
     let trades = cluster.witness.lock().trades.len() as u64;
     for id in all {
         put_back(&cluster, id);

@@ -1,4 +1,6 @@
-//! The model's state, and what follows from it.
+//! The state of the floor's model, and what follows from it.
+
+use super::roles::{Members, Role, majority};
 
 const MAX_BALLOTS: usize = 3;
 const MAX_SURVEYS: usize = 3;
@@ -6,25 +8,6 @@ const MAX_SURVEYS: usize = 3;
 /// Entries of four bits: the membership from there on, and the ballot that wrote it. The last entry is lowest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Log(u32);
-
-/// The memberships of a replacement, in their order.
-pub type Members = u8;
-pub const BEFORE: Members = 0;
-pub const AFTER: Members = 2;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Role {
-    #[default]
-    Stays,
-    Leaves,
-    Joins,
-}
-
-impl Role {
-    pub fn votes_in(self, members: Members) -> bool {
-        !matches!((self, members), (Self::Joins, BEFORE) | (Self::Leaves, AFTER))
-    }
-}
 
 /// A log's last ballot and its length, which is how Raft compares logs.
 pub type Position = (u8, u8);
@@ -107,12 +90,8 @@ pub struct State<const N: usize> {
 }
 
 impl<const N: usize> State<N> {
-    /// A joint membership needs a majority of those before and of those after.
     pub fn majority(&self, members: Members, test: impl Fn(&Node) -> bool) -> bool {
-        [BEFORE, AFTER].into_iter().filter(|half| half.abs_diff(members) < 2).all(|half| {
-            let voters = self.nodes.iter().filter(|node| node.role.votes_in(half));
-            voters.clone().filter(|node| test(node)).count() > voters.count() / 2
-        })
+        majority(members, self.nodes.iter().map(|node| (node.role, test(node))))
     }
 
     /// The last node is to replace the one before it. All hold the first entry of `leader`, as they must for that.
