@@ -20,7 +20,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any, Self
 
-VERSION = 4
+VERSION = 5
 SECOND = 10**9
 MILLISECOND = 10**6
 CENSUS = "census"

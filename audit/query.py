@@ -14,6 +14,7 @@ COMPARISONS: dict[str, Callable[[int, int], bool]] = {
     ">": operator.gt,
     ">=": operator.ge,
 }
+ZONE, ZONE_MINUTES = "+05:45", 345
 
 
 class Trade(NamedTuple):
@@ -56,6 +57,8 @@ class Query:
     symbols: tuple[str, ...] = ()
     bounds: tuple[Bound, ...] = ()
     side: str | None = None
+    minute: int | None = None
+    """The minute of the day, in UTC, that it is aligned to."""
 
     @classmethod
     def from_json(cls, fields: dict[str, Any]) -> Self:
@@ -101,4 +104,7 @@ class Query:
         text = f"{self.selection(respelt)} WINDOW {duration(self.window)}"
         if self.step > 1:
             text += f" EVERY {duration(self.step)}" + " ALIGNED" * self.aligned
+        if self.minute is not None:
+            hour, minute = divmod((self.minute + ZONE_MINUTES) % 1440, 60)
+            text += f" TO '{hour:02}:{minute:02} {ZONE}'"
         return text

@@ -10,8 +10,22 @@ from audit.check.history import History, Publication
 from audit.check.oracle import printed
 from audit.check.tape import Tape
 from audit.check.verdict import Promise, Verdict
-from audit.folder import MILLISECOND
+from audit.folder import MILLISECOND, SECOND
 from audit.query import Trade
+
+SIGNED_WITHIN_NS = 500 * MILLISECOND
+BACKDATED_NS = 500 * MILLISECOND
+"""A slow clock may hold exchange time back by 250 ms and a round trip."""
+
+
+def check_dates(history: History, tape: Tape, verdict: Verdict) -> None:
+    """Publishers start all through the run, and so during the exchange's outages too."""
+    for event in history.events["publisher"]:
+        if trade := tape.published.get(event["name"], {}).get(1):
+            early = event["at"] - history.settings.clock_error_ns - (trade.time_ns or 0)
+            if early > BACKDATED_NS:
+                verdict.broken(Promise.NOT_BACKDATED, f"{trade} is {early} ns older than {event}")
+            verdict.counts["first trades that had to wait over a second"] += -early > SECOND
 
 
 def check_kept(history: History, tape: Tape, verdict: Verdict) -> None:
@@ -83,6 +97,17 @@ def check_signed_first(history: History, verdict: Verdict) -> None:
             if early > 0:
                 ms = early / MILLISECOND
                 verdict.broken(Promise.SIGNED_FIRST, f"epoch {epoch} was {how} {ms} ms too soon")
+
+    # While no other fault can hit the exchange, a stranger must hear the head in time.
+    heads.sort()
+    announced = list(accumulate((epoch for _, epoch in heads), max))
+    calm = {epoch for one in history.events["owed"] for epoch in range(one["first"], one["last"])}
+    for epoch, seen in {epoch: seen for seen, epoch in reversed(acks) if epoch in calm}.items():
+        index = bisect_left(announced, epoch)
+        wait = (heads[index][0] if index < len(heads) else history.events["end"][0]["at"]) - seen
+        verdict.peak("ms: from an acknowledgement until its head was heard", wait // MILLISECOND)
+        if wait > SIGNED_WITHIN_NS:
+            verdict.broken(Promise.SIGNED_FIRST, f"epoch {epoch} was heard {wait} ns after its ack")
 
     # Whoever acknowledged has signed, so if all members answer, one of them has that epoch. A
     # member that has just restarted may not have signed it again, so the probe before counts too.

@@ -43,6 +43,7 @@ class Subscriber:
     first_epoch: int | None
     place: Place
     client: str
+    takes_datagrams: bool
     runs: list[Run]
     pauses: list[tuple[int, int]]
 
@@ -99,6 +100,7 @@ class History:
             start["first_epoch"],
             Place(start["place"]),
             start["client"],
+            start["takes_datagrams"],
             [self._run(stop, following) for stop, following in zip_longest(stops, stops[1:])],
             [(a["at"], b["at"]) for a, b in zip(events("pause"), events("wake"), strict=True)],
         )

@@ -42,6 +42,7 @@ def judge(history: History) -> Verdict:
     tape = Tape(history, census)
     acknowledged.check_kept(history, tape, verdict)
     acknowledged.check_signed_first(history, verdict)
+    acknowledged.check_dates(history, tape, verdict)
     heads.check(history, verdict)
     evidence.check_stored(history, verdict)
     evidence.check_shut_out(history, verdict)

@@ -16,7 +16,7 @@ DRAIN_NS = range(10 * SECOND, 15 * SECOND)
 def check(history: History, verdict: Verdict) -> None:
     for event in history.events["departure"]:
         since, allowed = event["at"], MOVE_NS + event["backoff_s"] * SECOND
-        move = "move after a halt" if event["backoff_s"] else "move"
+        move = "move after a pause" if event["backoff_s"] else "move"
         for name in event["movers"]:
             there = (
                 one for one in _results(history, name) if one.fields["relay"] == event["refuge"]

@@ -30,7 +30,8 @@ def _disorder(subscriber: Subscriber, number: int, query: Query, history: Histor
             epoch = event["epoch"]
             if index == 0 and not query.columns and not event.get("reset"):
                 problems.append(f"epoch {epoch} began a run without its whole window")
-            if query.aligned and settings.end_ns(epoch) % (step * settings.epoch_ns):
+            since_ns = settings.end_ns(epoch) - (query.minute or 0) * 60 * SECOND
+            if query.aligned and since_ns % (step * settings.epoch_ns):
                 problems.append(f"epoch {epoch} is not aligned")
             if due is not None:
                 if epoch not in (due, handed_over):
@@ -47,8 +48,10 @@ def _disorder(subscriber: Subscriber, number: int, query: Query, history: Histor
 
 
 def _damaged_on_the_way(line: Line, subscriber: Subscriber, history: History) -> bool:
-    """Damage with a good checksum cannot be told from a lie. A pause puts off reading it."""
+    """A second damaged datagram cannot be told from a lie. A pause puts off reading it."""
     for event in history.events["damaged"]:
+        if not subscriber.takes_datagrams or subscriber.name in event["only_once"]:
+            continue
         woken = (wake for pause, wake in subscriber.pauses if pause < event["at"] + SECOND)
         read_by = max([event["at"], *woken]) + SECOND
         during = event["started"] < line.present_at and line.absent_at < read_by

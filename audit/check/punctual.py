@@ -9,10 +9,13 @@ from audit.folder import MILLISECOND
 def check(history: History, verdict: Verdict) -> None:
     for event in history.events["owed"]:
         for name in event["names"]:
+            lines = [line for run in history.subscriber(name).runs for line in run.lines]
+            for fields, absent_at, _ in lines if event["admitted_at"] else ():
+                if fields["event"] == "refused" and absent_at > event["admitted_at"]:
+                    verdict.broken(Promise.ON_TIME, f"{name} was refused: {fields}; {event}")
             waits = {
                 fields["epoch"]: absent_at - history.settings.end_ns(fields["epoch"])
-                for run in history.subscriber(name).runs
-                for fields, absent_at, _ in run.lines
+                for fields, absent_at, _ in lines
                 if fields["event"] == "result"
             }
             owed = range(event["first"], event["last"])

@@ -12,6 +12,7 @@ class Promise(Enum):
     EXACT = "every result is exact"
     KEPT = "each acknowledged trade is kept, once"
     SIGNED_FIRST = "a trade is signed before it is acknowledged"
+    NOT_BACKDATED = "no trade is dated before it was sent"
     ONE_HEAD = "no epoch is signed two ways"
     IN_ORDER = "no result is skipped or repeated"
     FRESH = "no result is falsely fresh"

@@ -18,8 +18,10 @@ from audit.record.watcher import Watcher
 MOVERS = 4
 HALT_S = (3, 15)
 """Long enough for a subscriber's probes to find every relay late, and to back off."""
-BACKOFF_S = 32
-"""The manual's longest wait between probes."""
+BACKOFF_S = 8
+"""A round of three relays at the slowest pace of a search, which is one in 2.5 s."""
+PREFERRED_S = 38
+"""The longest pause between tries of a preferred relay. A busy relay may drop the earlier tries."""
 
 
 def _isolate(node: Node, among: list[Node]) -> None:
@@ -75,6 +77,25 @@ class Departures:
             sandbox.mend(f"cut{blow.node.host.group}")
         return outcome
 
+    def return_to_the_preferred(self, blow: Blow) -> Json:
+        """It is frozen while they join."""
+        recorder, (preferred,) = self._recorder, blow.spared
+        address, command = preferred.feed_address, recorder.clients["command"]
+        control = recorder.guest([questions.BAIT], [address])
+        preferred.process.send_signal(signal.SIGSTOP)
+        client = command._replace(flags=("--prefer", address))
+        movers = [
+            recorder.guest([questions.BAIT], [blow.node.feed_address], client=client)
+            for _ in range(MOVERS)
+        ]
+        recorder.wait_until_fresh(movers)
+        preferred.process.send_signal(signal.SIGCONT)
+        recorder.wait_until_fresh([control])
+        outcome = self._await_moves(movers, control, address, PREFERRED_S)
+        for guest in (*movers, control):
+            guest.stop()
+        return outcome
+
     def leave_one_relay(self, blow: Blow) -> Json:
         """The feed halts, and only the refuge returns with it: one relay is cut off, and one dead.
 
@@ -110,17 +131,18 @@ class Departures:
         movers = [recorder.guest([questions.BAIT], addresses) for _ in range(MOVERS)]
         control = recorder.guest([questions.BAIT], [refuge])
         recorder.wait_until_fresh([*movers, control, *others])
-
-        def moved() -> Json:
-            names = [one.name for one in movers if not one.has_used(refuge)]
-            recorder.log.add(
-                "departure", movers=names, control=control.name, refuge=refuge, backoff_s=backoff_s
-            )
-            recorder.wait_for(
-                lambda: all(one.has_used(refuge) for one in movers), f"{names} to move to {refuge}"
-            )
-            return {"hit": bool(names)}
-
-        yield moved
+        yield lambda: self._await_moves(movers, control, refuge, backoff_s)
         for guest in (*movers, control):
             guest.stop()
+
+    def _await_moves(
+        self, movers: list[Watcher], control: Watcher, refuge: str, backoff_s: int
+    ) -> Json:
+        names = [one.name for one in movers if not one.has_used(refuge)]
+        self._recorder.log.add(
+            "departure", movers=names, control=control.name, refuge=refuge, backoff_s=backoff_s
+        )
+        self._recorder.wait_for(
+            lambda: all(one.has_used(refuge) for one in movers), f"{names} to move to {refuge}"
+        )
+        return {"hit": bool(names)}

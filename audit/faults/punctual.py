@@ -21,6 +21,17 @@ HAND_OVER_S = 4
 """The 2 s in which a slow leader must give way, and as long to catch up."""
 AFTER_A_CUT_S = 6
 AFTER_A_NARROW_LINK_S = AFTER_A_WIPE_S = 10
+AFTER_A_LEADER_S = 3
+
+
+@contextmanager
+def _lost(blow: Blow) -> Iterator[Json]:
+    """The node is dead or frozen meanwhile, and then starts again."""
+    how = blow.rng.choice([signal.SIGKILL, signal.SIGSTOP])
+    blow.node.process.send_signal(how)
+    yield {"hit": True, "how": how.name}
+    blow.node.kill()
+    blow.node.start()
 
 
 class Punctual:
@@ -43,10 +54,11 @@ class Punctual:
 
     def cut_off_every_subscriber(self, blow: Blow) -> Json:
         with self._served(blow.spared) as judge:
+            started = time.time_ns()
             sandbox.cut_subscribers("subscribers")
             time.sleep(lasts_s := blow.rng.choice([1, 5, 5, 12]))
             packets = sandbox.mend("subscribers")
-            judge("a cut of every subscriber", AFTER_A_CUT_S)
+            judge("a cut of every subscriber", AFTER_A_CUT_S, admitted_at=started)
         return {"hit": packets > 0, "lasts_s": lasts_s}
 
     def halt_the_exchange(self, blow: Blow) -> Json:
@@ -57,6 +69,17 @@ class Punctual:
                 time.sleep(lasts_s)
             judge("a halt of the exchange", AFTER_A_CUT_S)
         return {"hit": True}
+
+    def lose_the_leader(self, blow: Blow) -> Json:
+        with self._served(blow.spared) as judge, _lost(blow) as outcome:
+            judge("the loss of the leader", AFTER_A_LEADER_S)
+        return outcome
+
+    def lose_a_relay(self, blow: Blow) -> Json:
+        """Half of the subscribers use it, and are on time throughout."""
+        with self._served(blow.spared) as judge, _lost(blow) as outcome:
+            judge("the loss of a relay", 0)
+        return outcome
 
     def far_relay(self, blow: Blow) -> Json:
         """Both its hops have round trips of 40 ms, and lose 0.5% each way."""
@@ -107,12 +130,22 @@ class Punctual:
         recorder.wait_until_fresh(guests)
         time.sleep(2)
 
-        def judge(trouble: str, grace_s: float, judged_s: float = JUDGED_S) -> None:
+        def judge(
+            trouble: str, grace_s: float, judged_s: float = JUDGED_S, admitted_at: int | None = None
+        ) -> None:
+            """After `admitted_at`, nobody may be refused either."""
             time.sleep(grace_s)
             first = recorder.now()
             time.sleep(judged_s)
             names = [guest.name for guest in guests]
-            recorder.log.add("owed", trouble=trouble, names=names, first=first, last=recorder.now())
+            recorder.log.add(
+                "owed",
+                trouble=trouble,
+                names=names,
+                first=first,
+                last=recorder.now(),
+                admitted_at=admitted_at,
+            )
 
         yield judge
         recorder.wait_until_fresh(guests)

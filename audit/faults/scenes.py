@@ -51,11 +51,16 @@ class Scenes:
                 f"counter @th,{8 * offset},8 set {rng.randrange(256)}"
                 for offset in offsets
             ],
+            "damaged once": [
+                f"udp length > {offsets[1]} "
+                "meter once { udp dport limit rate 1/day burst 1 packets } "
+                f"counter @th,{8 * offsets[1]},8 set {rng.randrange(256)}"
+            ],
             "repeated": ["counter dup to 127.0.0.1 device lo"],
             "dropped": ["counter drop"],
             "dropped if long": ["udp length > 1300 counter drop"],
         }
-        way = rng.choice(["damaged", *ways])
+        way = rng.choice(["damaged", "damaged once", *ways])
         guests = [
             self._recorder.guest(queries, [node.feed_address])
             for queries in ([questions.BAIT], questions.RESTART_QUERIES) * 2
@@ -67,8 +72,12 @@ class Scenes:
         )
         time.sleep(1 + blow.lasts_s)
         packets = sandbox.mend(name)
-        if way == "damaged":
-            self._recorder.log.add("damaged", relay=node.feed_address, started=started)
+        if way.startswith("damaged"):
+            # Older subscribers may have had a damaged one before.
+            once = [guest.name for guest in guests if way == "damaged once"]
+            self._recorder.log.add(
+                "damaged", relay=node.feed_address, started=started, only_once=once
+            )
         for guest in guests:
             guest.stop()
         return {"hit": packets > 0, "way": way, "packets": packets}

@@ -60,7 +60,7 @@ class Schedule:
         special = [kinds.step_clock, kinds.forget_a_commit] * self._sandboxed
         special += [self._changes.replace_member, self._changes.revoke_publisher]
         go = self._departures
-        departures: list[Kind] = [go.unlist, go.drain, go.fall_silent]
+        departures: list[Kind] = [go.unlist, go.drain, go.fall_silent, go.return_to_the_preferred]
         departures += [go.fall_behind] * self._sandboxed
         of_relays = [*severe, kinds.rot]
         scenes: list[Kind] = [self._scenes.behind_a_key, self._scenes.spoil_datagrams]
@@ -196,6 +196,7 @@ class Schedule:
         ]
         others: list[Kind] = [scenes.cut_off_every_subscriber, scenes.halt_the_exchange]
         others += [scenes.far_relay, scenes.narrow_relay, scenes.empty_relay]
+        others += [scenes.lose_the_leader, scenes.lose_a_relay]
         for kind in _deal(rng, [*of_members, *others, scenes.feeders_fail_in_turn]):
             if recorder.over.wait(rng.uniform(10, 30)):
                 return
@@ -206,6 +207,7 @@ class Schedule:
                 if (leader := self._settled_leader()) is None or not all(map(self._recovers, used)):
                     return
                 node = own_rng.choice([leader, *self._members] if kind in of_members else used)
+                node = leader if kind == scenes.lose_the_leader else node
                 started = time.time_ns()
                 outcome = kind(Blow(node, self._members, own_rng, own_rng.uniform(0.1, 3.5), used))
             role = "leader" if node is leader else node.role.replace("exchange", "follower")

@@ -52,6 +52,7 @@ def others(
             )
         if client.scheme or client.library:
             name, queries = f"{RESIDENT}-{client.name}", questions.LIVELY + drawn()
+            queries.append(questions.TIME_OF_DAY)
             named = rng.sample(relays, len(relays)) if client.scheme else []
             watchers.append(Watcher(desk, name, queries, named, client=client))
     restarts = [

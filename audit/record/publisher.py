@@ -35,6 +35,7 @@ class Publisher:
         # The checker finds a row that has no acknowledgement by its ref.
         awkward.write_trades(self._source, rng, rate, seconds, client.library or in_disaster)
         desk.growth.follow(self._acks, self._acks.name)
+        desk.log.add("publisher", name=name)
         self._start("--rate", str(rate))
 
     def _start(self, *flags: str) -> None:

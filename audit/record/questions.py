@@ -29,6 +29,9 @@ SMALL_BAIT = Query(SUMS, 20, symbols=("AU.EDGE",))
 LIVELY = [BAIT, Query((), 20, symbols=awkward.SYMBOLS[2:4]), Query(("count",), 5, 3)]
 """One of each kind, for every client. The listing has the largest numbers and the oddest name."""
 
+TIME_OF_DAY = Query(COLUMNS, 100, 80, aligned=True, symbols=("AU.EDGE",), minute=571)
+"""Its step divides neither a minute nor the zone's offset, so both move its results."""
+
 RESTART_QUERIES = [BAIT, Query((), 20, symbols=awkward.SYMBOLS), Query(("count",), 5, 3)]
 """Two results an epoch to be killed between, and a first one that is too long for a pipe."""
 

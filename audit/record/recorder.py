@@ -125,6 +125,7 @@ class Recorder:
         self.log.add("begin")
         print(f"recording for {plan.seconds} s in {plan.folder}", flush=True)
         works: list[Work] = [self._visits, self._receipts, self._copper, self._client_faults]
+        works += [self._single_trades]
         works += [partial(self._restarts, one) for one in self._named(cast.RESTARTER)]
         lanes = [children.thread(work) for work in (*works, self._publisher_faults, *faults)]
         for _ in range(plan.seconds):
@@ -341,6 +342,14 @@ class Recorder:
                 unsettled.append(
                     Receipt(self._desk, self.settings, name, query, epoch, client, relays)
                 )
+
+    def _single_trades(self) -> None:
+        """Each has a publisher of its own, whose start tells when it was sent at the earliest."""
+        rng = self._plan.rng("single trades")
+        while not self.over.wait(rng.uniform(1, 4)):
+            name = f"single-{next(self._numbers)}"
+            Publisher(self._desk, name, rng, 1, 1, self.clients["command"]).wait(PROGRESS_TIMEOUT_S)
+            self._desk.growth.drop(self._plan.folder / f"{name}.acks")
 
     def _publisher_faults(self) -> None:
         rng = self._plan.rng("publisher faults")

@@ -75,6 +75,7 @@ class Watcher:
             first_epoch=first_epoch,
             place=place,
             client=client.name,
+            takes_datagrams=client.takes_datagrams,
             argv=self._argv,
         )
         self.start()

@@ -102,7 +102,7 @@ def _events() -> list[Json]:
         {"kind": "head", "node": "one", "head": HEAD.hex(), "at": 205 * MILLISECOND},
         {"kind": "head", "node": "two", "head": HEAD.hex(), "at": 205 * MILLISECOND},
         {"kind": "last epoch", "epoch": 3},
-        {"kind": "end"},
+        {"kind": "end", "at": 20 * SECOND},
         {"kind": "verify", "name": CENSUS, "exit_code": 0},
         {"kind": "barred", "name": "desk", "relay": "cut off"},
         {"kind": "replaced", "member": "two", "at": 150 * MILLISECOND},
@@ -122,7 +122,15 @@ def _events() -> list[Json]:
             "exit_code": 0,
             "latecomer": "latecomer",
         },
-        {"kind": "owed", "trouble": "a cut", "names": ["desk"], "first": 3, "last": 5},
+        {
+            "kind": "owed",
+            "trouble": "a cut",
+            "names": ["desk"],
+            "first": 3,
+            "last": 5,
+            "admitted_at": 300 * MILLISECOND,
+        },
+        {"kind": "publisher", "name": "ours", "at": 100 * MILLISECOND},
         {"kind": "old client", "said": "it speaks another version"},
         {
             "kind": "published",
@@ -186,6 +194,7 @@ class Story:
     events: list[Json] = field(default_factory=_events)
     market: bytes = MARKET
     stop_ms: int = 600
+    takes_datagrams: bool = True
     proven: list[Json] = field(default_factory=_proven)
     stored: Json = field(default_factory=_stored)
     receipt: dict[str, list[Json]] = field(default_factory=_receipt)
@@ -243,6 +252,7 @@ class Story:
         for name, queries in QUERIES.items():
             asked = {"queries": [asdict(query) for query in queries], "first_epoch": None}
             how = {"place": places[name], "client": self.clients[name]}
+            how["takes_datagrams"] = self.takes_datagrams
             events.append({"kind": "subscriber", "name": name} | how | asked)
         (folder / "events.jsonl").write_text("\n".join(map(json.dumps, events)))
         (folder / "growth.jsonl").write_text("\n".join(map(json.dumps, growth)))

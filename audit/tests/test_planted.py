@@ -7,7 +7,7 @@ from pathlib import Path
 from unittest import mock
 
 from audit.check.verdict import Promise, Verdict
-from audit.folder import MILLISECOND, SECOND, Place, Settings
+from audit.folder import MILLISECOND, SECOND, Json, Place, Settings
 from audit.tests.story import Restart, Story, result
 
 Plant = Callable[[Story], object]
@@ -99,9 +99,21 @@ def never_traded(symbol: str) -> Plant:
     return lambda s: s.desk.append((1, {"event": "never_traded", "query": 1, "symbols": [symbol]}))
 
 
-def blamed_after_damage(ms: int) -> Plant:
+def heard_at(ms: int) -> Plant:
+    """The head of epoch 2, whose trade is acknowledged at 310 ms."""
+
     def plant(story: Story) -> None:
-        story.events.append({"kind": "damaged", "relay": "honest", "started": 0, "at": SECOND})
+        story.event("owed").update(first=2)
+        story.events.append({"kind": "head", "node": "one", "head": "02", "at": ms * MILLISECOND})
+
+    return plant
+
+
+def blamed_after_damage(ms: int, once: bool = False, takes_datagrams: bool = True) -> Plant:
+    def plant(story: Story) -> None:
+        story.takes_datagrams = takes_datagrams
+        damage: Json = {"relay": "honest", "started": 0, "at": SECOND, "only_once": ["desk"] * once}
+        story.events.append({"kind": "damaged"} | damage)
         story.desk.append((ms, {"event": "rejected", "relay": "honest", "reason": "a wrong root"}))
 
     return plant
@@ -141,6 +153,8 @@ SOUND: dict[str, Plant] = {
     "a stream that a restore ends": forgotten("the exchange was restored"),
     "a symbol that has never traded": never_traded("TIN"),
     "a relay blamed for damaged datagrams": blamed_after_damage(1500),
+    "a head heard just in time": heard_at(810),
+    "a refusal before a cut": lambda s: s.desk.append((290, {"event": "refused"})),
     "with its stale marks lost": restarted(Restart(at_ms=9000, lost_bytes=50)),
 }
 
@@ -272,6 +286,11 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
     ),
     "a client that met no lie": (Promise.TESTED, lambda s: s.clients.update(census="python")),
     "blamed long after the damage": (Promise.HONEST, blamed_after_damage(2100)),
+    "blamed for one datagram": (Promise.HONEST, blamed_after_damage(500, once=True)),
+    "blamed on a stream": (Promise.HONEST, blamed_after_damage(500, takes_datagrams=False)),
+    "a head heard late": (Promise.SIGNED_FIRST, heard_at(820)),
+    "a trade backdated": (Promise.NOT_BACKDATED, lambda s: s.event("publisher").update(at=SECOND)),
+    "refused after a cut": (Promise.ON_TIME, lambda s: s.desk.append((590, {"event": "refused"}))),
     "no lie": (Promise.TESTED, lambda s: s.desk.pop(6)),
     "no fault": (Promise.TESTED, lambda s: s.events.pop(4)),
     "a library with no result": (Promise.TESTED, lambda s: s.clients.update(latecomer="js")),
@@ -293,9 +312,9 @@ class Planted(unittest.TestCase):
         self.assertEqual(verdict.counts["results checked in full"], 17)
 
     def test_a_promise_that_was_not_put_to_the_test_has_not_passed(self) -> None:
-        self.assertIn("18 passed, 0 failed", judged(lambda _: None).report())
+        self.assertIn("19 passed, 0 failed", judged(lambda _: None).report())
         self.assertIn(
-            "17 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
+            "18 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
         )
 
     def test_sound_variations_pass(self) -> None:
