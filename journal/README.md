@@ -77,6 +77,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [safety-review](safety-review.md) | Ways to lose a trade or stop a node, and how each was closed |
 | [audit](audit.md) | A check written from the manual alone, and what its runs found |
 | [tests-under-stalls](tests-under-stalls.md) | Scenes are staged by events, so that a busy machine fails fewer tests |
+| [restored-tests](restored-tests.md) | The limits that were eased with the new delivery layer: each is back, or a rule forbids it |
 | [local-clusters](local-clusters.md) | Nodes end with their launcher, and clusters never share a port |
 | [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |
 | [benchmark-swarm](benchmark-swarm.md) | Real state machines as subscribers, and what the brokers are given |

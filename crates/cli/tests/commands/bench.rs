@@ -91,6 +91,22 @@ fn a_liar_is_caught_on_every_transport() {
 }
 
 #[test]
+fn a_liar_of_every_kind_outlasts_a_market_of_mostly_idle_symbols() {
+    let dir = tempfile::tempdir().unwrap();
+    let board = "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 8s EVERY 1s";
+    let idle = WORKLOAD
+        .replace("rate = 2000\nsymbols = 30", "rate = 500\nsymbols = 10000")
+        .replace("share = 0.5", "share = 0.4")
+        .replace("at = \"2s\"\ndo = \"kill\"", "at = \"1s\"\ndo = \"lie\"\nmode = \"any\"");
+    let idle = format!("{idle}[[subscribers]]\nshare = 0.2\nquery = \"{board}\"");
+    std::fs::write(dir.path().join("idle.toml"), idle).unwrap();
+    // A run fails if any of its processes dies.
+    let args = ["bench", "idle.toml", "--subscribers", "200", "--relays", "2", "--json"];
+    let report = checked_report(&tickproof(dir.path(), &args).succeeds().stdout());
+    assert!(report["rejections"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn a_run_whose_fault_hits_nobody_or_whose_liar_tells_no_lie_fails() {
     // Where no trade matches none can be dropped.
     let truthful = WORKLOAD.replace("{symbol}", "'NONE'").replace("{price -0.001 0.001}", "0");
