@@ -401,3 +401,34 @@ Four shared cores are too few for 400,000 trades/s: in seed 31 members and relay
 ## After the last fixes
 
 On 32 cores, `.ci/audit --seconds 120 --rate 400000 --subscribers 12 --old PROGRAM` (seed 114221) passed all 18 checks on the code of 51990a6. The latest stale mark was 30 ms past its time.
+
+## A second reading
+
+Another model that wrote none of the product listed the promises of the brief and the manual afresh, and looked for each in the audit. These were missing:
+
+| Promise | Check that was added |
+|---|---|
+| An acknowledged trade is in a signed epoch within 500 ms | It was inferred from `status`. Now, while no other fault can hit the exchange, a stranger must hear the head within 500 ms of the acknowledgement |
+| No trade is backdated | A publisher of one row starts every few seconds, in outages too. Its trade may be at most 500 ms older than its start, which is what a slow clock is allowed |
+| Losing the leader or a relay costs little | Both were faults with no deadline. Now results must be on time 3 s after the first, and throughout the second |
+| A cut gets nobody refused | As it says |
+| One damaged datagram is a loss | A fault damages one for each subscriber, and excuses no blame. Clients that take only streams are never excused |
+| `--prefer` and `ALIGNED TO` | A return to a relay that was frozen, and an 8 s step aligned to a time in a zone at +05:45 |
+
+The deadline for finding the last relay after a halt was still the first release's 37 s. It is now 13 s: three relays at the slowest pace of a search, and the usual 5 s.
+
+**A wrong guess.** The first deadline for a return to a preferred relay, about 11 s, presumed that the first tries succeed. In its trial (seed 41, three saturated cores) 5 subscribers of 24 took 15 to 32 s. The likely cause is that a busy relay
+drops such tries, as the rules allow. The manual sets no deadline, so the check now allows the longest pause between tries, 38 s, and the usual 5 s.
+
+### Late stale marks were the client's fault
+
+[Starved cores](#on-starved-cores) only made it visible. The client read and verified up to 256 MB before it ran a timer or gave an event, and a first window or a catch-up that is mostly proof never fills its queue.
+On an idle core, with 45 s of history at 400,000 trades/s, a query of 100 ms steps was watched beside a second that had just joined:
+
+| The second query, over 60 s | The first one's longest silence | The client's processor time in it |
+|---|---|---|
+| A count for each symbol with `qty >= 5` | 0.20 s | 0.13 s |
+| A count with `qty >= 2 AND price > 50` | 0.97 s | 0.96 s |
+| Four of those | 1.13 s | 1.12 s |
+
+On a core half as fast, the silence passes 2 s with no `stale`. That breaks the promise that a timer marks staleness, although nothing is called fresh that is not.
