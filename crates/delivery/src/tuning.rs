@@ -41,8 +41,9 @@ pub const NONCE_EVERY: Nanos = 70 * SECOND;
 pub const UNPROMPTED: Allowance = Allowance { per_second: 4.0, burst: 8.0 };
 /// What opening and closing a connection takes of that.
 pub const CONNECTION_PACKETS: f64 = 4.0;
-/// The pause after each of the first two steps of a search: two round trips on a far network, in which most searches end.
-pub const FIRST_STEP: Nanos = 160 * MS;
+/// Steps that lead to no move, while nothing is nearly stale. The burst is a failover's, and the rate adds a sixth to
+/// a subscriber's packets.
+pub const ALARMS: Allowance = Allowance { per_second: 0.125, burst: 4.0 };
 /// Packets a second for a search that has asked every relay twice. The trouble is then everywhere.
 pub const LONG_SEARCH_RATE: f64 = 0.8;
 /// A shorter list is searched as long as one of this length, which outlasts a brief outage.
@@ -69,7 +70,7 @@ pub const MAX_PULLS: u8 = 8;
 /// Bytes that move no query on. The burst covers what is under way when thousands of queries end.
 pub const WASTE: Allowance = Allowance { per_second: 1e6, burst: 8e6 };
 /// What a useless frame counts as beside its bytes. It may have cost a signature.
-pub const WASTED_FRAME_BYTES: usize = 500;
+pub const WASTED_FRAME_BYTES: usize = 2200;
 
 // The relay's leases.
 

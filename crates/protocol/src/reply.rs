@@ -25,6 +25,7 @@ const RELAYS: u8 = 9;
 const LARGE: u8 = 11;
 const MARK: u8 = 12;
 const BYE: u8 = 13;
+const LATE: u8 = 14;
 /// The low bits hold the [`Advice`].
 const EVIDENCE: u8 = 16;
 
@@ -50,6 +51,8 @@ pub enum Reply<'a> {
     Mark(u8),
     /// On a stream, the relay closes it with nothing to report, where it would have ignored a datagram.
     Bye,
+    /// The relay lacks the epoch that a request [needs](crate::Want::needs), and will send its update unasked.
+    Late,
 }
 
 /// What a relay says about its evidence. None of it is proven.
@@ -91,6 +94,7 @@ impl<'a> Reply<'a> {
             Self::Large(id) => put_frame(out, LARGE, |out| out.put_varint((*id).into())),
             Self::Mark(number) => put_frame(out, MARK, |out| out.push(*number)),
             Self::Bye => put_frame(out, BYE, |_| {}),
+            Self::Late => put_frame(out, LATE, |_| {}),
         }
     }
 
@@ -112,6 +116,7 @@ impl<'a> Reply<'a> {
             LARGE => Self::Large(reader.varint32()?),
             MARK => Self::Mark(reader.byte()?),
             BYE => Self::Bye,
+            LATE => Self::Late,
             _ => return Err(Malformed("unknown reply")),
         };
         reader.finish().map(|()| reply)
@@ -132,6 +137,7 @@ mod tests {
             Reply::Large(300),
             Reply::Mark(7),
             Reply::Bye,
+            Reply::Late,
         ];
         for reply in refusals.into_iter().chain(others) {
             let mut out = Vec::new();

@@ -33,8 +33,10 @@ pub struct Want<'a> {
     pub feed: FeedPrefix,
     /// Why it asks, should the relay not know it.
     pub intent: Intent,
-    /// A relay that has not reached this edge is of no use, and opens no lease.
+    /// A relay that has not reached this edge opens no lease, and tells one that it has that it is [late](crate::Reply::Late).
     pub needs: Epoch,
+    /// Whether the relay is only on trial, and so is to send one train and then wait for another Want.
+    pub is_trial: bool,
     /// The oldest signing key that it accepts.
     pub key_serial: u32,
     /// Whether it holds that key's delegation.
@@ -170,6 +172,7 @@ impl<'a> Want<'a> {
             self.nonce.is_some(),
             self.cookie.is_some(),
             self.holes.is_some(),
+            self.is_trial,
         ];
         out.put_varint(self.counter.into());
         out.extend_from_slice(&self.feed.0);
@@ -215,6 +218,7 @@ impl<'a> Want<'a> {
             feed,
             intent,
             needs,
+            is_trial: has(5),
             key_serial,
             has_key: has(0),
             list_serial,
@@ -237,6 +241,7 @@ mod tests {
             feed: FeedPrefix([1; 8]),
             intent: Intent::Race,
             needs: Epoch::MAX,
+            is_trial: true,
             key_serial: u32::MAX,
             has_key: true,
             list_serial: Some(u64::MAX),
@@ -283,7 +288,7 @@ mod tests {
             &[9, 0, 0, 0, 0, 0, 0, 0],
             &[0, 7],
             &[1; 8],
-            &[2, 8, 4, 0b11011, 6],
+            &[2, 8, 4, 0b111011, 6],
             &[2; 12],
             &[3, 0x81, 1],
             &[1, 5, 5, 9, 1, 1, b'Q'],

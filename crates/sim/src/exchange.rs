@@ -137,6 +137,11 @@ impl Exchange {
         self.views.iter().nth_back(age).filter(|_| newer > 0)
     }
 
+    /// The view that ends with a signed `epoch`, or the oldest that is kept.
+    pub(crate) fn view_of(&self, epoch: Epoch) -> Option<&Arc<View>> {
+        self.views.iter().nth_back(self.signed.len() - epoch.0 as usize - 1).or(self.views.front())
+    }
+
     pub(crate) fn step(&mut self, now: Duration) {
         while !self.down && end_of(self.end()) + COMMIT <= now {
             let (epoch, mut batch) = (self.end(), Batch::new(Seq(self.next_seq)));

@@ -137,7 +137,7 @@ impl Queries {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         let was_set = self.timers.remove(&(slot.stale_at, id));
         slot.stale_at = slot.turns_stale(clock, now);
-        if was_set || now < slot.stale_at {
+        if was_set || now <= slot.stale_at {
             self.timers.insert((slot.stale_at, id));
         }
     }

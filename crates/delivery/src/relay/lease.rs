@@ -61,6 +61,8 @@ pub(super) struct ByDatagram {
     pub holes: Option<Holes>,
     /// Whether a catch-up has gone, and the next piece must be asked for.
     pub is_paused: bool,
+    /// Whether each train must be asked for, since the subscriber has another home.
+    pub is_trial: bool,
     /// Whether the last train had a long datagram, and has not been reported as lost.
     was_long: bool,
     /// Rises with each loss of long datagrams, and falls with each train that has one.
@@ -155,15 +157,16 @@ impl ByDatagram {
             kept: None,
             holes: None,
             is_paused: false,
+            is_trial: false,
             was_long: false,
             long_losses: 0,
         }
     }
 
-    /// The longest datagram that the path is thought to carry.
+    /// The longest datagram that the path is thought to carry. A trial is too short to find out.
     #[inline]
     pub fn datagram_bytes(&self) -> usize {
-        if self.long_losses <= LONG_LOSS { MAX_DATAGRAM_BYTES } else { SAFE_DATAGRAM_BYTES }
+        if self.long_losses <= LONG_LOSS && !self.is_trial { MAX_DATAGRAM_BYTES } else { SAFE_DATAGRAM_BYTES }
     }
 
     /// As many of these fragments as make about `bytes`, the first of them. The others wait for the next turn.

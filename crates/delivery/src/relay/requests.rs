@@ -104,7 +104,8 @@ impl<S: Source> Relay<S> {
             lease.marks.void();
         }
         (route.counter, route.path) = (want.counter, path);
-        route.is_paused &= !lacking.contains(&true);
+        let is_chosen = std::mem::replace(&mut route.is_trial, want.is_trial) && !want.is_trial;
+        route.is_paused &= !is_chosen && !lacking.contains(&true);
         if is_loss {
             route.note_loss(want.holes);
             let kept = route.kept.filter(|kept| {
@@ -195,6 +196,11 @@ impl<S: Source> Relay<S> {
                 Asker::new(slot, lease.birth, want.entries.is_empty() && lease.queries.is_empty()),
                 nonce,
             );
+        }
+        // Silence would set the subscriber searching, and most often the epoch is late everywhere.
+        if self.queues.end() < want.needs {
+            self.leases[slot as usize].resends = true;
+            self.tell(slot, &Reply::Late);
         }
     }
 

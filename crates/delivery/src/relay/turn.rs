@@ -168,13 +168,13 @@ impl<S: Source> Relay<S> {
         self.tell(slot, &Reply::Large(id));
     }
 
-    /// The advice for a lease's next bundle. By datagram, one with `more` after it pauses the lease.
+    /// The advice for a lease's next bundle. By datagram, a trial, or one with `more` after it, pauses the lease.
     #[inline]
     fn advise(&mut self, slot: u32, more: bool) -> Advice {
         let (full, lease) = (self.is_late(), &mut self.leases[slot as usize]);
         let more = match &mut lease.route {
             Route::Datagrams(route) => {
-                route.is_paused |= more;
+                route.is_paused |= more || route.is_trial;
                 more
             }
             Route::Stream(_) => false,

@@ -115,6 +115,11 @@ impl Contact {
         self.round_trip = round_trip.clamp(0, LONGEST_ROUND_TRIP);
     }
 
+    /// Whether it is to send no more than it is asked for.
+    pub fn is_on_trial(&self) -> bool {
+        self.role == Role::Candidate
+    }
+
     /// How long a request may go unanswered.
     pub fn timeout(&self) -> Nanos {
         self.round_trip + ANSWER_TIME

@@ -11,8 +11,9 @@ use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE};
 pub(super) struct Deadline {
     /// The greatest recent lateness, and when it last faded.
     peak: Option<(Nanos, Nanos)>,
-    /// Whether home says that it is full, and so is late without having lost anything.
+    /// Whether home says that it is full, or that it lacks an epoch, and so is late without having lost anything.
     pub is_full: bool,
+    pub lacks_epoch: bool,
     /// Whether its last result came after the cap.
     pub was_past_cap: bool,
     /// Whether even the newest epoch of its last update did, so that it was late and no catch-up.
@@ -36,7 +37,11 @@ impl Deadline {
         let (end, epoch) = (clock.earliest_end(Epoch(0), now)?, clock.span(1));
         let cap = end + epoch + BEHIND + round_trip;
         let usual = self.peak.map_or(end + first_peak(epoch, round_trip), |(peak, _)| peak) + MARGIN;
-        Some(Timetable { epoch, deadline: if self.is_full { cap } else { usual.min(cap) }, cap })
+        Some(Timetable {
+            epoch,
+            deadline: if self.is_full || self.lacks_epoch { cap } else { usual.min(cap) },
+            cap,
+        })
     }
 
     /// Takes in that the result for `epoch` has come from home at the first try. A stream hides its own second tries, so

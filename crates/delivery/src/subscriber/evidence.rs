@@ -79,7 +79,7 @@ impl Subscriber {
             }
         }
         if self.contacts[origin.contact].role == Role::Home {
-            self.home.deadline.is_full = advice.full;
+            (self.home.deadline.is_full, self.home.deadline.lacks_epoch) = (advice.full, false);
             if advice.more && effect == Effect::Useful && origin.transport == Transport::Datagrams {
                 self.pull(origin.contact, now);
             }
@@ -188,7 +188,6 @@ impl Subscriber {
         let (timetable, query) = (self.timetable(now), &mut self.queries[index]);
         self.home.deadline.was_past_cap =
             !was_joining && timetable.zip(due).is_some_and(|(timetable, due)| timetable.cap(due) < now);
-        self.own_path.round_trip.take_if(|_| !self.home.deadline.was_past_cap);
         self.home.deadline.lags = self.home.deadline.was_past_cap
             && !advice.more
             && timetable.is_some_and(|timetable| timetable.cap(Epoch(place.to.0.saturating_sub(1))) < now);

@@ -5,22 +5,27 @@ use tickproof_core::{Event, Nanos, QueryId};
 use tickproof_protocol::{Backoff, Request};
 
 use super::Subscriber;
+use super::alarms::Alarms;
 use super::contact::{Role, Transport};
 use super::deadline::Deadline;
 use super::query::{AtHome, Tracked};
 use super::send::Room;
 use super::timers::Survey;
-use crate::tuning::{CONNECTION_PACKETS, DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL};
+use crate::tuning::{
+    ANSWER_TIME, CONNECTION_PACKETS, DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL,
+};
 
 /// Beside its contact, what is known of home.
 #[derive(Debug, Default)]
 pub(super) struct Home {
     pub deadline: Deadline,
+    pub alarms: Alarms,
     /// Whether the queries that it should have may have changed.
     pub is_outdated: bool,
-    /// Queries to end on its stream, and whether one has ended that it serves by datagram.
+    /// Queries to end on its stream.
     dropped: Vec<QueryId>,
-    has_dropped_datagrams: bool,
+    /// Whether it needs a Want by datagram although it gets no new query.
+    is_owed_want: bool,
     pub renew_at: Nanos,
     /// When it was last sent a Want by datagram.
     pub asked_at: Nanos,
@@ -47,6 +52,12 @@ impl Home {
         (self.repairs, self.pulls, self.next_repair[1]) = (0, 0, self.next_repair[0]);
     }
 
+    /// Notes that it lacks what it was asked for. It will send that unasked, so there is nothing to repair for now.
+    pub fn note_late(&mut self, now: Nanos) {
+        self.deadline.lacks_epoch = true;
+        self.next_repair[1] = self.next_repair[1].max(now + PATIENT.first);
+    }
+
     /// Notes a Want by datagram, which may take `timeout` to answer, and is not repeated before `pause`.
     pub fn note_asked(&mut self, timeout: Nanos, pause: Nanos, now: Nanos) {
         (self.next_repair, self.is_confused) = ([now + timeout, now + pause], false);
@@ -59,7 +70,7 @@ impl Subscriber {
         let Some(index) = self.find(query) else { return };
         match self.queries.remove(index).at_home {
             AtHome::Asked(Transport::Stream) => self.home.dropped.push(query),
-            AtHome::Asked(Transport::Datagrams) => self.home.has_dropped_datagrams = true,
+            AtHome::Asked(Transport::Datagrams) => self.home.is_owed_want = true,
             _ => {}
         }
         self.home.is_outdated = true;
@@ -75,7 +86,7 @@ impl Subscriber {
         let Some(home) = self.home() else { return };
         let (transport, timeout) = (self.contacts[home].transport, self.contacts[home].timeout());
         let (mut room, mut streamed, mut counts) = (Room::default(), Vec::new(), [0; 2]);
-        let mut datagrams_changed = std::mem::take(&mut self.home.has_dropped_datagrams);
+        let mut datagrams_changed = std::mem::take(&mut self.home.is_owed_want);
         for query in self.queries.iter_mut().filter(|query| !matches!(query.at_home, AtHome::Declined(_))) {
             // One that has started meanwhile.
             if query.due.is_none() {
@@ -130,7 +141,7 @@ impl Subscriber {
 
     /// Call when home has been asked for something that is lacking.
     pub(super) fn await_repair(&mut self, home: usize, now: Nanos) {
-        let timeout = self.contacts[home].timeout().max(self.own_path.round_trip.unwrap_or(0));
+        let timeout = self.contacts[home].timeout().max(self.home.alarms.round_trip(now) + ANSWER_TIME);
         let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
         self.home.note_asked(timeout, pause, now);
     }
@@ -168,7 +179,7 @@ impl Subscriber {
             (self.home.pulls, self.home.is_outdated) = (0, true);
         }
         if self.home.is_outdated {
-            self.home.has_dropped_datagrams = true;
+            self.home.is_owed_want = true;
         } else {
             self.send_want(home, None, now);
         }
@@ -212,6 +223,7 @@ impl Subscriber {
         };
         self.home = Home { deadline, is_leaving, is_outdated: true, renew_at, ..Home::default() };
         let contact = &mut self.contacts[contact];
+        self.home.is_owed_want = contact.is_on_trial() && contact.has_lease;
         contact.role = Role::Home;
         let (asked, has_link) = (std::mem::take(&mut contact.asked), contact.link.is_some());
         for query in &mut self.queries {

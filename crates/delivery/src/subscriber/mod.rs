@@ -1,12 +1,12 @@
 //! The subscriber's end: one home relay, a deadline, and a search of the others when that passes.
 
+mod alarms;
 mod contact;
 mod deadline;
 mod evidence;
 mod home;
 mod nonces;
 mod options;
-mod own_path;
 mod query;
 mod receive;
 mod relays;
@@ -30,12 +30,11 @@ use self::contact::{Contact, Role};
 use self::deadline::Timetable;
 use self::home::Home;
 use self::nonces::Nonces;
-use self::own_path::OwnPath;
 use self::query::Tracked;
 use self::relays::Relays;
 use self::search::Search;
 use crate::secret;
-use crate::tuning::FIRST_STEP;
+use crate::tuning::ANSWER_TIME;
 
 /// Keeps any number of queries answered through untrusted relays.
 ///
@@ -50,7 +49,6 @@ pub struct Subscriber {
     contacts: Vec<Contact>,
     home: Home,
     search: Search,
-    own_path: OwnPath,
     nonces: Nonces,
     /// For packets that nothing prompted.
     budget: TokenBucket,
@@ -86,7 +84,6 @@ impl Subscriber {
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),
-            own_path: OwnPath::default(),
             nonces: Nonces::default(),
             budget: TokenBucket::default(),
             datagrams,
@@ -236,7 +233,7 @@ impl Subscriber {
 
     /// Home's round trip, or a guess.
     fn round_trip(&self) -> Nanos {
-        self.home().map_or(FIRST_STEP / 2, |home| self.contacts[home].round_trip)
+        self.home().map_or(ANSWER_TIME, |home| self.contacts[home].round_trip)
     }
 
     fn timetable(&self, now: Nanos) -> Option<Timetable> {

@@ -130,7 +130,7 @@ impl Subscriber {
         let Some(since) = contact.cookie_since.take_if(|_| counter == contact.counter) else { return };
         contact.measure(now - since);
         contact.partial = None;
-        if contact.role == Role::Candidate && !self.note_round_trip(now - since, now) {
+        if contact.role == Role::Candidate && !self.note_cookie(now - since, now) {
             self.dismiss(index, now);
         } else if self.needs_stream(index, now) {
             self.ask_by_stream(index, now);
@@ -262,6 +262,8 @@ impl Subscriber {
                 self.end_stream(origin.contact, "it closed the connection", now)
             }
             Reply::Bye => {}
+            Reply::Late if self.contacts[origin.contact].role == Role::Home => self.home.note_late(now),
+            Reply::Late => {}
         }
         Ok(Effect::Useless)
     }

@@ -13,8 +13,8 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    CONNECTION_PACKETS, CROWDED, FIRST_STEP, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MAX_CANDIDATES, OPENING,
-    PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
+    ANSWER_TIME, CONNECTION_PACKETS, CROWDED, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MARGIN, MAX_CANDIDATES,
+    OPENING, PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
@@ -103,9 +103,13 @@ impl Subscriber {
         let first = match self.home() {
             None => search.not_before,
             Some(_) if survey.is_declined => survey.overdue_at,
-            // Home's repair gets its time.
+            // Home's repair gets its time. It goes before all else, but a stream or a first window may have to wait.
             Some(home) => {
-                survey.overdue_at.max(search.noticed_at.unwrap_or(now) + self.contacts[home].timeout())
+                let home = &self.contacts[home];
+                let is_prompt = survey.is_urgent && home.link.is_none();
+                let repair =
+                    if is_prompt { (home.round_trip + MARGIN).max(ANSWER_TIME) } else { home.timeout() };
+                survey.overdue_at.max(search.noticed_at.unwrap_or(now) + repair)
             }
         };
         let is_patient = self.is_patient(survey, now);
@@ -124,8 +128,14 @@ impl Subscriber {
                 Backoff { first: JOIN_STEP * 3 / 5, longest: JOIN_STEP }
                     .pause(search.steps.saturating_sub(1), search.jitter)
             }
-            () => Backoff::steady(if matches!(search.steps, 1 | 2) { FIRST_STEP } else { STEP })
-                .pause(0, search.jitter),
+            // Most searches end in these. A connection too many costs more than a datagram.
+            () if matches!(search.steps, 1 | 2) => match self.datagrams_work(now) {
+                true => self.activity().1.min(STEP * 2 / 3),
+                false => Backoff::steady(STEP * 2 / 3).pause(0, search.jitter),
+            },
+            () if search.steps < FIRST_STEPS => Backoff::steady(STEP).pause(0, search.jitter),
+            // The trouble is probably everywhere. This still passes sixty relays in under 20 s.
+            () => Backoff::steady(STEP * 6 / 5).pause(0, search.jitter),
         };
         let packets = self.step_cost(self.next_transport(now), now);
         let farewell = self.least_promising(now).map_or(0.0, |worst| self.contacts[worst].farewell_packets());
@@ -137,7 +147,7 @@ impl Subscriber {
         first
             .max(search.stepped_at.map_or(-NEVER, |at| at + pause))
             .max(paid_at)
-            .max(self.path_allows_step_at())
+            .max(self.alarms_allow_step_at(now))
     }
 
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
@@ -162,7 +172,7 @@ impl Subscriber {
             }
         };
 
-        self.own_path.stepped_at = now;
+        self.home.alarms.note_step(now);
         let (is_patient, search) = (self.is_patient(survey, now), &mut self.search);
         search.noticed_at.get_or_insert(now);
         (search.steps, search.refusal_cost) = (search.steps.saturating_add(1), 0);
@@ -203,7 +213,7 @@ impl Subscriber {
     pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
         // So are those to a home that is always late, and always just in time to end a search before its first step.
         let is_idle = self.home.deadline.was_past_cap && self.search.steps == 0;
-        self.spend_from(is_idle || self.is_long(now) || self.own_path.round_trip.is_some(), packets, now);
+        self.spend_from(is_idle || self.is_long(now), packets, now);
     }
 
     fn spend_from(&mut self, takes_purse: bool, packets: f64, now: Nanos) {
@@ -217,7 +227,14 @@ impl Subscriber {
 
     /// From when a repair is paid for. The last of the purse is for steps, and that of the budget for a search's first.
     pub(super) fn repair_paid_at(&self, now: Nanos) -> Nanos {
-        let by_purse = if self.is_long(now) { self.search.purse.ready_at(self.purse(now), 2.0) } else { now };
+        // A relay that has just won may borrow, or a path that loses its trains would be left again and again.
+        let has_just_won =
+            self.home.has_served && now - self.search.moved_at < PATIENT.first && !self.home.deadline.lags;
+        let by_purse = if self.is_long(now) && !has_just_won {
+            self.search.purse.ready_at(self.purse(now), 2.0)
+        } else {
+            now
+        };
         let kept = if self.search.steps == 0 { 2.0 } else { 0.0 };
         self.budget
             .ready_at(UNPROMPTED, 1.0 + kept)
@@ -263,7 +280,7 @@ impl Subscriber {
 
     /// Whether a candidate that has lost to home is kept for the next result, which it may well bring sooner.
     pub(super) fn keeps_candidates(&self) -> bool {
-        self.home.deadline.lags && self.own_path.round_trip.is_none()
+        self.home.deadline.lags
     }
 
     /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
@@ -454,10 +471,13 @@ impl Subscriber {
             let (began, count) = (search.noticed_at.unwrap_or(now), self.relays.count() as u32);
             let silence =
                 search.stepped_at.unwrap_or(began) - search.streamed_at.unwrap_or(began).max(self.heard_at);
-            let tries = 2 * search.stream_steps + u32::from(self.datagrams_work(now));
-            let tries = tries + 2 * u32::from(self.own_path.round_trip.is_some());
-            silence >= PATIENT.pause(tries, 0) - JOIN_STEP / 2
-                || search.steps >= SHORTEST_ROUND as u32 * (1 + search.stream_steps)
+            // A path that has lately carried datagrams is far more likely cut than closed to them.
+            let (patience, steps) = match self.datagrams_work(now) {
+                true => (PATIENT.longest, count.max(SHORTEST_ROUND as u32)),
+                false => (PATIENT.pause(2 * search.stream_steps, 0) - JOIN_STEP / 2, SHORTEST_ROUND as u32),
+            };
+            silence >= patience
+                || search.steps >= steps * (1 + search.stream_steps)
                 // Relays that a user has named may stand behind proxies, so their second round is by stream.
                 || (self.relays.choice == Choice::InOrder && search.steps >= count && search.stream_steps < count)
         };

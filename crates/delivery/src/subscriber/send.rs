@@ -1,7 +1,7 @@
 //! Makes requests.
 
 use rand::Rng;
-use tickproof_core::{Epoch, Nanos, QueryId};
+use tickproof_core::{Epoch, Nanos, QueryId, SECOND};
 use tickproof_protocol::{
     Cookie, Entry, FeedPrefix, Holes, Intent, PREAMBLE, Request, SAFE_DATAGRAM_BYTES, Want,
 };
@@ -199,7 +199,12 @@ impl Subscriber {
                 _ if is_new => Intent::Join,
                 _ => Intent::Resume,
             },
-            needs: asked.filter_map(needs).min().filter(|_| role == Role::Candidate).unwrap_or(Epoch(0)),
+            needs: match (role, asked.filter_map(needs).min()) {
+                (Role::Home, Some(edge)) => edge,
+                (Role::Candidate, Some(edge)) => self.worth_a_move(edge, now),
+                _ => Epoch(0),
+            },
+            is_trial: self.contacts[contact].is_on_trial(),
             key_serial: self.lowest_serial(),
             has_key: self.has_key,
             list_serial: self.relays.serial(),
@@ -208,6 +213,15 @@ impl Subscriber {
             holes: None,
             entries: Vec::new(),
         }
+    }
+
+    /// What a candidate must have reached, where the first late result needs `edge`. While home serves, however late,
+    /// that is halfway to the present, so that relays which are as late do not answer.
+    fn worth_a_move(&self, edge: Epoch, now: Nanos) -> Epoch {
+        let (clock, (active_at, timeout)) = (self.verifier.clock(), self.activity());
+        let is_served = self.home.deadline.lags && now - active_at < SECOND + timeout;
+        let age = clock.age(edge, now).filter(|_| is_served).unwrap_or(0).max(0);
+        Epoch(edge.0 + (age / 2 / clock.span(1)).cast_unsigned())
     }
 
     fn entries(&self, contact: usize, ids: &[QueryId], holes: Option<Holes>, now: Nanos) -> Vec<Entry<'_>> {

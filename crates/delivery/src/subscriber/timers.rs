@@ -132,7 +132,8 @@ impl Subscriber {
                 if self.home.has_served || !self.search.is_noticed() {
                     set(Timer::Renew, self.nonces.ask_at().max(paid_at));
                 }
-                set(Timer::Race, if is_calm { self.race_at(now) } else { NEVER });
+                let may_race = is_calm && !self.home.deadline.lacks_epoch;
+                set(Timer::Race, if may_race { self.race_at(now) } else { NEVER });
             }
             match self.search.is_noticed() || home.is_none() {
                 true => set(Timer::Step, self.step_at(&survey, now)),

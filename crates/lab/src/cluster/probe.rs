@@ -26,6 +26,7 @@ pub(super) fn relay(address: &str, feed: &Feed) -> Result<()> {
         feed: FeedPrefix::of(feed),
         intent: Intent::Join,
         needs: Epoch(0),
+        is_trial: false,
         key_serial: 0,
         has_key: false,
         list_serial: None,

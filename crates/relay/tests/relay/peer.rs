@@ -162,6 +162,7 @@ impl Peer {
             feed: FeedPrefix::of(keyring.feed()),
             intent: self.intent,
             needs: Epoch(0),
+            is_trial: false,
             key_serial: keyring.lowest_serial(),
             has_key: false,
             list_serial: None,
@@ -281,7 +282,7 @@ impl Peer {
                 self.notes.push_back(Note::Refused(id, refusal, reason.into()));
             }
             Reply::Large(id) => self.notes.push_back(Note::Large(id)),
-            Reply::Relays(_) | Reply::Mark(_) | Reply::Bye => {}
+            Reply::Relays(_) | Reply::Mark(_) | Reply::Bye | Reply::Late => {}
         }
     }
 

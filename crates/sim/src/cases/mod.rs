@@ -5,5 +5,6 @@ pub mod overload;
 pub mod passing;
 pub mod search;
 pub mod shaky;
+pub mod tipping;
 
 pub use crowd::{Crowd, Limit, Setup};

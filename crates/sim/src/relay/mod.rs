@@ -21,8 +21,10 @@ use crate::net::{ConnectionId, End, Net, Notice};
 use crate::processor::{TICK, cost};
 use crate::{Exchange, Processor, ms};
 
-/// From an epoch's signature until a relay has rebuilt it.
+/// From an epoch's signature until a relay has it, if rebuilding is free.
 const REBUILD: Duration = ms(10);
+/// What rebuilding gets of a processor that is short, beside the four threads that serve at a third of its weight.
+const REBUILDING_SHARE: f64 = 0.75;
 /// The datagrams that wait in the socket of a relay with a whole core, and of the smallest.
 const SOCKET_PACKETS: [f64; 2] = [8192.0, 64.0];
 /// With so much unread at a relay with a whole core, and at the smallest, it takes no new connection.
@@ -41,6 +43,8 @@ pub struct Relay {
     pub processor: Processor,
     /// What subscribers may use of it, from its next start.
     pub limits: Limits,
+    /// What each epoch takes of the processor before it can be served, in one core's time.
+    pub rebuild_cost: Duration,
     /// The nonces that it has been asked to commit.
     pub nonces: usize,
     number: usize,
@@ -64,6 +68,9 @@ struct Process {
     /// What the last task cost, and about what the machine has had since.
     proving: Duration,
     serving: Duration,
+    /// The work that has gone into epochs that are not served yet, and what the processor had done by its last slice.
+    rebuilt: Duration,
+    used_at_slice: Duration,
     /// When the machine next has work.
     wake_at: Option<Nanos>,
 }
@@ -95,6 +102,7 @@ impl Relay {
             conduct: Conduct::default(),
             processor: Processor::new(),
             limits: Limits::default(),
+            rebuild_cost: Duration::ZERO,
             nonces: 0,
             number,
             process: None,
@@ -141,6 +149,8 @@ impl Relay {
             prover: Prover::default(),
             proving: Duration::ZERO,
             serving: Duration::ZERO,
+            rebuilt: Duration::ZERO,
+            used_at_slice: Duration::ZERO,
             wake_at: None,
         });
     }
@@ -182,7 +192,15 @@ impl Relay {
         let Some(process) = self.process.as_mut().filter(|_| !self.conduct.frozen) else { return };
         let seen_at =
             now.saturating_sub(self.conduct.lag + REBUILD).min(self.conduct.cut_off_at.unwrap_or(now));
-        if let Some(view) = exchange.view_after(process.machine.source().end(), seen_at) {
+        let end = process.machine.source().end();
+        let mut view = exchange.view_after(end, seen_at);
+        if view.is_some() && !self.rebuild_cost.is_zero() {
+            let is_rebuilt = process.rebuild(self.rebuild_cost, &mut self.processor, now);
+            view = exchange.view_of(end).filter(|_| is_rebuilt);
+        } else {
+            process.used_at_slice = self.processor.used;
+        }
+        if let Some(view) = view {
             process.machine.source_mut().set_view(view.clone());
             process.machine.handle_epoch(nanos(now));
             (process.view, process.wake_at) = (Some(view.clone()), Some(0));
@@ -252,6 +270,22 @@ impl Relay {
 }
 
 impl Process {
+    /// Gives the next epoch its share of the processor, and says whether it has had all of its `cost`.
+    fn rebuild(&mut self, cost: Duration, processor: &mut Processor, now: Duration) -> bool {
+        let is_idle = self.socket.is_empty() && self.wake_at.is_none_or(|at| at > nanos(now));
+        let share = (processor.used - self.used_at_slice).mul_f64(REBUILDING_SHARE);
+        let spare = if is_idle && processor.is_free(now + TICK) {
+            TICK.mul_f64(processor.cores)
+        } else {
+            Duration::ZERO
+        };
+        let slice = share.max(spare).min(cost - self.rebuilt);
+        processor.spend(slice, now);
+        self.used_at_slice = processor.used;
+        self.rebuilt = Some(self.rebuilt + slice).filter(|done| *done < cost).unwrap_or_default();
+        !slice.is_zero() && self.rebuilt.is_zero()
+    }
+
     /// Takes one thing from the sockets, and says what that cost.
     fn read(&mut self, net: &mut Net) -> Duration {
         let (Some(notice), now) = (self.socket.pop_front(), nanos(net.now())) else { return Duration::ZERO };

@@ -119,7 +119,7 @@ fn a_relay_that_serves_on_time_but_repeats_itself_without_end_is_left() {
     world.conduct(0).repeats = 10;
     world.run(20_000);
     assert_eq!(world.users[0].switches(), []);
-    world.conduct(0).repeats = 2000;
+    world.conduct(0).repeats = 200;
     world.run(3000);
     assert_well(&world);
     assert_eq!((world.users[0].switches(), world.users[0].rejections()), (vec![(0, 1)], vec![]));
