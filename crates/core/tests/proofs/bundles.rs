@@ -148,3 +148,13 @@ fn a_failover_or_a_catch_up_takes_no_more_bytes_than_the_updates_that_it_replace
         behind[0].assert_exact();
     }
 }
+
+#[test]
+fn the_updates_of_a_bundle_account_for_each_of_its_bytes_once() {
+    let world = World::new(&busy_history(), EPOCHS);
+    let mut clients = [0, 2, 7].map(|query| world.subscribe(QUERIES[query], FIRST));
+    let bundle = bundle(&world.views[FIRST as usize], &mut clients, usize::MAX);
+    let bytes = |claim| if let Ok(Claim::Update { bytes, .. }) = claim { bytes } else { 0 };
+    assert_eq!(Bundle::new(&bundle).count(), 3);
+    assert_eq!(Bundle::new(&bundle).map(bytes).sum::<usize>(), bundle.len());
+}

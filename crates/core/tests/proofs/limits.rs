@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::evidence::split_frame;
+use tickproof_core::format1::LaneLabel;
 use tickproof_core::merkle::{MAX_PATH_STEPS, Path, Step, read_paths};
 use tickproof_core::proof::node::EpochLabel;
+use tickproof_core::proof::stats::{Scale, Sums};
 use tickproof_core::{
     Cursor, Digest, Epoch, Feed, FeedFile, Head, Keyring, MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, Rejection,
     SignatureCache, Submission, TradeError,
@@ -91,4 +93,12 @@ fn a_keyring_keeps_the_newest_eight_delegations_and_shares_what_it_has_checked()
     };
     assert_eq!([verify(1), verify(2)], [Err(Rejection::UnknownKey(1)), Ok(())]);
     assert!(format!("{cache:?}").len() > empty.len() + 10 * 96, "it holds all ten signatures and their keys");
+}
+
+/// A checkpoint of the first release is read by this too, and its scale decides every later label.
+#[test]
+fn a_lane_of_format_1_has_its_names_its_scale_and_its_sums() {
+    let LaneLabel { name, next, totals } = LaneLabel::read(&[1, b'A', 1, b'B', 0x21, 3, 4, 10]).unwrap();
+    assert_eq!((name, next, totals.scale), ("A", "B", Scale::new(2, 1)));
+    assert_eq!(totals.sums, Sums { count: 3, volume: 40, turnover: 5000.into() });
 }

@@ -52,3 +52,21 @@ fn a_node_is_cut_only_by_a_window_that_starts_strictly_inside_it() {
     let pass = Pass::entering(&plan, plan.schedule(Epoch(99)), 0, 100);
     assert_eq!([32..64, 32..96, 64..96].map(|epochs| pass.cut_at(&epochs)), [None, Some(64), None]);
 }
+
+#[test]
+fn a_node_without_a_filter_is_cut_half_its_length_early() {
+    let plan = plan("count", "WINDOW 10s EVERY 19200ms");
+    let pass = Pass::entering(&plan, plan.schedule(Epoch(99)), 0, 100);
+    assert_eq!([160..224, 128..256].map(|epochs| pass.cut_at(&epochs)), [Some(160), Some(128)]);
+}
+
+#[test]
+fn only_an_aggregate_whose_start_moves_inside_its_first_window_has_a_leaving_edge() {
+    let leaves = |columns, (from, to)| {
+        let plan = plan(columns, "WINDOW 5s EVERY 1s");
+        Pass::leaving(&plan, plan.schedule(Epoch(99)), from, to).is_some()
+    };
+    let updates = [(100, 109), (100, 110), (130, 140), (140, 150), (150, 160)];
+    assert_eq!(updates.map(|update| leaves("count", update)), [false, true, true, false, false]);
+    assert!(!leaves("*", (100, 110)));
+}
