@@ -5,12 +5,13 @@ use tickproof_core::{Cursor, Epoch};
 use tickproof_forest::{Packing, Prover, Stream};
 use tickproof_fuzz::{EPOCHS, SCENE};
 
-libfuzzer_sys::fuzz_target!(|input: (u8, [(bool, u8); 2], bool, [u8; 3])| {
+libfuzzer_sys::fuzz_target!(|input: (u8, [(bool, u8); 2], Option<u8>, [u8; 3])| {
     let ((world, queries), (query, epochs, held, heads)) = (&*SCENE, input);
     let [first, known] =
         epochs.map(|(far, epoch)| Epoch(if far { Epoch::MAX.0 - u64::from(epoch) } else { epoch.into() }));
     let plan = world.subscribe(&queries[usize::from(query)], 0).stream.plan().clone();
-    let Ok(mut stream) = Stream::new(plan, Cursor { first, known, held }) else { return };
+    let cursor = Cursor { first, known, held: held.is_some(), siblings: held.unwrap_or(0).into() };
+    let Ok(mut stream) = Stream::new(plan, cursor) else { return };
     let prover = &mut Prover::default();
     // A relay proves against older heads too, when it does so in the background.
     for view in heads.map(|head| &world.views[usize::from(head) % EPOCHS as usize]) {

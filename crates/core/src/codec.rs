@@ -89,6 +89,12 @@ impl<'a> Reader<'a> {
         self.array().map(|[byte]| byte)
     }
 
+    /// Steps over the next byte if it is `byte`, and says whether it was.
+    #[inline]
+    pub fn skip(&mut self, byte: u8) -> bool {
+        self.rest.strip_prefix(&[byte]).map(|rest| self.rest = rest).is_some()
+    }
+
     /// An unsigned LEB128 integer in its shortest form.
     #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {

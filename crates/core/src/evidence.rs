@@ -129,7 +129,7 @@ impl SharedPaths {
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         let (signed, paths, mut nodes) = (SignedHead::decode(reader)?, reader.rest().into(), Vec::new());
-        let root = read_paths(reader, &[], |shown| nodes.extend(shown.err().map(|digest| digest.0)))?;
+        let root = read_paths(reader, &[], &[], |shown| nodes.extend(shown.err().map(|digest| digest.0)))?;
         nodes.sort_unstable();
         let leads = root == signed.head.directory && signed.head.format == Format::Two;
         leads

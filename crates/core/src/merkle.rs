@@ -69,27 +69,34 @@ impl Encoded for Path {
 /// Reads the paths from some nodes to one above them all, and returns its digest.
 ///
 /// They are a count, and then that many nodes from left to right. Each is a byte of twice the number of pairs that
-/// end with it, and then its digest; or that plus 1, and then an index in `leaves`. `each` is passed the index or the
-/// digest. The shape is the sender's word: tags keep a leaf from passing for a pair, so a wrong one leads nowhere.
+/// end with it, and then its digest; or that plus 1, and then an index in `leaves` followed by `held`. `each` is passed
+/// a leaf's index, or another node's digest. The shape is the sender's word: tags keep a leaf from passing for a pair, so
+/// a wrong one leads nowhere. If there are leaves, every pair has one beneath it, so only one shape leads to any node.
 pub fn read_paths(
     reader: &mut Reader<'_>,
     leaves: &[Digest],
+    held: &[Digest],
     mut each: impl FnMut(Result<usize, Digest>),
 ) -> Result<Digest, Malformed> {
     const WRONG: Malformed = Malformed("paths that make no tree");
     let mut stack = Vec::with_capacity(16);
     for _ in 0..reader.length()? {
         let code = reader.byte()?;
-        let shown =
-            if code & 1 == 1 { Ok(reader.varint32()? as usize) } else { Err(Digest::decode(reader)?) };
-        let mut node = shown.map_or_else(Some, |index| leaves.get(index).copied()).ok_or(WRONG)?;
+        let shown = match (code & 1 == 1).then(|| reader.varint32()).transpose()? {
+            None => Err(Digest::decode(reader)?),
+            Some(index) if (index as usize) < leaves.len() => Ok(index as usize),
+            Some(index) => Err(*held.get(index as usize - leaves.len()).ok_or(WRONG)?),
+        };
+        let (mut node, mut is_needed) =
+            (shown.map_or_else(|digest| digest, |index| leaves[index]), shown.is_ok() || leaves.is_empty());
         each(shown);
         for _ in 0..code >> 1 {
-            node = pair(&stack.pop().ok_or(WRONG)?, &node);
+            let (left, _) = stack.pop().filter(|(_, left_is)| is_needed || *left_is).ok_or(WRONG)?;
+            (node, is_needed) = (pair(&left, &node), true);
         }
-        stack.push(Some(node).filter(|_| stack.len() < MAX_PATH_STEPS).ok_or(WRONG)?);
+        stack.push(Some((node, is_needed)).filter(|_| stack.len() < MAX_PATH_STEPS).ok_or(WRONG)?);
     }
-    stack.pop().filter(|_| stack.is_empty()).ok_or(WRONG)
+    stack.pop().filter(|_| stack.is_empty()).map(|(top, _)| top).ok_or(WRONG)
 }
 
 /// The height of a tree with `leaves` leaves.

@@ -5,18 +5,18 @@
 
 use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Put};
+use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::format1::LaneLabel;
 use tickproof_core::merkle::{self};
-use tickproof_core::proof::lane::{history_digest, leaf_digest};
+use tickproof_core::proof::lane::{ON_SIBLINGS, history_digest, leaf_digest};
 use tickproof_core::proof::node::Node;
 use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Format, Tag};
 
-use crate::Tree;
 use crate::links::{EMPTY, offsets};
 use crate::names::Names;
 use crate::write::put_lane_label;
+use crate::{GENUINE, Tree};
 
 const BLOCK_HEIGHT: u32 = 7;
 /// Places in a block, which is what an epoch copies and a thread works on. Page files are hashed block by block.
@@ -196,12 +196,53 @@ pub(crate) struct Paths<'a> {
     nodes: u64,
     /// Where the last node's code is.
     code: usize,
+    /// What it may refer to, and the number of leaves, which come before those in the indices.
+    held: Option<(&'a Siblings, u32)>,
+    refers: bool,
+    siblings: u32,
+}
+
+/// The digests that some paths have shown, each with its place among them, sorted.
+#[derive(Default)]
+pub(crate) struct Siblings(Vec<([u8; 32], u32)>);
+
+impl Siblings {
+    /// Becomes those of the paths that `write` makes, and returns how many they are. `scratch` is overwritten.
+    pub fn gather(&mut self, scratch: &mut Vec<u8>, write: impl FnOnce(&mut Paths<'_>)) -> u32 {
+        scratch.clear();
+        write(&mut Paths::new(scratch));
+        let reader = &mut Reader::new(&scratch[1..]);
+        self.0.clear();
+        while let Ok(code) = reader.byte() {
+            match code & 1 {
+                0 => self.0.push((reader.array().expect(GENUINE), self.0.len() as u32)),
+                _ => _ = reader.varint(),
+            }
+        }
+        self.0.sort_unstable_by_key(|(digest, _)| prefix(digest));
+        self.0.len() as u32
+    }
+
+    fn find(&self, digest: &Digest) -> Option<u32> {
+        let (found, index) =
+            self.0[self.0.binary_search_by_key(&prefix(&digest.0), |(own, _)| prefix(own)).ok()?];
+        (found == digest.0).then_some(index)
+    }
+}
+
+fn prefix(digest: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(digest.as_chunks().0[0])
 }
 
 impl<'a> Paths<'a> {
     pub fn new(out: &'a mut Vec<u8>) -> Self {
         out.push(0);
-        Self { start: out.len() - 1, out, nodes: 0, code: 0 }
+        Self { start: out.len() - 1, out, nodes: 0, code: 0, held: None, refers: false, siblings: 0 }
+    }
+
+    /// Has it refer to the siblings that the subscriber holds, where it can. The update has `leaves` leaves.
+    pub fn building_on(self, held: Option<&'a Siblings>, leaves: usize) -> Self {
+        Self { held: held.map(|held| (held, leaves as u32)), ..self }
     }
 
     #[inline]
@@ -212,6 +253,11 @@ impl<'a> Paths<'a> {
 
     #[inline]
     pub fn digest(&mut self, digest: &Digest) {
+        self.siblings += 1;
+        if let Some(index) = self.held.and_then(|(held, leaves)| Some(leaves + held.find(digest)?)) {
+            self.refers = true;
+            return self.leaf(index);
+        }
         self.node(0);
         digest.encode(self.out);
     }
@@ -227,13 +273,20 @@ impl<'a> Paths<'a> {
         self.out[self.code] += 2;
     }
 
-    pub fn finish(self) {
-        if self.nodes < 0x80 {
+    /// Returns how many of its nodes are no leaves.
+    pub fn finish(self) -> u32 {
+        if self.nodes < 0x80 && !self.refers {
             self.out[self.start] = self.nodes as u8;
         } else {
-            let mut count = Vec::new();
-            count.put_varint(self.nodes);
-            self.out.splice(self.start..=self.start, count);
+            let end = self.out.len();
+            if let Some((held, _)) = self.held.filter(|_| self.refers) {
+                self.out.push(ON_SIBLINGS);
+                self.out.put_varint(held.0.len() as u64);
+            }
+            self.out.put_varint(self.nodes);
+            self.out[self.start + 1..].rotate_left(end - self.start - 1);
+            self.out.remove(self.start);
         }
+        self.siblings
     }
 }

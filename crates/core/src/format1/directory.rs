@@ -8,7 +8,7 @@ use crate::proof::pass::Use;
 use crate::proof::plan::Scope;
 use crate::proof::stats::Stats;
 use crate::proof::totals::Totals;
-use crate::verify::{Finding, Found, Lane, Walk};
+use crate::verify::{Finding, Found, Lane, Lanes, Walk};
 use crate::{Digest, Head, Rejection, Tag, merkle};
 
 /// Checks the lanes of the walk's scope against `head`, and returns those of the symbols that have traded.
@@ -17,8 +17,8 @@ pub(crate) fn open_lanes(
     walk: &mut Walk<'_, '_>,
     head: &Head,
     method: Method,
-    held: Option<&[Lane]>,
-) -> Result<Vec<Lane>, Rejection> {
+    held: Option<&Lanes>,
+) -> Result<Lanes, Rejection> {
     let (pass, trees) = (walk.pass, method == Method::Trees);
     let lanes = open(walk, head, trees)?;
     if !trees {
@@ -26,15 +26,19 @@ pub(crate) fn open_lanes(
         let held = held.filter(|_| covers && pass.span_use(&pass.epochs()) == Use::Take);
         let held = held.ok_or(Rejection::Shape("running totals do not cover these epochs"))?;
         for (symbol, totals) in &lanes {
-            let before =
-                held.iter().find(|lane| *lane.name == **symbol).map_or(Totals::ZERO, |lane| lane.totals);
+            let before = held
+                .lanes
+                .iter()
+                .find(|lane| *lane.name == **symbol)
+                .map_or(Totals::ZERO, |lane| lane.totals);
             let stats = Stats { sums: totals.sums.minus(&before.sums), ..Stats::EMPTY };
             if !stats.is_empty() {
                 walk.note(Finding { symbol, epochs: pass.epochs(), found: Found::Stats(stats, None) });
             }
         }
     }
-    Ok(lanes.into_iter().map(|(name, totals)| Lane { totals, ..Lane::new(name, "") }).collect())
+    let lanes = lanes.into_iter().map(|(name, totals)| Lane { totals, ..Lane::new(name, "") }).collect();
+    Ok(Lanes { lanes, siblings: Vec::new() })
 }
 
 fn open<'a>(walk: &mut Walk<'a, '_>, head: &Head, trees: bool) -> Result<Vec<(&'a str, Totals)>, Rejection> {

@@ -12,6 +12,8 @@ pub const NAMED: u8 = 1;
 pub const WALKED: u8 = 2;
 /// It is this, with nothing more, if the lane is just as the subscriber holds it.
 pub const SAME: u8 = 4;
+/// Paths that refer to the siblings of the last ones start with this, and then how many those were.
+pub const ON_SIBLINGS: u8 = 0;
 
 /// The widest spread, in ticks, that fits one byte together with the open and the close.
 pub const NARROW_TICKS: u64 = 5;

@@ -100,6 +100,11 @@ impl<'a> Pass<'a> {
         self.from..self.to
     }
 
+    /// Whether the subscriber keeps its lanes for the next update, if they are signed for just its end.
+    pub fn keeps_lanes(&self) -> bool {
+        !self.plan.is_board() && self.scope != Scope::Every
+    }
+
     /// Ends this walk at `edge`, if that is earlier.
     pub fn end_at(&mut self, edge: u64) {
         self.to = self.to.min(edge);

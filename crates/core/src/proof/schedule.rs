@@ -4,7 +4,7 @@
 //! `e` covers the epochs from edge `e + 1 − window` to edge `e + 1`.
 
 use crate::Epoch;
-use crate::codec::{Encoded, Malformed, Reader};
+use crate::codec::{Encoded, Malformed, Put, Reader};
 
 /// The most steps in a window whose changes are kept: some megabytes for a market of thousands of symbols.
 const MAX_KEPT_CHANGES: u64 = 600;
@@ -18,18 +18,20 @@ pub struct Cursor {
     pub known: Epoch,
     /// Whether it holds its lanes, or its tables, as they were then. An update need only say how they changed.
     pub held: bool,
+    /// How many siblings it holds of the paths from those lanes. An update may refer to them.
+    pub siblings: u32,
 }
 
 impl Encoded for Cursor {
     fn encode(&self, out: &mut Vec<u8>) {
         self.first.encode(out);
         self.known.encode(out);
-        out.push(self.held.into());
+        out.put_varint(if self.held { 1 + u64::from(self.siblings) } else { 0 });
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let (first, known) = (Epoch::decode(reader)?, Epoch::decode(reader)?);
-        Ok(Self { first, known, held: reader.byte()?.try_into().map_err(|_| Malformed("no such cursor"))? })
+        let (first, known, held) = (Epoch::decode(reader)?, Epoch::decode(reader)?, reader.varint32()?);
+        Ok(Self { first, known, held: held > 0, siblings: held.saturating_sub(1) })
     }
 }
 
@@ -87,10 +89,10 @@ impl Schedule {
         Epoch(self.next_end(known) - 1)
     }
 
-    /// That subscriber's cursor.
+    /// That subscriber's cursor, if it holds no siblings.
     #[inline]
     pub fn cursor(&self, known: u64, held: bool) -> Cursor {
-        Cursor { first: Epoch(self.first - 1), known: Epoch(known), held }
+        Cursor { first: Epoch(self.first - 1), known: Epoch(known), held, siblings: 0 }
     }
 
     /// Whether later windows start where earlier ones ended.

@@ -4,13 +4,13 @@
 
 use super::{Finding, Found, Root, Walk};
 use crate::proof::bars::COLUMNS;
-use crate::proof::lane::{NAMED, Prices, SAME, WALKED, history_digest, leaf_digest};
+use crate::proof::lane::{NAMED, ON_SIBLINGS, Prices, SAME, WALKED, history_digest, leaf_digest};
 use crate::proof::pass::Use;
 use crate::proof::plan::Scope;
 use crate::proof::stats::Stats;
 use crate::proof::totals::{Depth, Totals};
 use crate::query::Overlap;
-use crate::{Digest, MAX_SYMBOL_BYTES, Rejection, Symbol};
+use crate::{Digest, Epoch, MAX_SYMBOL_BYTES, Rejection, Symbol};
 
 /// A leaf of the directory.
 #[derive(Clone, Debug)]
@@ -32,13 +32,21 @@ impl Lane {
     }
 }
 
-/// Checks the lanes of the walk's scope against `root`, and returns them.
-/// `held` are the lanes that covered the same names where the walk starts.
+/// What a subscriber keeps of the directory at one edge.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Lanes {
+    /// Those that cover its query's names.
+    pub lanes: Vec<Lane>,
+    /// See [`Root::prove`].
+    pub siblings: Vec<Digest>,
+}
+
+/// Checks the lanes of the walk's scope against `root`, and returns them. `held` are those where the walk starts.
 pub(crate) fn open_lanes<'a>(
     walk: &mut Walk<'a, '_>,
     root: &mut Root<'_>,
-    held: Option<&'a [Lane]>,
-) -> Result<Vec<Lane>, Rejection> {
+    held: &'a Lanes,
+) -> Result<Lanes, Rejection> {
     let (scope, end, mut lanes) = (walk.pass.scope, root.epoch().0 + 1, Vec::<Lane>::new());
     loop {
         let last = lanes.last().map(|lane| &*lane.next);
@@ -52,26 +60,33 @@ pub(crate) fn open_lanes<'a>(
             }
             _ => last.unwrap_or_default(),
         };
-        let lane = read_lane(walk, asked, held, end)?;
+        let lane = read_lane(walk, asked, &held.lanes, end)?;
         if *lane.name > *asked || (!lane.next.is_empty() && *lane.next <= *asked) {
             return Err(Rejection::Shape("a lane is another symbol's"));
         }
         lanes.push(lane);
     }
-    root.prove(&lanes.iter().map(|lane| lane.digest).collect::<Vec<_>>(), walk.reader)?;
-    Ok(lanes)
+    let builds_on = !matches!(root, Root::Shared(_)) && walk.reader.skip(ON_SIBLINGS);
+    if builds_on && walk.reader.varint()? != held.siblings.len() as u64 {
+        // Another relay has brought the subscriber here, under another anchor.
+        let from = Epoch(walk.pass.epochs().start);
+        return Err(Rejection::OutOfPlace { expected: from, got: from });
+    }
+    let leaves = Vec::from_iter(lanes.iter().map(|lane| lane.digest));
+    let siblings = root.prove(&leaves, if builds_on { &held.siblings } else { &[] }, walk.reader)?;
+    Ok(Lanes { lanes, siblings })
 }
 
 /// Reads the lane that is said to cover `asked`, under a signature of the epochs before `end`.
 fn read_lane<'a>(
     walk: &mut Walk<'a, '_>,
     asked: &str,
-    held: Option<&'a [Lane]>,
+    held: &'a [Lane],
     end: u64,
 ) -> Result<Lane, Rejection> {
     const UNHELD: Rejection = Rejection::Shape("it builds on a lane that is not held");
     let form = walk.reader.byte()?;
-    let before = held.and_then(|held| held[..held.partition_point(|lane| *lane.name <= *asked)].last());
+    let before = held[..held.partition_point(|lane| *lane.name <= *asked)].last();
     let (name, mut lane) = match form {
         SAME => return before.cloned().ok_or(UNHELD),
         0 | WALKED => before.map(|lane| (&*lane.name, lane.clone())).ok_or(UNHELD)?,

@@ -5,6 +5,6 @@ mod lanes;
 mod root;
 mod tree;
 
-pub(crate) use lanes::{Lane, open_lanes};
+pub(crate) use lanes::{Lane, Lanes, open_lanes};
 pub(crate) use root::Root;
 pub(crate) use tree::{Finding, Found, Walk};

@@ -2,7 +2,7 @@
 
 use crate::codec::Reader;
 use crate::evidence::SharedPaths;
-use crate::merkle::read_paths;
+use crate::merkle::{MAX_PATH_STEPS, read_paths};
 use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode};
 
 /// What an update rests on. A head's signature has been checked, and a node's is checked here.
@@ -31,11 +31,24 @@ impl<'a> Root<'a> {
         }
     }
 
-    /// Fails unless every one of `leaves` lies beneath it. Reads their paths, unless those are shared.
-    pub fn prove(&mut self, leaves: &[Digest], reader: &mut Reader<'_>) -> Result<(), Rejection> {
+    /// Fails unless every one of `leaves` lies beneath it. Unless their paths are shared it reads those, which may
+    /// refer to the digests `held`, and returns their *siblings*: the other nodes in them, from left to right.
+    pub fn prove(
+        &mut self,
+        leaves: &[Digest],
+        held: &[Digest],
+        reader: &mut Reader<'_>,
+    ) -> Result<Vec<Digest>, Rejection> {
+        let mut siblings = Vec::new();
         let mut top = || {
             let mut used = vec![None; leaves.len()];
-            let top = read_paths(reader, leaves, |shown| _ = shown.map(|at| used[at] = Some(leaves[at].0)))?;
+            let top = read_paths(reader, leaves, held, |shown| match shown {
+                Ok(at) => used[at] = Some(leaves[at].0),
+                // Only false paths have more, and two of their bytes would take 32.
+                Err(digest) => {
+                    siblings.extend((siblings.len() < MAX_PATH_STEPS * leaves.len()).then_some(digest))
+                }
+            })?;
             used.sort_unstable();
             let all = leaves.iter().all(|leaf| used.binary_search(&Some(leaf.0)).is_ok());
             if all { Ok(top) } else { Err(Rejection::Shape("a leaf has no path")) }
@@ -48,6 +61,7 @@ impl<'a> Root<'a> {
                 if rejection == Rejection::BadSignature { Rejection::WrongRoot } else { rejection }
             }),
             _ => Err(Rejection::WrongRoot),
-        }
+        }?;
+        Ok(siblings)
     }
 }

@@ -19,7 +19,7 @@ use crate::evidence::{Anchor, Method, Update};
 use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
-use crate::verify::{Lane, Root, Walk, open_lanes};
+use crate::verify::{Lanes, Root, Walk, open_lanes};
 use crate::{
     Column, Cursor, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, Symbol, VerifiedHead, format1,
 };
@@ -36,7 +36,7 @@ pub struct Subscription {
     /// That of the first update, which all later ones must have.
     format: Option<Format>,
     /// The lanes as they were at `known`, if the last update was signed for just that edge.
-    held: Option<Vec<Lane>>,
+    held: Option<Lanes>,
     never_traded: Box<[Symbol]>,
     window: Window,
 }
@@ -120,7 +120,9 @@ impl Subscription {
 
     /// What a relay needs to carry on from here.
     pub fn cursor(&self) -> Cursor {
-        self.schedule.cursor(self.known, self.held.is_some() || matches!(self.window, Window::Table(_)))
+        let held = self.held.is_some() || matches!(self.window, Window::Table(_));
+        let siblings = self.held.as_ref().map_or(0, |held| held.siblings.len() as u32);
+        Cursor { siblings, ..self.schedule.cursor(self.known, held) }
     }
 
     /// The epoch of the next result.
@@ -207,13 +209,12 @@ impl Subscription {
                 if renews {
                     advance = advance.renewed()?;
                 }
-                let (mut reader, before) =
-                    (advance.reader(), held.as_deref().filter(|_| method == Method::Held && !renews));
-                let (lanes, findings) =
-                    Walk::proven(advance.entering(), &mut reader, |walk| match old_head {
-                        Some(head) => format1::open_lanes(walk, head, method, before),
-                        None => open_lanes(walk, root, before),
-                    })?;
+                let (mut reader, pass, none) = (advance.reader(), advance.entering(), Lanes::default());
+                let before = held.as_ref().filter(|_| method == Method::Held && !renews);
+                let (lanes, findings) = Walk::proven(pass, &mut reader, |walk| match old_head {
+                    Some(head) => format1::open_lanes(walk, head, method, before),
+                    None => open_lanes(walk, root, before.unwrap_or(&none)),
+                })?;
                 let contents = if let Window::Trades(window) = window {
                     reader.finish()?;
                     window.apply(&advance, findings)?.into_iter().map(Content::Trades).collect()
@@ -230,11 +231,11 @@ impl Subscription {
                     results.into_iter().map(Groups::Listed).map(rows).collect()
                 };
                 if to == schedule.first {
-                    let listed: BTreeSet<&Symbol> = lanes.iter().map(|lane| &lane.name).collect();
+                    let listed: BTreeSet<&Symbol> = lanes.lanes.iter().map(|lane| &lane.name).collect();
                     let named = plan.symbols.as_deref().unwrap_or_default();
                     *never_traded = named.iter().filter(|name| !listed.contains(name)).cloned().collect();
                 }
-                *held = Some(lanes).filter(|_| to == root.epoch().0 + 1 && !plan.is_board());
+                *held = Some(lanes).filter(|_| to == root.epoch().0 + 1 && pass.keeps_lanes());
                 contents
             }
             _ => return Err(Rejection::Shape("the method is another query's")),

@@ -123,7 +123,7 @@ impl TableWindow {
         if plan.reads_range {
             *tiles = tiling(starts_at..to).map(&mut tile).collect::<Result<_, _>>()?;
         }
-        root.prove(&leaves, reader)?;
+        root.prove(&leaves, &[], reader)?;
         reader.finish()?;
         if next.start.era != self.start.era {
             next.forget_idle();

@@ -35,10 +35,10 @@ fn a_frame_a_path_and_an_epoch_have_a_limit() {
         comb.put_varint(steps as u64 + 2);
         let codes = std::iter::repeat_n(0, steps).chain([2 * 100, 2 * (steps as u8 - 99)]);
         codes.for_each(|code| comb.extend([&[code][..], &[0; 32]].concat()));
-        assert_eq!(read_paths(&mut Reader::new(&comb), &[], |_| {}).is_ok(), is_allowed);
+        assert_eq!(read_paths(&mut Reader::new(&comb), &[], &[], |_| {}).is_ok(), is_allowed);
     }
     for (epoch, is_allowed) in [(Epoch::MAX, true), (Epoch::MAX.next(), false), (Epoch(1 << 55), false)] {
-        let cursor = Cursor { first: Epoch(3), known: epoch, held: true };
+        let cursor = Cursor { first: Epoch(3), known: epoch, held: true, siblings: 200 };
         assert_eq!(Cursor::from_bytes(&cursor.to_bytes()).ok(), Some(cursor).filter(|_| is_allowed));
     }
     assert!(

@@ -1,12 +1,12 @@
 //! Bundles: all that a subscriber needs to verify the next updates of some of its queries.
 
 use smallvec::SmallVec;
-use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::evidence::{Anchor, Evidence, SharedPaths, put_frame};
+use tickproof_core::{Epoch, SignedNode};
 
 use super::{Proven, Prover, Stream, TARGET_BYTES};
-use crate::directory::Paths;
+use crate::directory::{Paths, Wanted};
 use crate::moment::Moment;
 use crate::{Unavailable, View};
 
@@ -15,6 +15,9 @@ const OVERHEAD_BYTES: (usize, usize) = (40, 80);
 
 /// More streams than this may take several bundles. They go by their lanes' places, so that each bundle's paths are short.
 const FEW_STREAMS: usize = 16;
+
+/// The height and index of a node of the directory.
+type Node = (u32, u32);
 
 /// What a bundle may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,7 +57,7 @@ impl Prover {
                 (stream.due(), view.state.directory.places.of(stream.locality()))
             });
         }
-        'streams: for (id, stream) in streams {
+        'streams: for (index, &mut (id, ref mut stream)) in streams.iter_mut().enumerate() {
             while stream.due() < view.end() {
                 let bytes = self.proofs.len()
                     + OVERHEAD_BYTES.0 * self.updates.len()
@@ -63,7 +66,10 @@ impl Prover {
                     break 'streams;
                 }
                 match self.next(view, stream, id, packing.budget_bytes.min(TARGET_BYTES)) {
-                    Ok(true) => continue,
+                    Ok(true) => {
+                        self.updates.last_mut().expect("one was proven").stream = index;
+                        continue;
+                    }
                     Ok(false) => {}
                     Err(unavailable) => failed.push((id, unavailable)),
                 }
@@ -77,7 +83,7 @@ impl Prover {
         // One query's updates stay in order: their moments rise, and one that is alone stays so.
         updates.sort_by_key(|update| (update.edge, update.is_alone));
         for group in updates.chunk_by(|a, b| (a.edge, a.is_alone) == (b.edge, b.is_alone)) {
-            self.put_group(view.moments.at(group[0].edge).expect("it was proven at that moment"), group, out);
+            self.put_group(view, group, &mut streams, out);
         }
         self.updates = updates;
         Packed { updates: self.updates.len() as u32, failed }
@@ -111,7 +117,7 @@ impl Prover {
         self.clear();
         let proven = self.prove(view, stream, id, limit.0, TARGET_BYTES)?;
         if let Some((update, newest)) = self.updates.pop().zip(view.moments.newest()) {
-            self.put_alone(newest, &update, out);
+            self.put_alone(view, newest, None, &update, stream, out);
         }
         Ok(proven)
     }
@@ -136,21 +142,24 @@ impl Prover {
     }
 
     /// Writes updates that are proven at one moment, under the anchor that costs their subscriber least.
-    fn put_group(&mut self, at: &Moment, group: &[Proven], out: &mut Vec<u8>) {
-        if let ([update @ Proven { is_alone: false, .. }], Some(cut)) = (group, &at.cut)
-            && let places @ [first, ..] = &self.places[update.places.clone().unwrap_or_default()]
-            && let (height, node) = cut.above(&at.signed.head, *first)
-            && places.iter().all(|place| place >> height == first >> height)
+    fn put_group(
+        &mut self,
+        view: &View,
+        group: &[Proven],
+        streams: &mut [(u32, &mut Stream)],
+        out: &mut Vec<u8>,
+    ) {
+        let at = view.moments.at(group[0].edge).expect("it was proven at that moment");
+        if let [update @ Proven { is_alone: false, .. }] = group
+            && let Some((node, signed)) = signed_node(at, self.places_of(update).iter().copied())
         {
-            let index = first >> height;
-            Anchor::Node(node).encode(out);
-            self.want_leaves(update);
-            self.put_update(update, out, |paths| {
-                at.directory.put_paths_under(height, index, &self.wanted, paths)
-            });
+            Anchor::Node(signed).encode(out);
+            self.put_alone(view, at, Some(node), update, streams[update.stream].1, out);
         } else if group.len() == 1 || group[0].is_alone {
             Anchor::Head(at.signed).encode(out);
-            group.iter().for_each(|update| self.put_alone(at, update, out));
+            group
+                .iter()
+                .for_each(|update| self.put_alone(view, at, None, update, streams[update.stream].1, out));
         } else {
             self.wanted.clear();
             let places =
@@ -160,39 +169,60 @@ impl Prover {
             self.wanted.dedup();
             self.buffer.clear();
             let mut paths = Paths::new(&mut self.buffer);
-            put_to_root(at, &self.wanted, &mut paths);
+            put_paths(at, None, &self.wanted, &mut paths);
             paths.finish();
             SharedPaths::put(&at.signed, &self.buffer, out);
-            group.iter().for_each(|update| self.put_frame(update, out, |_| {}));
+            for update in group {
+                self.put_frame(update, out, |_| {});
+                streams[update.stream].1.siblings = 0;
+            }
         }
     }
 
-    /// Writes an update with its own paths to the head.
-    fn put_alone(&mut self, at: &Moment, update: &Proven, out: &mut Vec<u8>) {
-        if update.places.is_none() {
-            return self.put_frame(update, out, |_| {});
-        }
-        self.want_leaves(update);
-        self.put_update(update, out, |paths| put_to_root(at, &self.wanted, paths));
+    fn places_of(&self, update: &Proven) -> &[u32] {
+        &self.places[update.places.clone().unwrap_or_default()]
     }
 
-    fn want_leaves(&mut self, update: &Proven) {
+    /// Writes an update with its own paths to a signed node or else the head, and notes them in its stream.
+    fn put_alone(
+        &mut self,
+        view: &View,
+        at: &Moment,
+        node: Option<Node>,
+        update: &Proven,
+        stream: &mut Stream,
+        out: &mut Vec<u8>,
+    ) {
+        let held = std::mem::take(&mut stream.siblings);
+        let Some(places) = update.places.clone() else { return self.put_frame(update, out, |_| {}) };
+        let builds_on = update.is_quiet && held > 0 && self.recall(view, at, update, held).is_some();
         self.wanted.clear();
-        self.wanted.extend(
-            self.places[update.places.clone().unwrap_or_default()]
-                .iter()
-                .zip(0..)
-                .map(|(place, leaf)| (*place, Some(leaf))),
-        );
+        self.wanted.extend(self.places[places].iter().zip(0..).map(|(place, leaf)| (*place, Some(leaf))));
         self.wanted.sort_unstable();
+        self.put_frame(update, out, |out| {
+            let mut paths =
+                Paths::new(out).building_on(builds_on.then_some(&self.siblings), self.wanted.len());
+            put_paths(at, node, &self.wanted, &mut paths);
+            let siblings = paths.finish();
+            stream.siblings = if update.holds && !self.wanted.is_empty() { siblings } else { 0 };
+        });
     }
 
-    fn put_update(&self, update: &Proven, out: &mut Vec<u8>, put_paths: impl FnOnce(&mut Paths<'_>)) {
-        self.put_frame(update, out, |out| {
-            let mut paths = Paths::new(out);
-            put_paths(&mut paths);
-            paths.finish();
-        });
+    /// Works out the `held` siblings that the subscriber has from where the update starts. Their number tells
+    /// whether they lead to a signed node or to the head.
+    fn recall(&mut self, view: &View, at: &Moment, update: &Proven, held: u32) -> Option<()> {
+        let before = view.moments.at(update.epochs.start)?;
+        self.wanted.clear();
+        for place in &self.places[update.places.clone()?] {
+            self.wanted.push((before.directory.find(at.directory.at(*place).lane)?.0, Some(0)));
+        }
+        self.wanted.sort_unstable();
+        let node = signed_node(before, self.wanted.iter().map(|(place, _)| *place));
+        let mut anchors = node.map(|(node, _)| Some(node)).into_iter().chain([None]);
+        let mut gather = |node| {
+            self.siblings.gather(&mut self.buffer, |paths| put_paths(before, node, &self.wanted, paths))
+        };
+        anchors.any(|node| gather(node) == held).then_some(())
     }
 
     /// Writes an update's frame, with what `fill` writes in the place of its paths.
@@ -213,7 +243,19 @@ impl Prover {
     }
 }
 
-fn put_to_root(at: &Moment, wanted: &[crate::directory::Wanted], paths: &mut Paths<'_>) {
+/// The node of a moment's cut that lies above all of `places`, if there is one.
+#[inline]
+fn signed_node(at: &Moment, mut places: impl Iterator<Item = u32>) -> Option<(Node, SignedNode)> {
+    let first = places.next()?;
+    let (height, signed) = at.cut.as_ref()?.above(&at.signed.head, first);
+    places.all(|place| place >> height == first >> height).then_some(((height, first >> height), signed))
+}
+
+/// Writes the paths to a node, or else to the head.
+fn put_paths(at: &Moment, node: Option<Node>, wanted: &[Wanted], paths: &mut Paths<'_>) {
+    if let Some((height, index)) = node {
+        return at.directory.put_paths_under(height, index, wanted, paths);
+    }
     at.directory.put_paths(wanted, paths);
     paths.digest(&at.tables);
     paths.pair();

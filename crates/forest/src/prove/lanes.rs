@@ -83,6 +83,7 @@ impl Lanes {
             let (old, form) = (old.filter(|old| old.next == leaf.next), walk.out.len());
             if old.is_some_and(|old| old.history == leaf.history) {
                 walk.out.push(SAME);
+                walk.met_idle_lane = true;
                 continue;
             }
             walk.out.push(if old.is_some() { 0 } else { NAMED });

@@ -18,7 +18,7 @@ use tickproof_core::proof::schedule::Schedule;
 
 use self::held::Held;
 use self::tree::Walk;
-use crate::directory::Wanted;
+use crate::directory::{Siblings, Wanted};
 use crate::moment::Moment;
 use crate::{Unavailable, View};
 
@@ -41,6 +41,7 @@ pub struct Prover {
     proofs: Vec<u8>,
     places: Vec<u32>,
     wanted: Vec<Wanted>,
+    siblings: Siblings,
     pending: Vec<held::Pending>,
     /// Holds what is read from disk.
     buffer: Vec<u8>,
@@ -51,6 +52,12 @@ pub struct Prover {
 #[derive(Clone)]
 struct Proven {
     id: u32,
+    /// Its stream's place among those of its bundle.
+    stream: usize,
+    /// Whether the subscriber will hold its lanes.
+    holds: bool,
+    /// Whether it has a held lane that has not changed, whose neighbours may well not have either.
+    is_quiet: bool,
     method: Method,
     epochs: Range<u64>,
     /// The edge of the moment that it is proven against.
@@ -118,6 +125,9 @@ impl Prover {
         let method = if stream.holds { Method::Held } else { Method::Table };
         self.updates.push(Proven {
             id,
+            stream: 0,
+            holds: false,
+            is_quiet: false,
             method,
             epochs: from..to,
             edge: end,
@@ -140,7 +150,7 @@ impl Prover {
         target_bytes: usize,
     ) -> Result<bool, Unavailable> {
         let renews = stream.renews();
-        let Stream { plan, schedule, known, holds, lanes, held } = stream;
+        let Stream { plan, schedule, known, holds, lanes, held, .. } = stream;
         let (own, from) = if renews {
             (Schedule { first: to, ..*schedule }, schedule.start_of(to))
         } else {
@@ -174,7 +184,7 @@ impl Prover {
                 walk.lane_bytes = usize::MAX;
             }
         }
-        let (to, paths_at) = (walk.pass.to(), self.proofs.len());
+        let (to, is_quiet, paths_at) = (walk.pass.to(), walk.met_idle_lane, self.proofs.len());
         if renews {
             *held = Held::default();
         } else if let Some(pass) = Pass::leaving(plan, own, from, to) {
@@ -183,10 +193,22 @@ impl Prover {
         }
         let (proof, places) =
             ([start..paths_at, paths_at..self.proofs.len()], Some(places..self.places.len()));
-        let (epochs, edge, is_alone) = (*known..to, at.end(), plan.is_board());
+        let (epochs, edge, is_alone) = (*known..to, at.end(), !pass.keeps_lanes());
         let method = if is_held { Method::Held } else { Method::Trees };
-        self.updates.push(Proven { id, method, epochs, edge, is_alone, proof, places });
-        (*schedule, *known, *holds) = (own, to, to == edge && !plan.is_board());
+        (*schedule, *known, *holds) = (own, to, to == edge && pass.keeps_lanes());
+        let holds = *holds;
+        self.updates.push(Proven {
+            id,
+            stream: 0,
+            holds,
+            is_quiet,
+            method,
+            epochs,
+            edge,
+            is_alone,
+            proof,
+            places,
+        });
         Ok(true)
     }
 }

@@ -18,6 +18,7 @@ pub struct StreamKey {
     first: (bool, u64),
     known: u64,
     holds: bool,
+    siblings: u32,
 }
 
 /// A guess at what it takes to bring a stream up to date, made without proving anything.
@@ -40,6 +41,8 @@ pub struct Stream {
     pub(super) known: u64,
     /// See [`Cursor::held`].
     pub(super) holds: bool,
+    /// See [`Cursor::siblings`].
+    pub(super) siblings: u32,
     pub(super) lanes: Lanes,
     pub(super) held: Held,
 }
@@ -53,7 +56,8 @@ impl Stream {
         if known < schedule.start_of(schedule.first) || (cursor.held && !may_hold) {
             return Err(Malformed("the cursor does not fit the query"));
         }
-        Ok(Self { plan, schedule, known, holds: cursor.held, lanes: Lanes::default(), held: Held::default() })
+        let Cursor { held: holds, siblings, .. } = cursor;
+        Ok(Self { plan, schedule, known, holds, siblings, lanes: Lanes::default(), held: Held::default() })
     }
 
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
@@ -66,11 +70,11 @@ impl Stream {
 
     /// What its next bundle depends on.
     pub fn key(&self) -> StreamKey {
-        let Self { schedule, known, holds, .. } = *self;
+        let Self { schedule, known, holds, siblings, .. } = *self;
         let is_past = self.plan.lists_trades || schedule.shaping_first(known) == 0;
         let passed = known >= schedule.first && is_past;
         let first = (passed, if passed { schedule.next_end(known) } else { schedule.first });
-        StreamKey { plan: self.plan.clone(), first, known, holds }
+        StreamKey { plan: self.plan.clone(), first, known, holds, siblings }
     }
 
     /// Moves as `proven` has, which had the same [key](Self::key) before the bundle that both subscribers get.
@@ -78,7 +82,8 @@ impl Stream {
         if proven.schedule.first > self.known {
             self.schedule = proven.schedule;
         }
-        (self.known, self.holds, self.held) = (proven.known, proven.holds, Held::default());
+        (self.known, self.holds, self.siblings) = (proven.known, proven.holds, proven.siblings);
+        self.held = Held::default();
     }
 
     /// What bringing it up to the view will take.
@@ -146,6 +151,6 @@ impl Stream {
 
     /// Where the subscriber will be once it has all that was sent.
     pub fn cursor(&self) -> Cursor {
-        self.schedule.cursor(self.known, self.holds)
+        Cursor { siblings: self.siblings, ..self.schedule.cursor(self.known, self.holds) }
     }
 }

@@ -31,6 +31,7 @@ pub(super) struct Walk<'a> {
     lane_start: usize,
     /// The lane that it is in.
     pub lane: u32,
+    pub met_idle_lane: bool,
 }
 
 /// Where the links of a page's chain are.
@@ -52,7 +53,17 @@ struct Chain<'a> {
 
 impl<'a> Walk<'a> {
     pub fn new(view: &'a View, pass: Pass<'a>, out: &'a mut Vec<u8>, buffer: &'a mut Vec<u8>) -> Self {
-        Self { view, pass, out, buffer, lane_bytes: usize::MAX, full_at: usize::MAX, lane_start: 0, lane: 0 }
+        Self {
+            view,
+            pass,
+            out,
+            buffer,
+            lane_bytes: usize::MAX,
+            full_at: usize::MAX,
+            lane_start: 0,
+            lane: 0,
+            met_idle_lane: false,
+        }
     }
 
     /// Proves the tree of the lane at `place`.
