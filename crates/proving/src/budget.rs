@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tickproof_core::proof::plan::Plan;
+use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::{Epoch, Feed, Nanos, Refusal, SECOND, Symbol};
 use tickproof_delivery::relay::Declined;
 use tickproof_forest::{Packing, Prover, Stream, View};
@@ -16,7 +16,7 @@ const EARLIER_SAMPLES: [Duration; 2] = [Duration::from_secs(30), Duration::from_
 const FEW_SYMBOLS: usize = 32;
 /// Seconds of its budget that a query may use at once, which carries it through a burst of trades.
 const SAVINGS_SECONDS: f64 = 10.0;
-/// Seconds of its budget that the first window of a filtered row for every symbol may take.
+/// Seconds of its budget that a first window that opens every symbol may take.
 const FIRST_WINDOW_SECONDS: u64 = 30;
 
 /// What each query may use. Its time is the feed's.
@@ -71,9 +71,10 @@ impl Budget {
         Err(Declined(if lasts { Refusal::OverLimit } else { Refusal::Busy }, reason))
     }
 
-    /// Declines a filtered row for every symbol if its first window, which opens every symbol ever listed, is too large.
+    /// Declines a query whose first window opens every symbol ever listed, if that is too large.
     fn weigh_first_window(&self, plan: &Plan, view: &View, prover: &mut Prover) -> Result<(), Declined> {
-        let Some(latest) = view.latest().filter(|_| plan.is_board() && !plan.uses_table()) else {
+        let Some(latest) = view.latest().filter(|_| plan.scope(true) == Scope::Every && !plan.uses_table())
+        else {
             return Ok(());
         };
         let (mut sample, listed) = (plan.clone(), latest.head.head.lanes as usize);

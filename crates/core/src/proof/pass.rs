@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use super::ladder::Axis;
+use super::node::PAGE_EPOCHS;
 use super::plan::{Plan, Scope};
 use super::schedule::Schedule;
 use super::stats::Stats;
 use super::summary::Summary;
+use crate::Epoch;
 use crate::codec::Malformed;
 use crate::query::{Bounds, Filter, Overlap};
 
@@ -122,13 +124,19 @@ impl<'a> Pass<'a> {
     ///
     /// With none, every level above a page would open in the update that reaches it. With half the length, the
     /// levels take turns. A filter opens a page's segments, beside which that gain would be small.
+    ///
+    /// But a node that opens with its parent spares its digest. So a long list has no lead, and holds no single page.
     #[inline]
     pub fn lead(&self, length: u64) -> u64 {
-        if self.plan.uses_bars { length / 2 } else { 0 }
+        match self.plan.is_long_list {
+            true if length == PAGE_EPOCHS => Epoch::MAX.0,
+            false if self.plan.uses_bars => length / 2,
+            _ => 0,
+        }
     }
 
     /// The horizon from which a node over `epochs` is not held, if any window starts strictly inside it.
-    /// That of a node's parent is never later.
+    /// Until its parent's horizon has come, the parent is held in its place.
     #[inline]
     pub fn cut_at(&self, epochs: &Range<u64>) -> Option<u64> {
         let start = self.schedule.next_start(epochs.start);

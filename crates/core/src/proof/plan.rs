@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::bars::COLUMNS;
+use super::node::PAGE_EPOCHS;
 use super::schedule::Schedule;
 use super::totals::Depth;
 use crate::query::{Filter, Length};
@@ -19,6 +20,10 @@ const MAX_RESULTS_PER_UPDATE: u64 = 256;
 const MAX_ROWS_PER_UPDATE: u64 = 1 << 16;
 /// The most steps of an unfiltered window that a subscriber keeps apart: about a megabyte for each lane.
 const MAX_PIECES: u64 = 4096;
+/// An update of this many lanes passes a packet in any case, so its leaving edge is made short and not even.
+const MANY_LANES: usize = 4;
+/// From this many epochs on, a window has spans whose ladders spare more than it costs to open every lane.
+const LONG_WINDOW: u64 = 8 * PAGE_EPOCHS;
 
 /// The lanes that a proof opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,12 +59,18 @@ pub struct Plan {
     pub reads_turnover: bool,
     /// The symbols allowed, sorted. `None` allows all. Conditions that contradict each other allow none.
     pub symbols: Option<Arc<[Symbol]>>,
+    /// Whether it is a list of many symbols with no filter. See [`Pass::lead`](super::pass::Pass::lead).
+    pub(super) is_long_list: bool,
+    /// Whether it is one row over a long window with bounds on both price and quantity.
+    has_two_bounds: bool,
     /// For `ALIGNED`, how far the genesis lies past a multiple of the step.
     alignment: Option<u64>,
 }
 
 impl Plan {
     /// Fails if a duration is too long, or no whole number of the feed's epochs.
+    ///
+    /// Old recordings treat neither long lists nor two bounds apart.
     pub fn new(feed: &Feed, query: &Query) -> Result<Self, QueryError> {
         let lists_trades = query.columns.is_empty();
         let uses_bars = !lists_trades && query.filter == Filter::ALL;
@@ -96,7 +107,15 @@ impl Plan {
             .every
             .as_ref()
             .map_or(Ok(1), |every| epochs(every, MAX_WINDOW, "a step lasts at most 24h"))?;
+        let (Filter { price, qty, .. }, is_new) = (query.filter, !query.has_old_shape && !lists_trades);
         Ok(Self {
+            is_long_list: is_new
+                && uses_bars
+                && query.symbols.as_ref().is_some_and(|all| all.len() >= MANY_LANES),
+            has_two_bounds: is_new
+                && window >= LONG_WINDOW
+                && price != Filter::ALL.price
+                && qty != Filter::ALL.qty,
             window,
             step,
             filter: query.filter,
@@ -168,11 +187,13 @@ impl Plan {
     /// The lanes for epochs in the first window, or for later ones.
     ///
     /// A row for each symbol takes each symbol's lane once, which is logarithmic in the window. After that,
-    /// a price or quantity bound can skip most symbols in the market's lane.
+    /// a price or quantity bound can skip most symbols in the market's lane. Two bounds cut that lane's every
+    /// ladder, where most symbols lie wholly on one side of a price.
     pub fn scope(&self, first_window: bool) -> Scope<'_> {
         match &self.symbols {
             Some(symbols) => Scope::Named(symbols),
             None if self.grouped && (first_window || !self.filter.has_bounds()) => Scope::Every,
+            None if first_window && self.has_two_bounds => Scope::Every,
             None => Scope::Market,
         }
     }

@@ -44,6 +44,8 @@ pub struct Query {
     pub anchor: Option<Anchor>,
     /// The `DURING`, in nanoseconds since 1970.
     pub interval: Option<Range<u64>>,
+    /// Whether it is from an old recording, whose proofs have [another shape](crate::proof::plan::Plan::new).
+    pub(crate) has_old_shape: bool,
 }
 
 impl Query {

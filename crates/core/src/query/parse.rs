@@ -128,6 +128,7 @@ impl<'a> Parser<'a> {
             aligned,
             anchor,
             interval,
+            has_old_shape: false,
         })
     }
 

@@ -19,8 +19,9 @@ use crate::{Delegation, Digest, Epoch, Feed, Tag};
 pub const MAGIC: [u8; 4] = *b"TPR1";
 const HEADER_BYTES: usize = MAGIC.len() + 32;
 /// The kinds of frame that no relay sends.
-const QUERY: u8 = 128;
+const OLD_QUERY: u8 = 128;
 const DELIVERED: u8 = 129;
+const QUERY: u8 = 131;
 
 /// How a recording of `feed` starts.
 pub fn header(feed: &Feed) -> Vec<u8> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::extents::{Extent, Extents};
-use super::{DELIVERED, HEADER_BYTES, MAGIC, QUERY, checksum};
+use super::{DELIVERED, HEADER_BYTES, MAGIC, OLD_QUERY, QUERY, checksum};
 use crate::codec::{Encoded, Malformed, Reader};
 use crate::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
 use crate::series::Series;
@@ -148,7 +148,9 @@ impl Replay {
         }
         let Some((frame, length)) = split_frame(bytes, MAX_FRAME_BYTES)? else { return Ok(None) };
         let entry = match frame.split_first() {
-            Some((&QUERY, payload)) => Some(self.read_query(&mut Reader::new(payload))?),
+            Some((&kind @ (QUERY | OLD_QUERY), payload)) => {
+                Some(self.read_query(kind, &mut Reader::new(payload))?)
+            }
             Some((&DELIVERED, payload)) => Some(self.read_delivery(&mut Reader::new(payload))?),
             _ => self.read_evidence(frame).map(|()| None)?,
         };
@@ -156,13 +158,14 @@ impl Replay {
         Ok(Some(length))
     }
 
-    fn read_query(&mut self, reader: &mut Reader<'_>) -> Result<Entry, RecordingError> {
+    fn read_query(&mut self, kind: u8, reader: &mut Reader<'_>) -> Result<Entry, RecordingError> {
         let (id, first, text) = (reader.varint32()?, Epoch::decode(reader)?, reader.text()?);
         if Digest::from_bytes(reader.rest())? != checksum(id, first, text) || self.queries.contains_key(&id) {
             return Err(Malformed("a damaged query").into());
         }
-        let query = text.parse()?;
-        let series = Series::new(self.keyring.feed(), &query, first)?;
+        let query: Query = text.parse()?;
+        let proven = Query { has_old_shape: kind == OLD_QUERY, ..query.clone() };
+        let series = Series::new(self.keyring.feed(), &proven, first)?;
         let place = self.extents.place(&query, self.keyring.feed())?;
         self.queries.insert(id, Replayed { series, undelivered: VecDeque::new(), place });
         Ok(Entry::Query(id, query))

@@ -1,7 +1,7 @@
 //! A relay's place in one subscription.
 
 use tickproof_core::codec::Malformed;
-use tickproof_core::proof::plan::Plan;
+use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::{Cursor, Epoch};
 
@@ -89,7 +89,8 @@ impl Stream {
     /// What bringing it up to the view will take.
     pub fn estimate(&self, view: &View) -> Estimate {
         let (plan, end, joins) = (&self.plan, view.state.end, self.known < self.schedule.first);
-        let every = if plan.grouped { view.state.lanes() } else { 1 };
+        let leaves_lanes = plan.scope(true) == Scope::Every && self.schedule.shaping_first(self.known) > 0;
+        let every = if plan.grouped || leaves_lanes { view.state.lanes() } else { 1 };
         let lanes = plan.symbols.as_ref().map_or(every, |symbols| symbols.len()) as u64;
         let epochs = end.saturating_sub(self.known);
         let lane_bytes = match () {
