@@ -14,7 +14,6 @@ use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Epoch, Feed, Symbol, Tag, Trade};
 
 use crate::threads::Threads;
-use crate::write::summarise_leaf;
 
 /// The largest body. It leaves room in a frame for a proof that opens all of it.
 pub const MAX_BODY_BYTES: usize = 48 << 20;
@@ -73,7 +72,7 @@ pub(crate) fn summarise(root: &[u8]) -> Result<Summary, Malformed> {
     let Node { tag, label } = Node::read(&mut Reader::new(root))?;
     match tag {
         Tag::Sum => Summary::from_bytes(label),
-        Tag::Trades => summarise_leaf(label),
+        Tag::Trades => Summary::of_leaf(label),
         _ => Err(Malformed("a segment has no summary")),
     }
 }

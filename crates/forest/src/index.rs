@@ -17,7 +17,7 @@ use tickproof_core::{Digest, Seq, Tag};
 
 use crate::batch::Item;
 use crate::body::put_sum_header;
-use crate::write::{put_leaf, put_summary};
+use crate::write::put_leaf;
 
 /// A leaf this short is cheaper to send than a summary and a digest, so it gets neither.
 const BARE_LEAF_BYTES: usize = 80;
@@ -157,7 +157,7 @@ fn fork(out: &mut Vec<u8>, start: usize, children: &[Subtree]) -> Subtree {
 /// Puts a summary above the child that `out` holds from `start` on, with `list` as that child's first node.
 fn summarise(out: &mut Vec<u8>, start: usize, list: Option<Node<'_>>, child: Subtree) -> Subtree {
     let mut label = Vec::with_capacity(128);
-    put_summary(&child.summary, &mut label);
+    child.summary.encode(&mut label);
     let sum = Node { tag: Tag::Sum, label: &label };
     let mut header = Vec::with_capacity(label.len() + 48);
     put_sum_header(

@@ -12,7 +12,7 @@ use tickproof_core::{Digest, Tag};
 
 use crate::GENUINE;
 use crate::links::EMPTY;
-use crate::write::{put_span_label, put_summary};
+use crate::write::put_span_label;
 
 /// A node over whole pages, read in place. It is stored as its label, its child's digest and its own.
 #[derive(Clone, Debug)]
@@ -124,7 +124,7 @@ impl Peaks {
             let (height, start) = (out[count_at], out.len());
             label.clear();
             put_span_label(&SpanLabel { height, epochs: epochs.clone(), summary: &[] }, label);
-            put_summary(&summary, label);
+            summary.encode(label);
             let left = older
                 .newest()
                 .map(|peak| (peak, peak.span()))

@@ -10,6 +10,17 @@ use crate::{Digest, Epoch, Hasher, Tag};
 /// Epochs in a page: the unit of the trees over time, and of storage.
 pub const PAGE_EPOCHS: u64 = 32;
 
+/// In a proof, in place of a [`Tag::Sum`] and its label: its child follows, and the label is worked out from that.
+pub const OPENED_SUM: u8 = 63;
+/// In place of a [`Tag::Link`] and its label: this, plus how far its epoch lies before the last that it can be.
+pub const NEAR_LINK: u8 = 64;
+/// In place of a [`Tag::List`] or [`Tag::Ladders`] and its label of one byte: these, plus that byte.
+pub const SHORT_LIST: u8 = 80;
+/// See [`SHORT_LIST`].
+pub const SHORT_LADDERS: u8 = 96;
+/// What is added to any of those three is below this.
+pub const SHORT_RANGE: u8 = 16;
+
 /// Every tag that a node can have, indexed by its code.
 const NODE_TAGS: [Option<Tag>; Tag::Rungs as usize + 1] = {
     use Tag::{Bar, Column, Empty, Fork, Ladders, Link, List, Page, Rungs, Span, Split, Sum, Symbol, Trades};
@@ -45,6 +56,15 @@ impl<'a> Node<'a> {
         Ok(Self { tag, label: reader.blob()? })
     }
 
+    /// The same in a proof, where a list or a node of ladders may be one byte.
+    #[inline]
+    pub(crate) fn read_shortened(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let mut short = |tag, code| read_short(reader, code).map(|label| Self { tag, label });
+        short(Tag::List, SHORT_LIST)
+            .or_else(|| short(Tag::Ladders, SHORT_LADDERS))
+            .map_or_else(|| Self::read(reader), Ok)
+    }
+
     /// Appends the tag and the label.
     #[inline]
     pub fn put(&self, out: &mut Vec<u8>) {
@@ -67,6 +87,14 @@ impl<'a> Node<'a> {
         children.iter().for_each(|child| _ = hasher.put(&child.0));
         hasher.finish()
     }
+}
+
+/// Steps over the next byte if it is `code` plus a small number, and returns that number as a label.
+#[inline]
+pub(crate) fn read_short(reader: &mut Reader<'_>, code: u8) -> Option<&'static [u8]> {
+    const NUMBERS: &[u8] = &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+    let added = usize::from(reader.rest().first()?.checked_sub(code)?);
+    NUMBERS.get(added..=added).inspect(|_| _ = reader.byte())
 }
 
 /// The label of a [`Tag::Link`] or [`Tag::Split`]: an epoch, without leading zero bytes.

@@ -2,7 +2,7 @@
 
 use ethnum::I256;
 
-use crate::codec::{Malformed, Reader};
+use crate::codec::{Malformed, Put, Reader};
 use crate::query::Bounds;
 use crate::{Price, Qty, Seq};
 
@@ -98,6 +98,35 @@ impl Sums {
             volume: self.volume.wrapping_sub(subset.volume),
             turnover: self.turnover.wrapping_sub(subset.turnover),
         }
+    }
+
+    /// Writes the volume, and the turnover beyond that volume at the price `base`. The caller writes the count.
+    pub fn put_amounts(&self, scale: Scale, base: Price, out: &mut Vec<u8>) {
+        self.put_volume(scale, out);
+        self.put_turnover(scale, base, out);
+    }
+
+    /// The first half of that.
+    pub fn put_volume(&self, scale: Scale, out: &mut Vec<u8>) {
+        match u64::try_from(self.volume) {
+            Ok(volume) => out.put_varint(volume / scale.qty_unit()),
+            Err(_) => out.put_wide((self.volume / u128::from(scale.qty_unit())).into()),
+        }
+    }
+
+    /// The second.
+    pub fn put_turnover(&self, scale: Scale, base: Price, out: &mut Vec<u8>) {
+        // Rebuilding does this four times for each segment, and the usual sizes are much faster in 128 bits.
+        let narrow = || {
+            let at_base = i128::from(u64::try_from(self.volume).ok()?) * i128::from(base.0);
+            let excess = i128::try_from(self.turnover).ok()?.checked_sub(at_base)?;
+            i64::try_from(excess / scale.turnover_unit().as_i128()).ok()
+        };
+        if let Some(excess) = narrow() {
+            return out.put_signed(excess);
+        }
+        let excess = self.turnover.wrapping_sub(I256::from(self.volume).wrapping_mul(base.0.into()));
+        out.put_wide_signed(excess / scale.turnover_unit());
     }
 
     #[inline(always)]
@@ -208,6 +237,21 @@ impl Stats {
     /// What the next stats of a list are written as differences from.
     pub fn base(&self) -> Mark {
         Mark { seq: self.open.seq, price: self.low }
+    }
+
+    /// Writes non-empty stats as differences from `base`.
+    pub fn encode(&self, scale: Scale, base: Mark, out: &mut Vec<u8>) {
+        let steps = |price: Price| price.0 / scale.price_unit();
+        out.put_varint(self.sums.count);
+        out.put_signed(steps(self.low).wrapping_sub(steps(base.price)));
+        for price in [self.high, self.open.price, self.close.price] {
+            out.put_varint(steps(price).abs_diff(steps(self.low)));
+        }
+        out.put_varint(self.min_qty.0 / scale.qty_unit());
+        out.put_varint(self.max_qty.0 / scale.qty_unit());
+        out.put_signed(self.open.seq.0.wrapping_sub(base.seq.0).cast_signed());
+        out.put_varint(self.close.seq.0.wrapping_sub(self.open.seq.0));
+        self.sums.put_amounts(scale, self.low, out);
     }
 
     /// Always inlined, so that a caller who needs only the bounds does not pay for the rest.

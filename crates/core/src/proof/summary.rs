@@ -1,5 +1,6 @@
 //! The label of a node that stands for all the trades beneath it.
 
+use super::leaf::read_leaf;
 use super::stats::{Mark, Scale, Stats};
 use crate::Side;
 use crate::codec::{Malformed, Reader};
@@ -22,6 +23,23 @@ impl Summary {
     pub fn merge(&mut self, other: &Self) {
         self.scale = self.scale.common(other.scale);
         self.sides.iter_mut().zip(&other.sides).for_each(|(ours, theirs)| ours.merge(theirs));
+    }
+
+    /// That of the trades in a leaf's label.
+    pub fn of_leaf(label: &[u8]) -> Result<Self, Malformed> {
+        let mut sides = [Stats::EMPTY; 3];
+        let scale = read_leaf(label, |entry| sides[entry.side as usize].merge(&entry.stats()))?;
+        Ok(Self { scale, sides })
+    }
+
+    /// Appends its label.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let present = self.sides.iter().rev().fold(0, |mask, stats| mask << 1 | u8::from(!stats.is_empty()));
+        out.extend([self.scale.0, present]);
+        let mut base = Mark::default();
+        for stats in self.sides.iter().filter(|stats| !stats.is_empty()) {
+            stats.encode(self.scale, std::mem::replace(&mut base, stats.base()), out);
+        }
     }
 
     /// Reads a whole label.

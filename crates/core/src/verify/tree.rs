@@ -8,9 +8,10 @@ use crate::merkle::pair;
 use crate::proof::bars::{COLUMNS, read_bar};
 use crate::proof::ladder::Axis;
 use crate::proof::leaf::read_leaf;
-use crate::proof::node::{EpochLabel, Node, SpanLabel};
+use crate::proof::node::{EpochLabel, NEAR_LINK, Node, OPENED_SUM, SpanLabel, read_short};
 use crate::proof::pass::{Pass, Use, Verdict};
 use crate::proof::stats::Stats;
+use crate::proof::summary::Summary;
 use crate::{Digest, Rejection, Tag};
 
 /// Deeper than any genuine tree: the spine and a span of 2^48 epochs, a page, a market and a segment.
@@ -49,6 +50,8 @@ pub(crate) struct Walk<'a, 'r> {
     above: Option<(Use, &'a [u8])>,
     /// Its matching trades, if a ladder has settled them.
     climbed: Option<Stats>,
+    /// What has been read so far beneath a summary that the proof leaves out. It is boxed to keep the stack small.
+    beneath: Option<Box<Summary>>,
 }
 
 impl<'a, 'r> Walk<'a, 'r> {
@@ -67,6 +70,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             room: MAX_UNPROVEN_FINDINGS,
             above: None,
             climbed: None,
+            beneath: None,
         };
         let mut checked = check(&mut walk)?;
         if walk.findings.len() == walk.room {
@@ -92,12 +96,25 @@ impl<'a, 'r> Walk<'a, 'r> {
         if depth > MAX_DEPTH {
             return Err(Rejection::Shape("the tree is too deep"));
         }
-        let node = Node::read(self.reader)?;
+        if self.reader.skip(OPENED_SUM) {
+            return self.opened_sum(symbol, epochs, depth);
+        } else if let Some(back) = read_short(self.reader, NEAR_LINK) {
+            let at = epochs.end.saturating_sub(1 + u64::from(back[0]));
+            let children =
+                [self.subtree(symbol, epochs.start..at, depth)?, self.subtree(symbol, at..at + 1, depth)?];
+            return Ok(EpochLabel::new(at).node(Tag::Link).digest(&children));
+        }
+        let node = Node::read_shortened(self.reader)?;
         let mut hasher = node.hasher();
         let mut child = |digest: Digest| _ = hasher.put(&digest.0);
         match node.tag {
             Tag::Empty => {}
-            Tag::Trades => self.note(Finding { symbol, epochs, found: Found::Leaf(node.label) }),
+            Tag::Trades => {
+                if let Some(beneath) = &mut self.beneath {
+                    beneath.merge(&Summary::of_leaf(node.label)?);
+                }
+                self.note(Finding { symbol, epochs, found: Found::Leaf(node.label) });
+            }
             Tag::Symbol => child(self.subtree(utf8(node.label)?, epochs, depth)?),
             Tag::List => {
                 for _ in 0..Reader::new(node.label).byte()? {
@@ -105,8 +122,11 @@ impl<'a, 'r> Walk<'a, 'r> {
                 }
             }
             Tag::Sum => {
-                let usable = self.pass.sum_use(!symbol.is_empty());
+                let (usable, beneath) = (self.pass.sum_use(!symbol.is_empty()), self.beneath.take());
                 child(self.summarised(symbol, epochs, usable, node.label, depth)?);
+                if let Some(beneath) = beneath {
+                    self.beneath.insert(beneath).merge(&Summary::from_bytes(node.label)?);
+                }
             }
             Tag::Span => {
                 let SpanLabel { epochs, summary, .. } = SpanLabel::read(node.label)?;
@@ -157,6 +177,21 @@ impl<'a, 'r> Walk<'a, 'r> {
     /// Reads the digest of a subtree that the proof does not open.
     pub fn closed(&mut self) -> Result<Digest, Rejection> {
         Ok(Digest::decode(self.reader)?)
+    }
+
+    /// Reads the child of a summary that the proof leaves out.
+    fn opened_sum(&mut self, symbol: &'a str, epochs: Range<u64>, depth: u32) -> Result<Digest, Rejection> {
+        let outer = self.beneath.replace(Box::new(Summary::EMPTY));
+        self.above = None;
+        let child = self.subtree(symbol, epochs, depth)?;
+        let own = std::mem::replace(&mut self.beneath, outer).expect("each node leaves one as it found one");
+        self.beneath.iter_mut().for_each(|outer| outer.merge(&own));
+        let mut label = Vec::with_capacity(128);
+        own.encode(&mut label);
+        if !self.pass.opens(self.pass.sum_use(!symbol.is_empty()), &label)? {
+            return Err(Rejection::Shape("a summary is opened for nothing"));
+        }
+        Ok(Node { tag: Tag::Sum, label: &label }.digest(&[child]))
     }
 
     /// Reads the last child of a node of ladders: their trades by time, which beside a ladder by quantity are paired

@@ -39,7 +39,7 @@ fn endless_forks_of_a_ladder_do_not_overflow_the_stack() {
     stats.merge(&Stats::of(Seq(2), Price(1), Qty(9)));
     let summary = Summary { scale: Scale::new(0, 0), sides: [stats, Stats::EMPTY, Stats::EMPTY] };
     let mut label = Vec::new();
-    tickproof_forest::write::put_summary(&summary, &mut label);
+    summary.encode(&mut label);
     let top = [market_lane(""), node(Tag::Sum, &label), node(Tag::Ladders, &[1])].concat();
     // The bound falls in the lower part every time, or in the upper.
     for fork in [node(Tag::Fork, &[2 * 9, 0]), [node(Tag::Fork, &[1, 8, 0]), vec![0; 32]].concat()] {

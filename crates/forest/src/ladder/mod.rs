@@ -11,7 +11,7 @@ mod tree;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::merkle::pair;
 use tickproof_core::proof::ladder::Axis;
-use tickproof_core::proof::node::Node;
+use tickproof_core::proof::node::{Node, SHORT_LADDERS};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
@@ -80,7 +80,7 @@ impl Ladders {
         out: &mut Vec<u8>,
     ) -> bool {
         if !self.is_empty() {
-            Node { tag: Tag::Ladders, label: &self.label() }.put(out);
+            out.push(SHORT_LADDERS + self.label()[0]);
         }
         for (axis, digest) in Axis::ALL.into_iter().zip(&self.roots) {
             match climbed.filter(|ladder| ladder.axis == axis) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::proof::ladder::Axis;
-use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
+use tickproof_core::proof::node::{Node, OPENED_SUM, PAGE_EPOCHS, SHORT_LIST, SHORT_RANGE};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
@@ -158,12 +158,19 @@ impl<'a> Source<'a> {
     ) -> Result<bool, Unavailable> {
         let Some((ladder, digest)) = link.ladder.as_deref() else { return Ok(true) };
         let ((sum, child), usable) = (self.next()?, pass.sum_use(one_symbol));
-        sum.put(out);
         if !pass.opens(usable, sum.label).expect(GENUINE) {
+            sum.put(out);
             digest.encode(out);
             return Ok(false);
         }
+        // A ladder is written against its summary.
         let climbed = (pass.axis(usable, &link.bounds) == Some(Axis::Qty)).then_some(&**ladder);
+        let climbed = climbed.filter(|ladder| ladder.settles(&pass.plan.filter));
+        if climbed.is_some() {
+            sum.put(out)
+        } else {
+            put_opened(sum, out)
+        }
         let by_time = || child.map_or(Digest::default(), |(child, _)| child);
         Ok(!Ladders::default().with(ladder).prove(climbed, pass, by_time, out))
     }
@@ -171,7 +178,7 @@ impl<'a> Source<'a> {
     /// Writes the rest of the segment opened, which takes no judging.
     pub fn prove_all(&mut self, out: &mut Vec<u8>) -> Result<(), Unavailable> {
         while self.at < self.place.len as usize {
-            self.next()?.0.put(out);
+            put_opened(self.next()?.0, out);
         }
         Ok(())
     }
@@ -179,19 +186,30 @@ impl<'a> Source<'a> {
     /// Writes the next subtree as the verifier will read it.
     pub fn prove(&mut self, pass: &Pass<'_>, one_symbol: bool, out: &mut Vec<u8>) -> Result<(), Unavailable> {
         let (node, child) = self.next()?;
-        node.put(out);
-        match (node.tag, child) {
-            (_, Some((digest, len))) => {
-                if pass.opens(pass.sum_use(one_symbol), node.label).expect(GENUINE) {
-                    return self.prove(pass, one_symbol, out);
-                }
-                digest.encode(out);
-                self.at += len;
-                Ok(())
-            }
-            (Tag::Symbol, _) => self.prove(pass, true, out),
-            (Tag::List, _) => (0..node.label[0]).try_for_each(|_| self.prove(pass, one_symbol, out)),
+        if let Some((digest, len)) = child
+            && !pass.opens(pass.sum_use(one_symbol), node.label).expect(GENUINE)
+        {
+            node.put(out);
+            digest.encode(out);
+            self.at += len;
+            return Ok(());
+        }
+        put_opened(node, out);
+        match node.tag {
+            Tag::Sum => self.prove(pass, one_symbol, out),
+            Tag::Symbol => self.prove(pass, true, out),
+            Tag::List => (0..node.label[0]).try_for_each(|_| self.prove(pass, one_symbol, out)),
             _ => Ok(()),
         }
+    }
+}
+
+/// Writes a node whose children follow, in its shortest form.
+#[inline]
+fn put_opened(node: Node<'_>, out: &mut Vec<u8>) {
+    match (node.tag, node.label) {
+        (Tag::Sum, _) => out.push(OPENED_SUM),
+        (Tag::List, &[children]) if children < SHORT_RANGE => out.push(SHORT_LIST + children),
+        _ => node.put(out),
     }
 }

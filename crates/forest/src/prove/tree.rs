@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tickproof_core::codec::{Encoded, Put};
-use tickproof_core::proof::node::{EpochLabel, Node};
+use tickproof_core::proof::node::{EpochLabel, NEAR_LINK, Node, SHORT_RANGE};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::query::Overlap;
 use tickproof_core::{Digest, Tag};
@@ -270,7 +270,10 @@ impl<'a> Walk<'a> {
             Stored::Strips(strips, place) => strips[offset as usize].link(place),
             Stored::Links(links) => links.get(older.count_ones() as usize),
         };
-        self.put_epoch(Tag::Link, epoch);
+        match epochs.end - 1 - epoch {
+            back if back < SHORT_RANGE.into() => self.out.push(NEAR_LINK + back as u8),
+            _ => self.put_epoch(Tag::Link, epoch),
+        }
         self.chain(chain, older, epochs.start..epoch, &link.older)?;
         if !self.closes(&(epoch..epoch + 1), &link.segment) {
             self.segment(epoch, link, top)?;

@@ -8,13 +8,13 @@ use tickproof_core::proof::stats::{Mark, Scale, Stats};
 use tickproof_core::proof::tile::Bar;
 use tickproof_core::proof::totals::Totals;
 
-use super::stats::{put_amounts, put_stats, put_steps};
+use super::stats::put_steps;
 
 /// Appends the label of a [`tickproof_core::Tag::Bar`].
 pub fn put_bar(epoch: u64, scale: Scale, stats: &Stats, out: &mut Vec<u8>) {
     out.put_varint(epoch);
     out.push(scale.0);
-    put_stats(stats, scale, Mark::default(), out);
+    stats.encode(scale, Mark::default(), out);
 }
 
 /// One lane's columns in the making.
@@ -44,7 +44,7 @@ impl Columns {
             sums.put_signed(low);
             (self.base, self.last.price) = (stats.low, stats.low);
         }
-        put_amounts(&stats.sums, scale, self.base, sums);
+        stats.sums.put_amounts(scale, self.base, sums);
         prices.put_signed(low.wrapping_sub(steps(self.last.price)));
         for price in [stats.high, stats.open.price, stats.close.price] {
             prices.put_varint(steps(price).abs_diff(low));

@@ -5,14 +5,12 @@ use tickproof_core::codec::Put;
 use tickproof_core::format1::LaneLabel;
 use tickproof_core::proof::totals::Totals;
 
-use super::stats::put_amounts;
-
 pub fn put_lane_label(label: &LaneLabel<'_>, out: &mut Vec<u8>) {
     out.put_blob(label.name.as_bytes());
     out.put_blob(label.next.as_bytes());
     out.push(label.totals.scale.0);
     out.put_varint(label.totals.sums.count);
-    put_amounts(&label.totals.sums, label.totals.scale, Price(0), out);
+    label.totals.sums.put_amounts(label.totals.scale, Price(0), out);
 }
 
 /// Appends what turns the table `old` into the later table `new`.
@@ -26,7 +24,7 @@ pub fn put_difference(old: &[Totals], new: &[Totals], out: &mut Vec<u8>) {
             out.push(new.scale.0);
         }
         if added.count > 0 {
-            put_amounts(&added, new.scale, Price(0), out);
+            added.put_amounts(new.scale, Price(0), out);
         }
     }
 }

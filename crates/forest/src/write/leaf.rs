@@ -1,9 +1,8 @@
 //! The trades of a leaf.
 
-use tickproof_core::codec::{Malformed, Put};
-use tickproof_core::proof::leaf::{Entry, HAS_REFERENCE, LARGE_MOVE, read_leaf};
-use tickproof_core::proof::stats::{Scale, Stats, ten_to};
-use tickproof_core::proof::summary::Summary;
+use tickproof_core::codec::Put;
+use tickproof_core::proof::leaf::{Entry, HAS_REFERENCE, LARGE_MOVE};
+use tickproof_core::proof::stats::{Scale, ten_to};
 
 /// Appends a leaf's label. `scale` and 10<sup>`time_power`</sup> must divide every entry's values.
 pub fn put_leaf<'a>(
@@ -33,11 +32,4 @@ pub fn put_leaf<'a>(
         }
         (last, last_steps) = (entry, steps);
     }
-}
-
-/// The summary of a leaf's trades.
-pub fn summarise_leaf(label: &[u8]) -> Result<Summary, Malformed> {
-    let mut sides = [Stats::EMPTY; 3];
-    let scale = read_leaf(label, |entry| sides[entry.side as usize].merge(&entry.stats()))?;
-    Ok(Summary { scale, sides })
 }

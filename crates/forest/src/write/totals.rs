@@ -4,7 +4,7 @@ use tickproof_core::codec::Put;
 use tickproof_core::proof::table::IDLE_RUN;
 use tickproof_core::proof::totals::{Depth, Totals};
 
-use super::stats::{put_steps, put_turnover, put_volume};
+use super::stats::put_steps;
 
 /// Appends what turns the earlier totals `old` into `new`. It is a zero byte if nothing has traded.
 #[inline]
@@ -15,12 +15,12 @@ pub fn put_change(new: &Totals, old: &Totals, depth: Depth, out: &mut Vec<u8>) {
         return;
     }
     out.extend(rescaled.then_some(new.scale.0));
-    put_volume(&added, new.scale, out);
+    added.put_volume(new.scale, out);
     if depth >= Depth::Close {
         put_steps(new.close, old.close, new.scale.price_unit(), out);
     }
     if depth == Depth::Turnover {
-        put_turnover(&added, new.scale, new.close, out);
+        added.put_turnover(new.scale, new.close, out);
     }
 }
 
