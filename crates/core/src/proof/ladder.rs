@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::stats::{Scale, Sums};
 use super::summary::Summary;
-use crate::codec::{Malformed, Reader};
+use crate::codec::{Malformed, Put, Reader};
 use crate::query::{Filter, Overlap};
 use crate::{Price, Qty};
 
@@ -16,6 +16,13 @@ pub enum Axis {
     /// Their prices.
     Price,
 }
+
+/// In a proof, in place of [`crate::Tag::Rungs`] by quantity: the label follows in [short](Coding::lengthen).
+pub const SHORT_RUNGS: u8 = 62;
+/// There, counts below this take two bits.
+pub const SHORT_COUNTS: u64 = 3;
+/// More than any genuine short label has. A false one could grow tenfold.
+const MAX_SHORT_BYTES: usize = 4096;
 
 /// Added to a price, which makes it an unsigned value in the same order.
 const PRICE_SHIFT: u64 = 1 << 63;
@@ -102,6 +109,35 @@ impl Coding {
     #[inline]
     pub fn base(&self, low: u64) -> Price {
         if self.axis == Axis::Qty { self.base } else { Price((low ^ PRICE_SHIFT).cast_signed()) }
+    }
+
+    /// The label of rungs by quantity from `floor` on, given its short form. That has each rung's counts in the low
+    /// bits of its rise, and divides its turnovers by a tick and, if it has only one, by its quantity.
+    pub fn lengthen(&self, floor: u64, short: &[u8]) -> Result<Vec<u8>, Malformed> {
+        if short.len() > MAX_SHORT_BYTES {
+            return Err(Malformed("too many rungs"));
+        }
+        let (reader, mut label) = (&mut Reader::new(short), Vec::with_capacity(2 * short.len()));
+        let (tick, mut lots) = (reader.signed()?, floor / self.unit());
+        let sides = self.sides.iter().filter(|present| **present).count();
+        while !reader.is_empty() {
+            let counts = reader.varint()?;
+            let (rise, is_wide) = (counts >> (2 * sides), counts >> (2 * sides) & 1 == 1);
+            let width = is_wide.then(|| reader.varint()).transpose()?;
+            [rise].into_iter().chain(width).for_each(|value| label.put_varint(value));
+            lots = lots.wrapping_add(rise >> 1).wrapping_add(width.unwrap_or(0));
+            for count in (0..sides).map(|side| counts >> (2 * side) & SHORT_COUNTS) {
+                label.put_varint(if count < SHORT_COUNTS { count } else { reader.varint()? });
+                if count > 0 && is_wide {
+                    label.put_varint(reader.varint()?);
+                }
+                if count > 0 {
+                    let steps = reader.varint()?.wrapping_mul(if is_wide { 1 } else { lots });
+                    label.put_signed(steps.cast_signed().wrapping_mul(tick));
+                }
+            }
+        }
+        Ok(label)
     }
 
     /// Reads a rung whose values are at least `floor`.

@@ -1,7 +1,7 @@
 //! Reads the sums that a filter matches from a ladder, opening only the parts that its bounds fall in.
 
 use crate::codec::{Encoded, Reader};
-use crate::proof::ladder::{Axis, Coding, Rung};
+use crate::proof::ladder::{Axis, Coding, Rung, SHORT_RUNGS};
 use crate::proof::node::Node;
 use crate::proof::pass::{Pass, Use};
 use crate::proof::stats::{Stats, Sums};
@@ -66,7 +66,10 @@ impl Climb<'_> {
         if self.settles(whole) {
             return Ok(Digest::decode(reader)?);
         }
-        let node = Node::read(reader)?;
+        let short =
+            reader.skip(SHORT_RUNGS).then(|| self.coding.lengthen(whole.low, reader.blob()?)).transpose()?;
+        let node =
+            short.as_ref().map_or_else(|| Node::read(reader), |label| Ok(Node { tag: Tag::Rungs, label }))?;
         let (label, mut floor) = (&mut Reader::new(node.label), whole.low);
         match node.tag {
             Tag::Fork if depth < MAX_DEPTH => {

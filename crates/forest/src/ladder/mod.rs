@@ -5,6 +5,7 @@
 
 mod extremes;
 mod rungs;
+mod short;
 mod tally;
 mod tree;
 
@@ -44,8 +45,11 @@ pub(crate) struct Ladders {
 impl Ladders {
     /// These and one more.
     pub fn with(mut self, ladder: &Ladder) -> Self {
-        self.roots[ladder.axis as usize] = Some(ladder.digest());
-        Self { extremes: self.extremes.or((ladder.axis == Axis::Qty).then_some(ladder.extremes.1)), ..self }
+        self.roots[ladder.coding.axis as usize] = Some(ladder.digest());
+        Self {
+            extremes: self.extremes.or((ladder.coding.axis == Axis::Qty).then_some(ladder.extremes.1)),
+            ..self
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,7 +87,7 @@ impl Ladders {
             out.push(SHORT_LADDERS + self.label()[0]);
         }
         for (axis, digest) in Axis::ALL.into_iter().zip(&self.roots) {
-            match climbed.filter(|ladder| ladder.axis == axis) {
+            match climbed.filter(|ladder| ladder.coding.axis == axis) {
                 Some(ladder) => ladder.prove(0, &pass.plan.filter, out),
                 None => digest.iter().for_each(|digest| digest.encode(out)),
             }

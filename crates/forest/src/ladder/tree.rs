@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use tickproof_core::codec::{Encoded, Put};
-use tickproof_core::proof::ladder::Axis;
+use tickproof_core::proof::ladder::{Axis, Coding};
 use tickproof_core::proof::node::Node;
 use tickproof_core::query::{Filter, Overlap};
 use tickproof_core::{Digest, Tag};
 
 use super::rungs::{Rung, Rungs, Writer};
+use super::short::put_short;
 use crate::body::Place;
 
 const LEAF_RUNGS: usize = 12;
@@ -18,7 +19,7 @@ const MAX_WEIGHED_DEPTH: u32 = 24;
 /// A ladder as a tree.
 #[derive(Debug)]
 pub(crate) struct Ladder {
-    pub(super) axis: Axis,
+    pub(super) coding: Coding,
     /// In pre-order.
     parts: Vec<Part>,
     nodes: Vec<u8>,
@@ -48,7 +49,7 @@ impl Ladder {
         let extremes = (coding.axis == Axis::Qty)
             .then(|| (stored[extremes.clone()].to_vec(), Digest::of(Tag::Extremes, &stored[extremes])));
         let (parts, nodes) = (Vec::with_capacity(rungs.len() / 3 + 1), Vec::with_capacity(16 * rungs.len()));
-        let ladder = Self { axis: coding.axis, parts, nodes, wide, extremes: extremes.unwrap_or_default() };
+        let ladder = Self { coding: *coding, parts, nodes, wide, extremes: extremes.unwrap_or_default() };
         let mut builder = Builder { ladder, rungs, writer: Writer::new(*coding), stored, edges };
         builder.subtree(0..rungs.len(), rungs[rungs.len() - 1].high, 0);
         builder.ladder
@@ -67,16 +68,19 @@ impl Ladder {
 
     /// Whether the filter cuts no rung.
     pub fn settles(&self, filter: &Filter) -> bool {
-        self.wide.iter().all(|(low, high)| self.axis.overlap(filter, *low..=*high) != Overlap::Cut)
+        self.wide.iter().all(|(low, high)| self.coding.axis.overlap(filter, *low..=*high) != Overlap::Cut)
     }
 
     /// Writes a part, of which the root is 0.
     pub(super) fn prove(&self, index: usize, filter: &Filter, out: &mut Vec<u8>) {
         let Part { values: (low, high), digest, node, upper } = &self.parts[index];
-        if self.axis.overlap(filter, *low..=*high) != Overlap::Cut {
+        if self.coding.axis.overlap(filter, *low..=*high) != Overlap::Cut {
             return digest.encode(out);
         }
-        out.extend_from_slice(&self.nodes[node.range()]);
+        let node = &self.nodes[node.range()];
+        if *upper > 0 || put_short(&self.coding, *low, node, out).is_none() {
+            out.extend_from_slice(node);
+        }
         if *upper > 0 {
             self.prove(index + 1, filter, out);
             self.prove(*upper as usize, filter, out);
