@@ -17,7 +17,7 @@ const EPOCHS: u64 = 80;
 const MODES: [Mode; 4] = [Mode::Drop, Mode::Forge, Mode::Alter, Mode::Swap];
 
 /// Each with a query that reads it, and whether that is under a signed node.
-const STRUCTURES: [(&str, &str, bool); 8] = [
+const STRUCTURES: [(&str, &str, bool); 9] = [
     (
         "totals and the last price",
         "SELECT close, vwap FROM trades WHERE symbol = 'COPPER' WINDOW 9s EVERY 1s",
@@ -29,7 +29,7 @@ const STRUCTURES: [(&str, &str, bool); 8] = [
         true,
     ),
     (
-        "a ladder by quantity",
+        "a ladder by quantity, in short",
         "SELECT vwap FROM trades WHERE symbol = 'COPPER' AND qty >= 2 WINDOW 9s EVERY 1s",
         true,
     ),
@@ -49,6 +49,11 @@ const STRUCTURES: [(&str, &str, bool); 8] = [
         false,
     ),
     ("a table's turnovers", "SELECT symbol, vwap FROM trades GROUP BY symbol WINDOW 9s EVERY 1s", false),
+    (
+        "summaries that are left out",
+        "SELECT * FROM trades WHERE symbol = 'COPPER' AND qty >= 9 WINDOW 9s EVERY 1s",
+        true,
+    ),
     ("tiles", "SELECT symbol, high, low FROM trades GROUP BY symbol WINDOW 9s EVERY 1s", false),
 ];
 

@@ -24,6 +24,7 @@ mod recordings;
 mod rig;
 mod rules;
 mod shapes;
+mod siblings;
 mod sizes;
 mod starts;
 mod stored;

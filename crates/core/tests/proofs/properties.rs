@@ -8,6 +8,7 @@ use tickproof_core::proof::plan::Scope;
 use tickproof_core::{Epoch, Keyring};
 use tickproof_forest::{Forest, Retention};
 
+use crate::bundles::serve_at_random;
 use crate::random;
 use crate::world::{Client, World};
 
@@ -159,6 +160,23 @@ fn reopened_and_restored_forests_prove_the_same() {
             let mut newcomer = world.subscribe(query, rng.random_range(0..=world.last()));
             newcomer.take_all(&forest.view());
             newcomer.assert_exact();
+        }
+    });
+}
+
+/// Few random queries are such. Their first window goes by every lane, and the rest by the market's.
+#[test]
+fn long_windows_over_the_market_with_two_bounds_are_exact() {
+    for_markets(12, |rng, world, _| {
+        for (columns, sign) in
+            [("count, vwap", ">="), ("open, high, low, close", ">="), ("close, volume", "<")]
+        {
+            let (price, qty) = (["0", "3", "2275"].choose(rng).unwrap(), ["1", "7.5"].choose(rng).unwrap());
+            let (window, step) = (rng.random_range(256..400), [1, 7, 50, 500].choose(rng).unwrap());
+            let query = format!(
+                "SELECT {columns} FROM trades WHERE price {sign} {price} AND qty {sign} {qty} WINDOW {window}00ms EVERY {step}00ms"
+            );
+            serve_at_random(rng, &mut [world.subscribe(&query, world.last() / 2)], 0);
         }
     });
 }

@@ -6,8 +6,10 @@ use std::ops::RangeInclusive;
 use tickproof_core::recording::{Entry, Extent, RecordingError, Replay, whole_frames};
 use tickproof_core::{Digest, Epoch, Feed, FeedFile};
 
+use crate::history::{EPOCHS, history};
 use crate::rig::{COUNT, Exchange, User};
 use crate::stored::stored;
+use crate::world::World;
 
 /// Of the results for `epochs`, each taken when it was the newest.
 fn record(exchange: &Exchange, query: &str, epochs: RangeInclusive<u64>) -> Vec<u8> {
@@ -146,4 +148,18 @@ fn a_recording_may_prove_only_so_many_results_that_it_never_delivers() {
         user.events();
         user.verifier.take_recording();
     }
+}
+
+#[test]
+fn a_recording_from_before_long_lists_and_two_bounds_were_treated_apart_is_exact() {
+    let world = World::new(&history(), EPOCHS);
+    let (entries, extents) = replay(world.feed, 0, &fs::read(stored("v2/old-shape", |_| {})).unwrap());
+    for (number, extent) in (0..).zip(extents.as_ref().unwrap()) {
+        let own = |entry: &Entry| match entry {
+            Entry::Result(query, answer) if *query == number => Some(answer.clone()),
+            _ => None,
+        };
+        world.oracle.assert_exact(&extent.query.text, &Vec::from_iter(entries.iter().filter_map(own)));
+    }
+    assert_eq!(Vec::from_iter(extents.unwrap().iter().map(|extent| extent.results)), [6, 6]);
 }

@@ -2,7 +2,7 @@
 
 use tickproof_core::Epoch;
 use tickproof_core::proof::pass::Pass;
-use tickproof_core::proof::plan::Plan;
+use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::proof::totals::Depth::{Close, Turnover, Volume};
 
@@ -69,4 +69,28 @@ fn only_an_aggregate_whose_start_moves_inside_its_first_window_has_a_leaving_edg
     let updates = [(100, 109), (100, 110), (130, 140), (140, 150), (150, 160)];
     assert_eq!(updates.map(|update| leaves("count", update)), [false, true, true, false, false]);
     assert!(!leaves("*", (100, 110)));
+}
+
+#[test]
+fn a_list_of_four_opens_its_nodes_with_their_parents_and_holds_no_page() {
+    let cuts = |rest: &str| {
+        let plan = plan("count", &format!("WHERE symbol IN ('A', 'B', {rest} WINDOW 10s EVERY 17s"));
+        let pass = Pass::entering(&plan, plan.schedule(Epoch(99)), 0, 100);
+        [160..192, 160..224].map(|epochs| pass.cut_at(&epochs).unwrap())
+    };
+    assert_eq!(["'C')", "'C', 'D')", "'C', 'D') AND qty > 1"].map(cuts), [[154, 138], [0, 170], [170, 170]]);
+}
+
+#[test]
+fn only_a_long_first_window_of_an_aggregate_with_two_bounds_goes_by_every_lane() {
+    for (columns, rest, first) in [
+        ("count", "price > 1 AND qty > 1 WINDOW 25600ms", Scope::Every),
+        ("count", "price > 1 AND qty > 1 WINDOW 25500ms", Scope::Market),
+        ("count", "price > 1 WINDOW 1m", Scope::Market),
+        ("count", "qty > 1 WINDOW 1m", Scope::Market),
+        ("*", "price > 1 AND qty > 1 WINDOW 1m", Scope::Market),
+    ] {
+        let plan = plan(columns, &format!("WHERE {rest}"));
+        assert_eq!([plan.scope(true), plan.scope(false)], [first, Scope::Market], "{rest}");
+    }
 }

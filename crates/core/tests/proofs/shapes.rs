@@ -2,8 +2,9 @@
 
 use tickproof_core::codec::Put;
 use tickproof_core::evidence::{Anchor, Bundle, Claim, Method, Update};
+use tickproof_core::proof::ladder::{Axis, Coding};
 use tickproof_core::proof::lane::{NAMED, WALKED};
-use tickproof_core::proof::node::Node;
+use tickproof_core::proof::node::{Node, OPENED_SUM, SHORT_LIST};
 use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Epoch, MAX_SYMBOL_BYTES, Price, Qty, Rejection, Seq, Tag};
@@ -150,4 +151,27 @@ fn tables_for_another_first_window_are_a_lie_unless_relays_could_differ_on_where
         let why = clients[0].offer(81, &Update { proof: &proof, ..update(&frame) }).unwrap_err();
         assert_eq!(matches!(why, Rejection::OutOfPlace { .. }), began_on_lanes, "{why}");
     }
+}
+
+#[test]
+fn a_summary_is_left_out_only_where_it_must_be_opened() {
+    // One trade of 1 billionth, in a list of one.
+    let tree =
+        [market_lane(""), vec![OPENED_SUM, SHORT_LIST + 1], node(Tag::Trades, &[0, 0, 0, 1, 0, 1])].concat();
+    let is_needless =
+        |query| rejection(query, Method::Trees, &tree) == Rejection::Shape("a summary is opened for nothing");
+    let queries = ["SELECT * FROM trades WINDOW 10s", "SELECT * FROM trades WHERE qty > 1 WINDOW 10s"];
+    assert_eq!(queries.map(is_needless), [false, true]);
+    let endless = [market_lane(""), vec![OPENED_SUM; 100_000]].concat();
+    assert_eq!(rejection(queries[0], Method::Trees, &endless), Rejection::Shape("the tree is too deep"));
+}
+
+#[test]
+fn short_rungs_grow_to_their_label_and_have_a_limit() {
+    let coding =
+        Coding { axis: Axis::Qty, scale: Scale::new(0, 1), base: Price(0), sides: [false, true, true] };
+    // A tick of 5. One buy of 3 lots, 2 ticks up; then 4 sells of 4 to 6 lots, 20 in all, 7 ticks of a lot up.
+    let short = [10, 2 << 4 | 1, 2, 3 << 4 | 3 << 2, 2, 4, 20, 7];
+    assert_eq!(coding.lengthen(20, &short), Ok(vec![2, 1, 60, 0, 3, 2, 0, 4, 20, 70]));
+    assert_eq!([4096, 4097].map(|bytes| coding.lengthen(0, &vec![0; bytes]).is_ok()), [true, false]);
 }

@@ -80,8 +80,8 @@ impl Prover {
             Evidence::Delegation(latest.delegation).encode(out);
         }
         let mut updates = std::mem::take(&mut self.updates);
-        // One query's updates stay in order: their moments rise, and one that is alone stays so.
-        updates.sort_by_key(|update| (update.edge, update.is_alone));
+        // One query's updates stay in order: their moments rise, and those that are alone come first.
+        updates.sort_by_key(|update| (update.edge, !update.is_alone));
         for group in updates.chunk_by(|a, b| (a.edge, a.is_alone) == (b.edge, b.is_alone)) {
             self.put_group(view, group, &mut streams, out);
         }

@@ -14,6 +14,7 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Format, Hasher, MAX_SYMBOLS, Rejection, Tag};
 
+pub(crate) use self::block::gcd;
 use self::block::{Block, Lane, Step, pick};
 use self::gathered::{Handover, Scratch};
 pub(crate) use self::past::{Carried, Past};
