@@ -20,6 +20,9 @@ The whole has not been run again since. These remained when last tried:
 | `Walk::subtree` | Expects extremes beside every ladder | A node without them would then fail to hash to the root. No test has such a node |
 | `Keyring::sharing`, `SignatureCache`, `Queue::push`, `Tree::update`, `TableWindow::rows` | Less caching or reserving, or more sorting | Only time or memory |
 | `Verifier::accept_update` | `<` to `<=` | Only an age of exactly 0 ns differs |
+| `Pieces::held_before` | `<` to `<=` | Its caller keeps only nodes that are cut, and one that starts at that edge is not |
+| `AggregateWindow::slide` | `<` to `<=` | It sorts when it need not. The sort is stable, and each lane's pieces are in order already |
+| `MAX_UNPROVEN_FINDINGS` | `<<` to `>>` | With no room, every proof is walked twice. Only time |
 
-**Still to be given a test or a reason:** the bounds in `Pass::leaving`, `Pass::cut_at`, `Pieces::held_before` and `AggregateWindow::slide`; the count of bytes in `Bundle::read`; `MAX_UNPROVEN_FINDINGS`;
-`Columns::clear`; and four fields that the readers of format 1 fill.
+`Pass::leaving`, `Pass::cut_at`, the count of bytes in `Bundle::read` and the four fields of format 1 had survivors too. With tests of the rules' own figures in `rules.rs`,
+`bundles.rs` and `limits.rs`, and the stored vectors, every mutant of them was applied again and caught. `Columns::clear` no longer exists.

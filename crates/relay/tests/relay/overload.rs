@@ -93,7 +93,7 @@ fn a_query_that_outgrows_its_budget_is_delayed_and_never_skipped() {
 #[test]
 fn first_windows_get_only_the_bandwidth_that_live_updates_leave() {
     let mut source = Source::new(2000);
-    source.step(60);
+    source.step(75);
     let limit = 1_000_000;
     let relay = source.relay(|config| (config.threads, config.limits.bytes_per_second) = (1, Some(limit)));
     let mut held = [Peer::held(&source, &relay, VWAP)];
