@@ -61,11 +61,11 @@ fn a_relay_may_die_between_the_results_of_a_catch_up() {
     world.exchange.trading = Trading::Few(4000);
     world.run(6000);
     world.exchange.trading = Trading::Few(2);
-    for _ in 0..10 {
+    for _ in 0..25 {
         let (user, first) = (world.join(NO_QUERY), Epoch(60));
         world.net.accesses[user].link = Some(world.net.add_link(Link::queueing(Unit::Bytes, 3e6, ms(1000))));
         world.subscribe(user, "SELECT * FROM trades WINDOW 100ms", Start::At(first));
-        world.run(50);
+        world.run(20);
     }
     let served: Vec<_> = world.users.iter().map(|user| user.results(0).len()).collect();
     assert!(served.iter().filter(|count| (1..50).contains(*count)).count() >= 3, "{served:?}");
