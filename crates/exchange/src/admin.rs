@@ -1,6 +1,7 @@
 //! What a node does for its operator.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -39,8 +40,10 @@ pub(crate) enum Order {
         old: NodeId,
         new: NodeId,
     },
-    /// Answered by an encoded `LogCopy`.
+    /// For the leader. Answered by an encoded `LogCopy`.
     CopyLog,
+    /// Answered by the signed relay list's serial and file, if there is one.
+    CopyRelays,
     /// An encoded [`FileId`]. Answered by that history file, or by `None` if it has expired.
     CopyFile(Vec<u8>),
 }
@@ -52,6 +55,7 @@ pub(crate) enum Answer {
     Status(Box<NodeStatus>),
     Log(Bytes),
     File(Option<Bytes>),
+    Relays(Option<(u64, Vec<u8>)>),
 }
 
 /// One node's view of itself and of the exchange.
@@ -77,6 +81,8 @@ pub struct NodeStatus {
     pub missing_files: u64,
     /// The signing key's serial; 0 until the node has any history.
     pub key_serial: u32,
+    /// The serial for a new key.
+    pub unused_key_serial: u32,
     /// The last epoch that this key may sign.
     pub key_last_epoch: u64,
     /// The members' addresses by number.
@@ -113,6 +119,7 @@ impl NodeStatus {
         let (term, log_bytes) = (consensus.elections(), consensus.log_bytes() as u64);
         let settled = consensus.is_settled();
         let ledger = shared.ledger.lock();
+        let key_serial = ledger.delegation.map_or(0, |key| key.serial);
         Self {
             id: *id,
             leading,
@@ -123,7 +130,8 @@ impl NodeStatus {
             trades: ledger.trades,
             log_bytes,
             missing_files,
-            key_serial: ledger.delegation.map_or(0, |key| key.serial),
+            key_serial,
+            unused_key_serial: key_serial.max(shared.shown_serial.load(Ordering::Relaxed)) + 1,
             key_last_epoch: ledger.delegation.map_or(0, |key| key.last.0),
             members,
             settled,
@@ -150,7 +158,9 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             shared.consensus.admit_member(old, new, member).await?;
         }
         Order::ReplaceMember { old, new } => shared.consensus.replace_member(old, new).await?,
+        Order::CopyRelays => return Ok(Answer::Relays(shared.outlet.server.relays_file())),
         Order::CopyLog => {
+            ensure!(shared.agreement.is_current(), "{}", shared.cold_start.lock());
             let (log, feed) = (shared.consensus.copy_log().await?, shared.feed);
             return Ok(Answer::Log(spawn_blocking(move || log.to_bytes(&feed.id.0)).await??.into()));
         }

@@ -1,18 +1,19 @@
 //! A copy of a running exchange, and a node's data made from one.
 //!
-//! A backup is a folder with the history files in `forest`, and the committed log in `log`. It holds no secret in the
-//! clear. What was signed after it is taken back from relays when the restored nodes start (`history`).
+//! A backup is a folder with the history files in `forest`, the committed log in `log`, and the list of relays. It holds
+//! no secret in the clear. What was signed after it is taken back from relays when the restored nodes start (`history`).
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Feed, Keyring};
-use tickproof_disk::{Lock, Readers, RealDisk};
+use tickproof_disk::{Disk, Lock, Readers, RealDisk};
+use tickproof_feed::RELAYS_FILE;
 use tickproof_forest::{FileId, Forest, ForestError, Kind, PAGE_EPOCHS, Retention, View};
 
 use crate::admin::Order;
@@ -36,11 +37,12 @@ pub struct Copied {
 
 impl Operator {
     /// Copies into `dir` every trade that was acknowledged before this call and has not expired. An earlier backup
-    /// there is extended, and stays good if this is interrupted.
+    /// there is read back, repaired and extended, and stays good if this is interrupted.
     pub async fn backup(&self, dir: &Path) -> Result<Copied> {
         let feed = *self.feed();
         let _lock = lock(dir)?;
-        let is_ours = |name: &str| [FOREST_DIR, LOG_FILE, "log.new"].contains(&name);
+        let is_ours =
+            |name: &str| [FOREST_DIR, LOG_FILE, RELAYS_FILE].contains(&name.trim_end_matches(".new"));
         for entry in fs::read_dir(dir)? {
             let name = entry?.file_name();
             ensure!(
@@ -52,15 +54,21 @@ impl Operator {
         let earlier = dir.join(LOG_FILE).exists().then(|| read_log(dir, &feed)).transpose()?;
         let earlier = earlier.map(|log| checkpoint_in(&log.image)).transpose()?.flatten();
 
-        let mut nodes = self.links_to_serving_nodes().await;
-        let newest =
-            nodes.last_mut().context("no member serves; `tickproof status` says what each waits for")?;
-        let log: Bytes = newest.ask(&Order::CopyLog).await?;
+        let mut nodes = self.links_to_serving_nodes().await?;
+        let log: Bytes = nodes.last_mut().context("there is no leader")?.ask(&Order::CopyLog).await?;
+        let mut relays = None;
+        for node in &mut nodes {
+            relays = relays.max(node.ask::<Option<(u64, Vec<u8>)>>(&Order::CopyRelays).await.ok().flatten());
+        }
         let mut copied = Copied::default();
         if let Some(forest) = open_forest(dir, &feed, &LogCopy::from_bytes(&feed.id.0, &log)?)? {
             let view = forest.view();
+            // A file that cannot be read counts as missing from then on.
+            view.archive().files().for_each(|id| drop(view.archive().export(id)));
             copied = fetch_missing(&view, &mut nodes).await?;
-            view.archive().sync_imported().with_context(|| format!("cannot write in {}", dir.display()))?;
+            // An interrupted run may have left files unsynced.
+            let synced = view.archive().sync_imported().and_then(|()| sync_files(&dir.join(FOREST_DIR)));
+            synced.with_context(|| format!("cannot write in {}", dir.display()))?;
             // Each page file names the one before, so the earlier backup's newest stands for all of its own.
             let joint = earlier.map(|at| FileId { kind: Kind::Page, page: at.epoch().0 / PAGE_EPOCHS });
             if let Some((id, Ok(bytes))) = joint.map(|id| (id, view.archive().export(id)))
@@ -69,11 +77,19 @@ impl Operator {
                 bail!("{} holds a history that the exchange has given up; use a new folder", dir.display());
             }
         }
-        let path = dir.join(LOG_FILE);
-        tickproof_disk::replace(&RealDisk, &path, &log, Readers::All)
-            .with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(copied)
+        relays.map(|(_, relays)| store(&dir.join(RELAYS_FILE), &relays)).transpose()?;
+        store(&dir.join(LOG_FILE), &log).map(|()| copied)
     }
+}
+
+fn store(path: &Path, bytes: &[u8]) -> Result<()> {
+    let stored = tickproof_disk::replace(&RealDisk, path, bytes, Readers::All);
+    stored.map(drop).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn sync_files(dir: &Path) -> io::Result<()> {
+    fs::read_dir(dir)?.try_for_each(|entry| fs::File::open(entry?.path())?.sync_data())?;
+    RealDisk.sync_folder(dir)
 }
 
 /// Asks the nodes in turn for each file that the archive lacks, and checks it against the view's head.
@@ -133,12 +149,18 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Copied> {
             } += 1;
         }
     }
+    let relays = from.join(RELAYS_FILE);
+    if relays.exists() {
+        let list = fs::read(&relays).with_context(|| format!("cannot read {}", relays.display()))?;
+        store(&dir.join(RELAYS_FILE), &list)?;
+    }
     log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
     Ok(copied)
 }
 
 fn lock(dir: &Path) -> Result<Lock> {
     fs::create_dir_all(dir)
+        .and_then(|()| RealDisk.sync_folder(&dir.join("..")))
         .and_then(|()| Lock::folder(dir))
         .with_context(|| format!("cannot use {}", dir.display()))
 }

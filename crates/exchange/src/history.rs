@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -31,6 +32,9 @@ const HEAR_EVERY: Duration = Duration::from_secs(5);
 
 /// How long one relay has to hand over its newest page.
 const FETCH_TIME: Duration = Duration::from_secs(30);
+
+/// How long it is asked before the next is too.
+const HEAD_START: Duration = Duration::from_millis(500);
 
 /// The least time between two heads in the log.
 const RECORD_GAP: Duration = Duration::from_millis(2);
@@ -82,7 +86,7 @@ async fn start_from_cold(shared: &Shared, term: Term, shown: &mut Shown) -> Resu
                 Finding::Contradicted => return declare_fork(shared, term, relay, head).await,
             }
         }
-        ahead.sort_by_key(|(_, head)| std::cmp::Reverse((head.serial, head.epoch)));
+        ahead.sort_by_key(|(_, head)| std::cmp::Reverse(rank(head)));
         let Some((first, newest)) = ahead.first() else {
             // A majority on another build would not come to the same head.
             if let Some(head) = unrecorded.into_iter().max_by_key(|head| head.epoch) {
@@ -99,21 +103,37 @@ async fn start_from_cold(shared: &Shared, term: Term, shown: &mut Shown) -> Resu
         );
         tracing::warn!(reason, "taking no trades");
         *shared.cold_start.lock() = reason;
-        for (relay, _) in ahead {
-            match fetch(shared, relay).await {
-                Ok(command) => {
-                    shared.consensus.propose(term, command).await.await.context("the lead was lost")?;
-                    break;
-                }
-                Err(error) => tracing::warn!(relay, "cannot take history back: {error:#}"),
-            }
+        if let Some(command) = fetch_newest(shared, &ahead).await {
+            shared.consensus.propose(term, command).await.await.context("the lead was lost")?;
         }
         sleep(REDIAL).await;
     }
 }
 
-/// The command that takes back the relay's newest page, if that verifies and is new.
-async fn fetch(shared: &Shared, relay: &str) -> Result<Command> {
+/// The first page that reaches the head of the first of `relays`, or failing that the newest that any hands over. So one
+/// that is silent, or gives a little at a time, holds up no other.
+async fn fetch_newest(shared: &Shared, relays: &[(&String, &Head)]) -> Option<Command> {
+    let mut pages = FuturesUnordered::from_iter((0..).zip(relays).map(|(place, (relay, _))| async move {
+        sleep(HEAD_START * place).await;
+        let page = fetch(shared, relay).await;
+        page.inspect_err(|error| tracing::warn!(relay, "cannot take history back: {error:#}")).ok()
+    }));
+    let (wanted, mut newest) = (rank(relays.first()?.1), None);
+    while let Some(page) = pages.next().await {
+        newest = newest.into_iter().chain(page).max_by_key(|(head, _)| rank(head));
+        if newest.as_ref().is_some_and(|(head, _)| rank(head) >= wanted) {
+            break;
+        }
+    }
+    newest.map(|(_, command)| command)
+}
+
+fn rank(head: &Head) -> (u32, Epoch) {
+    (head.serial, head.epoch)
+}
+
+/// The relay's newest head and the command that takes back its page, if that verifies and is new.
+async fn fetch(shared: &Shared, relay: &str) -> Result<(Head, Command)> {
     let (checkpoint, epochs) =
         timeout(FETCH_TIME, newest_page(&shared.feed, relay)).await.context("no answer in time")??;
     let (own, mut keyring) = (shared.outlet.view().context("starting")?, Keyring::new(shared.feed, 0));
@@ -122,6 +142,7 @@ async fn fetch(shared: &Shared, relay: &str) -> Result<Command> {
     let (view, command) = spawn_blocking(move || -> Result<_> {
         let mut view = own.at(checkpoint.as_ref(), &mut keyring)?;
         for epoch in &epochs {
+            epoch.check(&mut keyring)?;
             view = view.follow(Arc::clone(epoch), &mut keyring)?;
         }
         let same_epoch = signed.and_then(|own| epochs.iter().find(|it| it.epoch() == own.head.epoch));
@@ -133,7 +154,7 @@ async fn fetch(shared: &Shared, relay: &str) -> Result<Command> {
     .await??;
     let newest = view.latest().context("it has no epoch")?.head.head;
     ensure!(compare(shared, &newest).await == Finding::Lacking, "it has nothing new");
-    Ok(command)
+    Ok((newest, command))
 }
 
 /// Commits each head that a majority builds, upon which the nodes sign it.
@@ -230,7 +251,7 @@ async fn compare(shared: &Shared, head: &Head) -> Finding {
     }
 }
 
-/// Asks the operator's relays, every listed one, and those on any signed list that they hold, since this node's may be old.
+/// Asks the operator's relays, and every listed one. This node's list may be old, so it takes theirs meanwhile.
 async fn hear_relays(shared: &Shared, insist: bool) -> Shown {
     let (feed, deadline) = (shared.feed, Instant::now() + HEARING_TIME);
     let ask = |relay: String| async move {
@@ -241,21 +262,25 @@ async fn hear_relays(shared: &Shared, insist: bool) -> Shown {
             }
         }
     };
-    let mut asked = BTreeSet::from_iter([shared.outlet.server.relays(), shared.upstreams.clone()].concat());
-    let (mut answers, mut shown) =
-        (FuturesUnordered::from_iter(asked.iter().cloned().map(ask)), Shown::new());
-    let mut list_serial = 0;
-    while let Ok(Some((relay, answer))) = timeout_at(deadline, answers.next()).await {
+    let server = &shared.outlet.server;
+    let (mut asked, mut answers, mut shown) = (BTreeSet::new(), FuturesUnordered::new(), Shown::new());
+    loop {
+        let relays_changed = server.relays_changed();
+        let known = server.relays().into_iter().chain(shared.upstreams.iter().cloned());
+        answers.extend(known.filter(|relay| asked.insert(relay.clone())).map(ask));
+        let answer = tokio::select! {
+            answer = timeout_at(deadline, answers.next()) => answer,
+            () = relays_changed => continue,
+        };
+        let Ok(Some((relay, answer))) = answer else { return shown };
         let Some(Report { newest, relays, .. }) = answer else { continue };
-        if let Some(list) = relays.filter(|list| list.serial > list_serial && list.verify(&feed).is_ok()) {
-            list_serial = list.serial;
-            let listed = list.relays.iter().map(|relay| tickproof_feed::wire::endpoint(relay).to_owned());
-            answers.extend(listed.filter(|relay| asked.insert(relay.clone())).map(ask));
-        }
+        relays.into_iter().for_each(|list| server.offer_relays(list));
         let mut keyring = Keyring::new(feed, 0);
-        let verified =
-            newest.and_then(|(key, head)| keyring.admit(&key).and_then(|()| keyring.verify(&head)).ok());
-        shown.extend(verified.map(|head| (relay, *head.head())));
+        if let Some(Ok(head)) =
+            newest.map(|(key, head)| keyring.admit(&key).and_then(|()| keyring.verify(&head)))
+        {
+            shared.shown_serial.fetch_max(head.head().serial, Ordering::Relaxed);
+            shown.insert(relay, *head.head());
+        }
     }
-    shown
 }

@@ -119,7 +119,7 @@ async fn open_stream(
     let (next_row, fingerprint, last_ack) = {
         let ledger = shared.ledger.lock();
         let stream = ledger.streams.get(publisher, open.writer).map_err(End::Refused)?;
-        let kept_from = stream.acks.front().map_or(stream.next_row, |ack| ack.first_row);
+        let kept_from = stream.first_kept_row();
         if open.first_unseen_row < kept_from {
             let last = kept_from - 1;
             return Err(End::Refused(format!(
@@ -187,6 +187,10 @@ impl Acknowledger<'_> {
                 let refusal = stream.refusal.clone().map(|reason| (stream.next_row, reason)).or(invalid);
                 if let Some((_, reason)) = refusal.filter(|(refused_row, _)| *refused_row <= row) {
                     return Err(End::Refused(reason));
+                }
+                // Its next opening is refused, with the reason.
+                if row < stream.first_kept_row() {
+                    return Err(End::Dropped);
                 }
                 if ledger.streams.is_fading(stream) {
                     // No stream expects row 0, so this adds nothing, and only counts as a use.

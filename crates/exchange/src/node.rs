@@ -90,6 +90,7 @@ impl Node {
             door: watch::Sender::new(Err("starting".into())),
             upstreams: file.own_relays(),
             cold_start: Mutex::new(history::HEARING.into()),
+            shown_serial: Default::default(),
             warnings: Mutex::default(),
             seats: Mutex::default(),
         });
@@ -134,7 +135,7 @@ impl Node {
                 history::guard(&node),
                 warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),
-                node.outlet.fill_history(id, node.consensus.members()),
+                node.outlet.fill_history(id, node.consensus.members(), &node.upstreams),
             );
             Ok(())
         }));

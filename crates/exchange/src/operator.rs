@@ -106,7 +106,7 @@ impl Operator {
     /// Switches all nodes, between two epochs, to a new signing key that lasts for `life`. Returns its serial.
     pub async fn rotate_key(&self, life: Duration) -> Result<u32> {
         let (_, status) = self.wait_for_leader().await?;
-        let key = self.file.new_signing_key(status.key_serial + 1, Epoch(status.next_epoch), life);
+        let key = self.file.new_signing_key(status.unused_key_serial, Epoch(status.next_epoch), life);
         Ok(self.tell_leader(&Order::Rotate(key)).await?.key_serial)
     }
 
@@ -245,16 +245,13 @@ impl Operator {
         bail!("the exchange has no leader; `tickproof status` says what each node waits for")
     }
 
-    /// The one with the most trades comes last.
-    pub(crate) async fn links_to_serving_nodes(&self) -> Vec<OrderLink<'_>> {
-        let statuses =
-            self.status().await.into_iter().filter_map(|(address, status)| Some((address, status.ok()?)));
-        let mut serving = Vec::from_iter(statuses.filter(|(_, status)| status.serving));
-        serving.sort_by_key(|(_, status)| (status.trades, status.leading));
-        serving
-            .into_iter()
-            .map(|(address, _)| OrderLink { caller: &self.caller, address, link: None })
-            .collect()
+    /// The leader comes last.
+    pub(crate) async fn links_to_serving_nodes(&self) -> Result<Vec<OrderLink<'_>>> {
+        let (leader, _) = self.wait_for_leader().await?;
+        let serves = |(address, status): (_, Result<NodeStatus>)| status.ok()?.serving.then_some(address);
+        let others = self.status().await.into_iter().filter_map(serves).filter(|address| *address != leader);
+        let addresses = others.chain([leader.clone()]);
+        Ok(addresses.map(|address| OrderLink { caller: &self.caller, address, link: None }).collect())
     }
 
     async fn send(&self, address: &str, order: &Order, limit: Duration) -> Result<NodeStatus> {

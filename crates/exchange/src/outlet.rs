@@ -71,14 +71,23 @@ impl Outlet {
         self.server.missing_files() as u64
     }
 
-    /// Keeps node `id`'s history complete, from whoever the other members are, and failing them from relays.
-    pub(crate) async fn fill_history(&self, id: NodeId, mut members: watch::Receiver<Members>) {
+    /// Keeps node `id`'s history complete, from whoever the other members are and the operator's `upstreams`, and
+    /// failing them from the listed relays.
+    pub(crate) async fn fill_history(
+        &self,
+        id: NodeId,
+        mut members: watch::Receiver<Members>,
+        upstreams: &[String],
+    ) {
         loop {
             let mut others = members.borrow_and_update().addresses.clone();
             others.remove(&id);
-            let _filler = self.server.fill(others.into_values().map(|member| member.feed).collect());
-            if members.changed().await.is_err() {
-                return;
+            let sources = others.into_values().map(|member| member.feed).chain(upstreams.iter().cloned());
+            let (relays_changed, _filler) =
+                (self.server.relays_changed(), self.server.fill(sources.collect()));
+            tokio::select! {
+                changed = members.changed() => if changed.is_err() { return },
+                () = relays_changed => {}
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use parking_lot::Mutex;
 use tickproof_core::{Feed, Nonce};
@@ -33,6 +34,8 @@ pub(crate) struct Shared {
     pub(crate) upstreams: Vec<String>,
     /// What a leader that started from cold is waiting for, until it is current.
     pub(crate) cold_start: Mutex<String>,
+    /// The latest key under which a relay has shown a head, which a restored log may lack.
+    pub(crate) shown_serial: AtomicU32,
     /// What will stop the node unless the operator acts.
     pub(crate) warnings: Mutex<Vec<String>>,
     /// The connections that each publisher may still open.

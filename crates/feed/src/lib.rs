@@ -27,5 +27,6 @@ pub use fill::Filler;
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;
 pub use nonces::{Busy, Proofs};
+pub use roster::RELAYS_FILE;
 pub use server::Server;
 pub use wire::{CallError, Fork, PREFIX, Report};

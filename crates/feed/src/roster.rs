@@ -12,9 +12,15 @@ use tokio::task::spawn_blocking;
 
 use crate::wire::endpoint;
 
-const FILE: &str = "relays.bin";
+/// The file in a node's folder that holds its relay list.
+pub const RELAYS_FILE: &str = "relays.bin";
 /// The first bytes of that file, which end in its version.
 const MAGIC: &[u8] = b"TPL1";
+
+/// What [`RELAYS_FILE`] holds.
+pub(crate) fn stored(list: &RelayList) -> Vec<u8> {
+    [MAGIC, &list.to_bytes()].concat()
+}
 
 pub(crate) struct Roster {
     feed: Feed,
@@ -27,7 +33,7 @@ pub(crate) struct Roster {
 impl Roster {
     /// Starts from the list stored in `dir`, if that verifies, or else from the feed file's.
     pub fn open(file: &FeedFile, dir: &Path) -> Self {
-        let path = dir.join(FILE);
+        let path = dir.join(RELAYS_FILE);
         let stored = std::fs::read(&path).ok();
         let stored = stored.and_then(|bytes| RelayList::from_bytes(bytes.strip_prefix(MAGIC)?).ok());
         let signed = watch::Sender::new(stored.filter(|list| list.verify(&file.feed).is_ok()).map(Arc::new));
@@ -85,7 +91,7 @@ impl Roster {
         let mut changes = self.watch();
         while changes.changed().await.is_ok() {
             let (Some(list), path) = (self.signed(), self.path.clone()) else { continue };
-            let write = move || replace(&RealDisk, &path, &[MAGIC, &list.to_bytes()].concat(), Readers::All);
+            let write = move || replace(&RealDisk, &path, &stored(&list), Readers::All);
             if let Ok(Err(error)) = spawn_blocking(write).await {
                 tracing::warn!(%error, path = %self.path.display(), "cannot store the relay list");
             }

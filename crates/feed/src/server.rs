@@ -120,6 +120,23 @@ impl Server {
         self.node.roster.relays()
     }
 
+    /// Waits until [`relays`](Self::relays) may differ from what they were at this call.
+    pub fn relays_changed(&self) -> impl Future<Output = ()> + use<> {
+        let mut changes = self.node.roster.watch();
+        changes.mark_unchanged();
+        async move { _ = changes.changed().await }
+    }
+
+    /// Takes a list that verifies and is newer than its own.
+    pub fn offer_relays(&self, list: tickproof_protocol::RelayList) {
+        self.node.roster.offer(list).ok();
+    }
+
+    /// The signed list's serial, and the contents of [`RELAYS_FILE`](crate::RELAYS_FILE) for it.
+    pub fn relays_file(&self) -> Option<(u64, Vec<u8>)> {
+        self.node.roster.signed().map(|list| (list.serial, crate::roster::stored(&list)))
+    }
+
     /// Replaces the warnings in this node's [`crate::Report`].
     pub fn set_warnings(&self, warnings: Vec<String>) {
         self.node.standing.lock().warnings = warnings;

@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use openraft::async_runtime::WatchReceiver;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{LogIdOptionExt, RaftLogReader};
 use serde::{Deserialize, Serialize};
@@ -23,11 +22,12 @@ pub(crate) struct LogCopy {
 }
 
 impl Consensus {
-    /// Everything that this node has applied.
+    /// Everything that was committed before this call, which only a leader in touch with a majority can know.
     pub(crate) async fn copy_log(&self) -> Result<LogCopy> {
+        let last = self.raft()?.write_blank().await.context("the lead was lost; try again")?.log_id;
         let snapshot = self.snapshots.current().context("this node has no history yet")?;
         let first = snapshot.meta.last_log_id.next_index();
-        let end = self.raft()?.metrics().borrow_watched().last_applied.next_index().max(first);
+        let end = first.max(last.index + 1);
         let entries = self.log.clone().try_get_log_entries(first..end).await?;
         ensure!(entries.len() as u64 == end - first, "the log has moved on; try again");
         Ok(LogCopy { meta: snapshot.meta, image: snapshot.snapshot, entries })

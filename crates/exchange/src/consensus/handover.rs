@@ -1,13 +1,12 @@
 //! A leader gives way when it stops, when it alone is slow, or when it has lost its majority. Raft would keep it
 //! for as long as its heartbeats flow.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::local::{Consensus, MAX_LOG_BYTES};
@@ -24,9 +23,6 @@ const NAPS: u32 = 5;
 
 /// How long a member's word that it keeps up counts. Over a slow link, few answers get through.
 const ANSWER_LIFE: Duration = Duration::from_millis(1500);
-
-/// When each member said that it keeps up, unless it has said otherwise since.
-type KeepingUp = Mutex<BTreeMap<NodeId, Option<Instant>>>;
 
 /// A stage that is this late makes results late.
 const SLOW_MS: u64 = 250;
@@ -59,25 +55,21 @@ impl Lag {
 impl Consensus {
     /// Watches how this node keeps up, and as leader acts on it. Never returns.
     pub(super) async fn give_way_when_slow(&self, raft: &Raft) -> Result<()> {
-        let keeping_up = KeepingUp::default();
-        let asking = self.dialer.with_each(self.members(), Service::Consensus, |mut peer| {
-            let keeping_up = &keeping_up;
-            async move {
-                loop {
-                    sleep(2 * LOOK_EVERY).await;
-                    if raft.is_leader()
-                        && let Ok(keeps_up) = ask(&mut peer, Message::KeepsUp, ANSWER_LIFE).await
-                    {
-                        keeping_up.lock().insert(peer.id, bool::then(keeps_up, Instant::now));
-                    }
+        let asking = self.dialer.with_each(self.members(), Service::Consensus, |mut peer| async move {
+            loop {
+                sleep(2 * LOOK_EVERY).await;
+                if raft.is_leader()
+                    && let Ok(keeps_up) = ask(&mut peer, Message::KeepsUp, ANSWER_LIFE).await
+                {
+                    self.keeping_up.lock().insert(peer.id, bool::then(keeps_up, Instant::now));
                 }
             }
         });
-        tokio::join!(asking, self.watch_own_pace(raft, &keeping_up));
+        tokio::join!(asking, self.watch_own_pace(raft));
         Ok(())
     }
 
-    async fn watch_own_pace(&self, raft: &Raft, keeping_up: &KeepingUp) {
+    async fn watch_own_pace(&self, raft: &Raft) {
         let (mut applying, mut committing) = (Lag::default(), Lag::default());
         let (mut alone_since, mut blamed_link) = (None, None::<Instant>);
         let slow = Duration::from_millis(SLOW_MS);
@@ -104,7 +96,7 @@ impl Consensus {
                 && blamed_link.is_none_or(|at| at.elapsed() >= BLAME_LINK_EVERY);
 
             let cause = own.or(link.then_some("link")).filter(|_| raft.is_leader());
-            if cause.is_none() || !self.others_keep_up(keeping_up) {
+            if cause.is_none() || !self.others_keep_up() {
                 alone_since = None;
             } else if alone_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_FOR {
                 tracing::warn!(cause, "handing over the lead, since this node alone is slow");
@@ -139,19 +131,25 @@ impl Consensus {
     }
 
     /// Whether there is a majority without this node, in which nobody is slow.
-    fn others_keep_up(&self, keeping_up: &KeepingUp) -> bool {
-        let (members, keeping_up) = (self.members.borrow(), keeping_up.lock());
-        members.is_majority(|id| matches!(keeping_up.get(&id), Some(Some(at)) if at.elapsed() < ANSWER_LIFE))
+    fn others_keep_up(&self) -> bool {
+        self.members.borrow().is_majority(|id| self.has_kept_up(id))
     }
 
-    /// If this node leads, makes the most advanced follower lead, which spares the feed an election timeout. False if
-    /// that has not worked.
+    fn has_kept_up(&self, id: NodeId) -> bool {
+        matches!(self.keeping_up.lock().get(&id), Some(Some(at)) if at.elapsed() < ANSWER_LIFE)
+    }
+
+    /// If this node leads, makes the most advanced follower that keeps up lead, which spares the feed an election
+    /// timeout. False if that has not worked.
     pub(crate) async fn hand_over(&self) -> bool {
         let Ok(raft) = self.raft() else { return true };
         let voters = self.members.borrow().voters.clone();
         let progress = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
         let followers = progress.into_iter().filter(|(id, _)| *id != self.id && voters.contains(id));
-        let Some((successor, _)) = followers.max_by_key(|(_, matched)| *matched) else { return true };
+        let Some((successor, _)) = followers.max_by_key(|(id, matched)| (self.has_kept_up(*id), *matched))
+        else {
+            return true;
+        };
         raft.trigger().transfer_leader(successor).await.ok();
         self.successor_within(self.timing().allow(500, 3.0)).await
     }

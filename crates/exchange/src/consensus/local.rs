@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -57,6 +58,8 @@ pub(crate) struct Consensus {
     pub(super) keeper: Mutex<Keeper>,
     /// Whether this node's disk and signing keep up with the log.
     pub(super) keeps_up: AtomicBool,
+    /// When each member told this leader that it keeps up, unless it has said otherwise since.
+    pub(super) keeping_up: Mutex<BTreeMap<NodeId, Option<Instant>>>,
     pub(super) giving_way: watch::Sender<bool>,
     pub(super) brakes: Arc<Brakes>,
 }
@@ -95,6 +98,7 @@ impl Consensus {
             caught_up: watch::Sender::default(),
             keeper: Mutex::new(Keeper::new(boot)),
             keeps_up: AtomicBool::new(false),
+            keeping_up: Mutex::default(),
             giving_way: watch::Sender::default(),
             brakes: Arc::default(),
         })

@@ -40,9 +40,14 @@ impl Consensus {
 
     /// Gives the admitted node `new` the vote of `old`, which leaves for good. Can be repeated.
     pub(crate) async fn replace_member(&self, old: NodeId, new: NodeId) -> Result<()> {
-        let voters = self.members.borrow().voters.clone();
+        let Members { voters, sets, .. } = self.members.borrow().clone();
         ensure!(voters.contains(&old) || voters.contains(&new), "exchange-{old} is not a member");
         let voters: BTreeSet<_> = voters.into_iter().chain([new]).filter(|id| *id != old).collect();
+        ensure!(
+            sets.iter().all(|set| set.len() == voters.len()),
+            "that would change the number of members; replace exchange-{old} by a node from `members prepare`, after \
+             any replacement that is under way"
+        );
         self.raft()?.change_membership(voters, false).await.context(UNFINISHED)?;
         Ok(())
     }

@@ -218,6 +218,11 @@ impl Streams {
 }
 
 impl Stream {
+    /// The acknowledgements of the rows before this are no longer kept.
+    pub(crate) fn first_kept_row(&self) -> u64 {
+        self.acks.front().map_or(self.next_row, |ack| ack.first_row)
+    }
+
     pub(super) fn record(&mut self, ack: Ack) {
         if self.acks.len() == KEPT_ACKS {
             self.acks.pop_front();

@@ -145,3 +145,11 @@ fn a_wiped_member_finds_the_successors_of_all_that_it_was_configured_with() {
     assert_eq!(stream.publish(5).first_seq, 11);
     cluster.finish(15);
 }
+
+#[test]
+fn a_member_cannot_take_the_place_of_another() {
+    let cluster = Cluster::start(3);
+    let replaced = cluster.runtime.block_on(cluster.operator().replace_member(1, 2));
+    assert!(replaced.unwrap_err().to_string().contains("would change the number of members"));
+    assert_eq!(cluster.status(0).members.len(), 3);
+}

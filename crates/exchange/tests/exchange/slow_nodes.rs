@@ -76,3 +76,27 @@ fn a_slow_processor() {
     a_slow_follower_does_not_fill_the_log(Part::Processor);
     a_leader_that_alone_is_slow_gives_way(Part::Processor);
 }
+
+#[test]
+fn two_slow_nodes_of_five_do_not_hand_the_lead_to_each_other() {
+    let cluster = Cluster::start(5);
+    let mut stream = cluster.stream("a");
+    let roles = cluster.roles::<5>();
+    // Of equally advanced followers, the highest number is chosen.
+    let slow = [roles[0], roles[1..].iter().copied().max().unwrap()];
+    let slow = if slow[0] < 3 { [4, 3] } else { slow };
+    if !slow.contains(&roles[0]) {
+        let delay = &cluster.machines[&roles[0]].build_delay;
+        *delay.lock() = Duration::from_millis(60);
+        eventually("another leads", || slow.into_iter().find(|id| cluster.status(*id).leading));
+        *delay.lock() = Duration::ZERO;
+        cluster.wait_until_all_serve();
+    }
+    let term = cluster.status(0).term;
+    slow.iter().for_each(|id| *cluster.machines[id].build_delay.lock() = Duration::from_millis(60));
+    let leader = eventually("a sound node leads", || {
+        (0..5).map(|id| cluster.status(id)).find(|status| status.leading && !slow.contains(&status.id))
+    });
+    assert!(leader.term - term <= 2, "it took {} elections", leader.term - term);
+    stream.publish(5);
+}

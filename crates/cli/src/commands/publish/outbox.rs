@@ -23,11 +23,23 @@ const MAX_CATCH_UP: Duration = Duration::from_millis(250);
 
 /// The input does not continue the stream that it was to resume.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "{0}, so nothing was published; to continue that run, give it from its first row. \
-     To publish rows as new trades, give only those, and leave out --resume or name another --stream"
-)]
+#[error("{}, so nothing was published; {}", .0, self.advice())]
 pub struct OtherRows(Mismatch);
+
+impl OtherRows {
+    fn advice(&self) -> String {
+        match self.0 {
+            Mismatch::Unknown(rows) => {
+                format!("to go on, give only the rows after the first {rows}, and name another --stream")
+            }
+            _ => {
+                "to continue that run, give it from its first row. To publish rows as new trades, give only \
+                  those, and leave out --resume or name another --stream"
+                    .into()
+            }
+        }
+    }
+}
 
 #[derive(Default)]
 struct Outbox {
@@ -118,5 +130,17 @@ impl Pace {
             Some(late) => self.start += late.saturating_sub(MAX_CATCH_UP),
             None => thread::sleep((due - now).max(GATHER)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_from_before_the_upgrade_is_not_told_to_start_from_its_first_row() {
+        let told = OtherRows(Mismatch::Unknown(7)).to_string();
+        assert!(told.ends_with("give only the rows after the first 7, and name another --stream"), "{told}");
+        assert!(OtherRows(Mismatch::Different(7)).to_string().contains("give it from its first row"));
     }
 }

@@ -3,7 +3,8 @@
 //! Each node applies the log at its own pace. A faulty run may build any epoch wrongly, and all faulty runs alike. A
 //! node may restart, sound or faulty, with nothing: that stands for a new build, an old disk and an empty one. Whatever
 //! any run has said stays deliverable for ever. The lead may pass to any node between any two steps, and one member
-//! may be replaced. The nodes may start from copies, whose log ends in any epochs, while a relay holds any others.
+//! may be replaced. The nodes may start from copies, whose log ends in any epochs, while a relay holds any others. That
+//! relay always answers, with the newest head that was ever signed.
 
 use rustc_hash::FxHashSet;
 

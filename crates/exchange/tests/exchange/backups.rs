@@ -1,0 +1,103 @@
+//! `backup` and `restore`, beyond the case in which all goes well.
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use tickproof_feed::{Config, Follower, inspect, offer_relays};
+use tickproof_protocol::RelayList;
+
+use crate::cluster::{Cluster, eventually, fresh_addresses};
+
+const ALL: [u64; 3] = [0, 1, 2];
+
+/// Erases the stopped nodes, and starts them from the backup. Returns the files that each could not read.
+fn restore(cluster: &mut Cluster, from: &Path) -> u64 {
+    let mut missing = 0;
+    for id in ALL {
+        cluster.wipe(id);
+        let restored = cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), from));
+        missing = restored.unwrap().missing_files;
+    }
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    missing
+}
+
+fn relay(cluster: &Cluster, address: &str) -> Follower {
+    let config = Config::new(cluster.feed_file(), cluster.dir.path().join("relay"));
+    let follower = Follower::start(config, |_| {}).unwrap();
+    follower.listen(TcpListener::bind(address).unwrap()).unwrap();
+    follower
+}
+
+/// Stops the exchange once the relay has all that it signed.
+fn lose_the_exchange(cluster: &mut Cluster, relay: &str) {
+    cluster.join_only(&[]);
+    cluster.assert_halted();
+    let (feed, last) = (cluster.feed_file().feed, *cluster.witness.lock().heads.last_key_value().unwrap().0);
+    eventually("the relay has the feed", || {
+        let report = cluster.runtime.block_on(inspect(&feed, relay)).ok()?;
+        report.newest.filter(|(_, signed)| signed.head.epoch.0 == last)
+    });
+    cluster.kill(&ALL);
+    cluster.heal();
+}
+
+#[test]
+fn a_restored_exchange_hears_a_relay_that_was_listed_after_init() {
+    let (mut cluster, address) = (Cluster::start(3), fresh_addresses().address);
+    let (file, operator, backup) =
+        (cluster.feed_file(), cluster.operator(), cluster.dir.path().join("backup"));
+    let list = RelayList::sign(&file.feed, &operator.root_key(), 1, vec![address.clone()]);
+    for node in &file.upstreams {
+        cluster.runtime.block_on(offer_relays(&file.feed, node, &list)).unwrap();
+    }
+    let _relay = relay(&cluster, &address);
+    cluster.stream("before").publish(5);
+    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    cluster.stream("after").publish(5);
+    lose_the_exchange(&mut cluster, &address);
+
+    restore(&mut cluster, &backup);
+    cluster.wait_until_all_serve();
+    assert_eq!(cluster.status(0).trades, 10, "the relay holds ten acknowledged trades");
+    cluster.finish(10);
+}
+
+#[test]
+fn a_member_that_is_behind_does_not_turn_a_backup_back() {
+    let mut cluster = Cluster::start(3);
+    let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
+    let [a, b, behind] = cluster.roles();
+    cluster.isolate(&[behind]);
+    cluster.stream("a").publish(5);
+    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+
+    // The others are lost, and the hourly backup runs once more.
+    cluster.kill(&[a, b]);
+    let again = cluster.runtime.block_on(operator.backup(&backup));
+    cluster.kill(&[behind]);
+    cluster.heal();
+    restore(&mut cluster, &backup);
+    cluster.wait_until_all_serve();
+    assert_eq!(cluster.status(0).trades, 5, "the second backup said {again:?}");
+}
+
+#[test]
+fn a_backup_that_succeeds_has_no_damaged_file() {
+    let mut cluster = Cluster::start(3);
+    let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
+    cluster.stream("a").publish(1000);
+    cluster.wait_for_compaction();
+    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    // What a loss of power during that backup can leave: a pack's table, and zeros behind it.
+    for entry in std::fs::read_dir(backup.join("forest")).unwrap().flatten() {
+        if entry.file_name().to_str().unwrap().contains("trades") {
+            let mut bytes = std::fs::read(entry.path()).unwrap();
+            bytes[16 << 10..].fill(0);
+            std::fs::write(entry.path(), bytes).unwrap();
+        }
+    }
+    assert_eq!(cluster.runtime.block_on(operator.backup(&backup)).unwrap().missing_files, 0);
+    cluster.kill(&ALL);
+    assert_eq!(restore(&mut cluster, &backup), 0, "files that the restore could not read");
+}
