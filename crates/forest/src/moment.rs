@@ -2,13 +2,14 @@
 //! that it missed. Proving them from the newest head would take its lanes' trees, and twice the bytes.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::{Digest, SignedHead};
 
 use crate::directory::{BLOCK_LANES, Directory, Places};
 use crate::links::Strips;
+use crate::prove::Steps;
 use crate::state::State;
 use crate::{Cut, SignedEpoch};
 
@@ -56,6 +57,8 @@ pub(crate) struct Moments {
     /// Each with its size.
     moments: VecDeque<(Arc<Moment>, usize)>,
     bytes: usize,
+    /// Those to the last, if they have been prepared.
+    pub steps: Arc<OnceLock<Steps>>,
 }
 
 impl Moments {
@@ -64,7 +67,7 @@ impl Moments {
         let (directory, tables) = (state.directory.clone(), signed.details.tables);
         let moment = Moment { signed: signed.head, cut: signed.cut.clone(), directory, tables, strips };
         let bytes = moment.memory_bytes();
-        self.bytes += bytes;
+        (self.bytes, self.steps) = (self.bytes + bytes, Arc::default());
         self.moments.push_back((Arc::new(moment), bytes));
         while self.moments.len() > MAX_MOMENTS || (self.bytes > MAX_BYTES && self.moments.len() > 2) {
             self.bytes -= self.moments.pop_front().map_or(0, |(_, bytes)| bytes);

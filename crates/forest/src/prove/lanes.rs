@@ -4,11 +4,12 @@ use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::lane::{NAMED, Prices, SAME, WALKED};
-use tickproof_core::proof::pass::Use;
+use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::totals::{Depth, Totals};
 use tickproof_core::query::Overlap;
 
+use super::steps::Table;
 use super::tree::Walk;
 use crate::Unavailable;
 use crate::directory::Leaf;
@@ -76,21 +77,31 @@ impl Lanes {
     ) -> Result<bool, Unavailable> {
         let (view, epochs) = (walk.view, walk.pass.epochs());
         let before = view.moments.at(epochs.start).filter(|_| held);
+        let is_live = held && epochs.end == at.end() && at.end() == view.state.end;
+        let steps =
+            view.moments.steps.get().filter(|_| is_live).map_or(Table::None, |steps| steps.table(&walk.pass));
         for (lane, wanted) in self.each(&view.state, walk.pass.scope) {
             let Some((place, leaf)) = at.directory.find(lane) else { return Ok(false) };
             places.push(place);
-            let old = before.and_then(|before| before.directory.find(lane)).map(|(_, old)| old);
-            let (old, form) = (old.filter(|old| old.next == leaf.next), walk.out.len());
-            if old.is_some_and(|old| old.history == leaf.history) {
-                walk.out.push(SAME);
-                walk.met_idle_lane = true;
+            let form = walk.out.len();
+            if wanted && steps.put(place, &walk.pass, walk.out) {
+                walk.met_idle_lane |= walk.out[form] == SAME;
                 continue;
             }
-            walk.out.push(if old.is_some() { 0 } else { NAMED });
-            for lane in [lane, leaf.next].into_iter().filter(|_| old.is_none()) {
-                walk.out.put_blob(view.state.names.get(lane).as_bytes());
+            let old = before.and_then(|before| before.directory.find(lane)).map(|(_, old)| old);
+            let old = old.filter(|old| old.next == leaf.next);
+            if let Some(old) = old {
+                if !put_held(leaf, old, walk.out) {
+                    walk.met_idle_lane = true;
+                    continue;
+                }
+            } else {
+                walk.out.push(NAMED);
+                [lane, leaf.next]
+                    .into_iter()
+                    .for_each(|lane| walk.out.put_blob(view.state.names.get(lane).as_bytes()));
+                put_change(&leaf.totals, &Totals::ZERO, Depth::Turnover, walk.out);
             }
-            put_change(&leaf.totals, old.map_or(&Totals::ZERO, |old| &old.totals), Depth::Turnover, walk.out);
             if !wanted {
                 leaf.history.encode(walk.out);
             } else if held && walk.pass.to() == at.end() && follow(walk, leaf, old) {
@@ -106,14 +117,43 @@ impl Lanes {
     }
 }
 
+/// Starts a lane that the subscriber holds as `old`. Says whether it has changed, and so needs more.
+#[inline]
+fn put_held(leaf: &Leaf, old: &Leaf, out: &mut Vec<u8>) -> bool {
+    let has_changed = old.history != leaf.history;
+    out.push(if has_changed { 0 } else { SAME });
+    if has_changed {
+        put_change(&leaf.totals, &old.totals, Depth::Turnover, out);
+    }
+    has_changed
+}
+
+/// Writes all of a held lane that is followed by its totals.
+pub(super) fn put_held_totals(leaf: &Leaf, old: &Leaf, out: &mut Vec<u8>) {
+    if put_held(leaf, old, out) {
+        leaf.history.encode(out);
+    }
+}
+
+/// Writes all of one that is followed by its `links`.
+pub(super) fn put_held_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {
+    if put_held(leaf, old, out) {
+        put_links(leaf, old, links, out);
+    }
+}
+
+/// Whether the walk's bars may be taken as one.
+#[inline]
+pub(super) fn is_one_piece(pass: &Pass<'_>) -> bool {
+    pass.plan.columns < COLUMNS && matches!(pass.span_use(&pass.epochs()), Use::Take | Use::Skip)
+}
+
 /// Writes what leads from a held lane, which was `old` if that is known, to `leaf` without its tree, if anything does.
 #[inline]
 fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
     let (plan, epochs) = (walk.pass.plan, walk.pass.epochs());
     let is_idle = old.is_some_and(|old| old.totals.sums.count == leaf.totals.sums.count);
-    let is_one_piece =
-        || plan.columns < COLUMNS && matches!(walk.pass.span_use(&epochs), Use::Take | Use::Skip);
-    if plan.uses_bars && !is_idle && !is_one_piece() {
+    if plan.uses_bars && !is_idle && !is_one_piece(&walk.pass) {
         return false;
     } else if plan.uses_totals() {
         leaf.history.encode(walk.out);
@@ -129,15 +169,19 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
         }
         links.push(prices);
     }
+    put_links(leaf, old, &links, walk.out);
+    true
+}
+
+fn put_links(leaf: &Leaf, old: &Leaf, links: &[Prices], out: &mut Vec<u8>) {
     let (scale, mut last) = (leaf.totals.scale, old.totals.close);
     let tick = i64::try_from(leaf.tick).ok().filter(|tick| *tick > 0).unwrap_or(scale.price_unit());
-    walk.out.put_varint(links.len() as u64);
+    out.put_varint(links.len() as u64);
     if !links.is_empty() {
-        walk.out.put_signed(tick / scale.price_unit());
+        out.put_signed(tick / scale.price_unit());
     }
     for prices in links {
-        put_prices(&prices, std::mem::replace(&mut last, prices.close), tick, scale.qty_unit(), walk.out);
+        put_prices(prices, std::mem::replace(&mut last, prices.close), tick, scale.qty_unit(), out);
     }
-    leaf.tree.encode(walk.out);
-    true
+    leaf.tree.encode(out);
 }

@@ -4,6 +4,7 @@ mod bundle;
 mod held;
 mod lanes;
 mod segment;
+mod steps;
 mod stream;
 mod table;
 mod tree;
@@ -11,6 +12,7 @@ mod tree;
 use std::ops::Range;
 
 pub use bundle::{Packed, Packing};
+pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::evidence::Method;
 use tickproof_core::proof::pass::Pass;

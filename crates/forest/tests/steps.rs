@@ -1,0 +1,78 @@
+//! Prepared steps change no byte of any update.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::*;
+use tickproof_forest::{Batch, Forest, Packing, Prover, Retention, Stream, View};
+
+const COLUMNS: [&str; 5] = ["*", "vwap", "close, volume", "high, low", "open, close, count"];
+/// The first symbol is busy, and the last is absent until late.
+const CONDITIONS: [&str; 6] = [
+    "symbol = 'S0'",
+    "symbol = 'S20'",
+    "symbol IN ('S1', 'S15', 'S1z', 'S29')",
+    "symbol = 'S3' AND price > 97",
+    "symbol = 'S2' AND qty >= 98",
+    "side = 'buy' AND price > 99",
+];
+const WINDOWS: [&str; 4] = ["3s", "3s EVERY 1s", "2500ms EVERY 1s", "300ms EVERY 1s"];
+
+fn bundles(view: &View, streams: &mut [Stream]) -> Vec<Vec<u8>> {
+    let (mut prover, packing) = (Prover::default(), Packing { budget_bytes: usize::MAX, delegation: false });
+    let bundle = |stream| {
+        let mut out = Vec::new();
+        assert_eq!(prover.bundle(view, [(0, stream)], packing, &mut out).failed, []);
+        out
+    };
+    streams.iter_mut().map(bundle).collect()
+}
+
+#[test]
+fn updates_are_the_same_with_and_without_them() {
+    let (root, dir) = (RootKey::new(&[1; 32]), tempfile::tempdir().unwrap());
+    let feed = Feed { id: Digest::default(), root_key: root.public(), genesis_ns: 0, epoch_ns: 100_000_000 };
+    let delegation = root.delegate(&feed, 1, PublicKey::of(&[2; 32]), Epoch(0), Epoch::MAX);
+    let signer = Signer::new(&[2; 32], delegation).unwrap();
+    let mut forest = Forest::create(&dir, feed, Retention::FOR_EVER).unwrap();
+    let mut plain = Vec::new();
+    for (columns, condition) in
+        COLUMNS.iter().flat_map(|columns| CONDITIONS.map(|condition| (columns, condition)))
+    {
+        for (window, first) in WINDOWS.into_iter().zip(40..) {
+            let text = format!("SELECT {columns} FROM trades WHERE {condition} WINDOW {window}");
+            let plan = Plan::new(&feed, &text.parse().unwrap()).unwrap();
+            let schedule = plan.schedule(Epoch(first));
+            plain.push(Stream::new(plan, schedule.cursor(schedule.start_of(schedule.first), false)).unwrap());
+        }
+    }
+    let (mut stepped, mut random, mut next_seq, mut updates) =
+        (plain.clone(), SmallRng::seed_from_u64(1), 1, 0);
+    for epoch in (0..200).map(Epoch) {
+        let mut batch = Batch::new(Seq(next_seq));
+        for _ in 0..random.random_range(0..400) {
+            let symbol =
+                &format!("S{}", (random.random::<f64>().powi(6) * (20 + epoch.0 / 10) as f64) as u32);
+            // Now and then a number is so long that its step does not fit.
+            let finer =
+                if epoch.0 > 150 { random.random_range(0..1 << 60) >> random.random_range(0..60) } else { 0 };
+            let (price, qty) = (random.random_range(1..=100), random.random_range(1..=100));
+            let (price, qty) =
+                (Price(price * 1_000_000_000 + finer), Qty(qty * 1_000_000_000 + finer as u64));
+            batch.push(
+                feed.start_ns(epoch),
+                &Submission { symbol, price, qty, side: Side::Buy, reference: "" },
+            );
+            next_seq += 1;
+        }
+        let view = forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap();
+        // Some epochs are served late.
+        if epoch.0 % 17 > 0 {
+            let expected = bundles(&view, &mut plain);
+            view.prepare_steps();
+            assert_eq!(bundles(&view, &mut stepped), expected, "in epoch {epoch}");
+            updates += expected.iter().filter(|bundle| !bundle.is_empty()).count();
+        }
+    }
+    assert!(updates > 5000, "{updates}");
+}
