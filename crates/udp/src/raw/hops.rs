@@ -32,17 +32,48 @@ pub(super) struct Hops {
     index: u32,
     /// `None` while the interface is gone.
     card: Option<Card>,
-    /// By local and remote address: the place in `neighbours` and the MTU, unless the route leads elsewhere.
-    peers: FxHashMap<(IpAddr, IpAddr), Option<(u32, u16)>>,
+    peers: Peers,
     neighbours: Vec<Neighbour>,
     places: HashMap<IpAddr, u32>,
     looked_at: Instant,
+    reminded_at: Instant,
     questions: u32,
 }
 
 struct Neighbour {
     mac: Option<Mac>,
-    reminded_at: Instant,
+    /// Whether its next datagram is left to the kernel.
+    needs_reminder: bool,
+}
+
+/// The place in `neighbours` and the MTU, unless the route leads elsewhere.
+type Route = Option<(u32, u16)>;
+
+/// By local and remote address. Each family has its own table, so that the commoner takes few cache lines.
+#[derive(Default)]
+struct Peers {
+    v4: FxHashMap<u64, Route>,
+    v6: FxHashMap<(IpAddr, IpAddr), Route>,
+}
+
+impl Peers {
+    #[inline]
+    fn v4_key(from: IpAddr, to: IpAddr) -> Option<u64> {
+        let (IpAddr::V4(from), IpAddr::V4(to)) = (from, to) else { return None };
+        Some(u64::from(from.to_bits()) << 32 | u64::from(to.to_bits()))
+    }
+
+    #[inline]
+    fn get(&self, from: IpAddr, to: IpAddr) -> Option<Route> {
+        Self::v4_key(from, to).map_or_else(|| self.v6.get(&(from, to)), |key| self.v4.get(&key)).copied()
+    }
+
+    fn insert(&mut self, from: IpAddr, to: IpAddr, route: Route) {
+        match Self::v4_key(from, to) {
+            Some(key) => self.v4.insert(key, route),
+            None => self.v6.insert((from, to), route),
+        };
+    }
 }
 
 impl Hops {
@@ -53,10 +84,11 @@ impl Hops {
             netlink,
             name: name.into(),
             index,
-            peers: FxHashMap::default(),
+            peers: Peers::default(),
             neighbours: Vec::new(),
             places: HashMap::new(),
             looked_at: Instant::now(),
+            reminded_at: Instant::now(),
             questions: QUESTIONS,
         })
     }
@@ -67,7 +99,11 @@ impl Hops {
             return;
         }
         (self.looked_at, self.questions) = (now, QUESTIONS);
-        let mut forget = self.peers.len() >= MAX_PEERS;
+        if now - self.reminded_at >= REMIND_EVERY {
+            self.reminded_at = now;
+            self.neighbours.iter_mut().for_each(|neighbour| neighbour.needs_reminder = true);
+        }
+        let mut forget = self.peers.v4.len() + self.peers.v6.len() >= MAX_PEERS;
         while let Some(change) = self.netlink.change() {
             match change {
                 Change::Neighbour { interface, address, mac } if interface == self.index => {
@@ -78,7 +114,7 @@ impl Hops {
             }
         }
         if forget {
-            self.peers.clear();
+            self.peers = Peers::default();
             self.neighbours.clear();
             self.places.clear();
             let had_card = self.card.is_some();
@@ -96,29 +132,27 @@ impl Hops {
     #[inline]
     pub fn find(&mut self, from: IpAddr, to: IpAddr) -> Option<Hop> {
         let card = self.card?;
-        let known = self.peers.get(&(from, to)).copied();
-        let (place, mtu) = known.or_else(|| self.learn(from, to, card))??;
+        let (place, mtu) = self.peers.get(from, to).or_else(|| self.learn(from, to, card))??;
         let neighbour = &mut self.neighbours[place as usize];
-        if self.looked_at - neighbour.reminded_at >= REMIND_EVERY {
-            neighbour.reminded_at = self.looked_at;
+        if std::mem::take(&mut neighbour.needs_reminder) {
             return None;
         }
         Some(Hop { from: card.mac, to: neighbour.mac?, mtu: mtu.into() })
     }
 
     #[cold]
-    fn learn(&mut self, from: IpAddr, to: IpAddr, card: Card) -> Option<Option<(u32, u16)>> {
+    fn learn(&mut self, from: IpAddr, to: IpAddr, card: Card) -> Option<Route> {
         self.questions = self.questions.checked_sub(1)?;
         let route = self.netlink.route(from, to).filter(|route| route.interface == self.index);
         let learnt = route.map(|route| {
             let place = *self.places.entry(route.neighbour).or_insert_with(|| {
                 let mac = self.netlink.neighbour(self.index, route.neighbour);
-                self.neighbours.push(Neighbour { mac, reminded_at: self.looked_at });
+                self.neighbours.push(Neighbour { mac, needs_reminder: false });
                 self.neighbours.len() as u32 - 1
             });
             (place, route.mtu.unwrap_or(usize::MAX).min(card.mtu).min(u16::MAX.into()) as u16)
         });
-        self.peers.insert((from, to), learnt);
+        self.peers.insert(from, to, learnt);
         Some(learnt)
     }
 }

@@ -1,16 +1,16 @@
 //! Sends datagrams as whole Ethernet frames. Whatever is not a plain case is left to the ordinary socket.
 
+mod frame;
 mod hops;
 mod interface;
 mod netlink;
 mod xdp;
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use etherparse::PacketBuilder;
 use parking_lot::Mutex;
 
 use self::hops::{Hop, Hops};
@@ -19,8 +19,6 @@ use self::xdp::{MAX_PACKET_BYTES, Ring};
 use crate::queue::Queue;
 use crate::{Ends, Sent};
 
-/// The hops that a packet may take, as Linux has it by default.
-const HOP_LIMIT: u8 = 64;
 /// The IP and UDP headers, of IPv4 and of IPv6.
 const HEADER_BYTES: [usize; 2] = [28, 48];
 /// A longer train costs less through the socket, where it stays in one piece as far as the card.
@@ -64,8 +62,9 @@ impl Framer {
             let Some(hop) = found.next().flatten() else { return true };
             for datagram in queue.bytes[train.bytes.clone()].chunks(train.segment) {
                 let ports = [self.bound.port(), train.ends.remote.port()];
-                let taken =
-                    u64::from(ring.queue(|room| frame(&hop, addresses(train.ends), ports, datagram, room)));
+                let taken = u64::from(
+                    ring.queue(|room| frame::write(&hop, addresses(train.ends), ports, datagram, room)),
+                );
                 (sent.datagrams, sent.frames) = (sent.datagrams + taken, sent.frames + taken);
                 sent.refused += 1 - taken;
             }
@@ -74,16 +73,4 @@ impl Framer {
         self.is_flushed = ring.kick();
         self.is_flushed
     }
-}
-
-/// Writes a datagram's frame, and returns its length.
-#[inline]
-fn frame(hop: &Hop, addresses: [IpAddr; 2], [from, to]: [u16; 2], datagram: &[u8], room: &mut [u8]) -> usize {
-    let ethernet = PacketBuilder::ethernet2(hop.from, hop.to);
-    let packet = match addresses {
-        [IpAddr::V4(from), IpAddr::V4(to)] => ethernet.ipv4(from.octets(), to.octets(), HOP_LIMIT),
-        [IpAddr::V6(from), IpAddr::V6(to)] => ethernet.ipv6(from.octets(), to.octets(), HOP_LIMIT),
-        _ => unreachable!("both are of one family"),
-    };
-    packet.udp(from, to).write_to_slice(room, datagram).expect("it fits the MTU")
 }
