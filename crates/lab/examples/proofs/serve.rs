@@ -90,6 +90,7 @@ impl Counter {
             needs: Epoch(0),
             key_serial: 1,
             has_key: true,
+            is_trial: false,
             list_serial: None,
             nonce: None,
             cookie,
