@@ -50,7 +50,7 @@ fn updates_are_the_same_with_and_without_them() {
         (plain.clone(), SmallRng::seed_from_u64(1), 1, 0);
     for epoch in (0..200).map(Epoch) {
         let mut batch = Batch::new(Seq(next_seq));
-        for _ in 0..random.random_range(0..400) {
+        for _ in 0..random.random_range(0..2000) {
             let symbol =
                 &format!("S{}", (random.random::<f64>().powi(6) * (20 + epoch.0 / 10) as f64) as u32);
             // Now and then a number is so long that its step does not fit.
@@ -71,6 +71,7 @@ fn updates_are_the_same_with_and_without_them() {
             let expected = bundles(&view, &mut plain);
             view.prepare_steps();
             assert_eq!(bundles(&view, &mut stepped), expected, "in epoch {epoch}");
+            assert!(stepped.iter().map(Stream::cursor).eq(plain.iter().map(Stream::cursor)));
             updates += expected.iter().filter(|bundle| !bundle.is_empty()).count();
         }
     }

@@ -1,8 +1,10 @@
 //! Bundles: all that a subscriber needs to verify the next updates of some of its queries.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
-use tickproof_core::evidence::{Anchor, Evidence, SharedPaths, put_frame};
+use tickproof_core::evidence::{Anchor, Evidence, Method, SharedPaths, put_frame};
 use tickproof_core::{Epoch, SignedNode};
 
 use super::{Proven, Prover, Stream, TARGET_BYTES};
@@ -51,7 +53,12 @@ impl Prover {
         let mut failed = Vec::new();
         self.clear();
         let mut streams = SmallVec::<[_; FEW_STREAMS]>::from_iter(streams);
-        if streams.len() > FEW_STREAMS {
+        if let ([(id, stream)], Some(steps), false) =
+            (&mut streams[..], view.moments.steps.get(), packing.delegation)
+            && steps.bundle(view, *id, stream, out).is_some()
+        {
+            return Packed { updates: 1, failed };
+        } else if streams.len() > FEW_STREAMS {
             streams.iter_mut().for_each(|(_, stream)| stream.lanes.resolve(&view.state, &stream.plan));
             streams.sort_by_cached_key(|(_, stream)| {
                 (stream.due(), view.state.directory.places.of(stream.locality()))
@@ -232,10 +239,7 @@ impl Prover {
         out: &mut Vec<u8>,
         fill: impl FnOnce(&mut Vec<u8>),
     ) {
-        put_frame(out, *method as u8, |out| {
-            out.put_varint((*id).into());
-            Epoch(epochs.start).encode(out);
-            out.put_varint(epochs.end - epochs.start);
+        put_update(*method, *id, epochs, out, |out| {
             out.extend_from_slice(&self.proofs[proof[0].clone()]);
             fill(out);
             out.extend_from_slice(&self.proofs[proof[1].clone()]);
@@ -243,16 +247,33 @@ impl Prover {
     }
 }
 
+/// Writes the frame of an update, whose proof `fill` writes.
+#[inline]
+pub(super) fn put_update(
+    method: Method,
+    id: u32,
+    epochs: &Range<u64>,
+    out: &mut Vec<u8>,
+    fill: impl FnOnce(&mut Vec<u8>),
+) {
+    put_frame(out, method as u8, |out| {
+        out.put_varint(id.into());
+        Epoch(epochs.start).encode(out);
+        out.put_varint(epochs.end - epochs.start);
+        fill(out);
+    });
+}
+
 /// The node of a moment's cut that lies above all of `places`, if there is one.
 #[inline]
-fn signed_node(at: &Moment, mut places: impl Iterator<Item = u32>) -> Option<(Node, SignedNode)> {
+pub(super) fn signed_node(at: &Moment, mut places: impl Iterator<Item = u32>) -> Option<(Node, SignedNode)> {
     let first = places.next()?;
     let (height, signed) = at.cut.as_ref()?.above(&at.signed.head, first);
     places.all(|place| place >> height == first >> height).then_some(((height, first >> height), signed))
 }
 
 /// Writes the paths to a node, or else to the head.
-fn put_paths(at: &Moment, node: Option<Node>, wanted: &[Wanted], paths: &mut Paths<'_>) {
+pub(super) fn put_paths(at: &Moment, node: Option<Node>, wanted: &[Wanted], paths: &mut Paths<'_>) {
     if let Some((height, index)) = node {
         return at.directory.put_paths_under(height, index, wanted, paths);
     }

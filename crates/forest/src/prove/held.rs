@@ -39,6 +39,12 @@ impl Held {
         self.spans.as_ref().map_or(0, |spans| spans.capacity() * size_of::<Pending>())
     }
 
+    /// Whether a move of the horizon to `horizon` may cut anything.
+    #[inline]
+    pub fn is_cut(&self, horizon: u64) -> bool {
+        horizon >= self.next_cut
+    }
+
     /// Opens the held spans that a move of the horizon across `horizons` cuts. `first` ends the first window.
     /// `left` is scratch space.
     pub fn split(
@@ -49,7 +55,7 @@ impl Held {
         horizons: Range<u64>,
         left: &mut Vec<Pending>,
     ) -> Walked {
-        if horizons.end < self.next_cut {
+        if !self.is_cut(horizons.end) {
             return Ok(());
         }
         let (view, scope, mut known) = (walk.view, walk.pass.scope, self.spans.take());

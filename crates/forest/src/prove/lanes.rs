@@ -46,6 +46,13 @@ impl Lanes {
         self.opened.first().map_or(0, |(lane, _)| *lane)
     }
 
+    /// The lane of a query that names one symbol, if that has one and has been looked up.
+    #[inline]
+    pub fn only(&self, state: &State) -> Option<u32> {
+        let [(lane, true)] = self.opened[..] else { return None };
+        (self.resolved_at == state.lanes() as u32).then_some(lane)
+    }
+
     pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
         match scope {
             Scope::Named(_) => self.opened.len(),
@@ -84,8 +91,9 @@ impl Lanes {
             let Some((place, leaf)) = at.directory.find(lane) else { return Ok(false) };
             places.push(place);
             let form = walk.out.len();
-            if wanted && steps.put(place, &walk.pass, walk.out) {
-                walk.met_idle_lane |= walk.out[form] == SAME;
+            if wanted && let Some(step) = steps.get(place, &walk.pass) {
+                walk.out.extend_from_slice(step);
+                walk.met_idle_lane |= step == [SAME];
                 continue;
             }
             let old = before.and_then(|before| before.directory.find(lane)).map(|(_, old)| old);

@@ -3,13 +3,17 @@
 //! A lane's step is some tens of bytes, but it is made from ten cache lines that another core has just written. Here it
 //! is one or two. See `journal/relay-cost.md`.
 
+use tickproof_core::evidence::{Anchor, Method};
+use tickproof_core::proof::lane::SAME;
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::query::{Bounds, Overlap};
 use tickproof_core::{Price, Qty, SECOND};
 
+use super::Stream;
+use super::bundle::{put_paths, put_update, signed_node};
 use super::lanes::{is_one_piece, put_held_links, put_held_totals};
 use crate::View;
-use crate::directory::Leaf;
+use crate::directory::Paths;
 use crate::moment::Moment;
 
 /// The places that have steps. Later lanes seldom trade.
@@ -24,6 +28,14 @@ pub(crate) struct Steps {
     totals: [(u64, Vec<Step<(), 63>>); 2],
     /// By the chain of prices, over one epoch, each with the bounds of its trades.
     links: Vec<Step<Bounds, 95>>,
+    /// The signed node above each place, and then the path to that.
+    anchors: Vec<Step<Anchored, 253>>,
+}
+
+#[derive(Default)]
+struct Anchored {
+    anchor_bytes: u8,
+    siblings: u8,
 }
 
 /// What a proof has for one lane. It is empty if the lane has no such step, or that is too long.
@@ -43,19 +55,12 @@ pub(super) enum Table<'a> {
 }
 
 impl<T, const BYTES: usize> Step<T, BYTES> {
-    /// One for each place. `put` writes that from an old leaf to a new, and says something of it.
-    fn all(
-        before: Option<&Moment>,
-        at: &Moment,
-        mut put: impl FnMut(&Leaf, Option<&Leaf>, &mut Vec<u8>) -> T,
-    ) -> Vec<Self> {
-        let (Some(before), mut out) = (before, Vec::with_capacity(BYTES)) else { return Vec::new() };
+    /// One for each place. `put` writes it, and says something of it.
+    fn all(at: &Moment, mut put: impl FnMut(u32, &mut Vec<u8>) -> T) -> Vec<Self> {
+        let mut out = Vec::with_capacity(BYTES);
         let step = |place| {
-            let leaf = at.directory.at(place as u32);
-            let old =
-                before.directory.find(leaf.lane).map(|(_, old)| old).filter(|old| old.next == leaf.next);
             out.clear();
-            let about = put(leaf, old, &mut out);
+            let about = put(place as u32, &mut out);
             let length = if out.len() <= BYTES { out.len() as u8 } else { 0 };
             out.resize(BYTES, 0);
             Self { about, length, bytes: out[..].try_into().expect("it has that length") }
@@ -64,27 +69,62 @@ impl<T, const BYTES: usize> Step<T, BYTES> {
     }
 
     #[inline]
-    fn put(&self, out: &mut Vec<u8>) -> bool {
-        // A copy of a fixed length is a few instructions.
-        let end = out.len() + usize::from(self.length);
-        out.extend_from_slice(&self.bytes);
-        out.truncate(end);
-        self.length > 0
+    fn bytes(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
     }
 }
 
 impl Steps {
     fn new(view: &View, at: &Moment) -> Self {
         let from = [1, SECOND as u64 / view.feed().epoch_ns].map(|epochs| at.end().saturating_sub(epochs));
-        let totals = |leaf: &Leaf, old: Option<&Leaf>, out: &mut Vec<u8>| {
-            old.into_iter().for_each(|old| put_held_totals(leaf, old, out))
+        let held = |from, place| {
+            let leaf = at.directory.at(place);
+            let (_, old) = view.moments.at(from)?.directory.find(leaf.lane)?;
+            (old.next == leaf.next).then_some((leaf, old))
         };
-        let links = Step::all(view.moments.at(from[0]), at, |leaf, old, out| {
-            let prices = at.prices(leaf.lane);
-            old.inspect(|old| put_held_links(leaf, old, prices.as_slice(), out));
+        let totals = |from| {
+            Step::all(at, |place, out| {
+                held(from, place).into_iter().for_each(|(leaf, old)| put_held_totals(leaf, old, out))
+            })
+        };
+        let links = Step::all(at, |place, out| {
+            let prices = at.prices(at.directory.at(place).lane);
+            held(from[0], place).inspect(|(leaf, old)| put_held_links(leaf, old, prices.as_slice(), out));
             prices.map_or(NO_TRADES, |prices| prices.bounds())
         });
-        Self { totals: from.map(|from| (from, Step::all(view.moments.at(from), at, totals))), links }
+        let anchors = Step::all(at, |place, out| {
+            let Some((node, signed)) = signed_node(at, [place].into_iter()) else {
+                return Anchored::default();
+            };
+            Anchor::Node(signed).encode(out);
+            let (anchor_bytes, mut paths) = (out.len() as u8, Paths::new(out));
+            put_paths(at, Some(node), &[(place, Some(0))], &mut paths);
+            Anchored { anchor_bytes, siblings: paths.finish() as u8 }
+        });
+        Self { totals: from.map(|from| (from, totals(from))), links, anchors }
+    }
+
+    /// Appends the bundle of a stream's only due update, and advances the stream, if that is one step of one lane
+    /// that has traded, with nothing to open at the window's start. Most are.
+    #[inline]
+    pub(super) fn bundle(&self, view: &View, id: u32, stream: &mut Stream, out: &mut Vec<u8>) -> Option<()> {
+        let Stream { ref plan, schedule, known, holds, .. } = *stream;
+        let (end, place) = (view.state.end, view.state.directory.places.of(stream.lanes.only(&view.state)?));
+        let is_next = holds && schedule.next_end(known) == end && plan.renewal(&schedule).is_none();
+        let anchor = self.anchors.get(place as usize).filter(|anchor| is_next && anchor.length > 0)?;
+        if Pass::leaving(plan, schedule, known, end).is_some() && stream.held.is_cut(schedule.horizon(end)) {
+            return None;
+        }
+        let pass = Pass::entering(plan, schedule, known, end);
+        let step = self.table(&pass).get(place, &pass).filter(|step| *step != [SAME])?;
+        let (signed, paths) = anchor.bytes().split_at(anchor.about.anchor_bytes.into());
+        out.extend_from_slice(signed);
+        put_update(Method::Held, id, &(known..end), out, |out| {
+            out.extend_from_slice(step);
+            out.extend_from_slice(paths);
+        });
+        (stream.known, stream.siblings) = (end, anchor.about.siblings.into());
+        Some(())
     }
 
     /// Those for a walk over held lanes that ends at the newest edge.
@@ -100,18 +140,17 @@ impl Steps {
     }
 }
 
-impl Table<'_> {
-    /// Writes the step of a lane that the walk wants, if it is here.
+impl<'a> Table<'a> {
+    /// The step of a lane that the walk wants, if it is here.
     #[inline]
-    pub fn put(self, place: u32, pass: &Pass<'_>, out: &mut Vec<u8>) -> bool {
+    pub fn get(self, place: u32, pass: &Pass<'_>) -> Option<&'a [u8]> {
         let suits = |bounds| pass.plan.uses_bars || pass.plan.filter.overlap(bounds) == Overlap::Outside;
-        match self {
-            Self::None => false,
-            Self::Totals(steps) => steps.get(place as usize).is_some_and(|step| step.put(out)),
-            Self::Links(steps) => {
-                steps.get(place as usize).is_some_and(|step| suits(&step.about) && step.put(out))
-            }
-        }
+        let bytes = match self {
+            Self::None => return None,
+            Self::Totals(steps) => steps.get(place as usize)?.bytes(),
+            Self::Links(steps) => steps.get(place as usize).filter(|step| suits(&step.about))?.bytes(),
+        };
+        (!bytes.is_empty()).then_some(bytes)
     }
 }
 
