@@ -3,7 +3,8 @@
 
 use tickproof_core::FeedFile;
 use tickproof_core::evidence::{Evidence, split_frame};
-use tickproof_core::recording::{self, Replay};
+use tickproof_core::recording;
+use tickproof_session::recording::{Replay, whole_frames};
 use tickproof_feed::wire as feed;
 use tickproof_fuzz::random;
 use tickproof_protocol::{Datagram, Reply, Request, Tag};
@@ -41,7 +42,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = str::from_utf8(bytes).map(str::parse::<FeedFile>);
 
     let recording = [&recording::header(&random::feed()), bytes].concat();
-    _ = recording::whole_frames(&recording);
+    _ = whole_frames(&recording);
     _ = Replay::new(random::feed(), 0).read(&recording, &mut Vec::new());
 
     for opening in [&HANDSHAKE[..4], HANDSHAKE] {

@@ -9,7 +9,7 @@ use pyo3::create_exception;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tickproof_client::load_feed;
-use tickproof_core::recording::{self, Entry, Replay};
+use tickproof_session::recording::{self, Entry, Replay};
 
 use crate::errors::{file_error, load_error};
 use crate::offer::{Fields, Windows};

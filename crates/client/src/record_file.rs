@@ -5,8 +5,9 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use tickproof_core::Feed;
-use tickproof_core::recording::{self, whole_frames};
+use tickproof_core::recording;
 use tickproof_disk::Lock;
+use tickproof_session::recording::whole_frames;
 
 /// Where the bytes of [`Client::take_recording`](crate::Client::take_recording) go. While it is open, no other
 /// can be opened on the same file.

@@ -36,6 +36,7 @@ pub use number::{Decimal, NumberError, Price, Qty};
 pub use proof::schedule::Cursor;
 pub use query::{Column, Query, QueryError};
 pub use rejection::Rejection;
+pub use series::Series;
 pub use time_proof::{Nonce, TimeProof};
 pub use trade::{
     MAX_EPOCH_SYMBOLS, MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol,

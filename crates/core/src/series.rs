@@ -6,7 +6,7 @@ use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscrip
 
 /// A subscription, which begins anew where a change of clocks moves its results, and ends after its last.
 #[derive(Debug)]
-pub(crate) struct Series {
+pub struct Series {
     /// `None` after the last result.
     subscription: Option<Subscription>,
     irregular: Option<Box<(Feed, Query, Timetable)>>,

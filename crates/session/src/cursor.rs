@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::query::{Meaning, Timetable};
+use tickproof_core::query::Timetable;
 use tickproof_core::{Answer, Content, Digest, Epoch, Feed, Query, QueryError, Start};
+
+use crate::meaning::Meaning;
 
 const VERSION: u32 = 1;
 /// A disk writes this much whole or not at all, and so does a process that is killed.

@@ -5,6 +5,8 @@ mod address;
 mod cursor;
 mod first;
 mod interval;
+mod meaning;
+pub mod recording;
 mod relays;
 mod replays;
 mod stats;

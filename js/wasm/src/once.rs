@@ -6,7 +6,7 @@ use std::io::Write;
 
 use tickproof_core::Query;
 use tickproof_core::query::SYMBOLS;
-use tickproof_core::recording::{Entry, Replay};
+use tickproof_session::recording::{Entry, Replay};
 use tickproof_session::{IntervalError, query_over};
 
 use crate::memory::{attempt, throw};

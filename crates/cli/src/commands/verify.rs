@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use tickproof_client::load_feed;
-use tickproof_core::recording::{Entry, Extent, RecordingError, Replay};
 use tickproof_core::{Feed, Query};
+use tickproof_session::recording::{Entry, Extent, RecordingError, Replay};
 
 use crate::exit::{BadInput, bad_input};
 use crate::output::Stdout;

@@ -2,14 +2,12 @@
 
 mod filter;
 mod lex;
-mod meaning;
 mod parse;
 mod timetable;
 
 use std::{ops::Range, time::Duration};
 
 pub use filter::{Bounds, Filter, Overlap};
-pub use meaning::Meaning;
 pub use timetable::Timetable;
 
 use crate::Symbol;
@@ -44,8 +42,8 @@ pub struct Query {
     pub anchor: Option<Anchor>,
     /// The `DURING`, in nanoseconds since 1970.
     pub interval: Option<Range<u64>>,
-    /// Whether it is from an old recording, whose proofs have [another shape](crate::proof::plan::Plan::new).
-    pub(crate) has_old_shape: bool,
+    /// Whether it is from an old recording, whose proofs have [another shape](crate::proof::plan::Plan::new). No relay serves that.
+    pub has_old_shape: bool,
 }
 
 impl Query {

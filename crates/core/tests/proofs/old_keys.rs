@@ -1,7 +1,7 @@
 //! A relay that shows the delegations of many old keys cannot spoil a subscriber's recording.
 
 use tickproof_core::evidence::Evidence;
-use tickproof_core::recording::Replay;
+use tickproof_session::recording::Replay;
 
 use crate::rig::{COUNT, Exchange, User};
 

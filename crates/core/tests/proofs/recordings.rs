@@ -3,8 +3,8 @@
 use std::fs;
 use std::ops::RangeInclusive;
 
-use tickproof_core::recording::{Entry, Extent, RecordingError, Replay, whole_frames};
 use tickproof_core::{Digest, Epoch, Feed, FeedFile};
+use tickproof_session::recording::{Entry, Extent, RecordingError, Replay, whole_frames};
 
 use crate::history::{EPOCHS, history};
 use crate::rig::{COUNT, Exchange, User};

@@ -2,8 +2,8 @@
 
 use jiff::Timestamp;
 use tickproof_core::query::{SYMBOLS, Timetable};
-use tickproof_core::recording::{Entry, RecordingError};
 use tickproof_core::{Column, Content, Epoch, Event, Feed, Outcome, Query, SECOND, Start, Value};
+use tickproof_session::recording::{Entry, RecordingError};
 
 use crate::random;
 use crate::recordings::replay;

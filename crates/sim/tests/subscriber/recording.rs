@@ -1,9 +1,9 @@
 //! A recording yields just the results that its subscriber took, and no others.
 
-use tickproof_core::recording::{Entry, RecordingError, Replay, whole_frames};
 use tickproof_core::{Digest, Feed, Keyring, QueryId};
 use tickproof_liar::Mode;
 use tickproof_oracle::Seen;
+use tickproof_session::recording::{Entry, RecordingError, Replay, whole_frames};
 use tickproof_sim::{Activity, Trading};
 
 use super::DATAGRAMS;

@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 
-use super::{Column, Query, QueryError};
-use crate::Feed;
-use crate::proof::plan::Plan;
+use tickproof_core::proof::plan::Plan;
+use tickproof_core::{Column, Feed, Query, QueryError};
 
 /// Equal for two spellings of one query.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Meaning {
+pub(crate) struct Meaning {
     plan: Plan,
     columns: Vec<Column>,
     anchor: Option<(u16, String)>,

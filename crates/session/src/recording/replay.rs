@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::extents::{Extent, Extents};
-use super::{DELIVERED, HEADER_BYTES, MAGIC, OLD_QUERY, QUERY, checksum};
-use crate::codec::{Encoded, Malformed, Reader};
-use crate::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
-use crate::series::Series;
-use crate::{Answer, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection};
+use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
+use tickproof_core::recording::{DELIVERED, MAGIC, QUERY, checksum};
+use tickproof_core::{Answer, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection, Series};
 
+use super::HEADER_BYTES;
+use super::extents::{Extent, Extents};
+
+/// In place of [`QUERY`], for one whose proofs have the [old shape](Query::has_old_shape).
+const OLD_QUERY: u8 = 128;
 /// Results that may be proven ahead of their delivery: more than a subscriber ever holds.
 const MAX_UNDELIVERED: usize = 8192;
 
@@ -164,7 +167,8 @@ impl Replay {
             return Err(Malformed("a damaged query").into());
         }
         let query: Query = text.parse()?;
-        let proven = Query { has_old_shape: kind == OLD_QUERY, ..query.clone() };
+        let mut proven = query.clone();
+        proven.has_old_shape = kind == OLD_QUERY;
         let series = Series::new(self.keyring.feed(), &proven, first)?;
         let place = self.extents.place(&query, self.keyring.feed())?;
         self.queries.insert(id, Replayed { series, undelivered: VecDeque::new(), place });

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
+use tickproof_core::query::Timetable;
+use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError};
+
 use super::RecordingError;
-use crate::query::{Meaning, Timetable};
-use crate::{Answer, Content, Epoch, Feed, Query, QueryError};
+use crate::meaning::Meaning;
 
 /// The results that a recording proves for one query, with none missing between the first and the last.
 #[derive(Clone, Debug, PartialEq, Eq)]

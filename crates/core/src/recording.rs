@@ -5,41 +5,20 @@
 //! recording proves its results, and neither when they arrived nor that no more followed. Recordings
 //! of one feed may be joined end to end, in any order.
 
-mod extents;
-mod replay;
-
-pub use extents::Extent;
-pub use replay::{Entry, RecordingError, Replay};
-
-use crate::codec::{Encoded, Malformed, Put};
-use crate::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, Update, put_frame, split_frame};
+use crate::codec::{Encoded, Put};
+use crate::evidence::{Anchor, Evidence, Update, put_frame};
 use crate::{Delegation, Digest, Epoch, Feed, Tag};
 
 /// A recording's first bytes, which end in the format's version.
 pub const MAGIC: [u8; 4] = *b"TPR1";
-const HEADER_BYTES: usize = MAGIC.len() + 32;
-/// The kinds of frame that no relay sends.
-const OLD_QUERY: u8 = 128;
-const DELIVERED: u8 = 129;
-const QUERY: u8 = 131;
+/// The kind of frame that introduces a query.
+pub const QUERY: u8 = 131;
+/// The kind that says that a result was taken.
+pub const DELIVERED: u8 = 129;
 
 /// How a recording of `feed` starts.
 pub fn header(feed: &Feed) -> Vec<u8> {
     [&MAGIC[..], &feed.id.0].concat()
-}
-
-/// How many of `bytes` are whole headers and frames, with no check of what those hold.
-pub fn whole_frames(bytes: &[u8]) -> Result<usize, Malformed> {
-    let mut used = 0;
-    loop {
-        let rest = &bytes[used..];
-        let length = match rest.starts_with(&MAGIC) {
-            true => rest.get(..HEADER_BYTES).map(<[u8]>::len),
-            false => split_frame(rest, MAX_FRAME_BYTES)?.map(|(_, length)| length),
-        };
-        let Some(length) = length else { return Ok(used) };
-        used += length;
-    }
 }
 
 /// Writes a recording.
@@ -51,8 +30,8 @@ pub(crate) struct Recorder {
     anchor: Option<Anchor>,
 }
 
-/// Any query may be proven, so an edited one can verify too. This only catches damage.
-fn checksum(id: u32, first: Epoch, text: &str) -> Digest {
+/// What ends a query's frame. Any query may be proven, so an edited one can verify too. This only catches damage.
+pub fn checksum(id: u32, first: Epoch, text: &str) -> Digest {
     Digest::of(Tag::Name, &[&id.to_le_bytes(), &first.to_bytes()[..], text.as_bytes()].concat())
 }
 
