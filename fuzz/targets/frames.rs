@@ -4,11 +4,11 @@
 use tickproof_core::FeedFile;
 use tickproof_core::evidence::{Evidence, split_frame};
 use tickproof_core::recording;
-use tickproof_session::recording::{Replay, whole_frames};
 use tickproof_feed::wire as feed;
 use tickproof_fuzz::random;
 use tickproof_protocol::{Datagram, Reply, Request, Tag};
 use tickproof_relay::websocket::WebSocket;
+use tickproof_session::recording::{Replay, whole_frames};
 
 const HANDSHAKE: &[u8] = b"GET / HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
     Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";

@@ -16,6 +16,8 @@ use crate::{Digest, Rejection, Tag};
 
 /// Deeper than any genuine tree: the spine and a span of 2^48 epochs, a page, a market and a segment.
 const MAX_DEPTH: u32 = 300;
+/// How many nodes a summary that is left out counts as.
+const OPENED_SUM_WORK: usize = 3;
 /// Findings kept before their digest has matched. Two false bytes make one, which takes a hundred times that.
 const MAX_UNPROVEN_FINDINGS: usize = 1 << 16;
 
@@ -46,6 +48,8 @@ pub(crate) struct Walk<'a, 'r> {
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
     room: usize,
+    /// In nodes. A true proof has two bytes or more for each, so one-byte nodes make a false one little slower to reject.
+    work_left: usize,
     /// The summary that was opened last, for the ladders beneath it.
     above: Option<(Use, &'a [u8])>,
     /// Its matching trades, if a ladder has settled them.
@@ -62,11 +66,12 @@ impl<'a, 'r> Walk<'a, 'r> {
         reader: &'r mut Reader<'a>,
         mut check: impl FnMut(&mut Self) -> Result<T, Rejection>,
     ) -> Result<(T, Vec<Finding<'a>>), Rejection> {
-        let start = reader.clone();
+        let (start, work_left) = (reader.clone(), reader.rest().len() / 2 + MAX_DEPTH as usize);
         let mut walk = Self {
             pass,
             reader,
             findings: Vec::new(),
+            work_left,
             room: MAX_UNPROVEN_FINDINGS,
             above: None,
             climbed: None,
@@ -74,7 +79,7 @@ impl<'a, 'r> Walk<'a, 'r> {
         };
         let mut checked = check(&mut walk)?;
         if walk.findings.len() == walk.room {
-            (*walk.reader, walk.room, walk.above) = (start, usize::MAX, None);
+            (*walk.reader, walk.room, walk.above, walk.work_left) = (start, usize::MAX, None, work_left);
             walk.findings.clear();
             checked = check(&mut walk)?;
         }
@@ -96,7 +101,10 @@ impl<'a, 'r> Walk<'a, 'r> {
         if depth > MAX_DEPTH {
             return Err(Rejection::Shape("the tree is too deep"));
         }
-        if self.reader.skip(OPENED_SUM) {
+        let is_opened_sum = self.reader.skip(OPENED_SUM);
+        let work_left = self.work_left.checked_sub(if is_opened_sum { OPENED_SUM_WORK } else { 1 });
+        self.work_left = work_left.ok_or(Rejection::Shape("too many nodes for its length"))?;
+        if is_opened_sum {
             return self.opened_sum(symbol, epochs, depth);
         } else if let Some(back) = read_short(self.reader, NEAR_LINK) {
             let at = epochs.end.saturating_sub(1 + u64::from(back[0]));

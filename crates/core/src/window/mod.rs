@@ -203,7 +203,7 @@ impl Subscription {
                 vec![rows(groups)]
             }
             (Window::Trades(_) | Window::Aggregate(_), Method::Trees | Method::Held, _)
-                if !(old_head.is_some() && plan.uses_table() && plan.columns == 1) =>
+                if !(plan.uses_table() && plan.columns == 1) =>
             {
                 let renews = advance.renewal().is_some_and(|last| to > last);
                 if renews {

@@ -78,3 +78,16 @@ fn a_board_forgets_symbols_that_have_left_its_window() {
     });
     assert!(memories.iter().all(|bytes| *bytes < 64 << 10), "{memories:?} bytes for one symbol's row");
 }
+
+/// Lanes for a list of every symbol are a true proof of a board too, but would have it keep each symbol's every step.
+#[test]
+fn a_board_of_sums_is_not_proven_by_lanes() {
+    let world = World::new(&history(), EPOCHS);
+    // The first name has never traded, so the market's lane covers it.
+    for (columns, is_taken) in [("count", false), ("close", true)] {
+        let board = format!("SELECT symbol, {columns} FROM trades GROUP BY symbol WINDOW 1s");
+        let list = board.replace("GROUP", "WHERE symbol IN ('!', 'A', 'B', 'C') GROUP");
+        let frame = world.subscribe(&list, FIRST).peek(&world.views[FIRST as usize]).unwrap();
+        assert_eq!(world.subscribe(&board, FIRST).offer(FIRST, &update(&frame)).is_ok(), is_taken);
+    }
+}

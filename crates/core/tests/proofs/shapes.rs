@@ -175,3 +175,25 @@ fn short_rungs_grow_to_their_label_and_have_a_limit() {
     assert_eq!(coding.lengthen(20, &short), Ok(vec![2, 1, 60, 0, 3, 2, 0, 4, 20, 70]));
     assert_eq!([4096, 4097].map(|bytes| coding.lengthen(0, &vec![0; bytes]).is_ok()), [true, false]);
 }
+
+#[test]
+fn a_proof_has_two_bytes_for_each_node_and_six_for_each_summary_that_it_leaves_out() {
+    let trade = node(Tag::Trades, &[0, 0, 0, 1, 0, 1]);
+    for (nest, is_allowed) in [
+        (vec![SHORT_LIST + 1; 6], true),
+        (vec![SHORT_LIST + 1; 9], false),
+        (vec![OPENED_SUM; 1], true),
+        (vec![OPENED_SUM; 2], false),
+    ] {
+        let list = |child: Vec<u8>| [node(Tag::List, &[50]), child.repeat(50)].concat();
+        let proof = [market_lane(""), list(list([nest, trade.clone()].concat()))].concat();
+        let why = rejection("SELECT * FROM trades WINDOW 10s", Method::Trees, &proof);
+        assert_eq!(why != Rejection::Shape("too many nodes for its length"), is_allowed, "{why}");
+    }
+}
+
+#[test]
+fn the_densest_true_proof_is_within_that() {
+    let world = World::new(&trades(&Vec::from_iter((0..3000).map(|epoch| format!("{epoch} A 0 0")))), 3000);
+    world.subscribe("SELECT * FROM trades WINDOW 5m", 2999).catch_up(2999).assert_exact();
+}
