@@ -3,6 +3,7 @@
 #[macro_use]
 mod output;
 
+mod allocator;
 mod commands;
 mod connect;
 mod exit;
@@ -30,10 +31,6 @@ struct Cli {
     #[command(flatten)]
     logging: logging::Args,
 }
-
-/// Its huge pages save a relay an eighth of its proving, which is mostly cache and page-table misses.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let cli = Cli::parse();

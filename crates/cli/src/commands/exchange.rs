@@ -6,7 +6,7 @@ use anyhow::Result;
 use tickproof_exchange::{Node, NodeFile, Options};
 
 use crate::exit::bad_input;
-use crate::signals;
+use crate::{allocator, signals};
 
 /// Run one exchange node
 #[derive(clap::Args)]
@@ -25,7 +25,8 @@ pub struct Args {
 pub async fn run(Args { config, vouch }: Args) -> Result<()> {
     let stop = signals::stop()?;
     let file = NodeFile::load(&config).map_err(bad_input)?;
-    let node = Node::start(file, Options { vouch, ..Options::default() }).await?;
+    let node = Node::start(file, Options { vouch, on_view: Box::new(allocator::suit), ..Options::default() })
+        .await?;
     tokio::select! {
         error = node.failure() => return Err(error),
         () = stop => node.stop().await,

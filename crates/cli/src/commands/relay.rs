@@ -144,6 +144,9 @@ impl Args {
         loop {
             tokio::select! {
                 _ = interrupt.recv() => return Ok(()),
+                () = tokio::time::sleep(Duration::from_secs(1)) => {
+                    relay.view().inspect(|view| crate::allocator::suit(view));
+                }
                 _ = hangup.recv() => relay.reload(),
                 _ = terminate.recv() => break relay.drain(),
             }
