@@ -103,14 +103,31 @@ impl<'a> Reader<'a> {
             return self.varint_by_bytes();
         };
         let ends = !word & 0x8080_8080_8080_8080;
-        let (length, mut value) = (ends.trailing_zeros() / 8 + 1, word & (ends ^ ends.wrapping_sub(1)));
+        let (length, value) = (ends.trailing_zeros() / 8 + 1, word & (ends ^ ends.wrapping_sub(1)));
         if ends == 0 || (length > 1) & (value >> (8 * (length - 1)) == 0) {
             return self.varint_by_bytes();
         }
-        value = (value & 0x007f_007f_007f_007f) | (value & 0x7f00_7f00_7f00_7f00) >> 1;
-        value = (value & 0x0000_3fff_0000_3fff) | (value & 0x3fff_0000_3fff_0000) >> 2;
         self.rest = &self.rest[length as usize..];
-        Ok((value & 0x0fff_ffff) | (value & 0x0fff_ffff_0000_0000) >> 4)
+        Ok(without_high_bits(value))
+    }
+
+    /// Three varints. Short ones share a word, and then none waits for the length of the one before.
+    #[inline(always)]
+    pub fn three_varints(&mut self) -> Result<[u64; 3], Malformed> {
+        const HIGH: u64 = 0x8080_8080_8080_8080;
+        let word = self.rest.first_chunk().map_or(HIGH, |bytes| u64::from_le_bytes(*bytes));
+        let first = !word & HIGH;
+        let second = first & first.wrapping_sub(1);
+        let third = second & second.wrapping_sub(1);
+        // A last byte of zero after another is not the shortest form.
+        let overlong = first & word << 8 & !((word & !HIGH) + !HIGH) & (third ^ third.wrapping_sub(1));
+        if third == 0 || overlong != 0 {
+            return Ok([self.varint()?, self.varint()?, self.varint()?]);
+        }
+        let ([a, b, c], bits) =
+            ([first, second, third].map(|ends| ends.trailing_zeros() / 8 + 1), without_high_bits(word));
+        self.rest = &self.rest[c as usize..];
+        Ok([(0, a), (a, b), (b, c)].map(|(start, end)| (bits & !(u64::MAX << (7 * end))) >> (7 * start)))
     }
 
     fn varint_by_bytes(&mut self) -> Result<u64, Malformed> {
@@ -189,6 +206,14 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// The low seven bits of each byte, side by side.
+#[inline(always)]
+fn without_high_bits(mut word: u64) -> u64 {
+    word = (word & 0x007f_007f_007f_007f) | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    word = (word & 0x0000_3fff_0000_3fff) | (word & 0x3fff_0000_3fff_0000) >> 2;
+    (word & 0x0fff_ffff) | (word & 0x0fff_ffff_0000_0000) >> 4
+}
+
 /// Reads `bytes` as text.
 pub fn utf8(bytes: &[u8]) -> Result<&str, Malformed> {
     str::from_utf8(bytes).map_err(|_| Malformed("text is not UTF-8"))
@@ -213,6 +238,14 @@ pub trait Put {
 impl Put for Vec<u8> {
     #[inline]
     fn put_varint(&mut self, mut value: u64) {
+        // As in reading, a word is written whole where a loop would mispredict. It must not grow the buffer.
+        if value >> 28 == 0 && self.capacity() - self.len() >= 4 {
+            let (more, start) = ((value | 1).ilog2() * 37 >> 8, self.len());
+            let groups = (value & 0x3fff | value << 2 & 0x3fff_0000) as u32;
+            let word = groups + (groups & 0x3f80_3f80) | 0x0080_8080 >> (24 - 8 * more);
+            self.extend_from_slice(&word.to_le_bytes());
+            return self.truncate(start + 1 + more as usize);
+        }
         while value >= 0x80 {
             self.push(value as u8 | 0x80);
             value >>= 7;
@@ -263,8 +296,10 @@ mod tests {
     fn integers_round_trip_at_every_width() {
         for bits in 0..250u32 {
             for value in [(I256::ONE << bits) - 1, I256::ONE << bits, -(I256::ONE << bits)] {
-                let mut out = Vec::new();
+                let (mut out, mut roomy) = (Vec::new(), Vec::with_capacity(64));
                 out.put_wide_signed(value);
+                roomy.put_wide_signed(value);
+                assert_eq!(out, roomy);
                 assert_eq!(Reader::new(&out).wide_signed(), Ok(value));
                 assert_eq!(Reader::new(&out).signed().ok(), i64::try_from(value).ok());
             }
@@ -279,6 +314,10 @@ mod tests {
             });
             let (mut whole, mut single) = (Reader::new(&bytes), Reader::new(&bytes));
             assert_eq!((whole.varint(), whole.rest()), (single.varint_by_bytes(), single.rest()));
+            let (mut whole, mut single) = (Reader::new(&bytes), Reader::new(&bytes));
+            let singly =
+                (|| Ok([single.varint_by_bytes()?, single.varint_by_bytes()?, single.varint_by_bytes()?]))();
+            assert_eq!((whole.three_varints(), whole.rest()), (singly, single.rest()));
         }
     }
 

@@ -146,7 +146,7 @@ impl Body {
     pub(crate) fn rebuild(&self, threads: Threads) -> Result<Vec<Segment<'_>>, Malformed> {
         let mut top = Rebuild::new(&self.0, 0, if threads.are_several() { JOB_BYTES } else { 0 });
         if !self.0.is_empty() {
-            top.segment("", 0)?;
+            top.segment("", Depth::default())?;
         }
         top.reader.finish()?;
         let check = |child: Child| {
@@ -164,7 +164,15 @@ impl Body {
 struct Child {
     digest: Digest,
     place: Place,
-    depth: u32,
+    depth: Depth,
+}
+
+/// Where a node is in a body.
+#[derive(Clone, Copy, Default)]
+struct Depth {
+    nodes: u32,
+    /// Every trade lies under exactly one symbol.
+    in_symbol: bool,
 }
 
 struct Rebuild<'a> {
@@ -192,7 +200,7 @@ impl<'a> Rebuild<'a> {
         (self.len - self.reader.rest().len()) as u32
     }
 
-    fn segment(&mut self, name: &'a str, depth: u32) -> Result<Digest, Malformed> {
+    fn segment(&mut self, name: &'a str, depth: Depth) -> Result<Digest, Malformed> {
         let (offset, bytes) = (self.offset(), self.reader.rest());
         let digest = self.subtree(depth)?;
         let place = Place { offset, len: self.offset() - offset };
@@ -206,25 +214,24 @@ impl<'a> Rebuild<'a> {
         Ok(digest)
     }
 
-    fn subtree(&mut self, depth: u32) -> Result<Digest, Malformed> {
+    fn subtree(&mut self, depth: Depth) -> Result<Digest, Malformed> {
         let node = Node::read(&mut self.reader)?;
-        let mut hasher = node.hasher();
+        let (mut hasher, below) = (node.hasher(), Depth { nodes: depth.nodes + 1, ..depth });
         match (node.tag, node.label) {
-            _ if depth > MAX_DEPTH => return Err(Malformed("a body is too deep")),
-            (Tag::Trades, _) => {}
-            (Tag::Symbol, name @ [_, ..]) => _ = hasher.put(&self.segment(utf8(name)?, depth + 1)?.0),
+            _ if depth.nodes > MAX_DEPTH => return Err(Malformed("a body is too deep")),
+            (Tag::Trades, _) if depth.in_symbol => {}
+            (Tag::Symbol, name @ [_, ..]) if !depth.in_symbol => {
+                hasher.put(&self.segment(utf8(name)?, Depth { in_symbol: true, ..below })?.0);
+            }
             (Tag::List, [children]) => {
                 for _ in 0..*children {
-                    hasher.put(&self.subtree(depth + 1)?.0);
+                    hasher.put(&self.subtree(below)?.0);
                 }
             }
             (Tag::Sum, _) => {
                 let (digest, len) = (Digest::decode(&mut self.reader)?, self.reader.length()?);
-                let child = Child {
-                    digest,
-                    place: Place { offset: self.offset(), len: len as u32 },
-                    depth: depth + 1,
-                };
+                let child =
+                    Child { digest, place: Place { offset: self.offset(), len: len as u32 }, depth: below };
                 if len < self.job_bytes {
                     self.reader.take(len)?;
                     self.jobs.push(child);

@@ -51,11 +51,12 @@ pub fn read_leaf<'a>(label: &'a [u8], mut each: impl FnMut(&Entry<'a>)) -> Resul
         let flags = reader.byte()?;
         let small = flags.cast_signed() >> 3;
         let change = if small == LARGE_MOVE { reader.signed()? } else { small.into() };
+        let [seqs, time, qty] = reader.three_varints()?;
         entry = Entry {
             price: Price(entry.price.0.wrapping_add(change.wrapping_mul(scale.price_unit()))),
-            seq: Seq(entry.seq.0.wrapping_add(reader.varint()?)),
-            offset_ns: entry.offset_ns.wrapping_add(reader.varint()?.wrapping_mul(time_unit)),
-            qty: Qty(reader.varint()?.wrapping_mul(scale.qty_unit())),
+            seq: Seq(entry.seq.0.wrapping_add(seqs)),
+            offset_ns: entry.offset_ns.wrapping_add(time.wrapping_mul(time_unit)),
+            qty: Qty(qty.wrapping_mul(scale.qty_unit())),
             side: *Side::ALL.get(usize::from(flags & 3)).ok_or(Malformed("unknown side"))?,
             reference: if flags & HAS_REFERENCE == 0 { "" } else { reader.text()? },
         };

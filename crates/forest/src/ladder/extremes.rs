@@ -5,34 +5,48 @@
 use tickproof_core::codec::Malformed;
 use tickproof_core::proof::leaf::{Entry, read_leaf};
 use tickproof_core::proof::stats::{Mark, Scale};
-use tickproof_core::{Qty, Side};
+use tickproof_core::{Price, Qty, Seq, Side};
 
 use crate::write::put_leaf;
 
 /// The first, the last, the highest and the lowest of some trades. Of equal prices the earlier is taken.
+///
+/// Each is packed into a number of which the least wins, so that merging has no branch to mispredict.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Marks([Mark; 4]);
+#[repr(Rust, packed(8))]
+pub(crate) struct Marks([u128; 4]);
+
+/// Enough for most ladders.
+const USUAL_EXTREMES: usize = 48;
+/// Flipping it puts prices in the order of unsigned numbers.
+pub(super) const SIGN: u64 = 1 << 63;
 
 impl Marks {
-    #[inline]
-    pub fn of(trade: Mark) -> Self {
-        Self([trade; 4])
+    pub const NONE: Self = Self([u128::MAX; 4]);
+
+    #[inline(always)]
+    pub fn of(Mark { seq: Seq(seq), price }: Mark) -> Self {
+        let (price, pack) =
+            (price.0.cast_unsigned() ^ SIGN, |high, low| u128::from(high) << 64 | u128::from(low));
+        Self([pack(seq, price), pack(!seq, price), pack(!price, seq), pack(price, seq)])
     }
 
-    /// Takes in those of other trades, and says which of them are its own now.
+    /// One of the four.
+    #[inline]
+    fn get(&self, index: usize) -> Mark {
+        let (high, low) = ((self.0[index] >> 64) as u64, self.0[index] as u64);
+        let (seq, price) = [(high, low), (!high, low), (low, !high), (low, high)][index];
+        Mark { seq: Seq(seq), price: Price((price ^ SIGN).cast_signed()) }
+    }
+
+    /// Takes in those of other trades, and gives a bit for each that is its own now.
     #[inline(always)]
-    pub fn merge(&mut self, Self(theirs): &Self) -> [bool; 4] {
-        let ours = &mut self.0;
-        let beats = [
-            theirs[0].seq < ours[0].seq,
-            theirs[1].seq > ours[1].seq,
-            (theirs[2].price, ours[2].seq) > (ours[2].price, theirs[2].seq),
-            (theirs[3].price, theirs[3].seq) < (ours[3].price, ours[3].seq),
-        ];
-        for ((ours, theirs), beats) in ours.iter_mut().zip(theirs).zip(beats) {
-            *ours = *std::hint::select_unpredictable(beats, theirs, &*ours);
-        }
-        beats
+    pub fn merge(&mut self, other: &Self) -> u8 {
+        (0..4).fold(0, |beats, index| {
+            let (ours, theirs) = (self.0[index], other.0[index]);
+            self.0[index] = std::hint::select_unpredictable(theirs < ours, theirs, ours);
+            beats | u8::from(theirs < ours) << index
+        })
     }
 }
 
@@ -51,22 +65,37 @@ impl From<&Entry<'_>> for Fill {
     }
 }
 
-/// The marks that beat all before them, as trades in sequence order. They come from the largest quantity down.
-pub(crate) fn select(marked: impl Iterator<Item = (Qty, Side, Marks)>) -> Vec<Fill> {
-    let (mut sides, mut trades) = ([None::<Marks>; 3], Vec::new());
-    for (qty, side, marks) in marked {
-        let best = &mut sides[side as usize];
-        let beats = best.as_mut().map_or([true; 4], |best| best.merge(&marks));
-        best.get_or_insert(marks);
-        let start = trades.len();
-        for (mark, _) in marks.0.into_iter().zip(beats).filter(|(_, beats)| *beats) {
-            if !trades[start..].iter().any(|trade: &Fill| trade.mark == mark) {
-                trades.push(Fill { qty, side, mark });
+/// Picks the marks that beat all before them. They must come from the largest quantity down.
+pub(super) struct Extremes {
+    sides: [Marks; 3],
+    trades: Vec<Fill>,
+}
+
+impl Extremes {
+    pub fn new() -> Self {
+        Self { sides: [Marks::NONE; 3], trades: Vec::new() }
+    }
+
+    #[inline]
+    pub fn offer(&mut self, qty: Qty, side: Side, marks: &Marks) {
+        let (mut beats, start) = (self.sides[side as usize].merge(marks), self.trades.len());
+        if start == 0 {
+            self.trades.reserve(USUAL_EXTREMES);
+        }
+        while beats != 0 {
+            let mark = marks.get(beats.trailing_zeros() as usize);
+            if !self.trades[start..].iter().any(|trade| trade.mark.seq == mark.seq) {
+                self.trades.push(Fill { qty, side, mark });
             }
+            beats &= beats - 1;
         }
     }
-    trades.sort_unstable_by_key(|trade| trade.mark.seq);
-    trades
+
+    /// Them as trades, in sequence order.
+    pub fn finish(mut self) -> Vec<Fill> {
+        self.trades.sort_unstable_by_key(|trade| trade.mark.seq);
+        self.trades
+    }
 }
 
 /// Appends them in the form of a leaf's trades, without times.

@@ -11,7 +11,7 @@ use tickproof_core::proof::stats::Scale;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{I256, Price};
 
-use super::extremes::{self, Fill, Marks};
+use super::extremes::{self, Extremes, Fill, Marks};
 
 /// The most rungs by price, of which publishers could make one for each trade. With more there is no such ladder.
 pub(super) const MAX_PRICE_RUNGS: usize = 1024;
@@ -38,13 +38,15 @@ pub(super) fn key(axis: Axis, value: u64) -> u64 {
 /// The sums of one side of a rung.
 #[derive(Clone, Copy, Debug)]
 #[repr(Rust, packed(8))]
-pub(super) struct Amounts {
+pub(crate) struct Amounts {
     pub count: u64,
     pub volume: u128,
     pub turnover: i128,
 }
 
 impl Amounts {
+    pub const ZERO: Self = Self { count: 0, volume: 0, turnover: 0 };
+
     #[inline]
     pub fn add(&mut self, other: &Self) {
         self.count += other.count;
@@ -62,8 +64,7 @@ pub(super) struct Rung {
 }
 
 impl Rung {
-    pub const EMPTY: Self =
-        Self { low: u64::MAX, high: 0, sides: [Amounts { count: 0, volume: 0, turnover: 0 }; 3] };
+    pub const EMPTY: Self = Self { low: u64::MAX, high: 0, sides: [Amounts::ZERO; 3] };
 
     #[inline]
     pub fn add(&mut self, other: &Self) {
@@ -115,8 +116,8 @@ impl Rungs {
         rungs.extend(others);
         let mut trades = [&self.extremes[..], &other.extremes].concat();
         trades.sort_unstable_by_key(|trade| (Reverse(trade.qty), trade.mark.seq));
-        let extremes =
-            extremes::select(trades.iter().map(|trade| (trade.qty, trade.side, Marks::of(trade.mark))));
+        let mut extremes = Extremes::new();
+        trades.iter().for_each(|trade| extremes.offer(trade.qty, trade.side, &Marks::of(trade.mark)));
         let sides = [0, 1, 2].map(|side| sides[side] | other.coding.sides[side]);
         let coding = Coding {
             axis,
@@ -124,7 +125,8 @@ impl Rungs {
             base: base.min(other.coding.base),
             sides,
         };
-        Self { coding, reach: self.reach.max(other.reach), rungs, extremes }.within_limits()
+        Self { coding, reach: self.reach.max(other.reach), rungs, extremes: extremes.finish() }
+            .within_limits()
     }
 
     /// Appends it as it is stored: its coding, any extremes, and then its rungs. Returns where the extremes are, and
@@ -186,7 +188,15 @@ struct Unit {
 impl Unit {
     fn new(power: u8) -> Self {
         const FIFTH: i128 = (u128::MAX / 5 * 4 + 1).cast_signed();
-        Self { power: power.into(), inverse: FIFTH.wrapping_pow(power.into()) }
+        const INVERSES: [i128; 31] = {
+            let (mut inverses, mut power) = ([1i128; 31], 1);
+            while power < inverses.len() {
+                inverses[power] = inverses[power - 1].wrapping_mul(FIFTH);
+                power += 1;
+            }
+            inverses
+        };
+        Self { power: power.into(), inverse: INVERSES[usize::from(power)] }
     }
 
     #[inline]
@@ -236,7 +246,7 @@ impl Writer {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn put_wide(value: i128, out: &mut Vec<u8>) {
     match u64::try_from(value) {
         Ok(value) => out.put_varint(value),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Malformed};
+use tickproof_core::codec::Encoded;
 use tickproof_core::proof::bars::COLUMNS;
 use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::lane::Prices;
@@ -10,9 +10,8 @@ use tickproof_core::proof::node::{Node, PAGE_EPOCHS};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Format, Tag};
 
-use super::gathered::{Gathered, GatheredBlock};
+use super::gathered::{Added, Gathered, GatheredBlock};
 use super::past::Past;
-use crate::body::{Segment, summarise};
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
 use crate::ladder::{Both, Ladders, Of, SPAN_HEIGHT, SPAN_TRADES, tally_loose};
 use crate::links::{EMPTY, Strip, chain_base};
@@ -22,8 +21,6 @@ use crate::threads::Threads;
 
 /// The lanes that one thread seals at a time, where a block is shared out.
 const JOB_LANES: usize = 8;
-/// Lanes take turns over this many of a page's epochs to merge the rungs of the page before.
-const SETTLING_EPOCHS: u64 = 26;
 
 /// The top of one symbol's tree over time, or the market's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,43 +62,23 @@ pub(super) struct Step<'a> {
 }
 
 impl Step<'_> {
-    /// Adds segments, which come with their rising places, to the open page.
-    pub fn append(self, segments: &[(u32, &Segment<'_>)]) -> Result<(Strip, Vec<Traded>), Malformed> {
+    /// Adds segments, in the order of their places, to the open page.
+    pub fn append(self, segments: &mut [Added<'_>]) -> (Strip, Vec<Traded>) {
         let (epoch, offset, count) = (self.epoch, self.epoch % PAGE_EPOCHS, segments.len());
-        if segments.windows(2).any(|pair| pair[0].0 == pair[1].0) {
-            return Err(Malformed("a symbol has two segments in one epoch"));
-        }
         let (mut strip, mut traded) = (Strip::new(count), Vec::with_capacity(count));
         let (block, leaves) = (Arc::make_mut(self.block), Arc::make_mut(self.leaves));
-        self.gathered.resize_with(BLOCK_LANES, || None);
-        let gathered = pick(self.gathered, segments.iter().map(|(place, _)| *place as usize % BLOCK_LANES));
-        let added = self.threads.map(gathered.zip(segments).collect(), |(gathered, (place, segment))| {
-            let summary = summarise(segment.root)?;
-            let stats = Some(summary.total())
-                .filter(|stats| !stats.is_empty())
-                .ok_or(Malformed("a segment is empty"))?;
-            let gathered =
-                gathered.get_or_insert_with(|| Gathered::new(segment.name.is_empty(), self.format));
-            if gathered.settled.is_none() && offset >= u64::from(*place) % SETTLING_EPOCHS {
-                gathered.settled = Some(
-                    block.pasts[*place as usize % BLOCK_LANES]
-                        .settled(leaves.leaves[*place as usize % BLOCK_LANES].lane, self.format),
-                );
-            }
-            Ok((summary.scale, stats, gathered.add(offset as u8, segment, &summary, &stats)?.map(Arc::new)))
-        });
-        for ((place, segment), added) in segments.iter().zip(added) {
-            let (index, (scale, stats, ladder)) = (*place as usize % BLOCK_LANES, added?);
+        for &mut Added { place, segment, scale, ref stats, ref mut ladder } in segments {
+            let index = place as usize % BLOCK_LANES;
             let (lane, leaf) = (&mut block.lanes[index], &mut leaves.leaves[index]);
             let [bars, links] =
                 if lane.mask == 0 { [chain_base(epoch - offset, lane.spine); 2] } else { lane.chains };
             lane.chains = [
-                strip.push_bar(*place, bars, epoch, scale, &stats),
-                strip.links.push(links, epoch, segment, &stats, ladder),
+                strip.push_bar(place, bars, epoch, scale, stats),
+                strip.links.push(links, epoch, segment, stats, ladder.take()),
             ];
             lane.mask |= 1 << offset;
 
-            let prices = Prices::of(&stats);
+            let prices = Prices::of(stats);
             leaf.tree = Node::PAGE.digest(&lane.chains);
             (leaf.totals.sums, leaf.totals.scale) =
                 (leaf.totals.sums.plus(&stats.sums), leaf.totals.scale.common(scale));
@@ -119,7 +96,7 @@ impl Step<'_> {
             }));
             *self.changed |= 1 << index;
         }
-        Ok((strip, traded))
+        (strip, traded)
     }
 
     /// Turns each lane's open page, if it has trades, into a peak. Returns the block's part of the page file, and each

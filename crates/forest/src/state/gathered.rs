@@ -5,10 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Malformed, Put};
-use tickproof_core::proof::stats::Stats;
+use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Format, Symbol};
 
+use super::block::pick;
 use super::{Past, State};
 use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
@@ -21,6 +23,36 @@ use crate::write::Columns;
 const BATCH_TRADES: usize = 96;
 /// From this epoch of a page on none wait, which leaves little for its end.
 const LAST_BATCH_OFFSET: u8 = 29;
+/// Lanes take turns over this many of a page's epochs to merge the rungs of the page before.
+const SETTLING_EPOCHS: u64 = 26;
+/// The bytes of segments that one thread gathers at a time.
+const JOB_BYTES: usize = 24 << 10;
+
+/// What a lane's chains need of a segment that has been gathered.
+pub(super) struct Added<'a> {
+    pub place: u32,
+    pub segment: &'a Segment<'a>,
+    pub scale: Scale,
+    pub stats: Stats,
+    pub ladder: Option<Arc<Ladder>>,
+}
+
+/// Tallies of one epoch.
+struct EpochTallies {
+    /// The trades of the segment in hand, and their tally.
+    trades: Vec<Fill>,
+    own: QtyTally,
+    /// All symbols' segments so far, of which the market's is made so that no trade is read twice: the small ones'
+    /// trades, and the others' tally.
+    small: Vec<Fill>,
+    market: QtyTally,
+}
+
+impl EpochTallies {
+    fn new() -> Self {
+        Self { trades: Vec::new(), own: QtyTally::new(), small: Vec::new(), market: QtyTally::new() }
+    }
+}
 
 /// One lane's.
 #[derive(Debug)]
@@ -42,29 +74,30 @@ pub(super) struct Gathered {
 }
 
 impl Gathered {
-    pub fn new(is_market: bool, format: Format) -> Box<Self> {
+    fn new(is_market: bool, format: Format) -> Box<Self> {
         let has_ladders = format == Format::Two;
         let (summary, columns) = (Summary::EMPTY, Columns::default());
         Box::new(Self {
             summary,
             columns,
-            places: Vec::new(),
+            places: Vec::with_capacity(128),
             by_qty: has_ladders.then(QtyTally::new),
             by_price: (has_ladders && !is_market).then(PriceTally::new),
-            untallied: Vec::new(),
+            untallied: Vec::with_capacity(32),
             ladders: Vec::new(),
             settled: None,
         })
     }
 
     /// Adds the lane's segment of the epoch at `offset` in the page, and returns its ladder if it has one.
-    /// `stats` are the summary's total.
-    pub fn add(
+    /// `stats` are the summary's total. The market's segment comes after all others.
+    fn add(
         &mut self,
         offset: u8,
         segment: &Segment<'_>,
         summary: &Summary,
         stats: &Stats,
+        EpochTallies { trades, own, small, market }: &mut EpochTallies,
     ) -> Result<Option<Ladder>, Malformed> {
         self.summary.merge(summary);
         self.columns.push(offset, summary.scale, stats);
@@ -72,18 +105,27 @@ impl Gathered {
         self.places.put_varint(segment.place.len.into());
         let Self { by_qty: Some(by_qty), by_price, .. } = self else { return Ok(None) };
         if stats.sums.count <= SEGMENT_TRADES {
-            read_entries(segment.bytes, |trade| self.untallied.push(trade.into()))?;
+            let start = small.len();
+            read_fills(segment.bytes, small)?;
+            self.untallied.extend_from_slice(&small[start..]);
             if self.untallied.len() >= BATCH_TRADES || offset >= LAST_BATCH_OFFSET {
                 self.tally();
             }
             return Ok(None);
         }
-        let mut own = QtyTally::new();
-        read_entries(segment.bytes, |trade| {
-            own.add(trade.into());
-            by_price.iter_mut().for_each(|tally| tally.add(trade.into()));
-        })?;
-        by_qty.add_all(&own);
+        let own = match by_price {
+            Some(by_price) => {
+                own.clear();
+                trades.clear();
+                read_fills(segment.bytes, trades)?;
+                own.add(trades);
+                by_price.add(trades);
+                market.add_all(own);
+                own
+            }
+            None => market,
+        };
+        by_qty.add_all(own);
         Ok(own.rungs(summary).map(|rungs| Of::Segment(offset).build(&rungs, &mut self.ladders)))
     }
 
@@ -92,10 +134,8 @@ impl Gathered {
         let has_ladders = self.summary.sides.iter().map(|side| side.sums.count).sum::<u64>() >= PAGE_TRADES
             || !self.ladders.is_empty();
         if has_ladders {
-            for trade in &self.untallied {
-                self.by_qty.iter_mut().for_each(|tally| tally.add(*trade));
-                self.by_price.iter_mut().for_each(|tally| tally.add(*trade));
-            }
+            self.by_qty.iter_mut().for_each(|tally| tally.add(&self.untallied));
+            self.by_price.iter_mut().for_each(|tally| tally.add(&self.untallied));
             self.untallied.clear();
         }
         has_ladders
@@ -117,6 +157,10 @@ impl Gathered {
         };
         (if has_ladders { rungs() } else { Both::default() }, loose)
     }
+}
+
+fn read_fills(segment: &[u8], trades: &mut Vec<Fill>) -> Result<(), Malformed> {
+    read_entries(segment, |trade| trades.push(trade.into()))
 }
 
 /// A block's, by place. It is empty until one of its lanes trades.
@@ -144,25 +188,78 @@ impl State {
     /// It is worked out again if an earlier successor, even a failed one, has taken it.
     pub(super) fn take_scratch(&self) -> Scratch {
         let handed = self.scratch.0.lock().take();
-        handed.unwrap_or_else(|| self.gather().expect(GENUINE))
+        handed.unwrap_or_else(|| self.gather_again().expect(GENUINE))
     }
 
-    fn gather(&self) -> Result<Scratch, Malformed> {
+    fn gather_again(&self) -> Result<Scratch, Malformed> {
         let mut scratch = Scratch::default();
-        scratch.blocks.resize_with(self.blocks.len(), Vec::new);
-        for (offset, (_, body)) in (0..).zip(&self.bodies) {
-            for segment in body.rebuild(Threads::NONE)? {
-                let (place, summary) = (
-                    self.directory.places.of(self.names.cover(segment.name)) as usize,
-                    summarise(segment.root)?,
-                );
-                let block = &mut scratch.blocks[place / BLOCK_LANES];
-                block.resize_with(BLOCK_LANES, || None);
-                let gathered = block[place % BLOCK_LANES]
-                    .get_or_insert_with(|| Gathered::new(segment.name.is_empty(), self.format));
-                gathered.add(offset, &segment, &summary, &summary.total())?;
-            }
+        for (epoch, body) in (self.page_start()..).zip(&self.bodies) {
+            let segments = body.rebuild(Threads::NONE)?;
+            let place = |segment: &Segment<'_>| self.directory.places.of(self.names.cover(segment.name));
+            let mut by_place = Vec::from_iter(segments.iter().map(|segment| (place(segment), segment)));
+            by_place.sort_unstable_by_key(|(place, _)| *place);
+            self.gather(epoch, &by_place, &mut scratch, Threads::NONE)?;
         }
         Ok(scratch)
+    }
+
+    /// Adds the segments of `epoch`, which come with their rising places, to what their lanes have gathered.
+    pub(super) fn gather<'a>(
+        &self,
+        epoch: u64,
+        by_place: &[(u32, &'a Segment<'a>)],
+        scratch: &mut Scratch,
+        threads: Threads,
+    ) -> Result<Vec<Added<'a>>, Malformed> {
+        let block_of = |(place, _): &(u32, _)| *place as usize / BLOCK_LANES;
+        let runs = || by_place.chunk_by(|a, b| block_of(a) == block_of(b));
+        scratch.blocks.resize_with(self.blocks.len(), Vec::new);
+        let mut lanes = Vec::with_capacity(by_place.len());
+        for (block, run) in pick(&mut scratch.blocks, runs().map(|run| block_of(&run[0]))).zip(runs()) {
+            block.resize_with(BLOCK_LANES, || None);
+            lanes.extend(pick(block, run.iter().map(|(place, _)| *place as usize % BLOCK_LANES)).zip(run));
+        }
+        let Some(at) = by_place.iter().position(|(_, segment)| segment.name.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        let (market, mut bytes) = (lanes.remove(at), 0);
+        let jobs = lanes.split_inclusive_mut(|(_, (_, segment))| {
+            bytes = bytes % JOB_BYTES + segment.bytes.len();
+            bytes >= JOB_BYTES && threads.are_several()
+        });
+        let done = threads.map(jobs.collect(), |job| {
+            let (mut tallies, mut added) = (EpochTallies::new(), Vec::with_capacity(job.len() + 1));
+            for (gathered, segment) in job {
+                added.push(self.gather_lane(epoch, **segment, gathered, &mut tallies)?);
+            }
+            tallies.market.add(&tallies.small);
+            Ok((added, tallies.market))
+        });
+        let (mut tallies, mut all) = (EpochTallies::new(), Vec::with_capacity(by_place.len()));
+        for job in done {
+            let (added, market) = job?;
+            all.extend(added);
+            tallies.market.add_all(&market);
+        }
+        all.insert(at, self.gather_lane(epoch, *market.1, market.0, &mut tallies)?);
+        Ok(all)
+    }
+
+    fn gather_lane<'a>(
+        &self,
+        epoch: u64,
+        (place, segment): (u32, &'a Segment<'a>),
+        gathered: &mut Option<Box<Gathered>>,
+        tallies: &mut EpochTallies,
+    ) -> Result<Added<'a>, Malformed> {
+        let (offset, summary) = (epoch % PAGE_EPOCHS, summarise(segment.root)?);
+        let stats =
+            Some(summary.total()).filter(|stats| !stats.is_empty()).ok_or(Malformed("a segment is empty"))?;
+        let gathered = gathered.get_or_insert_with(|| Gathered::new(segment.name.is_empty(), self.format));
+        if gathered.settled.is_none() && offset >= u64::from(place) % SETTLING_EPOCHS {
+            gathered.settled = Some(self.past(place).settled(self.directory.at(place).lane, self.format));
+        }
+        let ladder = gathered.add(offset as u8, segment, &summary, &stats, tallies)?.map(Arc::new);
+        Ok(Added { place, segment, scale: summary.scale, stats, ladder })
     }
 }

@@ -43,8 +43,8 @@ pub(crate) struct State {
     scratch: Handover,
     /// One for each epoch of the open page.
     pub strips: Vec<Strips>,
-    /// The open page's bodies, with their digests.
-    bodies: Vec<(Digest, Body)>,
+    /// The open page's bodies.
+    bodies: Vec<Body>,
     pub market: Market,
     /// The digest of the newest page file.
     pub page: Digest,
@@ -170,12 +170,12 @@ impl State {
         threads: fn(usize) -> Threads,
     ) -> Result<(Self, Digest, Option<Finished>), ForestError> {
         let (mut next, ends_page) = (self.clone(), (self.end + 1).is_multiple_of(PAGE_EPOCHS));
-        let sealed = self.bodies.iter().filter(|_| ends_page).map(|(_, body)| body.bytes().len());
+        let sealed = self.bodies.iter().filter(|_| ends_page).map(|body| body.bytes().len());
         let threads = threads(body.bytes().len() / BYTES_A_MICRO.0 + sealed.sum::<usize>() / BYTES_A_MICRO.1);
         let (appended, body_digest) =
             threads.join(|| next.append(self, body, format, threads), || body.digest());
         let (mut scratch, mut changed, traded) = appended?;
-        next.bodies.push((body_digest, body.clone()));
+        next.bodies.push(body.clone());
 
         let (mut market, names, places, end) =
             (std::mem::take(&mut next.market), next.names.clone(), next.directory.places.clone(), next.end);
@@ -207,17 +207,16 @@ impl State {
         }
         self.end += 1;
         let by_place = self.by_place(&segments, &mut scratch, &mut changed)?;
-        scratch.blocks.resize_with(self.blocks.len(), Vec::new);
-        let mut rest = &by_place[..];
+        let mut added = self.gather(self.end - 1, &by_place, &mut scratch, threads)?;
+        let mut rest = &mut added[..];
         let jobs = self.steps(&mut scratch, &mut changed, threads).into_iter().map(|step| {
-            let count = rest.partition_point(|(place, _)| *place as usize / BLOCK_LANES == step.index);
-            (rest.split_off(..count).unwrap_or_default(), step)
+            let count = rest.partition_point(|added| added.place as usize / BLOCK_LANES == step.index);
+            (rest.split_off_mut(..count).unwrap_or_default(), step)
         });
         let (mut strips, mut traded) = (Vec::new(), Vec::with_capacity(segments.len()));
-        for (index, made) in
+        for (index, (strip, own)) in
             threads.map(jobs.collect(), |(segments, step)| (step.index, step.append(segments)))
         {
-            let (strip, own) = made?;
             strips.push((index, strip));
             traded.extend(own);
         }
@@ -308,6 +307,9 @@ impl State {
             by_place.push((lane, segment));
         }
         by_place.sort_unstable_by_key(|(place, _)| *place);
+        if by_place.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+            return Err(Malformed("a symbol has two segments in one epoch").into());
+        }
         for block in by_place.chunk_by(|a, b| a.0 as usize / BLOCK_LANES == b.0 as usize / BLOCK_LANES) {
             changed.mark(block[0].0);
         }
@@ -391,7 +393,7 @@ impl State {
         let page = self.end / PAGE_EPOCHS - 1;
         let (tables, part) = self.market.finish_page(page, self.format, active);
         parts.insert(0, part);
-        let bodies = self.bodies.drain(..).map(|(digest, _)| digest).collect();
+        let bodies = self.bodies.drain(..).map(|body| body.digest()).collect();
         let file;
         (file, self.page) = PageFile::build(PageHeader { page, previous: self.page, bodies, tables }, parts);
         self.commit_carried();

@@ -10,6 +10,9 @@ use tickproof_core::proof::totals::Totals;
 
 use super::stats::put_steps;
 
+/// About what a column takes if its lane trades in every epoch.
+const USUAL_BYTES: usize = 160;
+
 /// Appends the label of a [`tickproof_core::Tag::Bar`].
 pub fn put_bar(epoch: u64, scale: Scale, stats: &Stats, out: &mut Vec<u8>) {
     out.put_varint(epoch);
@@ -33,6 +36,9 @@ pub struct Columns {
 impl Columns {
     /// Adds the epoch at `offset` in the page, which is later than all before it and has trades.
     pub fn push(&mut self, offset: u8, scale: Scale, stats: &Stats) {
+        if self.rows == 0 {
+            self.labels = std::array::from_fn(|_| Vec::with_capacity(USUAL_BYTES));
+        }
         let [sums, prices, seqs] = &mut self.labels;
         sums.resize(sums.len() + usize::from(offset - self.rows), 0);
         let scale = self.scale.map_or(scale, |old| old.common(scale));
