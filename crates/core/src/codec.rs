@@ -240,9 +240,9 @@ impl Put for Vec<u8> {
     fn put_varint(&mut self, mut value: u64) {
         // As in reading, a word is written whole where a loop would mispredict. It must not grow the buffer.
         if value >> 28 == 0 && self.capacity() - self.len() >= 4 {
-            let (more, start) = ((value | 1).ilog2() * 37 >> 8, self.len());
+            let (more, start) = ((value | 1).ilog2() / 7, self.len());
             let groups = (value & 0x3fff | value << 2 & 0x3fff_0000) as u32;
-            let word = groups + (groups & 0x3f80_3f80) | 0x0080_8080 >> (24 - 8 * more);
+            let word = (groups + (groups & 0x3f80_3f80)) | (0x0080_8080 >> (24 - 8 * more));
             self.extend_from_slice(&word.to_le_bytes());
             return self.truncate(start + 1 + more as usize);
         }

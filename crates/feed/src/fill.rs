@@ -23,7 +23,7 @@ const LOOK_EVERY: Nanos = 250 * MS;
 /// The pause before a file that nobody gave is tried again, and the same once it has expired everywhere.
 const RETRY: [Backoff; 2] =
     [Backoff { first: 100 * MS, longest: 2500 * MS }, Backoff { first: 100 * MS, longest: 300 * SECOND }];
-/// Files that may be wanted ahead of the rest, and that may wait for another try while older ones are tried.
+/// Files that may be wanted ahead of the rest, and that are looked at in search of one that is ready.
 const MAX_WANTED: usize = 4096;
 
 /// Repairs and completes a node's archive until it is dropped: pages and trades, newest first.
@@ -110,8 +110,12 @@ impl State {
         };
         // Pages are small, and everything older waits for them, so they go before unwanted trades.
         let wanted = self.wanted.iter().rev().filter(|id| self.missing.contains(id));
-        let [pages, trades] = [Kind::Page, Kind::Trades].map(|kind| self.of(kind).rev().take(MAX_WANTED));
-        let id = *wanted.chain(pages).chain(trades).find(ready)?;
+        let pages = self.of(Kind::Page).rev().take(MAX_WANTED);
+        // However many files nobody has, each of the others gets its turn.
+        let untried =
+            self.of(Kind::Trades).rev().filter(|id| !self.setbacks.contains_key(id)).take(MAX_WANTED);
+        let again = || self.setbacks.iter().filter(|(id, _)| ready(id)).min_by_key(|(_, setback)| setback.at);
+        let id = *wanted.chain(pages).chain(untried).find(ready).or_else(|| Some(again()?.0))?;
         self.fetching.insert(id);
         Some(id)
     }
@@ -121,7 +125,7 @@ impl State {
         let tries = self.setbacks.remove(&id).map_or(0, |last| last.tries + 1);
         if matches!(outcome, Outcome::Filled) {
             self.missing.remove(&id);
-        } else {
+        } else if self.missing.contains(&id) {
             self.setbacks
                 .insert(id, Setback { at: now(), tries, expired: matches!(outcome, Outcome::Expired) });
         }
@@ -201,4 +205,21 @@ async fn fetch(node: &Node, sources: &[Source], view: &Arc<View>, id: FileId) ->
     let outcome = Source::first_of(sources, attempt).await;
     let gone = !keepers.is_empty() && keepers.iter().all(|index| expired.lock().contains(index));
     outcome.unwrap_or(if gone { Outcome::Expired } else { Outcome::Later })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_that_nobody_has_hide_no_older_one() {
+        let missing = (0..MAX_WANTED as u64 + 2).map(|page| FileId { kind: Kind::Trades, page }).collect();
+        let mut state = State { missing, ..State::default() };
+        for page in (0..MAX_WANTED as u64 + 2).rev() {
+            let id = state.pick(now() + 10 * SECOND).unwrap();
+            assert_eq!(id.page, page);
+            state.finished(id, &Outcome::Later);
+        }
+        assert!(state.pick(now() + 10 * SECOND).is_some());
+    }
 }

@@ -34,12 +34,6 @@ impl SignedEpoch {
 
     /// Checks that the exchange signed every byte of it, which makes it safe to pass on.
     pub fn check(&self, keyring: &mut Keyring) -> Result<VerifiedHead, Rejection> {
-        let head = self.check_head(keyring)?;
-        if self.body.digest() == self.details.body { Ok(head) } else { Err(Rejection::WrongRoot) }
-    }
-
-    /// Checks all but the body.
-    pub(crate) fn check_head(&self, keyring: &mut Keyring) -> Result<VerifiedHead, Rejection> {
         if self.details.digest() != self.head.head.details {
             return Err(Rejection::WrongRoot);
         }
@@ -48,7 +42,8 @@ impl SignedEpoch {
         }
         keyring.admit(&self.delegation)?;
         let head = keyring.verify(&self.head)?;
-        self.cut.as_ref().map_or(Ok(head), |cut| cut.check(head.head(), keyring).map(|()| head))
+        self.cut.iter().try_for_each(|cut| cut.check(head.head(), keyring))?;
+        if self.body.digest() == self.details.body { Ok(head) } else { Err(Rejection::WrongRoot) }
     }
 
     /// Reads an epoch from a file, where the first release stored a list of nonce roots. That is dropped.

@@ -160,7 +160,7 @@ impl View {
         if signed.epoch() != self.end() {
             return Err(ForestError::OutOfOrder { expected: self.end(), got: signed.epoch() });
         }
-        let head = *signed.check_head(keyring)?.head();
+        let head = *signed.check(keyring)?.head();
         let fits = |draft: &Draft| {
             (draft.details.previous, draft.head.format, &draft.body)
                 == (self.head(), head.format, &signed.body)

@@ -7,8 +7,9 @@ use std::path::Path;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
-use tickproof_core::codec::Encoded;
+use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::evidence::{Evidence, MAX_FRAME_BYTES, split_frame};
+use tickproof_core::proof::node::Node;
 use tickproof_core::*;
 use tickproof_forest::*;
 
@@ -349,4 +350,32 @@ fn a_body_that_is_prepared_changes_nothing_whether_or_not_the_head_names_it() {
         forest.follow(signed, keyring).unwrap();
     }
     assert_eq!(forest.view().checkpoint().unwrap().to_bytes(), view.checkpoint().unwrap().to_bytes());
+}
+
+#[test]
+fn a_body_whose_summary_belies_its_trades_stops_no_relay() {
+    let (origin, dir) = (origin(), TempDir::new().unwrap());
+    let (view, keyring) = (origin.forest.view(), &mut Keyring::new(origin.feed, 0));
+    let mut forest = Forest::create(&dir, origin.feed, Retention::FOR_EVER).unwrap();
+    let leaves: [&[u8]; 3] =
+        [&[0, 0, 3], &[0, 0], &[0, 0, 0x80, 0xfe, 0xff, 0xff, 0xff, 0xff, 0x7f, 1, 0, 0]];
+    for epoch in (0..3 * PAGE_EPOCHS).map(Epoch) {
+        let signed = view.epoch(epoch).unwrap();
+        if let Ok(sum) = Node::read(&mut Reader::new(signed.body.bytes())) {
+            let under_sum = |digest: Digest, child: &[u8], out: &mut Vec<u8>| {
+                sum.put(out);
+                digest.encode(out);
+                out.put_blob(child);
+            };
+            let leaf = Node { tag: Tag::Trades, label: leaves[epoch.0 as usize % 3] };
+            let (symbol, [mut trades, mut segment, mut body]) =
+                (Node { tag: Tag::Symbol, label: b"S0" }, <[Vec<u8>; 3]>::default());
+            leaf.put(&mut trades);
+            symbol.put(&mut segment);
+            under_sum(leaf.digest(&[]), &trades, &mut segment);
+            under_sum(symbol.digest(&[sum.digest(&[leaf.digest(&[])])]), &segment, &mut body);
+            forest.prepare(&SignedBody::new(&origin.feed, epoch, body.into(), &signer(&origin.feed)));
+        }
+        forest.follow(signed, keyring).unwrap();
+    }
 }

@@ -100,7 +100,8 @@ impl Rungs {
     fn within_limits(self) -> Option<Self> {
         let volume: u128 = self.rungs.iter().flat_map(|rung| &rung.sides).map(|side| side.volume).sum();
         let is_short = self.coding.axis == Axis::Qty || self.rungs.len() <= MAX_PRICE_RUNGS;
-        (is_short && volume.saturating_mul(self.reach.into()) <= MAX_TURNOVER).then_some(self)
+        (is_short && !self.rungs.is_empty() && volume.saturating_mul(self.reach.into()) <= MAX_TURNOVER)
+            .then_some(self)
     }
 
     /// Those of both ladders' trades, if those can have a ladder.
