@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Put, Reader};
+use rustc_hash::FxHashMap;
+use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::format1::LaneLabel;
 use tickproof_core::merkle::{self};
 use tickproof_core::proof::lane::{ON_SIBLINGS, history_digest, leaf_digest};
@@ -13,10 +14,10 @@ use tickproof_core::proof::node::Node;
 use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Format, Tag};
 
+use crate::Tree;
 use crate::links::{EMPTY, offsets};
 use crate::names::Names;
 use crate::write::put_lane_label;
-use crate::{GENUINE, Tree};
 
 const BLOCK_HEIGHT: u32 = 7;
 /// Places in a block, which is what an epoch copies and a thread works on. Page files are hashed block by block.
@@ -146,12 +147,12 @@ impl Directory {
     }
 
     /// Writes the paths from some leaves, in rising order, to the root.
-    pub fn put_paths(&self, wanted: &[Wanted], paths: &mut Paths<'_>) {
+    pub fn put_paths(&self, wanted: &[Wanted], paths: &mut impl PathSink) {
         self.put_paths_under(merkle::height(self.len() as u32), 0, wanted, paths);
     }
 
     /// The same to the node at `height` and `index`.
-    pub fn put_paths_under(&self, height: u32, index: u32, wanted: &[Wanted], paths: &mut Paths<'_>) {
+    pub fn put_paths_under(&self, height: u32, index: u32, wanted: &[Wanted], paths: &mut impl PathSink) {
         let lanes = self.len() as u32;
         match *wanted {
             [] => paths.digest(self.node(height, index)),
@@ -202,36 +203,48 @@ pub(crate) struct Paths<'a> {
     siblings: u32,
 }
 
-/// The digests that some paths have shown, each with its place among them, sorted.
+/// The digests that some paths have shown.
 #[derive(Default)]
-pub(crate) struct Siblings(Vec<([u8; 32], u32)>);
+pub(crate) struct Siblings {
+    digests: Vec<Digest>,
+    /// The place of each among them, by its first bytes.
+    places: FxHashMap<u64, u32>,
+}
 
 impl Siblings {
-    /// Becomes those of the paths that `write` makes, and returns how many they are. `scratch` is overwritten.
-    pub fn gather(&mut self, scratch: &mut Vec<u8>, write: impl FnOnce(&mut Paths<'_>)) -> u32 {
-        scratch.clear();
-        write(&mut Paths::new(scratch));
-        let reader = &mut Reader::new(&scratch[1..]);
-        self.0.clear();
-        while let Ok(code) = reader.byte() {
-            match code & 1 {
-                0 => self.0.push((reader.array().expect(GENUINE), self.0.len() as u32)),
-                _ => _ = reader.varint(),
-            }
-        }
-        self.0.sort_unstable_by_key(|(digest, _)| prefix(digest));
-        self.0.len() as u32
+    /// Becomes those of the paths that `write` makes, and returns how many they are.
+    pub fn gather(&mut self, write: impl FnOnce(&mut Self)) -> u32 {
+        self.digests.clear();
+        write(self);
+        self.places.clear();
+        self.places.extend(self.digests.iter().map(prefix).zip(0..));
+        self.digests.len() as u32
     }
 
+    #[inline]
     fn find(&self, digest: &Digest) -> Option<u32> {
-        let (found, index) =
-            self.0[self.0.binary_search_by_key(&prefix(&digest.0), |(own, _)| prefix(own)).ok()?];
-        (found == digest.0).then_some(index)
+        self.places.get(&prefix(digest)).copied().filter(|place| self.digests[*place as usize] == *digest)
     }
 }
 
-fn prefix(digest: &[u8; 32]) -> u64 {
-    u64::from_le_bytes(digest.as_chunks().0[0])
+#[inline]
+fn prefix(digest: &Digest) -> u64 {
+    u64::from_le_bytes(digest.0.as_chunks().0[0])
+}
+
+/// Takes the nodes of some paths from left to right.
+pub(crate) trait PathSink {
+    fn digest(&mut self, digest: &Digest);
+    fn leaf(&mut self, _index: u32) {}
+    /// Joins the last two subtrees.
+    fn pair(&mut self) {}
+}
+
+impl PathSink for Siblings {
+    #[inline]
+    fn digest(&mut self, digest: &Digest) {
+        self.digests.push(*digest);
+    }
 }
 
 impl<'a> Paths<'a> {
@@ -251,8 +264,27 @@ impl<'a> Paths<'a> {
         self.out.push(code);
     }
 
+    /// Returns how many of its nodes are no leaves.
+    pub fn finish(self) -> u32 {
+        if self.nodes < 0x80 && !self.refers {
+            self.out[self.start] = self.nodes as u8;
+        } else {
+            let end = self.out.len();
+            if let Some((held, _)) = self.held.filter(|_| self.refers) {
+                self.out.push(ON_SIBLINGS);
+                self.out.put_varint(held.digests.len() as u64);
+            }
+            self.out.put_varint(self.nodes);
+            self.out[self.start + 1..].rotate_left(end - self.start - 1);
+            self.out.remove(self.start);
+        }
+        self.siblings
+    }
+}
+
+impl PathSink for Paths<'_> {
     #[inline]
-    pub fn digest(&mut self, digest: &Digest) {
+    fn digest(&mut self, digest: &Digest) {
         self.siblings += 1;
         if let Some(index) = self.held.and_then(|(held, leaves)| Some(leaves + held.find(digest)?)) {
             self.refers = true;
@@ -262,31 +294,13 @@ impl<'a> Paths<'a> {
         digest.encode(self.out);
     }
 
-    pub fn leaf(&mut self, index: u32) {
+    fn leaf(&mut self, index: u32) {
         self.node(1);
         self.out.put_varint(index.into());
     }
 
-    /// Joins the last two subtrees.
     #[inline]
-    pub fn pair(&mut self) {
+    fn pair(&mut self) {
         self.out[self.code] += 2;
-    }
-
-    /// Returns how many of its nodes are no leaves.
-    pub fn finish(self) -> u32 {
-        if self.nodes < 0x80 && !self.refers {
-            self.out[self.start] = self.nodes as u8;
-        } else {
-            let end = self.out.len();
-            if let Some((held, _)) = self.held.filter(|_| self.refers) {
-                self.out.push(ON_SIBLINGS);
-                self.out.put_varint(held.0.len() as u64);
-            }
-            self.out.put_varint(self.nodes);
-            self.out[self.start + 1..].rotate_left(end - self.start - 1);
-            self.out.remove(self.start);
-        }
-        self.siblings
     }
 }

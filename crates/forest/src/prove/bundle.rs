@@ -8,7 +8,7 @@ use tickproof_core::evidence::{Anchor, Evidence, Method, SharedPaths, put_frame}
 use tickproof_core::{Epoch, SignedNode};
 
 use super::{Proven, Prover, Stream, TARGET_BYTES};
-use crate::directory::{Paths, Wanted};
+use crate::directory::{PathSink, Paths, Wanted};
 use crate::moment::Moment;
 use crate::{Unavailable, View};
 
@@ -226,9 +226,7 @@ impl Prover {
         self.wanted.sort_unstable();
         let node = signed_node(before, self.wanted.iter().map(|(place, _)| *place));
         let mut anchors = node.map(|(node, _)| Some(node)).into_iter().chain([None]);
-        let mut gather = |node| {
-            self.siblings.gather(&mut self.buffer, |paths| put_paths(before, node, &self.wanted, paths))
-        };
+        let mut gather = |node| self.siblings.gather(|paths| put_paths(before, node, &self.wanted, paths));
         anchors.any(|node| gather(node) == held).then_some(())
     }
 
@@ -273,7 +271,7 @@ pub(super) fn signed_node(at: &Moment, mut places: impl Iterator<Item = u32>) ->
 }
 
 /// Writes the paths to a node, or else to the head.
-pub(super) fn put_paths(at: &Moment, node: Option<Node>, wanted: &[Wanted], paths: &mut Paths<'_>) {
+pub(super) fn put_paths(at: &Moment, node: Option<Node>, wanted: &[Wanted], paths: &mut impl PathSink) {
     if let Some((height, index)) = node {
         return at.directory.put_paths_under(height, index, wanted, paths);
     }

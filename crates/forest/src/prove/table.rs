@@ -16,7 +16,7 @@ use tickproof_core::proof::tile::{Bar, read_bars, tiling};
 use tickproof_core::proof::totals::Depth;
 use tickproof_core::{Digest, Format};
 
-use crate::directory::Paths;
+use crate::directory::{PathSink, Paths};
 use crate::market::{Item, Table, tiles_before};
 use crate::write::{put_bars, put_changes};
 use crate::{GENUINE, Unavailable, View};
