@@ -131,6 +131,9 @@ fn a_connected_majority_elects_a_leader_although_one_of_it_still_hears_the_old()
     let mut stream = cluster.stream("a");
     let [leader, dead, between, d, e] = cluster.roles();
     cluster.kill(&[dead]);
+    // A leader to whom a majority has lately said that it keeps up would give way for its slow link.
+    cluster.cut(&[leader], &[d]);
+    sleep(2 * QUIET);
     cluster.join_only(&[[leader, between], [between, d], [between, e], [d, e]]);
     stream.publish(5);
     stream.publish(5);

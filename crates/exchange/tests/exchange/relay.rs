@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server};
 use tickproof_forest::View;
+use tokio::io::{AsyncReadExt, copy};
 
 use crate::cluster::{Cluster, eventually};
 
@@ -41,12 +42,30 @@ impl Relay {
     }
 }
 
-/// The first listed relay, which got as far as `view` and follows no more.
-pub fn stuck_relay(cluster: &Cluster, view: Arc<View>) -> Server {
+/// A relay that got as far as `view`, and follows no more.
+pub fn stuck_relay(cluster: &Cluster, address: &str, view: Arc<View>) -> Server {
     let (file, dir) = (cluster.feed_file(), cluster.dir.path());
-    let credentials = Credentials::of_member(&file.relays[0], &[0; 32]);
+    let credentials = Credentials::of_member(address, &[0; 32]);
     let server = Server::start(&file, dir, Limits::EXCHANGE, credentials, |_| {}).unwrap();
     server.publish(view);
-    server.listen(TcpListener::bind(&file.relays[0]).unwrap()).unwrap();
+    server.listen(TcpListener::bind(address).unwrap()).unwrap();
     server
+}
+
+/// A relay at `address` that shows the head of the one at `source`, and stalls before it has handed over a page.
+pub fn stalling_relay(cluster: &Cluster, address: &str, source: &str) {
+    const REPORT_BYTES: u64 = 1500;
+    let (listener, source) =
+        (cluster.runtime.block_on(tokio::net::TcpListener::bind(address)).unwrap(), source.to_owned());
+    cluster.runtime.spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            let mut relay = tokio::net::TcpStream::connect(&source).await.unwrap();
+            tokio::spawn(async move {
+                let ((mut requests, mut to_caller), (answers, mut to_relay)) =
+                    (caller.split(), relay.split());
+                let mut answers = answers.take(REPORT_BYTES);
+                tokio::try_join!(copy(&mut requests, &mut to_relay), copy(&mut answers, &mut to_caller))
+            });
+        }
+    });
 }

@@ -9,7 +9,7 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tickproof_publisher::{Publisher, Start};
 
 use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
-use crate::relay::{Relay, stuck_relay};
+use crate::relay::{Relay, stalling_relay, stuck_relay};
 
 const ALL: [u64; 3] = [0, 1, 2];
 
@@ -158,7 +158,7 @@ fn a_head_that_only_a_relay_shows_is_kept_although_a_majority_builds_another() {
     cluster.witness.lock().wanted = Some((newest, None));
     start_all(&mut cluster);
     let view = stop_and_keep_only_the_wanted(&mut cluster, &ALL);
-    let _relay = stuck_relay(&cluster, view);
+    let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
     ALL.into_iter().for_each(|id| put_back(&cluster, id));
     miscompute(&cluster, Some(Epoch(0)));
     start_all(&mut cluster);
@@ -196,8 +196,51 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     }
     eventually("it has applied the copies' logs", || cluster.status(late).serving.then_some(()));
     cluster.cut(&[leader], &[late]);
-    let _relay = stuck_relay(&cluster, view);
+    let _relay = stuck_relay(&cluster, &cluster.feed_file().relays[0], view);
     cluster.wait_for_compaction();
     cluster.heal();
     cluster.finish(trades);
+}
+
+/// A stopped exchange whose copies are older than five trades and the key that signed them, and the view that has both.
+fn older_than_a_key(relays: &[String]) -> (Cluster, Arc<View>) {
+    let mut cluster = Cluster::init(3, relays.to_vec());
+    ALL.into_iter().for_each(|id| copy(&cluster, id));
+    start_all(&mut cluster);
+    cluster.wait_until_all_serve();
+    assert_eq!(cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 2);
+    cluster.stream("a").publish(5);
+    let mut witness = cluster.witness.lock();
+    // Late in its page, so that there is much to hand over.
+    witness.wanted =
+        Some(((witness.heads.len() as u64 + 2).next_multiple_of(PAGE_EPOCHS) + PAGE_EPOCHS - 2, None));
+    drop(witness);
+    let view = stop_and_keep_only_the_wanted(&mut cluster, &ALL);
+    ALL.into_iter().for_each(|id| put_back(&cluster, id));
+    (cluster, view)
+}
+
+#[test]
+fn relays_that_stall_hold_up_no_other_that_hands_history_back() {
+    let mut relays = [(); 4].map(|()| fresh_addresses().address);
+    // They are asked in this order.
+    relays.sort();
+    let (mut cluster, view) = older_than_a_key(&relays);
+    let _honest = stuck_relay(&cluster, &relays[3], view);
+    relays[..3].iter().for_each(|address| stalling_relay(&cluster, address, &relays[3]));
+    start_all(&mut cluster);
+    cluster.wait_until_any_says("delegation has ended");
+    cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    cluster.finish(5);
+}
+
+#[test]
+fn a_key_that_gives_a_history_up_is_later_than_any_that_a_relay_has_shown() {
+    let (listed, hidden) = ([fresh_addresses().address], fresh_addresses().address);
+    let (mut cluster, view) = older_than_a_key(&listed);
+    let _source = stuck_relay(&cluster, &hidden, view);
+    stalling_relay(&cluster, &listed[0], &hidden);
+    start_all(&mut cluster);
+    cluster.wait_until_any_says("whose log lacks it");
+    assert_eq!(cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 3);
 }

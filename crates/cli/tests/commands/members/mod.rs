@@ -124,7 +124,10 @@ fn a_connected_majority_goes_on_although_one_of_it_still_hears_the_old_leader() 
     let mut scene = members.scene();
     let [leader, dead, _between, d, e] = members.roles();
     members.network.kill(Node::Exchange(dead)).unwrap();
-    members.lines.lock().cut = [[leader, d], [leader, e]].into();
+    // A leader to whom a majority has lately said that it keeps up would give way for its slow link.
+    members.lines.lock().cut = [[leader, d]].into();
+    sleep(Duration::from_secs(3));
+    members.lines.lock().cut.insert([leader, e]);
     goes_on(&mut scene);
     assert!(members.network.leader().unwrap() != Node::Exchange(leader));
     scene.finish();
