@@ -6,7 +6,7 @@ use tickproof_core::merkle::MAX_PATH_STEPS;
 use tickproof_core::{Epoch, MS, Nanos, Rejection, SECOND};
 use tickproof_forest::SignedBody;
 
-use super::upstream::Link;
+use super::upstream::Uplink;
 use super::{Fault, Output, PROBATION, Receiver};
 use crate::wire::{
     Beat, KeyedHead, Label, MAX_EPOCH_BYTES, MAX_REST_BYTES, Parcel, Piece, Portion, Reply, Time,
@@ -112,7 +112,7 @@ impl Receiver {
     }
 
     /// An upstream's link, if what has this label is still wanted from it.
-    fn wanting(&mut self, from: usize, label: Label) -> Option<&mut Link> {
+    fn wanting(&mut self, from: usize, label: Label) -> Option<&mut Uplink> {
         self.upstreams[from].link.as_mut().filter(|link| self.chain.needs(label.0) && !link.holds(label))
     }
 

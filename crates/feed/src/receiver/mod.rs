@@ -18,7 +18,7 @@ pub use chain::Fault;
 use tickproof_core::{Epoch, Keyring, MS, NEVER, Nanos, Nonce, SignedHead};
 use tickproof_forest::SignedBody;
 pub use upstream::Transmit;
-use upstream::{Link, Upstream};
+use upstream::{Uplink, Upstream};
 
 use crate::wire::{Datagram, Fork, Parcel, Request, Time};
 
@@ -162,7 +162,7 @@ impl Receiver {
     /// Notes that an upstream has welcomed a link.
     pub fn handle_linked(&mut self, from: usize, key: u64, round_trip: Nanos, now: Nanos) {
         let upstream = &mut self.upstreams[from];
-        upstream.link = Some(Link::new(key, round_trip.min(MAX_ROUND_TRIP), now));
+        upstream.link = Some(Uplink::new(key, round_trip.min(MAX_ROUND_TRIP), now));
         // Until datagrams have gone both ways, epochs would come by a stream that has yet to find its pace.
         upstream.rests_until =
             upstream.rests_until.max(now + 2 * (PROBATION + round_trip.min(MAX_ROUND_TRIP)));
@@ -275,7 +275,7 @@ impl Receiver {
         self.outputs.pop_front().or_else(|| self.upstreams.iter_mut().enumerate().find_map(transmit))
     }
 
-    fn link(&mut self, index: usize) -> Option<&mut Link> {
+    fn link(&mut self, index: usize) -> Option<&mut Uplink> {
         self.upstreams[index].link.as_mut()
     }
 

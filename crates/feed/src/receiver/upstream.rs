@@ -25,7 +25,7 @@ pub enum Transmit {
 }
 
 pub(super) struct Upstream {
-    pub link: Option<Link>,
+    pub link: Option<Uplink>,
     /// Until when others are preferred.
     pub rests_until: Nanos,
     failures: u32,
@@ -40,7 +40,7 @@ pub(super) struct Upstream {
     pub fork: Option<Fork>,
 }
 
-pub(super) struct Link {
+pub(super) struct Uplink {
     pub channel: Channel,
     pub round_trip: Nanos,
     /// The first epoch that it has not announced. Those before are known to be signed.
@@ -99,7 +99,7 @@ impl Upstream {
     }
 }
 
-impl Link {
+impl Uplink {
     /// Whether it has brought this portion of an epoch, which waits for the other.
     pub fn holds(&self, Label(epoch, portion): Label) -> bool {
         portion == Portion::Body && self.bodies.contains_key(&epoch)

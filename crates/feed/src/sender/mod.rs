@@ -99,7 +99,7 @@ pub struct Sender {
     copy_bytes: usize,
     beat: Beat,
     beat_at: Nanos,
-    links: BTreeMap<Key, Link>,
+    links: BTreeMap<Key, Recipient>,
     outputs: VecDeque<Output>,
     turns: u64,
     wake_at: Nanos,
@@ -113,7 +113,7 @@ struct Recent {
     rest: Option<Arc<Packed>>,
 }
 
-struct Link {
+struct Recipient {
     rank: Rank,
     channel: Channel,
     path: Path,
@@ -249,7 +249,7 @@ impl Sender {
 
     /// Adds a link that has been welcomed.
     pub fn open(&mut self, key: Key, rank: Rank, now: Nanos) {
-        let mut link = Link {
+        let mut link = Recipient {
             rank,
             channel: Channel::new(key),
             path: Path::new(now, self.quiet()),
@@ -311,7 +311,7 @@ impl Sender {
     }
 
     fn obey(&mut self, key: Key, number: u64, request: Request, now: Nanos) -> Result<(), Malformed> {
-        let holds_slot = |link: &&Link| link.rank == Rank::Stranger && link.cursor.is_some();
+        let holds_slot = |link: &&Recipient| link.rank == Rank::Stranger && link.cursor.is_some();
         let full = || self.links.values().filter(holds_slot).count() >= self.slots;
         let oldest = self.oldest();
         let (no_slot, end) = (matches!(request, Request::Follow(Some(_))) && full(), self.end());
@@ -414,7 +414,7 @@ impl Sender {
     }
 }
 
-impl Link {
+impl Recipient {
     /// Sends a short frame by both paths. No datagram goes to an address before one has come from there.
     fn send(&mut self, key: Key, frame: Bytes, outputs: &mut VecDeque<Output>) {
         if self.channel.receipt().received == 0 {

@@ -35,14 +35,14 @@ enum Input {
     Bound(Udp),
     PublishBody(Parcel<SignedBody>),
     Publish(Parcel),
-    Open(Key, Link),
+    Open(Key, Connection),
     Frame(Key, Bytes),
     Written(Key),
     Answer(Key, Box<Time>),
     Closed(Key),
 }
 
-struct Link {
+struct Connection {
     caller: Caller,
     share: Arc<Share>,
     /// Dropping it ends the link's task.
@@ -111,7 +111,8 @@ async fn carry(
     let (Closer(key, inputs), ip) = (&closer, socket.peer_addr()?.ip().to_canonical());
     let ((reader, mut writer), (frames, mut queued)) =
         (TcpStream::from_std(socket)?.into_split(), mpsc::channel(MAX_QUEUED_FRAMES));
-    let _ = inputs.send(Input::Open(*key, Link { caller, share: share.clone(), frames, ip, route: None }));
+    let _ =
+        inputs.send(Input::Open(*key, Connection { caller, share: share.clone(), frames, ip, route: None }));
     let read = async {
         let mut reader = BufReader::new(reader);
         loop {
@@ -143,7 +144,7 @@ struct Driver {
     node: Arc<Node>,
     gate: Arc<Gate>,
     sender: Sender,
-    links: HashMap<Key, Link>,
+    links: HashMap<Key, Connection>,
     inputs: mpsc::UnboundedSender<Input>,
     udp: Option<Udp>,
 }
@@ -203,7 +204,7 @@ impl Driver {
         }
     }
 
-    fn open(&mut self, key: Key, link: Link) {
+    fn open(&mut self, key: Key, link: Connection) {
         let rank = self.gate.standing(&link.caller).0;
         if matches!(link.caller, Caller::Certified(_)) && rank != Rank::Stranger {
             let older = self.links.iter().find(|(_, older)| Arc::ptr_eq(&older.share, &link.share));

@@ -174,16 +174,17 @@ impl Market {
         (self.open.era, self.open.base, self.changed_bytes) = (end, end / PAGE_EPOCHS, 0);
     }
 
-    /// Finishes `page`, in which `active` lanes traded. Returns its share of the file's header, and of its contents.
-    pub fn finish_page(&mut self, page: u64, format: Format, active: usize) -> (Tables, Part) {
+    /// Takes its share of the file of `page`, which has all its epochs.
+    pub fn take_part(&mut self, page: u64, format: Format) -> Part {
         let holds_first = format == Format::One || self.open.base == page;
         let first =
             if holds_first { self.first.stored_change(&Table::default(), format) } else { Vec::new() };
         let (changes, tiles) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.tiles));
-        let part = Part::entries(
-            [&first[..]].into_iter().chain(changes.iter().chain(&tiles).map(|entry| &entry[..])),
-        );
+        Part::entries([&first[..]].into_iter().chain(changes.iter().chain(&tiles).map(|entry| &entry[..])))
+    }
 
+    /// Then finishes that page, in which `active` lanes traded, and returns its share of the file's header.
+    pub fn finish_page(&mut self, page: u64, format: Format, active: usize) -> Tables {
         let (mut peaks, mut node) = (self.open.peaks.clone(), std::mem::take(&mut self.open_tree).root());
         self.open.finished.push(node);
         for left in peaks.drain(peaks.len() - page.trailing_ones() as usize..).rev() {
@@ -201,7 +202,7 @@ impl Market {
         {
             (self.open.base, self.changed_bytes) = (page + 1, 0);
         }
-        (finished, part)
+        finished
     }
 
     /// Commits to all that [`Self::put_carried`] writes.

@@ -184,9 +184,16 @@ impl State {
             next.rehash(&changed, threads);
             sealed
         };
-        let ((), sealed) = threads.join(|| market.append(end, format, &names, traded, threads), finish_lanes);
+        let finish_market = || {
+            market.append(end, format, &names, traded, threads);
+            ends_page.then(|| market.take_part(end / PAGE_EPOCHS - 1, format))
+        };
+        let (part, sealed) = threads.join(finish_market, finish_lanes);
         next.market = market;
-        let finished = sealed.map(|(parts, active)| next.finish_page(parts, places, active));
+        let finished = part.zip(sealed).map(|(part, (mut parts, active))| {
+            parts.insert(0, part);
+            next.finish_page(parts, places, active)
+        });
         next.scratch = scratch.into();
         Ok((next, body_digest, finished))
     }
@@ -388,11 +395,10 @@ impl State {
         };
     }
 
-    /// Makes the file of the page that has just ended, from each block's records. `active` lanes traded in it.
-    fn finish_page(&mut self, mut parts: Vec<Part>, places: Places, active: usize) -> Finished {
+    /// Makes the file of the page that has just ended, from the market's part and each block's. `active` lanes traded in it.
+    fn finish_page(&mut self, parts: Vec<Part>, places: Places, active: usize) -> Finished {
         let page = self.end / PAGE_EPOCHS - 1;
-        let (tables, part) = self.market.finish_page(page, self.format, active);
-        parts.insert(0, part);
+        let tables = self.market.finish_page(page, self.format, active);
         let bodies = self.bodies.drain(..).map(|body| body.digest()).collect();
         let file;
         (file, self.page) = PageFile::build(PageHeader { page, previous: self.page, bodies, tables }, parts);

@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use super::{Changed, State};
+use super::block::{Block, Lane};
+use super::{Changed, Past, State};
 use crate::directory::BLOCK_LANES;
 
 impl State {
@@ -19,9 +20,7 @@ impl State {
         left.sort_unstable();
         let displaced = (0..).zip(is_idle).filter(|(_, idle)| *idle).map(|(place, _)| place).zip(left);
         let moves = sources.into_iter().zip(0..).chain(displaced).filter(|(from, to)| from != to);
-        let moves: Vec<_> = moves
-            .map(|(from, to)| (to, *self.directory.at(from), *self.lane(from), self.past(from).clone()))
-            .collect();
+        let moves = Vec::from_iter(moves);
         if moves.is_empty() {
             return;
         }
@@ -29,13 +28,23 @@ impl State {
         let (lanes, directory, blocks) =
             (self.names.len() as u32, Arc::make_mut(&mut self.directory), Arc::make_mut(&mut self.blocks));
         let mut places = Vec::from_iter((0..lanes).map(|lane| directory.places.of(lane)));
-        for (place, leaf, lane, past) in moves {
-            let (block, index) =
-                (Arc::make_mut(&mut blocks[place as usize / BLOCK_LANES]), place as usize % BLOCK_LANES);
-            (block.lanes[index], Arc::make_mut(&mut block.pasts)[index]) = (lane, past);
+        // Every place that is left is filled again, so pasts are moved. A copy would touch all that they point to.
+        let lift = |(from, to): (u32, u32)| {
+            let (lane, past) = at_mut(blocks, from);
+            (to, *directory.at(from), *lane, std::mem::take(past))
+        };
+        for (place, leaf, lane, past) in Vec::from_iter(moves.into_iter().map(lift)) {
+            let slots = at_mut(blocks, place);
+            (*slots.0, *slots.1) = (lane, past);
             (*directory.at_mut(place), places[leaf.lane as usize]) = (leaf, place);
             changed.mark(place);
         }
         directory.places.0 = Arc::new(places);
     }
+}
+
+fn at_mut(blocks: &mut [Arc<Block>], place: u32) -> (&mut Lane, &mut Past) {
+    let (block, index) =
+        (Arc::make_mut(&mut blocks[place as usize / BLOCK_LANES]), place as usize % BLOCK_LANES);
+    (&mut block.lanes[index], &mut Arc::make_mut(&mut block.pasts)[index])
 }

@@ -69,8 +69,8 @@ impl Part {
     }
 
     /// The market's, which comes first.
-    pub fn entries<'a>(entries: impl Iterator<Item = &'a [u8]>) -> Self {
-        let mut part = Self::default();
+    pub fn entries<'a>(entries: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let mut part = Self::with_capacity(entries.clone().map(<[u8]>::len).sum());
         entries.for_each(|entry| part.put(|out| out.extend_from_slice(entry)));
         part.hashed()
     }
