@@ -37,8 +37,6 @@ const PART_BYTES: usize = 24 << 10;
 const STREAM_BYTES_PER_S: f64 = 128e6;
 /// The copies of the feed that a machine owes each of its own sites. Two epochs' worth may be saved up.
 pub const OWED_COPIES: f64 = 1.5;
-/// The least time between two [`Output::Remeasure`]s, since the path may really be full.
-const REMEASURE_EVERY: Nanos = 3 * SECOND;
 /// Repairs of an epoch by datagram. After these it goes by the stream.
 const MAX_REPAIRS: u8 = 3;
 /// However slow its path's pace, an epoch leaves within this share of its length.
@@ -69,8 +67,6 @@ pub enum Output {
     Frame(Key, Bytes),
     /// Write a frame of an epoch to it, and then call [`Sender::handle_written`].
     Epoch(Key, Bytes),
-    /// Have the stream's congestion control measure its path afresh, since epochs are piling up.
-    Remeasure(Key),
     /// Send datagrams of this size each, which lie end to end, to where the link's own come from.
     Datagrams(Key, usize, Vec<u8>),
     /// Have these nonce roots committed, and hand each proof to [`Sender::answer`].
@@ -127,7 +123,6 @@ struct Recipient {
     /// Whether epochs go in pieces, as the path was last found. If not, its datagrams are probes.
     coded: bool,
     writing: bool,
-    remeasure_at: Nanos,
     /// If it is at home: the bytes that are left of the newest epoch's first copy, and of all that it is owed.
     first: usize,
     owed: usize,
@@ -260,7 +255,6 @@ impl Sender {
             transfers: BTreeMap::new(),
             coded: false,
             writing: false,
-            remeasure_at: now,
             first: 0,
             owed: 0,
             turn: 0,
@@ -397,11 +391,7 @@ impl Sender {
         }
         self.wake_at = wake_at;
         let Some(((.., key), class, label, pace)) = best else { return };
-        let (end, link) = (self.end(), self.links.get_mut(&key).expect("it was just seen"));
-        if link.transfers[&label].whole && label.0.0 + 2 < end.0 && now >= link.remeasure_at {
-            link.remeasure_at = now + REMEASURE_EVERY;
-            self.outputs.push_back(Output::Remeasure(key));
-        }
+        let link = self.links.get_mut(&key).expect("it was just seen");
         let bytes = link.transmit(key, label, pace, &mut self.outputs);
         self.stats.streamed += u64::from(
             label.1 != Portion::Body && link.transfers[&label].whole && link.transfers[&label].streamed == 0,

@@ -27,7 +27,6 @@ const MAX_QUEUED_FRAMES: usize = 1024;
 enum Queued {
     Frame(Bytes),
     Epoch(Bytes),
-    Remeasure,
 }
 
 /// Each follower's requests are paced before they get here, which bounds the queue.
@@ -123,13 +122,10 @@ async fn carry(
     };
     let write = async {
         while let Some(queued) = queued.recv().await {
-            match queued {
-                Queued::Frame(frame) => wire::write_frame(&mut writer, &frame).await?,
-                Queued::Epoch(frame) => {
-                    wire::write_frame(&mut writer, &frame).await?;
-                    let _ = inputs.send(Input::Written(*key));
-                }
-                Queued::Remeasure => wire::remeasure(writer.as_ref()),
+            let (Queued::Frame(frame) | Queued::Epoch(frame)) = &queued;
+            wire::write_frame(&mut writer, frame).await?;
+            if let Queued::Epoch(_) = queued {
+                let _ = inputs.send(Input::Written(*key));
             }
         }
         Ok(())
@@ -249,7 +245,6 @@ impl Driver {
         match output {
             Output::Frame(key, frame) => self.write(key, Queued::Frame(frame)),
             Output::Epoch(key, frame) => self.write(key, Queued::Epoch(frame)),
-            Output::Remeasure(key) => self.write(key, Queued::Remeasure),
             Output::Datagrams(key, size, bytes) => {
                 if let Some((udp, route)) =
                     self.udp.as_ref().zip(self.links.get(&key).and_then(|link| link.route))
@@ -276,9 +271,8 @@ impl Driver {
     }
 
     fn write(&mut self, key: Key, queued: Queued) {
-        if let Queued::Frame(frame) | Queued::Epoch(frame) = &queued {
-            self.node.meters.live_bytes.add(frame.len());
-        }
+        let (Queued::Frame(frame) | Queued::Epoch(frame)) = &queued;
+        self.node.meters.live_bytes.add(frame.len());
         if self.links.get(&key).is_some_and(|link| link.frames.try_send(queued).is_err()) {
             self.close(key);
         }

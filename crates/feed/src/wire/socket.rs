@@ -93,19 +93,6 @@ pub(crate) fn round_trip(socket: &TcpStream) -> Duration {
     tickproof_dial::TcpInfo::of(socket).round_trip
 }
 
-/// Starts BBR over, as on a new connection. Once its estimate of a lossy path has fallen below the feed's rate, it
-/// can take ten seconds to rise again.
-pub(crate) fn remeasure(socket: &TcpStream) {
-    #[cfg(target_os = "linux")]
-    if let socket = socket2::SockRef::from(socket)
-        && socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
-    {
-        let _ = socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(b"bbr"));
-    }
-    #[cfg(not(target_os = "linux"))]
-    let _ = socket;
-}
-
 /// Acknowledges whatever it reads at once. The sender of a file would take a delayed acknowledgement for a queue,
 /// and the slower it then sent, the longer the delay would be.
 pub(crate) struct Acking<'a>(pub &'a mut TcpStream);

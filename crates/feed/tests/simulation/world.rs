@@ -377,7 +377,7 @@ impl World {
                         .chunks(size)
                         .for_each(|datagram| _ = self.datagram_down(link(key), bytes.slice_ref(datagram)));
                 }
-                sender::Output::Roots(..) | sender::Output::Remeasure(_) => {}
+                sender::Output::Roots(..) => {}
             }
         }
         let Machine { sender, wake_at, .. } = &self.machines[index];
