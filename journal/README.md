@@ -68,7 +68,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [trouble-table](trouble-table.md) | Each kind of trouble with real processes |
 | [two-million](two-million.md) | Every run across two far hops, up to the whole network |
 | [format-2-review](format-2-review.md) | What attempts to break format 2 found |
-| [consensus-review](consensus-review.md) | A partial reading of consensus, and its open findings |
+| [consensus-review](consensus-review.md) | What two readings of the exchange found, and how each finding ended |
 | [mutation-testing](mutation-testing.md), [mutation-feed](mutation-feed.md) | Mutants of the trusted crate, and of a relay's checks on its upstream |
 | [benchmark-lines](benchmark-lines.md) | A wire and a far line under the benchmark |
 | [oracle](oracle.md) | Results are checked by code that shares nothing with the product |

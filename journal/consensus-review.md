@@ -1,10 +1,67 @@
-# A partial reading of consensus
+# Trying to break the exchange
 
-A model that wrote none of it read part of `crates/exchange` at 5aebbb5. It ran nothing, so no test proves these findings, and none is fixed.
+The question was whether a crash, a loss of power, a change of leader, an old disk or a lying relay can lose an acknowledged trade, sign an epoch two ways, repeat a
+trade or stop the feed. Models that wrote none of the code read it twice.
 
-1. **Two signed heads while a member is replaced.** `Agreement::verdict` lets a learner count itself, and a joint membership counts two of four as a majority. Two nodes that build the same wrong head
-   could sign it. `verdict(9, 3, &[2, 2, 1], true)` should be `Outvoted`. The fix is a majority of each set of voters, with a node's own head counted only where it votes.
-2. **A node's word on a head does not survive its restart.** It can agree with one member, restart on another build, and agree with the other.
-3. **Suspected:** a healthy node may be outvoted and stop while history is taken back. That costs only time.
+| Reading | Covered |
+|---|---|
+| At 5aebbb5 | Part of `crates/exchange`, without the log, snapshots, the sequencer or streams. It ran nothing |
+| At f897395 | `crates/exchange`, `publisher` and `disk`, the model, the forest's store, and the parts of openraft that purge and hand over. Then each fix |
 
-Not read: the log's segments and syncs, snapshots and purging, the sequencer, streams, the publisher, `crates/disk` and the model.
+Most of openraft was taken on trust.
+
+## Two heads for one epoch
+
+The first reading found three faults with one cause: a node signed, or stopped, on its members' word.
+
+1. During a replacement a learner counted itself, and any two of four were a majority.
+2. A node could agree with one member, restart on another build, and agree with the other.
+3. A sound node could be outvoted while history was taken back.
+
+Now a node signs only what the log has recorded (da121f7, [agreeing-on-heads](agreeing-on-heads.md)). The model that followed found one more way, closed in 74705a5.
+The second reading found nothing in either.
+
+## Lost trades
+
+All four were in backup and restore, and each was shown by a failing test.
+
+| Finding | Seen | How it ended |
+|---|---|---|
+| A backup left out the signed list of relays. A restored exchange asked only those of `node.toml`, and signed their epochs again | 5 of 10 trades | The list is copied, and followed as it changes (48475b1) |
+| `backup` copied any node that had once caught up. After a majority was lost, it replaced a good backup by the lagging survivor's log, and succeeded | 0 of 5 trades | Only a leader answers, after a commit (48475b1) |
+| A repeated backup never read its old files, so those that a loss of power had torn stayed so | 3 files unreadable after a backup that missed none | It reads them all (48475b1), so its time grows with the history |
+| Page files are proven by the one after. So after a restore across a gap in them, nothing earlier can be copied | An erased member never got the trades | **Open**, and in the manual. It takes a backup older than the relays' 25 hours of summaries |
+
+By reading, a gap of 4,096 trades files, or 3.6 hours, also hid all older ones from a member that was refilling. Untried files now go first (c2ba4cb).
+
+## Halts
+
+| Finding | Seen | How it ended |
+|---|---|---|
+| Two slow nodes of five handed the lead to each other, since a successor was chosen by its log alone | 95 terms, and 37 s behind after a minute | One that keeps up is preferred (48475b1) |
+| `members replace 1 2`, with both members, retired the first for good | Two voters, and success | Refused (48475b1) |
+| A restored exchange asked one relay at a time, and took any page that was new. A liar could give one epoch every 30 s | By reading | The next is asked after 500 ms, and the newest page wins (48475b1) |
+| It rebuilt a relay's body before checking its digest. A true summary over an empty leaf caused a panic, which would end each leader in turn | A test of the rebuild. 23,400 randomly damaged bodies had not found it | The digest is checked first (48475b1), and such a body is refused (c2ba4cb) |
+
+Three smaller ones were fixed in 48475b1: a key's serial could be used twice after a restore, a stream whose acknowledgements had been dropped waited for ever, and a
+new folder's name was not synced.
+
+## Found nothing
+
+- **By reading:** torn and damaged segments, failed syncs, the order of purging and installing a snapshot, the floor against its model, the sequencer, streams, the
+  publisher's retries, clocks and `crates/disk`.
+- **The upgrade.** Three nodes of a221f76 changed their key, lost one node, and were killed at 25,000 trades/s. They restarted on the new build, once with an erased disk, and
+  `publish --resume` went on. All three runs ended with exactly 300,000 trades and acknowledgements, also after a second kill.
+- **Checkpoints.** None of 238,073 damaged ones was accepted or caused a panic.
+
+## Left open
+
+All by reading.
+
+- A leader that has opened a stream and cannot sign keeps its publisher waiting past `patience_s`, without a reason. `status` gives it.
+- After `--vouch`, a backup into the old folder drops without a word any lost trades that only its `log` held.
+- A backup from before the first relay was listed waits for no relay.
+- Taking history back unpacks up to 1.8 GB from each relay that is being asked.
+- The checksums of forgotten streams' names are kept for ever.
+- Near 4 million symbols a snapshot may pass the 1 GiB that a member accepts.
+- A revoked publisher's connections count against a node's 4,096, for 5 s each before they are refused.

@@ -87,3 +87,21 @@ The fuzzers found nothing in the product, and one bug in the oracle. They ran on
   with the logarithm of the window, and no frame may pass 64 MiB.
 - Two relays that both refuse as congested, or three slow answers to probes, still hold a subscriber back by the waits in
   freshness (`docs/freshness.md` at a221f76), although another relay has room. No relay can prove either.
+
+## A later reading
+
+A model that wrote none of it read `crates/core`, but for the query parser, and `crates/session` at f897395, and then each change to the verifier up to c2ba4cb: held siblings, summaries
+that are left out, short links and rungs, long lists, two bounds and faster integers. It found no wrong, skipped, repeated or falsely fresh result, no panic, and no way to lock an honest
+relay out. Both findings were costs that a relay could choose.
+
+| Finding | Measured | Now |
+|---|---|---|
+| A board that honest relays prove by tables was accepted by lanes too, and then kept a piece for each symbol and step | 153 MB against 145 KB, at 500 symbols and 650 steps, for 197 MB of true proofs | Refused for a board of sums (3048a29). **Open** for a board of prices, which needs lanes after an upgrade whose epoch the verifier does not know |
+| Nodes of one byte made a false proof slow to reject, and no timer runs meanwhile | 21.6 s for 64 MiB, scaled from a shorter proof on a busy machine | A walk may take one node for two bytes (3048a29): 3.6 s. **Open:** empty nodes take 4.7 s |
+
+True proofs of the leanest trades, with one-letter names, pass that bound. The faster rebuild (b076a35) gave the heads of f897395 on 24 random markets of up to 2,200 epochs.
+
+A body that goes ahead of its head (5d637cf) is signed as a node, under a tag that no leaf or pair has, and nothing is served or stored until a head names it. But relays now
+rebuild what one exchange node says, which made a panic on a false body [matter to them](consensus-review.md#halts).
+
+Left open: an aggregate with both bounds now opens every lane ever listed for its first window, as a filtered board does, and so shares [that limit](format-2-review.md#left-open).
