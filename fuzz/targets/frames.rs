@@ -31,7 +31,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_canonical(bytes, |out| evidence.encode(out));
     }
     _ = Datagram::decode(bytes);
-    _ = feed::Request::decode(bytes).map(|request| request.frame());
+    _ = feed::Request::decode(&bytes::Bytes::copy_from_slice(bytes)).map(|request| request.frame());
     _ = feed::Reply::decode(&bytes::Bytes::copy_from_slice(bytes)).map(|reply| reply.frame());
     if let Some(key) = feed::key_of(bytes)
         && let Ok(Some(feed::Datagram::Piece(piece))) =

@@ -5,9 +5,10 @@ use std::{fmt, fs, io};
 
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
-use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::{Digest, Feed, PublicKey, Rejection, RootKey};
 use tickproof_disk::{Readers, RealDisk};
+
+use crate::wire::{Field, fields, variants};
 
 /// The start of each signed message. No tag of the proof format is a letter, so neither can pass for a head.
 const CERTIFICATE: &[u8] = b"tickproof relay certificate 1\0";
@@ -124,7 +125,7 @@ impl Certificate {
     }
 
     fn message(&self, feed: &Feed) -> Vec<u8> {
-        let bytes = self.to_bytes();
+        let bytes = self.bytes();
         [CERTIFICATE, &feed.id.0, &bytes[..bytes.len() - self.signature.len()]].concat()
     }
 }
@@ -136,39 +137,10 @@ impl Answer {
     }
 
     fn message(challenge: &Digest, server: &[String; 2]) -> Vec<u8> {
-        let mut out = [ANSWER, &challenge.0].concat();
-        server.iter().for_each(|address| out.put_blob(address.as_bytes()));
-        out
+        [ANSWER, &challenge.0, &server.bytes()].concat()
     }
 }
 
-impl Encoded for Certificate {
-    fn encode(&self, out: &mut Vec<u8>) {
-        out.put_blob(self.address.as_bytes());
-        out.push(self.holder as u8);
-        out.put_varint(self.issued_ms);
-        out.extend_from_slice(&self.key.0);
-        out.extend_from_slice(&self.signature);
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let (address, holders) = (reader.text()?.to_owned(), [Holder::Company, Holder::Operator]);
-        let holder = *holders.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown holder"))?;
-        let (issued_ms, key) = (reader.varint()?, PublicKey(reader.array()?));
-        Ok(Self { address, holder, issued_ms, key, signature: reader.array()? })
-    }
-}
-
-impl Encoded for Answer {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.certificate.encode(out);
-        self.server.iter().for_each(|address| out.put_blob(address.as_bytes()));
-        out.extend_from_slice(&self.signature);
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let certificate = Certificate::decode(reader)?;
-        let server = [reader.text()?.to_owned(), reader.text()?.to_owned()];
-        Ok(Self { certificate, server, signature: reader.array()? })
-    }
-}
+variants!(Holder: 0 Company, 1 Operator);
+fields!(Certificate: address, holder, issued_ms, key, signature);
+fields!(Answer: certificate, server, signature);

@@ -9,12 +9,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tickproof_core::codec::{Encoded, Reader};
+use tickproof_core::codec::Reader;
 use tickproof_core::{Feed, Keyring};
 use tokio::task::spawn_blocking;
 
 use crate::node::Node;
-use crate::wire::KeyedHead;
+use crate::wire::{Field, KeyedHead};
 
 const FILE: &str = "head.bin";
 /// The first bytes of that file, which end in its version.
@@ -22,8 +22,8 @@ const MAGIC: &[u8] = b"TPH1";
 
 /// The stored head, unless it is absent or damaged.
 pub(super) fn load(dir: &Path, feed: Feed) -> Option<KeyedHead> {
-    let bytes = fs::read(dir.join(FILE)).ok()?;
-    let head = KeyedHead::decode(&mut Reader::new(bytes.strip_prefix(MAGIC)?)).ok()?;
+    let bytes: bytes::Bytes = fs::read(dir.join(FILE)).ok()?.into();
+    let head = KeyedHead::read(&mut Reader::new(bytes.strip_prefix(MAGIC)?), &bytes).ok()?;
     head.verify(&mut Keyring::new(feed, 0)).ok().map(|()| head)
 }
 
@@ -34,7 +34,7 @@ pub(super) async fn store(node: Arc<Node>, dir: PathBuf) -> io::Result<()> {
     while views.changed().await.is_ok() {
         let (Some(newest), file) = (node.newest(), file.clone()) else { continue };
         // The forest reports a disk that fails.
-        let _ = spawn_blocking(move || file.write_all_at(&[MAGIC, &newest.to_bytes()].concat(), 0)).await;
+        let _ = spawn_blocking(move || file.write_all_at(&[MAGIC, &newest.bytes()].concat(), 0)).await;
     }
     Ok(())
 }

@@ -274,7 +274,7 @@ impl Sender {
     }
 
     /// Takes a frame from a link's stream. After an error the link must be closed.
-    pub fn handle_frame(&mut self, key: Key, frame: &[u8], now: Nanos) -> Result<(), Malformed> {
+    pub fn handle_frame(&mut self, key: Key, frame: &Bytes, now: Nanos) -> Result<(), Malformed> {
         let number = self.links.get_mut(&key).and_then(|link| link.channel.read_frame());
         number.map_or(Ok(()), |number| self.obey(key, number, Request::decode(frame)?, now))
     }

@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_core::codec::{Malformed, Reader};
 
-use super::parcel::{Label, MAX_PIECE_BYTES, Piece};
+use super::Field;
+use super::parcel::{MAX_PIECE_BYTES, Piece};
 
 /// The longest datagram: a piece, behind its key, serial, kind, label, length and index.
 pub const MAX_DATAGRAM_BYTES: usize = 31 + MAX_PIECE_BYTES;
@@ -85,10 +86,7 @@ impl Channel {
     /// Appends the datagram that carries `piece`.
     pub fn put_piece(&mut self, piece: &Piece, out: &mut Vec<u8>) {
         self.start(1, out);
-        piece.label.encode(out);
-        out.extend(piece.length.to_le_bytes());
-        out.extend(piece.index.to_le_bytes());
-        out.extend_from_slice(&piece.bytes);
+        piece.put(out);
     }
 
     fn start(&mut self, kind: u8, out: &mut Vec<u8>) {
@@ -123,15 +121,7 @@ impl Channel {
                 let new = room.contains(&number) && self.ahead.insert(number);
                 Ok(new.then_some(Datagram::Frame(number, frame)))
             }
-            1 => {
-                let (label, length, index) = (
-                    Label::decode(reader)?,
-                    u32::from_le_bytes(reader.array()?),
-                    u16::from_le_bytes(reader.array()?),
-                );
-                let bytes = datagram.slice_ref(reader.rest());
-                Ok(Some(Datagram::Piece(Piece { label, length, index, bytes })))
-            }
+            1 => Ok(Some(Datagram::Piece(Piece::read(reader, datagram)?))),
             _ => Err(Malformed("unknown datagram")),
         }
     }

@@ -1,12 +1,12 @@
 //! The frames of both directions.
 
 use bytes::Bytes;
-use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
+use tickproof_core::codec::Malformed;
 use tickproof_core::{Delegation, Digest, Epoch, Nonce, TimeProof};
 use tickproof_forest::FileId;
 use tickproof_protocol::RelayList;
 
-use super::codec::{KeyedHead, choice, flag, frame, optional, put_optional};
+use super::codec::{KeyedHead, fields, frame, unframe, variants};
 use super::datagram::Receipt;
 use super::parcel::Label;
 use super::report::Report;
@@ -152,129 +152,41 @@ pub struct Time {
     pub proof: TimeProof,
 }
 
+variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(from), 4 Repair(label, pieces),
+    5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range));
+variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
+    5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed));
+variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
+variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
+fields!(Hello: feed, node, link, certified);
+fields!(Receipt: received, through);
+fields!(Welcome: key, port, stranger);
+fields!(Beat: newest, depth, list_serial);
+fields!(Time: root, delegation, proof);
+
 impl Request {
     /// This as a frame.
     pub fn frame(&self) -> Bytes {
-        match self {
-            Self::Hello(hello) => frame(0, |out| {
-                hello.feed.encode(out);
-                out.put_varint(hello.node);
-                out.extend([u8::from(hello.link), hello.certified.into()]);
-            }),
-            Self::Answer(answer) => frame(1, |out| answer.encode(out)),
-            Self::Receipt(receipt) => frame(2, |out| {
-                out.put_varint(receipt.received);
-                out.put_varint(receipt.through);
-            }),
-            Self::Follow(from) => frame(3, |out| put_optional(out, from.as_ref(), Epoch::encode)),
-            Self::Repair(label, pieces) => frame(4, |out| {
-                label.encode(out);
-                out.put_varint((*pieces).into());
-            }),
-            Self::Nonces(roots) => frame(5, |out| roots.encode(out)),
-            Self::Relays(list) => frame(6, |out| list.encode(out)),
-            Self::Checkpoint => frame(7, |_| {}),
-            Self::File(id) => frame(8, |out| id.encode(out)),
-            Self::Report => frame(9, |_| {}),
-            Self::Epochs(range) => {
-                frame(10, |out| [range.start, range.end].iter().for_each(|edge| edge.encode(out)))
-            }
-        }
+        frame(self)
     }
 
     /// Reads a whole frame.
-    pub fn decode(frame: &[u8]) -> Result<Self, Malformed> {
-        let reader = &mut Reader::new(frame);
-        reader.take(4)?;
-        let request = match reader.byte()? {
-            0 => Self::Hello(Hello {
-                feed: Digest::decode(reader)?,
-                node: reader.varint()?,
-                link: flag(reader)?,
-                certified: flag(reader)?,
-            }),
-            1 => Self::Answer(Box::new(Answer::decode(reader)?)),
-            2 => Self::Receipt(Receipt { received: reader.varint()?, through: reader.varint()? }),
-            3 => Self::Follow(optional(reader, Epoch::decode)?),
-            4 => Self::Repair(Label::decode(reader)?, reader.varint32()?),
-            5 if reader.clone().length()? <= MAX_ROOTS => Self::Nonces(Vec::decode(reader)?),
-            6 => Self::Relays(RelayList::decode(reader)?),
-            7 => Self::Checkpoint,
-            8 => Self::File(FileId::decode(reader)?),
-            9 => Self::Report,
-            10 => Self::Epochs(Epoch::decode(reader)?..Epoch::decode(reader)?),
-            _ => return Err(Malformed("unknown request")),
-        };
-        reader.finish().map(|()| request)
+    pub fn decode(frame: &Bytes) -> Result<Self, Malformed> {
+        match unframe(frame)? {
+            Self::Nonces(roots) if roots.len() > MAX_ROOTS => Err(Malformed("too many roots")),
+            request => Ok(request),
+        }
     }
 }
 
 impl Reply {
     /// This as a frame.
     pub fn frame(&self) -> Bytes {
-        match self {
-            Self::Refused(refusal) => frame(0, |out| out.push(*refusal as u8)),
-            Self::Challenge(challenge) => frame(1, |out| challenge.encode(out)),
-            Self::Welcome(welcome) => frame(2, |out| {
-                out.extend(welcome.key.to_le_bytes());
-                out.extend(welcome.port.to_le_bytes());
-                out.push(welcome.stranger.into());
-            }),
-            Self::Beat(beat) => frame(3, |out| {
-                put_optional(out, beat.newest.as_ref(), KeyedHead::encode);
-                put_optional(out, beat.depth, |depth, out| out.push(depth));
-                out.put_varint(beat.list_serial);
-            }),
-            Self::Sent(label) => frame(4, |out| label.encode(out)),
-            Self::Epoch(label, packed) => frame(5, |out| {
-                label.encode(out);
-                out.extend_from_slice(packed);
-            }),
-            Self::Time(time) => frame(6, |out| {
-                time.root.encode(out);
-                time.delegation.encode(out);
-                time.proof.encode(out);
-            }),
-            Self::NoSlot => frame(7, |_| {}),
-            Self::Data(packed) => frame(8, |out| out.extend_from_slice(packed)),
-            Self::Lacking(lack) => frame(9, |out| out.push(*lack as u8)),
-            Self::Report(report) => frame(10, |out| report.encode(out)),
-            Self::Part(packed) => frame(11, |out| out.extend_from_slice(packed)),
-        }
+        frame(self)
     }
 
     /// Reads a whole frame, without copying its bulk.
     pub fn decode(frame: &Bytes) -> Result<Self, Malformed> {
-        use Refusal::{Full, Itself, OtherFeed, Replaced, Version};
-        let reader = &mut Reader::new(frame);
-        reader.take(4)?;
-        let reply = match reader.byte()? {
-            0 => Self::Refused(choice(reader, [OtherFeed, Full, Itself, Version, Replaced])?),
-            1 => Self::Challenge(Digest::decode(reader)?),
-            2 => Self::Welcome(Welcome {
-                key: u64::from_le_bytes(reader.array()?),
-                port: u16::from_le_bytes(reader.array()?),
-                stranger: flag(reader)?,
-            }),
-            3 => Self::Beat(Box::new(Beat {
-                newest: optional(reader, KeyedHead::decode)?,
-                depth: optional(reader, Reader::byte)?,
-                list_serial: reader.varint()?,
-            })),
-            4 => Self::Sent(Label::decode(reader)?),
-            5 => return Ok(Self::Epoch(Label::decode(reader)?, frame.slice_ref(reader.rest()))),
-            6 => Self::Time(Box::new(Time {
-                root: Nonce::decode(reader)?,
-                delegation: Delegation::decode(reader)?,
-                proof: TimeProof::decode(reader)?,
-            })),
-            7 => Self::NoSlot,
-            8 => return Ok(Self::Data(frame.slice_ref(reader.rest()))),
-            9 => Self::Lacking(choice(reader, [Lack::Expired, Lack::Missing, Lack::Busy])?),
-            10 => Self::Report(Box::new(Report::decode(reader)?)),
-            11 => return Ok(Self::Part(frame.slice_ref(reader.rest()))),
-            _ => return Err(Malformed("unknown reply")),
-        };
-        reader.finish().map(|()| reply)
+        unframe(frame)
     }
 }

@@ -12,6 +12,7 @@ mod socket;
 mod udp;
 
 pub use codec::KeyedHead;
+pub(crate) use codec::{Field, field, fields, variants};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
 pub use messages::{
     Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request, Time, Welcome,

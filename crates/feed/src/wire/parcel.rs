@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tickproof_core::Epoch;
-use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_core::codec::{Encoded, Malformed};
 use tickproof_forest::{Body, MAX_BODY_BYTES, SignedBody, SignedEpoch};
 
-use super::codec::choice;
+use super::codec::{fields, variants};
 
 /// The longest epoch, packed or not.
 pub const MAX_EPOCH_BYTES: usize = MAX_BODY_BYTES + (8 << 20);
@@ -71,16 +71,8 @@ impl From<Epoch> for Label {
     }
 }
 
-impl Encoded for Label {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.0.encode(out);
-        out.push(self.1 as u8);
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self(Epoch::decode(reader)?, choice(reader, [Portion::Body, Portion::Rest, Portion::Whole])?))
-    }
-}
+variants!(Portion: 0 Body, 1 Rest, 2 Whole);
+fields!(Label: 0, 1);
 
 /// One piece of an epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,6 +86,8 @@ pub struct Piece {
     /// The piece.
     pub bytes: Bytes,
 }
+
+fields!(Piece: label, length, index, bytes);
 
 /// What the exchange signs, and a [`Parcel`] holds.
 pub trait Signed: Encoded {

@@ -2,11 +2,10 @@
 
 use std::fmt;
 
-use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::{Delegation, SignedHead};
 use tickproof_protocol::RelayList;
 
-use super::codec::{optional, put_optional};
+use super::codec::fields;
 
 /// A node's public state. Only the heads and the list are signed; the rest is the node's own word.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,38 +43,5 @@ impl fmt::Display for Fork {
     }
 }
 
-impl Encoded for Report {
-    fn encode(&self, out: &mut Vec<u8>) {
-        put_optional(out, self.newest.as_ref(), |(delegation, head), out| {
-            delegation.encode(out);
-            head.encode(out);
-        });
-        put_optional(out, self.depth, |depth, out| out.push(depth));
-        out.put_varint(self.followers);
-        out.put_varint(self.missing_files);
-        put_optional(out, self.relays.as_ref(), RelayList::encode);
-        put_optional(out, self.fork, |fork, out| {
-            [fork.held, fork.other].iter().for_each(|head| head.encode(out))
-        });
-        out.put_varint(self.warnings.len() as u64);
-        self.warnings.iter().for_each(|warning| out.put_blob(warning.as_bytes()));
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self {
-            newest: optional(reader, |reader| {
-                Ok((Delegation::decode(reader)?, SignedHead::decode(reader)?))
-            })?,
-            depth: optional(reader, Reader::byte)?,
-            followers: reader.varint()?,
-            missing_files: reader.varint()?,
-            relays: optional(reader, RelayList::decode)?,
-            fork: optional(reader, |reader| {
-                Ok(Fork { held: SignedHead::decode(reader)?, other: SignedHead::decode(reader)? })
-            })?,
-            warnings: (0..reader.length()?)
-                .map(|_| reader.text().map(str::to_owned))
-                .collect::<Result<_, _>>()?,
-        })
-    }
-}
+fields!(Report: newest, depth, followers, missing_files, relays, fork, warnings);
+fields!(Fork: held, other);
