@@ -62,8 +62,8 @@ use crate::proxy::Proxies;
 
 /// How much is read from a connection at once.
 const READ_BYTES: usize = 64 * 1024;
-/// How far reading goes ahead of the application, so that a flood cannot hold up its results.
-const MAX_READS_AHEAD: u32 = 4096;
+/// How long reading goes ahead of the timers and the application, so that a flood or a long proof holds up neither.
+const READ_AHEAD: Duration = Duration::from_millis(50);
 /// An application that was away for this long may have kept its runtime from seeing what has arrived.
 const LONG_ABSENCE: Duration = Duration::from_millis(10);
 /// Tokio's timers stop while the machine is suspended, so none is trusted for longer than this.
@@ -87,8 +87,8 @@ pub struct Client {
     datagrams: Datagrams,
     timer: Option<Pin<Box<Sleep>>>,
     buffer: Box<[u8]>,
-    /// Reads since the sockets were last empty.
-    reads: u32,
+    /// Since when the sockets have not been empty.
+    reading_since: Option<Duration>,
     /// When the application took the last event, until it comes back.
     left_at: Option<Duration>,
     /// The process that made it.
@@ -125,7 +125,7 @@ impl Client {
             datagrams: Datagrams::default(),
             timer: None,
             buffer: vec![0; READ_BYTES].into(),
-            reads: 0,
+            reading_since: None,
             left_at: None,
             process: std::process::id(),
         }
@@ -203,12 +203,13 @@ impl Client {
             // Reading comes first. A relay is not to blame for what waits in a socket, and if every clock has stood
             // still, only that can show that a result is old.
             let has_read = self.subscriber.wants_bytes() && self.receive(context);
-            self.reads = if has_read { self.reads.saturating_add(1) } else { 0 };
-            if has_read && self.reads < MAX_READS_AHEAD {
+            let now = clock::now();
+            self.reading_since = has_read.then(|| self.reading_since.unwrap_or(now));
+            if self.reading_since.is_some_and(|since| now < since + READ_AHEAD) {
                 self.act(context);
                 continue;
             }
-            self.subscriber.handle_timeout(clock::now());
+            self.subscriber.handle_timeout(now);
             let has_acted = self.act(context);
             let now = clock::now();
             if let Some(event) = self.replays.poll_event(&mut self.subscriber, now) {

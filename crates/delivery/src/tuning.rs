@@ -53,6 +53,8 @@ pub const JOIN_STEP: Nanos = 630 * MS;
 /// Between the steps of a joiner that meets full relays or long silence, for each packet that a refusal costs. A crowd that
 /// is turned away must leave room for those who are served.
 pub const CROWDED: Backoff = Backoff { first: 4 * SECOND, longest: 8 * SECOND };
+/// What a round of relays that have no seat should take a joiner, as far as the long search's rate allows.
+pub const JOINERS_ROUND: Nanos = 120 * SECOND;
 /// Between tries that are unlikely to help.
 pub const PATIENT: Backoff = Backoff { first: SECOND, longest: 8 * SECOND };
 /// Between races. It moves about half of an even share to an empty relay in a minute.

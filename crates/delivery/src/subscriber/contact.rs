@@ -42,6 +42,8 @@ pub(super) struct Contact {
     pub counter: u32,
     /// When that left, if a cookie may answer it.
     pub cookie_since: Option<Nanos>,
+    /// Cookies in a row that it has been sent back.
+    pub cookies: u8,
     /// Whether the relay may hold a lease for the tag.
     pub has_lease: bool,
     /// Whether its last Want had a nonce.
@@ -94,6 +96,7 @@ impl Contact {
             tag,
             counter: 0,
             cookie_since: None,
+            cookies: 0,
             has_lease: false,
             has_nonce: false,
             partial: None,

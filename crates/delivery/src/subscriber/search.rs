@@ -13,8 +13,8 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    ANSWER_TIME, CONNECTION_PACKETS, CROWDED, JOIN_STEP, LEASE, LONG_SEARCH_RATE, MARGIN, MAX_CANDIDATES,
-    OPENING, PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
+    ANSWER_TIME, CONNECTION_PACKETS, CROWDED, JOIN_STEP, JOINERS_ROUND, LEASE, LONG_SEARCH_RATE, MARGIN,
+    MAX_CANDIDATES, OPENING, PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
@@ -114,6 +114,13 @@ impl Subscriber {
         };
         let is_patient = self.is_patient(survey, now);
         let pause = match () {
+            // A relay that lacks only seats can afford to say so, and a long list must not take for ever.
+            () if is_patient && search.is_answered && !search.is_crowded => {
+                let longest = (JOINERS_ROUND / self.relays.count().max(1) as Nanos).min(PATIENT.longest);
+                let least =
+                    (cost(self.next_transport(now)).min(2.0) * SECOND as f64 / LONG_SEARCH_RATE) as Nanos;
+                Backoff { longest: longest.max(least), ..PATIENT }.pause(search.patient_steps, search.jitter)
+            }
             () if is_patient
                 && (search.is_crowded || (search.steps >= FIRST_STEPS && !search.is_answered)) =>
             {
@@ -133,9 +140,7 @@ impl Subscriber {
                 true => self.activity().1.min(STEP * 2 / 3),
                 false => Backoff::steady(STEP * 2 / 3).pause(0, search.jitter),
             },
-            () if search.steps < FIRST_STEPS => Backoff::steady(STEP).pause(0, search.jitter),
-            // The trouble is probably everywhere. This still passes sixty relays in under 20 s.
-            () => Backoff::steady(STEP * 6 / 5).pause(0, search.jitter),
+            () => Backoff::steady(STEP).pause(0, search.jitter),
         };
         let packets = self.step_cost(self.next_transport(now), now);
         let farewell = self.least_promising(now).map_or(0.0, |worst| self.contacts[worst].farewell_packets());

@@ -10,6 +10,9 @@ use super::contact::{Connection, Role, Transport};
 use super::query::{AtHome, Tracked};
 use super::{Action, LinkId, Subscriber};
 
+/// A damaged cookie draws another. A relay that sends more in a row only wants to draw packets.
+const MAX_COOKIES: u8 = 3;
+
 /// What is left of a datagram for queries.
 pub(super) struct Room(usize);
 
@@ -58,7 +61,9 @@ impl Subscriber {
         let (is_probe, contact) = (self.needs_stream(index, now), &mut self.contacts[index]);
         let holes =
             contact.partial.as_mut().filter(|partial| partial.is_due(now)).map(|partial| partial.ask());
-        (contact.counter, contact.cookie_since) = (contact.counter + 1, cookie.is_none().then_some(now));
+        contact.cookies = if cookie.is_some() { contact.cookies + 1 } else { 0 };
+        (contact.counter, contact.cookie_since) =
+            (contact.counter + 1, (contact.cookies < MAX_COOKIES).then_some(now));
         contact.has_lease |= cookie.is_some();
         let is_home = contact.role == Role::Home;
         let by_datagram = |query: &&Tracked| query.at_home == AtHome::Asked(Transport::Datagrams);

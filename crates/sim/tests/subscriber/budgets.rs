@@ -91,6 +91,15 @@ fn the_one_relay_with_room_is_found_within_a_round_of_the_list() {
 }
 
 #[test]
+fn a_long_list_is_gone_round_in_minutes() {
+    let mut world = full_network(120);
+    world.run(5000);
+    set_full(&mut world, 7, false);
+    world.run(if DATAGRAMS { 180_000 } else { 330_000 });
+    assert_well(&world);
+}
+
+#[test]
 fn a_subscriber_with_results_to_lose_finds_room_within_eight_seconds() {
     let mut world = started(DATAGRAMS, 20);
     world.join(&[VWAP]);
