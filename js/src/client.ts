@@ -8,6 +8,8 @@ import { checkOptions, type From, fromText, OPTIONS, type Options } from "./opti
 import type { Stats } from "./stats.js";
 import { type Query, Verifier } from "./verifier.js";
 
+/** How long reading goes ahead of the timers and the application, so that a long proof holds up neither. */
+const READ_AHEAD_MS = 50;
 /** Timers stop while the machine is suspended, so none is trusted for longer than this. */
 const LONGEST_SLEEP_MS = 500;
 
@@ -194,7 +196,12 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     if (!verifier) return;
     try {
       // Reading comes first: it may show that time has passed, and a relay is not to blame for what waits here.
-      while (this.#receive(verifier));
+      const untilMs = performance.now() + READ_AHEAD_MS;
+      while (this.#receive(verifier)) {
+        if (performance.now() < untilMs) continue;
+        this.#schedule();
+        break;
+      }
       verifier.handleTimeout();
       const event = this.#waiter && verifier.pollEvent();
       this.#act(verifier);

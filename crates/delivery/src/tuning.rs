@@ -32,8 +32,6 @@ pub const FIRST_WINDOW_SPEED: Nanos = 100;
 pub const CATCH_UP_SPEED: Nanos = 4;
 /// Beyond two epochs, a nonce that takes longer makes a bound so loose that honest relays look late.
 pub const TIGHT_NONCE: Nanos = 150 * MS;
-/// Between nonces, at most. They ride on every third renewal, and a bound outlives two that are lost.
-pub const NONCE_EVERY: Nanos = 70 * SECOND;
 
 // The subscriber's requests.
 
@@ -47,7 +45,7 @@ pub const ALARMS: Allowance = Allowance { per_second: 0.125, burst: 4.0 };
 /// Packets a second for a search that has asked every relay twice. The trouble is then everywhere.
 pub const LONG_SEARCH_RATE: f64 = 0.8;
 /// A shorter list is searched as long as one of this length, which outlasts a brief outage.
-pub const SHORTEST_ROUND: usize = 16;
+pub const SHORTEST_ROUND: usize = 14;
 /// Between a joiner's first steps: as slow as passes seven bad relays in 5 s, since a crowd meets silence too.
 pub const JOIN_STEP: Nanos = 630 * MS;
 /// Between the steps of a joiner that meets full relays or long silence, for each packet that a refusal costs. A crowd that
@@ -65,8 +63,6 @@ pub const PREFERRED: Backoff = Backoff { first: 2 * SECOND, longest: 30 * SECOND
 pub const DRAIN_SPREAD: Nanos = 2 * SECOND;
 /// How long a proven liar is not asked, unless every relay is one.
 pub const SHUN: Nanos = 30 * SECOND;
-/// Relays other than home whose answers are awaited: two seconds of a search.
-pub const MAX_CANDIDATES: usize = 8;
 /// After so many trains in a row that had to be asked for, a stream is quicker.
 pub const MAX_PULLS: u8 = 8;
 /// Bytes that move no query on. The burst covers what is under way when thousands of queries end.

@@ -6,19 +6,22 @@ use tickproof_core::{FRESH_FOR, NEVER, Nanos};
 use tickproof_protocol::TokenBucket;
 
 use super::Subscriber;
+use super::nonces::NONCE_EVERY;
 use super::query::{AtHome, Tracked};
-use crate::tuning::{ALARMS, ANSWER_TIME, LONGEST_ROUND_TRIP, NONCE_EVERY, PATIENT, UNPROMPTED};
+use crate::tuning::{ALARMS, ANSWER_TIME, BEHIND, LONGEST_ROUND_TRIP, PATIENT, UNPROMPTED};
 
 /// No query turns stale before its next result is this late.
 const FULL_PACE_FROM: Nanos = FRESH_FOR / 2;
 
-/// What the searches since the last move have shown.
+/// What has been seen since the last move.
 #[derive(Debug, Default)]
 pub(super) struct Alarms {
     /// Steps that have led to no move.
     steps: TokenBucket,
-    /// How long another relay's cookie last took, and when it came.
-    cookie: Option<(Nanos, Nanos)>,
+    /// When home last sent an update, in place or not.
+    heard_at: Nanos,
+    /// How much later than its quickest home's last two updates came, at the first try. A queue delays both.
+    delays: [Nanos; 2],
 }
 
 impl Alarms {
@@ -26,36 +29,53 @@ impl Alarms {
         self.steps.try_spend(ALARMS, 1.0, now);
     }
 
-    /// The round trip of a recent cookie, which includes any queue on the subscriber's own path.
-    pub fn round_trip(&self, now: Nanos) -> Nanos {
-        self.cookie.filter(|(_, at)| now - at < PATIENT.longest / 2).map_or(0, |(round_trip, _)| round_trip)
+    pub fn note_update(&mut self, now: Nanos) {
+        self.heard_at = now;
+    }
+
+    pub fn note_delay(&mut self, delay: Nanos) {
+        self.delays = [self.delays[1], delay];
+    }
+
+    /// What a queue on the subscriber's own path seems to add to a round trip.
+    pub fn queue(&self) -> Nanos {
+        (2 * self.delays[0].min(self.delays[1])).clamp(0, BEHIND)
     }
 }
 
 impl Subscriber {
-    /// From when a step is allowed. Only a query that home serves, and that is not nearly stale, can wait.
-    pub(super) fn alarms_allow_step_at(&self, now: Nanos) -> Nanos {
+    /// From when a search may take a step. Only a query that home serves, and that is not stale, can wait.
+    pub(super) fn alarms_allow_step_at(
+        &self,
+        noticed_at: Option<Nanos>,
+        stepped_at: Option<Nanos>,
+        now: Nanos,
+    ) -> Nanos {
+        let (alarms, deadline, clock) = (&self.home.alarms, &self.home.deadline, self.verifier.clock());
+        let is_heard = noticed_at.is_some_and(|at| at < alarms.heard_at);
         let waits_until = |query: &Tracked| {
             let is_served = matches!(query.at_home, AtHome::Asked(_)) && !query.is_joining;
-            let due = query.due.filter(|_| is_served);
-            due.and_then(|due| self.verifier.clock().earliest_end(due, now))
-                .map_or(-NEVER, |end| end + FULL_PACE_FROM)
+            let progress = self.verifier.progress(query.id).filter(|_| is_served)?;
+            // Behind a home that is on time, it is only losses that hold the query up.
+            let is_lossy = is_heard && !deadline.lags;
+            Some(if is_lossy {
+                progress.stale_at
+            } else {
+                clock.earliest_end(progress.due, now)? + FULL_PACE_FROM
+            })
         };
+        // There is no hurry to leave a home that is not dead.
+        let rested_at =
+            stepped_at.filter(|_| is_heard || deadline.lacks_epoch).map_or(-NEVER, |at| at + PATIENT.first);
         // A search for an answer to a nonce must have time to go round before the bound runs out.
-        let paid_at = self
-            .home
-            .alarms
-            .steps
-            .ready_at(ALARMS, 1.0)
-            .min(self.verifier.clock().expiry() - 2 * NONCE_EVERY);
-        self.queries.iter().map(waits_until).fold(paid_at, Nanos::min)
+        let paid_at = alarms.steps.ready_at(ALARMS, 1.0).max(rested_at).min(clock.expiry() - 2 * NONCE_EVERY);
+        self.queries.iter().map(|query| waits_until(query).unwrap_or(-NEVER)).fold(paid_at, Nanos::min)
     }
 
     /// Takes in how long a candidate's cookie took, and says whether to answer it. A slow one has most likely stood in
     /// a queue that its update would lengthen. Chance decides, so that no relay can keep another from being heard.
     pub(super) fn note_cookie(&mut self, round_trip: Nanos, now: Nanos) -> bool {
         let (alarms, is_slow) = (&mut self.home.alarms, round_trip > LONGEST_ROUND_TRIP + ANSWER_TIME);
-        alarms.cookie = Some((round_trip.min(FRESH_FOR), now));
         while is_slow && alarms.steps.try_spend(ALARMS, 1.0, now) {}
         !is_slow || self.random.random_ratio(1, UNPROMPTED.per_second as u32)
     }

@@ -2,7 +2,6 @@
 
 use tickproof_core::{Clock, Epoch, Nanos};
 
-use super::contact::Transport;
 use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE};
 
 /// What home's recent updates have shown. Lateness is kept as local time less exchange time, so that a new bound
@@ -44,9 +43,9 @@ impl Deadline {
         })
     }
 
-    /// Takes in that the result for `epoch` has come from home at the first try. A stream hides its own second tries, so
-    /// there one result raises the peak by little.
-    pub fn note(&mut self, clock: &Clock, round_trip: Nanos, epoch: Epoch, transport: Transport, now: Nanos) {
+    /// Takes in that the result for `epoch` has come from home at the first try. One result raises the peak by little,
+    /// since a lone spike would slow every failover for seconds, and a stream hides its own second tries.
+    pub fn note(&mut self, clock: &Clock, round_trip: Nanos, epoch: Epoch, now: Nanos) {
         let (Some(timetable), Some(end)) =
             (self.timetable(clock, round_trip, now), clock.earliest_end(Epoch(0), now))
         else {
@@ -55,8 +54,7 @@ impl Deadline {
         if now < timetable.cap(epoch) {
             let (peak, at) = self.peak.unwrap_or((end + first_peak(timetable.epoch, round_trip), now));
             let (faded, lateness) = (peak - (now - at) / PEAK_FADE, now - clock.span(epoch.0));
-            let most = if transport == Transport::Stream { peak + MARGIN } else { lateness };
-            self.peak = Some((faded.max(lateness.min(most)), now));
+            self.peak = Some((faded.max(lateness.min(peak + MARGIN)), now));
         }
     }
 }

@@ -48,6 +48,11 @@ impl Subscriber {
                 self.dismiss(origin.contact, now);
                 return Ok(effect);
             }
+            if self.contacts[origin.contact].role == Role::Home
+                && place.is_some_and(|place| self.find(place.query).is_some())
+            {
+                self.home.note_update(advice.resent, self.contacts[origin.contact].timeout(), now);
+            }
             let first = place
                 .and_then(|place| self.verifier.progress(place.query))
                 .map(|progress| progress.cursor.first);
@@ -178,7 +183,8 @@ impl Subscriber {
             query.large_until = now + RENEWAL;
         }
         if let Some(due) = due.filter(|_| !was_joining && !advice.resent && !origin.was_repaired) {
-            self.home.deadline.note(clock, round_trip, due, origin.transport, now);
+            self.home.deadline.note(clock, round_trip, due, now);
+            self.home.alarms.note_delay(clock.latest_end(due).map_or(0, |soonest| now - soonest));
         }
         // A train that this has overtaken is of no more use.
         if origin.transport == Transport::Datagrams && self.queries.len() == 1 {

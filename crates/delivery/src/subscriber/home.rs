@@ -11,9 +11,7 @@ use super::deadline::Deadline;
 use super::query::{AtHome, Tracked};
 use super::send::Room;
 use super::timers::Survey;
-use crate::tuning::{
-    ANSWER_TIME, CONNECTION_PACKETS, DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL,
-};
+use crate::tuning::{CONNECTION_PACKETS, DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL};
 
 /// Beside its contact, what is known of home.
 #[derive(Debug, Default)]
@@ -50,6 +48,14 @@ impl Home {
 
     pub fn calm(&mut self) {
         (self.repairs, self.pulls, self.next_repair[1]) = (0, 0, self.next_repair[0]);
+    }
+
+    /// Notes an update, in place or not. Once a repair has come, the next need not wait out a queue that may be gone.
+    pub fn note_update(&mut self, is_repair: bool, timeout: Nanos, now: Nanos) {
+        self.alarms.note_update(now);
+        if is_repair {
+            self.next_repair[0] = self.next_repair[0].min(self.asked_at + timeout);
+        }
     }
 
     /// Notes that it lacks what it was asked for. It will send that unasked, so there is nothing to repair for now.
@@ -141,7 +147,7 @@ impl Subscriber {
 
     /// Call when home has been asked for something that is lacking.
     pub(super) fn await_repair(&mut self, home: usize, now: Nanos) {
-        let timeout = self.contacts[home].timeout().max(self.home.alarms.round_trip(now) + ANSWER_TIME);
+        let timeout = self.contacts[home].timeout() + self.home.alarms.queue();
         let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
         self.home.note_asked(timeout, pause, now);
     }
@@ -159,8 +165,8 @@ impl Subscriber {
             && !self.home.is_outdated
             && self.wants_bytes()
         {
-            self.counts.repairs += 1;
-
+            // Home is alive, so there is no silence to back off from.
+            (self.counts.repairs, self.home.repairs) = (self.counts.repairs + 1, 0);
             self.repair(contact, now);
         }
     }

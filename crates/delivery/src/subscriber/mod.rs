@@ -231,9 +231,10 @@ impl Subscriber {
         self.queries.binary_search_by_key(&query, |query| query.id).ok()
     }
 
-    /// Home's round trip, or a guess.
+    /// Home's round trip, or else that of the last relay asked, or a guess.
     fn round_trip(&self) -> Nanos {
-        self.home().map_or(ANSWER_TIME, |home| self.contacts[home].round_trip)
+        let known = self.home().map(|home| &self.contacts[home]).or(self.contacts.last());
+        known.map_or(ANSWER_TIME, |contact| contact.round_trip)
     }
 
     fn timetable(&self, now: Nanos) -> Option<Timetable> {

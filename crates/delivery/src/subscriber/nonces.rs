@@ -3,7 +3,10 @@
 use tickproof_core::{Clock, NEVER, Nanos};
 use tickproof_protocol::Backoff;
 
-use crate::tuning::{NONCE_EVERY, PATIENT, RENEWAL, TIGHT_NONCE};
+use crate::tuning::{LEASE, PATIENT, RENEWAL, TIGHT_NONCE};
+
+/// Between nonces, at most. They ride on every third renewal, and a bound outlives two that are lost.
+pub(super) const NONCE_EVERY: Nanos = LEASE;
 
 #[derive(Debug, Default)]
 pub(super) struct Nonces {

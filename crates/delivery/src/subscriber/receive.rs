@@ -124,10 +124,10 @@ impl Subscriber {
         }
     }
 
-    /// A cookie is used at once, once, and only if it answers the last Want.
+    /// A cookie is used at once, once, and not if it answers an earlier Want.
     fn read_cookie(&mut self, index: usize, counter: u32, cookie: Cookie, now: Nanos) {
         let contact = &mut self.contacts[index];
-        let Some(since) = contact.cookie_since.take_if(|_| counter == contact.counter) else { return };
+        let Some(since) = contact.cookie_since.take_if(|_| counter >= contact.counter) else { return };
         contact.measure(now - since);
         contact.partial = None;
         if contact.role == Role::Candidate && !self.note_cookie(now - since, now) {

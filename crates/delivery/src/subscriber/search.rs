@@ -14,7 +14,7 @@ use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
     ANSWER_TIME, CONNECTION_PACKETS, CROWDED, JOIN_STEP, JOINERS_ROUND, LEASE, LONG_SEARCH_RATE, MARGIN,
-    MAX_CANDIDATES, OPENING, PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
+    OPENING, PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
@@ -152,7 +152,7 @@ impl Subscriber {
         first
             .max(search.stepped_at.map_or(-NEVER, |at| at + pause))
             .max(paid_at)
-            .max(self.alarms_allow_step_at(now))
+            .max(self.alarms_allow_step_at(search.noticed_at, search.stepped_at, now))
     }
 
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
@@ -478,8 +478,8 @@ impl Subscriber {
                 search.stepped_at.unwrap_or(began) - search.streamed_at.unwrap_or(began).max(self.heard_at);
             // A path that has lately carried datagrams is far more likely cut than closed to them.
             let (patience, steps) = match self.datagrams_work(now) {
-                true => (PATIENT.longest, count.max(SHORTEST_ROUND as u32)),
-                false => (PATIENT.pause(2 * search.stream_steps, 0) - JOIN_STEP / 2, SHORTEST_ROUND as u32),
+                true => (PATIENT.longest, count.max(2 * FIRST_STEPS)),
+                false => (PATIENT.pause(2 * search.stream_steps, 0) - JOIN_STEP / 2, 2 * FIRST_STEPS),
             };
             silence >= patience
                 || search.steps >= steps * (1 + search.stream_steps)
@@ -510,7 +510,7 @@ impl Subscriber {
         }
     }
 
-    /// The contact that must make room for another, if there are many.
+    /// The contact that must make room for another, if a burst's answers are awaited.
     fn least_promising(&self, now: Nanos) -> Option<usize> {
         let others = self.contacts.iter().enumerate().filter(|(_, contact)| contact.role != Role::Home);
         let weight: usize = others.clone().map(|(_, contact)| 1 + usize::from(contact.link.is_some())).sum();
@@ -520,7 +520,7 @@ impl Subscriber {
         };
         others
             .min_by_key(|(_, contact)| promise(contact))
-            .filter(|_| weight >= MAX_CANDIDATES)
+            .filter(|_| weight >= FIRST_STEPS as usize)
             .map(|(worst, _)| worst)
     }
 

@@ -22,6 +22,9 @@ use crate::wire::{self, Hello, MAX_REQUEST_BYTES, PREAMBLE, PREFIX, Refusal, Rep
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// What opening a link counts as, in requests.
 const OPENING: usize = 40;
+/// While a node is paused every relay dials again and again. The default of 128 would then shut callers out for
+/// a second after it woke.
+const BACKLOG: i32 = 4096;
 
 pub(crate) struct Door {
     node: Arc<Node>,
@@ -51,6 +54,7 @@ impl Door {
 
     pub fn listen(self: &Arc<Self>, listener: std::net::TcpListener) -> io::Result<()> {
         listener.set_nonblocking(true)?;
+        socket2::SockRef::from(&listener).listen(BACKLOG)?;
         let _entered = self.history.enter();
         let (listener, door) = (TcpListener::from_std(listener)?, self.clone());
         tokio::spawn(async move {

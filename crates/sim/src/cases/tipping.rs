@@ -1,10 +1,12 @@
 //! A network that is well used throughout, and a moment's trouble that reaches everybody. What the subscribers do about
 //! it must not become the next trouble.
 
+use std::collections::HashSet;
+
 use super::passing::{Aftermath, aftermath};
 use super::{Crowd, Limit, Setup};
 use crate::judge::Waits;
-use crate::net::{Link, Unit};
+use crate::net::{Access, Link, Unit};
 use crate::{EPOCH, ms};
 
 /// Rebuilding's part of a relay's work, as with 11,000 subscribers and 400,000 trades a second.
@@ -81,8 +83,12 @@ fn settle(setup: Setup, short: Short) -> Crowd {
         world.net.accesses.iter_mut().for_each(|access| access.link = Some(link));
     }
     if let Short::Ninth(queue_ms) = short {
-        let link =
-            world.net.add_link(Link::queueing(Unit::Packets, packets / 9.0 / setup.load, ms(queue_ms)));
+        let ninth = HashSet::<_>::from_iter(world.net.accesses.iter().step_by(9).map(Access::address));
+        world.net.tap = Some(Vec::new());
+        world.run(2000);
+        let seen = world.net.tap.take().unwrap_or_default();
+        let demand = seen.iter().filter(|datagram| ninth.contains(&datagram.address)).count() as f64 / 2.0;
+        let link = world.net.add_link(Link::queueing(Unit::Packets, demand / setup.load, ms(queue_ms)));
         world.net.accesses.iter_mut().step_by(9).for_each(|access| access.link = Some(link));
     }
     world.run(3000);

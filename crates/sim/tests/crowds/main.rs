@@ -8,6 +8,7 @@ mod overload;
 mod passing;
 mod search;
 mod shaky;
+mod tipping;
 
 use tickproof_sim::cases::{Limit, Setup};
 use tickproof_sim::in_parallel;

@@ -30,7 +30,7 @@ fn an_exchange_outage_opens_no_lease_and_ends_with_its_cause() {
     let mut world = crowd(DATAGRAMS, 6, 40, Choice::Spread);
     world.exchange.down = true;
     let before = admitted(&world);
-    packets(&mut world, 40_000);
+    packets(&mut world, 20_000);
     let sent = packets(&mut world, 20_000);
     assert!(sent < 20, "{sent} packets");
     assert_eq!(admitted(&world), before);
