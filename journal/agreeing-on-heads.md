@@ -1,5 +1,7 @@
 # Agreeing on a head before signing it
 
+A head is now [recorded in the log before it is signed](recording-heads.md), which is the second option below.
+
 ## The problem
 
 Every node signed whatever it had built. One follower restarted on a build that lays trees out differently signed every epoch a second way, and

@@ -50,3 +50,14 @@ One node and one relay at 400,000 trades/s in 10,000 symbols, with and without 4
 The aim was at most twice. An idle symbol takes about 1 kB at a relay. Listing them all at once misses the aim: memory peaks at 3 GB, and the allocator cannot give back huge pages of which a little stays in use. A restart
 brought the relay to 969 MiB. Such a listing also makes epochs 5 to 10 s late, since the exchange admits up to 50,000 symbols an epoch, new or not, and a new one is dear. Holding new symbols back
 would hold back every publisher behind them in the one queue, so that was left.
+
+The huge pages were not the fault, but mimalloc's refusal to split one. It can be told to, and is once 50,000 symbols are listed. Below that they stay whole, since what splitting costs a loaded relay was not measured.
+MiB from 30 to 42 s, all listed at once, on four cores of a busy machine:
+
+| | Exchange | Relay |
+|---|---|---|
+| 10,000 listed | 775, 795, 768 | 549, 565, 562 |
+| 500,000, pages kept whole (one run) | 2,376 | 1,584 |
+| 500,000, pages split | 1,376, 1,440, 1,625, MEMX | 948, 1,028, 1,529, MEMR |
+
+The third run shared its cores with tests and was still seconds behind, so it held a backlog and missed the aim. The others are under twice. The listing itself still peaks higher, and made acknowledgements 9 to 16 s late on these cores.

@@ -174,8 +174,7 @@ impl Tenure<'_> {
     }
 
     fn has_room(&self) -> bool {
-        let signed_ns = self.shared.feed.start_ns(*self.shared.outlet.signed().borrow());
-        self.shared.feed.start_ns(self.open.epoch) < signed_ns + UNSIGNED_NS
+        signing_keeps_up(self.shared, self.open.epoch)
             && self.in_flight_bytes < IN_FLIGHT_BYTES
             && self.in_flight.len() < IN_FLIGHT_ENTRIES
     }
@@ -250,6 +249,10 @@ async fn pause(ns: u64, exact: bool) {
 const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a majority";
 const STUCK: &str = "this node was elected, but what it proposes is not committed and signed in time";
 
+fn signing_keeps_up(shared: &Shared, open: Epoch) -> bool {
+    shared.feed.start_ns(open) < shared.feed.start_ns(*shared.outlet.signed().borrow()) + UNSIGNED_NS
+}
+
 /// The time, or why `open` cannot be worked on.
 fn exchange_time(shared: &Shared, open: Epoch) -> Result<Time, String> {
     let now = shared.clock.now().ok_or("no majority of the members is in touch with clocks that agree")?;
@@ -258,6 +261,10 @@ fn exchange_time(shared: &Shared, open: Epoch) -> Result<Time, String> {
     }
     if !shared.agreement.is_current() {
         return Err(shared.cold_start.lock().clone());
+    }
+    if !signing_keeps_up(shared, open) {
+        let recorded = shared.ledger.lock().recorded;
+        shared.agreement.complaint(recorded).map_or(Ok(()), Err)?;
     }
     let ledger = shared.ledger.lock();
     match (ledger.delegation, &ledger.fork) {

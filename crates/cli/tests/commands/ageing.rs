@@ -112,9 +112,17 @@ fn status_warns_of_a_node_s_small_disk() {
 }
 
 #[test]
-fn a_new_file_can_be_resumed_after_any_number_of_streams() {
+fn a_quiet_pipe_stays_open_and_a_new_file_can_be_resumed_after_any_number_of_streams() {
     let network = Network::with(|spec| (spec.exchange, spec.relays) = (1, 0));
     let file = PublisherFile::load(&network.publisher_path()).unwrap();
+    let trades = || {
+        let mut status = network.run(&STATUS);
+        status.exit_code();
+        status.events()[0]["members"][0]["trades"].clone()
+    };
+    let mut pipe = network.run(&["publish", "--to", "publisher.toml", "-"]);
+    pipe.write("symbol,price,qty\nTIN,9,1\n");
+    wait_until("its first row is published", || trades() == 1);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         for number in 0..1100 {
             Publisher::open(&file, &number.to_string(), Start::New).await.unwrap();
@@ -124,7 +132,7 @@ fn a_new_file_can_be_resumed_after_any_number_of_streams() {
     for _ in 0..2 {
         network.run(&["publish", "--to", "publisher.toml", "--resume", "trades.csv"]).succeeds();
     }
-    let mut status = network.run(&STATUS);
-    status.exit_code();
-    assert_eq!(status.events()[0]["members"][0]["trades"], 1);
+    pipe.write("TIN,11,1\n");
+    pipe.succeeds();
+    assert_eq!(trades(), 3);
 }

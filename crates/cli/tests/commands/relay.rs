@@ -106,6 +106,29 @@ fn a_second_relay_on_a_folder_is_refused_and_touches_nothing() {
 }
 
 #[test]
+fn a_restarted_relay_does_not_fetch_what_its_limit_on_disk_let_go() {
+    const LIMIT: u64 = 4 << 20;
+    let network = Network::with(|spec| (spec.exchange, spec.relays, spec.epoch_ms) = (1, 0, 20));
+    let size = |dir: &Path| {
+        let used =
+            String::from_utf8(Command::new("du").arg("-sk").arg(dir).output().unwrap().stdout).unwrap();
+        used.split_whitespace().next().unwrap().parse::<u64>().unwrap() << 10
+    };
+    let first = OwnRelay::start(&network, &["--max-disk", "4MiB"]);
+    let market = network.run(&["generate", "--to", "publisher.toml", "--rate", "40000", "--symbols", "20"]);
+    let exchange = network.node(Node::Exchange(0)).data_dir.join("forest");
+    wait_until("the feed is far larger", || exchange.exists() && size(&exchange) > 3 * LIMIT);
+    market.killed();
+    first.run.killed();
+
+    let relay = OwnRelay::start(&network, &["--max-disk", "4MiB"]);
+    watch(&network, &relay.address, &["--count", "100", COUNT]).succeeds();
+    relay.wait_for_page("/metrics", "\ntickproof_feed_missing_files 0");
+    let kept = size(&network.dir().join("own"));
+    assert!((LIMIT / 4..LIMIT * 3 / 2).contains(&kept), "{kept} bytes are kept");
+}
+
+#[test]
 fn a_certificate_is_renewed_and_watched_while_subscribers_stay() {
     let network = Network::start(1);
     issue(network.dir(), "first.pem", 4000);

@@ -47,3 +47,13 @@ fn the_receipt_of_a_fixed_interval_shows_its_query_and_its_ends() {
     let fields = ["text", "start_ns", "end_ns"].map(|name| events[0][name].as_str().unwrap().to_owned());
     assert_eq!(fields, [text, start_ns.to_string(), end_ns.to_string()]);
 }
+
+#[test]
+fn recordings_from_both_sides_of_a_new_key_can_be_joined_newest_first() {
+    let network = Network::start(1);
+    let early = record(&network, &["--from", "2", "--count", "3", COUNT]);
+    network.run(&["keys", "rotate", "--operator", "operator.toml"]).succeeds();
+    let late = record(&network, &["--count", "20", "SELECT volume FROM trades WINDOW 1s"]);
+    assert_eq!(verify(&network, &[&late, &early], &[]).succeeds().events().len(), 23);
+    assert_eq!(verify(&network, &[&early], &["--lowest-serial", "2"]).ends_with(1).events().len(), 0);
+}

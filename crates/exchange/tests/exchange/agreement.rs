@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tickproof_core::Epoch;
 use tickproof_exchange::NodeId;
+use tickproof_publisher::{Publisher, PublisherFile, Start};
 
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
 use crate::machine::{Disk, names};
@@ -46,6 +47,11 @@ fn two_nodes_that_differ_sign_nothing_until_the_third_decides() {
     stream.send(5);
     cluster.wait_for_reason(sound, &format!("exchange-{faulty} has built another head"));
     stream.assert_unacknowledged();
+    let file = PublisherFile { patience_s: 1, ..cluster.publisher_file() };
+    eventually("a publisher is told why", || {
+        let opened = cluster.runtime.block_on(Publisher::open(&file, "b", Start::New));
+        opened.err().filter(|error| error.to_string().contains("has built another head"))
+    });
     cluster.restart(absent);
     assert!(cluster.failure(faulty).contains("a majority of the members"));
     cluster.crash(faulty);

@@ -7,7 +7,6 @@ mod cluster;
 mod disks;
 mod failover;
 mod machine;
-mod model;
 mod nonces;
 mod operations;
 mod platter;
