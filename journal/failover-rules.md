@@ -35,9 +35,10 @@ Late results, in %, 3, 8 and 12 s after a 2 s hiccup of a machine that a ninth o
 Counting losses as a sign too gained nothing, and kept a subscriber with 20% of loss waiting 320 ms where it had waited under 250.
 
 The last row is a limit of the design. A relay can feign every sign, so none may slow a *stale* subscriber, whose four Wants and four cookies a second are alone over twice
-its usual packets. That lasts until it has been round the list twice. So the manual asks for three times the room.
+its usual packets. That lasts until it has been round the list twice. [False alarms](false-alarms.md) replaced these rules, and needs less room.
 
 ## What the budgets cost
 
 A subscriber that has searched for long asks under one relay a second. After all of three relays were down for 40 s it needs up to 9 s to find one that has returned, where the release needed 2.5.
-A joiner that all relays refuse waits up to 8 s between them, so one free relay among 120 takes it up to 18 minutes.
+A joiner that all relays refuse waited up to 8 s between them, so one free relay among 120 took it up to 18 minutes. Relays that lack only seats can afford to say so,
+and a round of them now takes it under 3 minutes, or 5.5 by stream. Relays whose link or processor is full are still asked as slowly.

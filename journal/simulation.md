@@ -22,7 +22,7 @@ The subscriber, the relay's machine, the prover, the forest and the liar are the
 | Processor | A fixed price for each packet, lease and proof. Socket buffers overflow, and machines stall |
 | Subscribers' lines | Cuts each way, a NAT, a small MTU, no UDP, replays and forgeries |
 
-It leaves out TLS, the feed's network, the cost of rebuilding, subscribers' own processors, and **a relay's threads**: a simulated relay has one rate and one door, and a real one has up to four.
+It leaves out TLS, the feed's network, the cost of rebuilding outside [one case](false-alarms.md), subscribers' own processors, and **a relay's threads**: a simulated relay has one rate and one door, and a real one has up to four.
 Its capacity is the demand divided by the load, and is not measured.
 
 ## Were the released layer's failures reproduced?
@@ -39,7 +39,7 @@ Nothing recorded its output then. This is one later run of its `table` example:
 | Hiccups: thousands of stale results | Over 60 s | Over 60 s | Worse |
 | A narrow link: 20 to 25 s more | Over 60 s | 3.1 s; far 11.2 s | Worse by datagram |
 | Processor; short queue: nobody held | 1%; 1% | 3%; 5% | It proves nothing: the released relay had cured both by admission, which the stand-in lacks |
-| Collapses with 2 million | | | Not tried |
+| Collapses with 2 million | | | [Later](false-alarms.md) |
 
 ## Against real runs
 
@@ -81,6 +81,6 @@ The budget of 4 packets a second, and a joiner's patience, also cost something t
 | Case | Released | Now |
 |---|---|---|
 | A displaced subscriber passes 117 full relays | 1.2 s | Under 30 s; by stream under 2 minutes |
-| Joiners find the one relay with room among 120 | 2 minutes | 18 minutes for the last of 40 |
+| Joiners find the one relay with room among 120 | 2 minutes | Under 3 minutes for the last of 40; by stream under 5.5 |
 | Packets in the first 20 s of a halt | Under 12 | Up to 88 |
 | Two damaged datagrams with good checksums | Count as losses | May be taken for a lie |

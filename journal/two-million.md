@@ -34,16 +34,12 @@ Sixty sites had three relays each, on machines of 3 cores, and subscribers' mach
 | Its connections | 1 | 1 | 1 | 213 | 2,010 | 4,355 |
 | A subscribers' tunnel, % busy | 59 | 73 | 78 | 77 | 80 | 82 |
 
-My reading, which no experiment has confirmed: about 160 ms of delay in one second of the feed made everyone overdue at once, and everyone searched. That filled the relays' processors, so their rebuilding fell
+My reading: about 160 ms of delay in one second of the feed made everyone overdue at once, and everyone searched. That filled the relays' processors, so their rebuilding fell
 behind, which kept everyone overdue. Subscribers then turned to streams, until relays ran out of files. With 180 relays listed, a search keeps its full pace for 90 s.
 
 I sized it wrongly too. Tunnels were 60% busy at 10,000 subscribers, where 9,400 had taken 43% with 12 relays: more peers make smaller batches. The simulation says that they need room for three times the demand.
 
-To try next, in the simulation first, with a relay's rebuilding sharing its processor:
-
-- Rebuilding and the feed go before requests.
-- A relay whose epoch is late says so, so that one late head does not set everyone searching.
-- No stream is opened while datagrams still arrive.
+[False alarms](false-alarms.md) has what the simulation then showed, and what was changed.
 
 ## What the smaller runs taught
 
