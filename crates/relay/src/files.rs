@@ -37,7 +37,11 @@ impl Files {
         Arc::strong_count(&self.taken) - 1
     }
 
+    pub fn are_taken(&self) -> bool {
+        self.taken() >= self.max_connections
+    }
+
     pub fn take(&self) -> Option<File> {
-        (self.taken() < self.max_connections).then(|| File { _taken: self.taken.clone() })
+        (!self.are_taken()).then(|| File { _taken: self.taken.clone() })
     }
 }

@@ -24,6 +24,8 @@ const BACKLOG: i32 = 65_535;
 const KERNEL_UNSENT_BYTES: u32 = 128 * 1024;
 /// The pause while no worker has time, or after `accept` fails, which it does while the machine is out of files or memory.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
+/// How long connections wait for a file before they are refused. After an outage each subscriber opens several, and soon closes all but one.
+const FILE_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Listener {
     listener: TcpListener,
@@ -63,7 +65,7 @@ impl Listener {
 
     pub fn run(mut self, shared: &Shared) {
         let (mut events, mut turn) = (Events::with_capacity(2), 0);
-        let mut full = Vec::new();
+        let (mut full, mut lacks_files_since) = (Vec::new(), None);
         // Leases never take every file, so it is a crowd of newcomers that has, and that must stay away for long.
         let reason = "this relay has no open files left";
         Reply::Refused { id: None, refusal: Refusal::Congested, reason }.encode(&mut full);
@@ -71,7 +73,10 @@ impl Listener {
             let (workers, now) = (shared.mailboxes.len(), Instant::now());
             let has_time =
                 |worker: &usize| shared.reports[*worker].lock().backed_up_at.is_none_or(|at| now < at);
-            let next = (1..=workers).map(|step| (turn + step) % workers).find(has_time);
+            lacks_files_since = shared.files.are_taken().then(|| lacks_files_since.unwrap_or(now));
+            let waits_for_file = lacks_files_since.is_some_and(|since| now - since < FILE_WAIT);
+            let next =
+                (1..=workers).map(|step| (turn + step) % workers).find(has_time).filter(|_| !waits_for_file);
             self.set_open(next.is_some());
             let accepted = next
                 .ok_or(io::Error::from(ErrorKind::ResourceBusy))
