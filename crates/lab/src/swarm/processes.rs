@@ -15,7 +15,7 @@ use crate::cluster::lifeline;
 
 /// Files that a subscriber may hold at once, on average: a datagram socket and two connections.
 const FILES_PER_SEAT: u64 = 3;
-/// The connections that one without datagrams holds while it searches a long list.
+/// The connections that one without datagrams holds while it searches.
 const FILES_PER_SEARCH: u64 = 9;
 
 /// Running swarm processes, which end with this process.
@@ -28,8 +28,7 @@ impl Swarm {
     /// Starts `program bench seats ORDERS` for each share of the crowd. Their files go in `scratch`.
     pub fn start(program: &Path, scratch: &Path, run: &Run, crowd: &Crowd) -> Result<Self> {
         let dir = tempfile::tempdir_in(scratch)?;
-        let asked = if crowd.datagrams { 0 } else { run.feed.relays.len() as u64 };
-        let seats = seats_per_process(asked.clamp(FILES_PER_SEAT, FILES_PER_SEARCH));
+        let seats = seats_per_process(if crowd.datagrams { FILES_PER_SEAT } else { FILES_PER_SEARCH });
         let processes = (crowd.seats().count() as u64).div_ceil(seats).max(1);
         let start = |share: Crowd| {
             let orders = dir.path().join(format!("{}.json", share.part));
