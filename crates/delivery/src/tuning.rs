@@ -91,26 +91,31 @@ pub const RECENT_BYTES: usize = 16 << 20;
 
 /// Live updates yield until they have waited this long: just under an epoch. It is a stranger's patience too.
 pub const BUSY_WAIT: Nanos = 90 * MS;
-/// From this wait the door shuts, if its link is the limit and if its processor is. A link collapses where a
-/// processor merges updates, and its queue hides some of the wait.
-pub const FULL_WAIT: [Nanos; 2] = [100 * MS, 150 * MS];
 /// A link is found full if it seems so again after the first of these and within the second. A burst is over sooner.
 pub const CONFIRMATION: [Nanos; 2] = [2 * SECOND, 8 * SECOND];
-/// How long a link that was found full counts as a limit. Without that, a long wait is taken for a stall.
+/// How long a link that was found full counts as a limit.
 pub const LIMIT_COUNTS: Nanos = 20 * SECOND;
-/// The share of the rate in use from which such a link is what work waits for, and from which the rate stays wary.
-/// Loss that no cut mends leaves less than the second in use.
-pub const TIGHT: [f64; 2] = [0.6, 0.75];
-/// How long the door stays shut before every joiner is refused: longer than the recovery from a brief outage.
-pub const FULL_AFTER: Nanos = 8 * SECOND;
-/// The most of the rate that refusals take ahead of updates. Each spares the link several requests.
-pub const REFUSAL_SHARE: f64 = 0.75;
 /// A live update that has waited this long is late anyway, and becomes a catch-up.
 pub const SHED_WAIT: Nanos = 200 * MS;
 /// Packets in about two seconds from which a lease goes after the small ones, and after everything.
 pub const HEAVY_PACKETS: [f32; 2] = [64.0, 512.0];
 /// An address, and a lease, may hold this many times what it leaves free. So no few can take all.
 pub const SHARES: [usize; 2] = [16, 4];
+
+// The relay's door.
+
+/// The load up to which joiners are admitted. The rest is for repairs, heavy epochs and the error of the measure.
+pub const FULL_LOAD: f64 = 0.8;
+/// How long a joiner's load takes to show: an epoch for its nonce, three round trips, and some probes.
+pub const SETTLING: Nanos = 500 * MS;
+/// The service that a join costs as much as, with its handshake and its first window.
+pub const JOIN_COST: Nanos = 3 * SECOND;
+/// Fewer leases than this cannot tell their own paths from the relay's link.
+pub const FEW: usize = 8;
+/// The share of its leases that a full relay may owe in seats, and may take each second in connections that it turns away.
+pub const SLACK: f64 = 0.03;
+/// How long room stays short before joiners are told: longer than their quick tries, and than the recovery from an outage.
+pub const FULL_AFTER: Nanos = 8 * SECOND;
 
 // The relay's rate.
 
@@ -137,7 +142,7 @@ pub const TOLERANCE: [f64; 2] = [0.01, 0.3];
 /// Usually, 6% of excess is tolerated while live updates need half of the rate. So noise leaves room for them.
 pub const BOLD: Temper = Temper { tolerance: 0.25, power: 2, haste: 2.0, short_from: 0.9 };
 /// Under a crowd, the least excess takes away the room with which more would be let in than fit.
-pub const WARY: Temper = Temper { tolerance: 0.125, power: 4, haste: 0.5, short_from: 1.0 };
+pub const WARY: Temper = Temper { tolerance: 0.08, power: 4, haste: 0.5, short_from: 1.0 };
 /// The share of leases behind from which the rate grows faster, and from which a queue no longer stops it. Overload
 /// sheds fewer, and an outage leaves more.
 pub const MANY_BEHIND: [f64; 2] = [0.15, 0.2];

@@ -152,6 +152,7 @@ impl Config {
             bytes_per_second: self.limits.bytes_per_second.map(share),
             packets_per_second: share(self.limits.packets_per_second),
             buffered_bytes: self.limits.buffered_bytes / self.threads / 2,
+            first_seats: machine::Limits::default().first_seats.div_ceil(self.threads),
             admission,
         }
     }

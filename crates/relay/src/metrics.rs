@@ -41,7 +41,12 @@ const GAUGES: &[Row<Shared, f64>] = &[
     ("delay_seconds", "The longest recent wait of a live update for the link or the processor", |shared| {
         reports(shared).map(|report| report.machine.wait).max().unwrap_or(0) as f64 / SECOND as f64
     }),
-    ("shut", "Live threads that keep joiners out, since updates have just waited too long", |shared| {
+    (
+        "capacity_used",
+        "The share of the processor or the link that is in use. Joiners are admitted up to 0.8",
+        |shared| reports(shared).map(|report| report.machine.load).fold(0.0, f64::max),
+    ),
+    ("shut", "Live threads that have no room for all who would join", |shared| {
         reports(shared).filter(|report| report.machine.is_shut).count() as f64
     }),
     ("full", "Live threads that refuse joiners, since that has lasted", |shared| {

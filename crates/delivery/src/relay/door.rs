@@ -8,7 +8,7 @@ use super::lease::{ByDatagram, Route};
 use super::limits::User;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, FULL_WAIT, OPENING};
+use crate::tuning::{BUSY_WAIT, MARGIN, OPENING};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -26,48 +26,70 @@ pub(super) struct Stranger {
 type TurnedAway = Option<Declined>;
 
 impl<S: Source> Relay<S> {
-    /// Takes in how long live updates have waited, here and on the link. The last of an epoch meets about twice the
-    /// queue that the quicker marks do.
+    /// Call whenever updates may have begun or ceased to wait, and say whether the rate holds them back.
     #[inline]
-    pub(super) fn note_strain(&mut self, now: Nanos) {
+    pub(super) fn note_load(&mut self, is_paced: bool, now: Nanos) {
+        // The last of an epoch meets about twice the queue that the quicker marks do.
         let wait = self.queues.take_wait() + 2 * self.rate.gauge().standing();
-        if self.strain.has_crowd(self.stats.leases) || self.strain.had_rush(self.stats.leases) {
-            self.rate.note_crowd(now);
-        }
-        self.strain.note(wait, FULL_WAIT[usize::from(!self.rate.is_tight())], now);
-    }
-
-    pub(super) fn is_full(&self) -> bool {
-        self.strain.is_full(self.stats.leases)
+        let is_waiting =
+            [Queue::Live, Queue::CatchUps].into_iter().any(|queue| self.queues.since(queue).is_some());
+        // A rate that only noise has set will grow with the load, and is not the link's limit.
+        let busy = if is_paced && !self.rate.was_limited() { 0.6 } else { 1.0 };
+        self.load.note(if is_waiting { busy } else { 0.0 }, wait, now);
+        self.room.note(self.stats.leases, self.load.with(self.probes.load(now)), now);
+        self.queues.is_strict =
+            self.limits.admission && self.room.is_full_for_good() && self.load.is_saturated();
     }
 
     /// Whether updates may be late without being lost.
     #[inline]
     pub(super) fn is_late(&self) -> bool {
-        self.strain.wait() >= FULL_WAIT[0] || self.rate.was_congested()
+        self.load.wait() >= BUSY_WAIT || self.rate.was_congested()
     }
 
     /// From when a stranger's turn would not come, unless work is done first. The driver should then have new
     /// connections ignored before their handshake, since turning one away costs as much as seconds of service.
     pub fn backed_up_at(&self) -> Option<Nanos> {
-        let waits = [(Queue::Repairs, BUSY_WAIT), (Queue::CatchUps, BUSY_WAIT), (Queue::Live, FULL_WAIT[0])];
-        waits.into_iter().filter_map(|(queue, wait)| Some(self.queues.since(queue)? + wait)).min()
+        if !self.limits.admission {
+            return None;
+        }
+        let waits =
+            [(Queue::Repairs, BUSY_WAIT), (Queue::CatchUps, BUSY_WAIT), (Queue::Live, BUSY_WAIT + MARGIN)];
+        let waits = waits.into_iter().filter_map(|(queue, wait)| Some(self.queues.since(queue)? + wait));
+        waits.chain(self.room.closed_until().map(|_| 0)).min()
     }
 
-    /// A full relay tells joiners so at once, since one that hears nothing soon asks again.
-    pub(super) fn queue_stranger(&mut self, path: Path, datagram: &[u8], intent: Intent, now: Nanos) {
+    /// A joiner for whom there is no room costs no more than this, unless it is to be told so.
+    pub(super) fn queue_stranger(
+        &mut self,
+        path: Path,
+        tag: Tag,
+        datagram: &[u8],
+        intent: Intent,
+        now: Nanos,
+    ) {
         let stranger = || Stranger { since: now, path, datagram: datagram.into() };
+        // One that has only changed its address needs no room.
+        let has_lease = self.by_tag.get(&tag).is_some_and(|slot| self.leases[*slot as usize].is_open);
+        match if has_lease { Ok(()) } else { self.knock(intent) } {
+            Ok(()) if self.door.len() < MAX_STRANGERS => self.door.push_back(stranger()),
+            Err(Some(_)) if self.rate.allows_refusal(now) => self.unwanted.push(stranger()),
+            _ => self.stats.ignored += 1,
+        }
+    }
+
+    /// Fails if the load leaves no room for a stranger with this `intent`.
+    fn knock(&mut self, intent: Intent) -> Result<(), TurnedAway> {
         if intent == Intent::Join {
-            self.strain.note_knock();
+            // Two for each seat that comes, and a few more to see when the next may.
+            self.probes.hurry(self.stats.leases as f64 / 8.0 + 2.0 * self.room.pace());
         }
-        let is_unwanted = intent == Intent::Join && self.limits.admission && self.is_full();
-        if is_unwanted && self.rate.allows_refusal(now) {
-            self.unwanted.push(stranger());
-        } else if !is_unwanted && self.door.len() < MAX_STRANGERS {
-            self.door.push_back(stranger());
-        } else {
-            self.stats.ignored += 1;
+        if !self.limits.admission || self.room.has_seat(intent) {
+            return Ok(());
+        } else if intent == Intent::Join {
+            self.room.note_turned_away();
         }
+        Err((intent == Intent::Join && self.room.is_full()).then(congested))
     }
 
     /// Gives a stranger its turn, and returns how many packets that sent.
@@ -123,12 +145,9 @@ impl<S: Source> Relay<S> {
     ///
     /// The connection is paid for, so it does not queue: it is turned away if a datagram's turn would not come.
     pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
-        if want.intent == Intent::Join {
-            self.strain.note_knock();
-        }
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
-        let outcome = match is_backed_up && (self.limits.admission || want.intent != Intent::Join) {
-            true => Err((want.intent == Intent::Join && self.is_full()).then(congested)),
+        let outcome = match is_backed_up && self.limits.admission {
+            true => self.knock(want.intent).and(Err(None)),
             false => self.take_seat(want, self.leases[slot as usize].user, true),
         };
         match &outcome {
@@ -154,7 +173,9 @@ impl<S: Source> Relay<S> {
         {
             self.refuse_lease(slot, &Declined::busy("this relay is full, and your address holds much of it"));
         }
-        self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))
+        self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))?;
+        self.room.take_seat(want.intent, is_stream);
+        Ok(())
     }
 
     /// A lease of a far heavier user, which makes room when seats have run out. Such a user is in any small sample.
@@ -176,21 +197,18 @@ impl<S: Source> Relay<S> {
         self.stats.admitted += 1;
     }
 
-    fn judge(&self, want: &Want<'_>) -> Result<(), TurnedAway> {
-        let (end, wait) = (self.queues.end(), if self.limits.admission { self.strain.wait() } else { 0 });
-        let joins = want.intent == Intent::Join;
+    fn judge(&mut self, want: &Want<'_>) -> Result<(), TurnedAway> {
+        let (end, joins) = (self.queues.end(), want.intent == Intent::Join);
         if want.feed != self.feed {
             Err(told(want, Declined::invalid("this relay serves another feed")))
         } else if self.is_draining {
             Err(joins.then(|| Declined::busy("this relay is about to stop")))
         } else if end.0 == 0 || self.source.key_serial() < want.key_serial {
             Err(joins.then(|| Declined::busy("this relay has not caught up with the feed")))
-        } else if end < want.needs || (want.intent == Intent::Race && wait >= BUSY_WAIT) {
+        } else if end < want.needs {
             Err(None)
-        } else if joins && self.limits.admission && self.strain.is_shut() {
-            Err(self.is_full().then(congested))
         } else {
-            Ok(())
+            self.knock(want.intent)
         }
     }
 

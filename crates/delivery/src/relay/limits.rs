@@ -28,7 +28,9 @@ pub struct Limits {
     pub packets_per_second: u64,
     /// Proofs that this machine holds for subscribers who have not taken them yet.
     pub buffered_bytes: usize,
-    /// Whether joins and races are refused while live updates wait too long. Turn it off only to measure capacity.
+    /// Joiners that this machine admits at once while it is idle. More come as fast as their load can be measured.
+    pub first_seats: usize,
+    /// Whether strangers are kept out for the load's sake. Turn it off only to measure capacity.
     pub admission: bool,
 }
 
@@ -43,6 +45,7 @@ impl Default for Limits {
             bytes_per_second: None,
             packets_per_second: 1_000_000,
             buffered_bytes: 256 << 20,
+            first_seats: 128,
             admission: true,
         }
     }

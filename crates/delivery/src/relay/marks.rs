@@ -56,6 +56,10 @@ impl Marks {
         (self.awaited, self.marked_at) = (Some((number, rates)), now);
     }
 
+    pub fn awaits(&self, number: u8) -> bool {
+        self.awaited.is_some_and(|(awaited, _)| awaited == number)
+    }
+
     /// A number for a stream's next mark.
     pub fn number(now: Nanos) -> u8 {
         (now / SECOND) as u8

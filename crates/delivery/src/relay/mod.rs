@@ -3,17 +3,18 @@
 //! A driver passes in what it reads, and calls [`Relay::work`] between reads, so that neither starves the other.
 
 mod door;
-
 mod lease;
 mod limits;
+mod load;
 mod marks;
+mod probes;
 mod queues;
 mod rate;
 mod recent;
 mod requests;
+mod room;
 mod source;
 mod stats;
-mod strain;
 mod turn;
 
 use std::collections::{HashMap, VecDeque};
@@ -34,11 +35,13 @@ use tickproof_protocol::{CookieKey, FeedPrefix, Reply, Tag};
 use self::door::Stranger;
 use self::lease::{ByStream, Lease, Route};
 use self::limits::User;
+use self::load::Load;
 use self::marks::Marks;
+use self::probes::Probes;
 use self::queues::{Filing, Next, Queue, Queues, Rank};
 use self::rate::Rate;
 use self::recent::Recent;
-use self::strain::Strain;
+use self::room::Room;
 use crate::secret;
 use crate::tuning::{BEHIND, BUSY_WAIT, OPENING};
 
@@ -76,7 +79,9 @@ pub struct Relay<S: Source> {
     /// Streams to close, each with its last words.
     closing: Vec<(StreamId, Vec<u8>)>,
     rate: Rate,
-    strain: Strain,
+    load: Load,
+    probes: Probes,
+    room: Room,
     /// Leases whose mark may have been lost: since when, with the slot and birth of each.
     doubted: VecDeque<(Nanos, u32, u64)>,
     /// Counts the losses of all leases.
@@ -114,7 +119,9 @@ impl<S: Source> Relay<S> {
             unwanted: Vec::new(),
             closing: Vec::new(),
             rate: Rate::new(&config.limits),
-            strain: Strain::new(),
+            load: Load::default(),
+            probes: Probes::new(config.feed.epoch_ns.cast_signed()),
+            room: Room::new(config.limits.first_seats, now),
             doubted: VecDeque::new(),
             losses: 0,
             recent: Recent::default(),
@@ -148,11 +155,15 @@ impl<S: Source> Relay<S> {
             self.rate.restart(self.stats.leases);
         }
         self.queues.advance(end, Epoch(end.0.saturating_sub(self.behind_epochs)), now);
+        self.probes.epoch_at = now;
+        self.load.next_epoch();
+        self.note_load(false, now);
     }
 
     /// Takes a new connection from `remote`. It is closed unless it soon asks for something.
     pub fn handle_connect(&mut self, stream: StreamId, remote: IpAddr, now: Nanos) {
         self.handle_closed(stream);
+        self.room.note_connections(1.0);
         let slot = self.insert(Route::Stream(ByStream::new(stream)), User::of(remote), None, now);
         self.by_stream.insert(stream, slot);
     }
@@ -195,6 +206,9 @@ impl<S: Source> Relay<S> {
         while let Some(joiner) = self.unwanted.pop() {
             self.answer_stranger(joiner, wire, now);
         }
+        if self.probe_at().is_some_and(|at| at <= now) {
+            self.probe(wire, now);
+        }
         let mut spent = 0;
         let has_more = loop {
             let leases = &self.leases;
@@ -219,12 +233,12 @@ impl<S: Source> Relay<S> {
                     self.queues.pop(queue).map_or(0, |turn| self.serve(turn.slot, wire, now))
                 }
             };
-            if next == Next::Lease(Queue::Live) {
+            if next == Next::Lease(Queue::Live) || self.queues.is_strict {
                 self.rate.count_live(before);
             }
             spent += packets.max(1);
         };
-        self.note_strain(now);
+        self.note_load(!has_more, now);
         for (stream, last_words) in self.closing.drain(..) {
             if !last_words.is_empty() {
                 wire.write(stream, &last_words);
@@ -239,17 +253,21 @@ impl<S: Source> Relay<S> {
         // Waiting a little beyond the rate's first packet lets several leave together.
         let for_rate = self.waiting_since().map(|since| since.max(self.rate.ready_at() + MS / 2));
         let for_closing = (!self.closing.is_empty() || !self.unwanted.is_empty()).then_some(0);
-        let for_second = (!self.leases.is_empty() || self.strain.wait() > 0).then_some(self.second_ends);
-        [for_rate, for_closing, for_second].into_iter().flatten().min()
+        let for_second = (!self.leases.is_empty() || self.load.wait() > 0).then_some(self.second_ends);
+        [for_rate, for_closing, for_second, self.room.closed_until(), self.probe_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// What it has done, and how it stands.
     pub fn stats(&self) -> Stats {
         Stats {
             catch_ups: self.queues.catch_ups(),
-            wait: self.strain.wait(),
-            is_shut: self.strain.is_shut(),
-            is_full: self.is_full(),
+            wait: self.load.wait(),
+            load: self.room.load(),
+            is_shut: self.room.is_short(),
+            is_full: self.room.is_full(),
             link: self.rate.stats(),
             ..self.stats
         }

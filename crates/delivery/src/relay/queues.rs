@@ -82,6 +82,8 @@ pub(super) struct Queues {
     lines: [VecDeque<(Nanos, Turn)>; 3],
     bulk: BinaryHeap<Reverse<(u64, Nanos, Turn)>>,
     turns_issued: u32,
+    /// Whether the oldest leases go first whatever it costs the newest, since not all can be served.
+    pub is_strict: bool,
     /// The longest wait of a live update since it was last taken.
     longest_wait: Nanos,
 }
@@ -112,6 +114,7 @@ impl Queues {
             lines: Default::default(),
             bulk: BinaryHeap::new(),
             turns_issued: 0,
+            is_strict: false,
             longest_wait: 0,
         }
     }
@@ -143,6 +146,10 @@ impl Queues {
 
     /// Queues the leases that wait for epochs before `end`. Those whose epoch is before `behind` are catch-ups.
     pub fn advance(&mut self, end: Epoch, behind: Epoch, now: Nanos) {
+        if self.is_strict && end > self.end {
+            let [_, live, catch_ups] = &mut self.lines;
+            catch_ups.append(live);
+        }
         for epoch in self.end.0..end.0.min(self.end.0 + WHEEL_EPOCHS) {
             let due = &mut self.wheel[(epoch % WHEEL_EPOCHS) as usize];
             due.sort_unstable_by_key(|(order, _)| *order);
@@ -191,7 +198,9 @@ impl Queues {
         let live = self.since(Queue::Live);
         Some(match () {
             () if self.since(Queue::Repairs).is_some() => Next::Lease(Queue::Repairs),
-            () if live.is_some_and(|since| now - since >= BUSY_WAIT) => Next::Lease(Queue::Live),
+            () if live.is_some_and(|since| self.is_strict || now - since >= BUSY_WAIT) => {
+                Next::Lease(Queue::Live)
+            }
             () if self.since(Queue::CatchUps).is_some() => Next::Lease(Queue::CatchUps),
             () if has_stranger => Next::Stranger,
             () if live.is_some() => Next::Lease(Queue::Live),

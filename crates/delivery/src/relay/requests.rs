@@ -10,6 +10,7 @@ use tickproof_protocol::{
 use super::lease::{Route, Served};
 use super::marks::Marks;
 use super::queues::{Filing, Queue};
+use super::rate::{Demand, Sample};
 use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId};
 use crate::tuning::{ANSWER_TIME, LEASE, MARGIN, OPENING, RENEWAL, UNPROMPTED};
 
@@ -31,7 +32,7 @@ impl<S: Source> Relay<S> {
             (Request::Want(want), Some(slot)) if self.is_new(slot, &want) => {
                 self.read_datagram_want(slot, path, &want, now)
             }
-            (Request::Want(want), None) => self.queue_stranger(path, bytes, want.intent, now),
+            (Request::Want(want), None) => self.queue_stranger(path, tag, bytes, want.intent, now),
             (Request::Echo(number), Some(slot)) => self.read_echo(slot, number, now),
             (Request::Bye, Some(slot)) => {
                 self.close(slot);
@@ -271,13 +272,14 @@ impl<S: Source> Relay<S> {
     pub(super) fn settle_doubts(&mut self, now: Nanos) {
         while let Some((at, slot, birth)) = self.doubted.pop_front_if(|(at, ..)| now - *at >= ANSWER_TIME) {
             let lease = self.leases.get_mut(slot as usize).filter(|lease| lease.birth == birth);
-            lease
-                .and_then(|lease| lease.marks.give_up(at))
-                .inspect(|lost| self.rate.take_in(*lost, self.stats.leases, self.queues.catch_ups(), now));
+            lease.and_then(|lease| lease.marks.give_up(at)).inspect(|lost| self.steer(*lost, now));
         }
     }
 
     fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
+        if self.probes.echo(slot, number, self.room.has_crowd(), now) {
+            return;
+        }
         let lease = &mut self.leases[slot as usize];
         let is_stream = lease.is_stream();
         let queue = self.rate.gauge().queue();
@@ -286,6 +288,17 @@ impl<S: Source> Relay<S> {
         if sample.is_lost(queue) {
             lease.marks.note_loss(&mut self.losses, now);
         }
-        self.rate.take_in(sample, self.stats.leases, self.queues.catch_ups(), now);
+        self.steer(sample, now);
+    }
+
+    fn steer(&mut self, sample: Sample, now: Nanos) {
+        let demand = Demand {
+            leases: self.stats.leases,
+            behind: self.queues.catch_ups(),
+            link: self.probes.load(now),
+            has_joiners: self.room.is_wanted(),
+            has_crowd: self.room.has_crowd(),
+        };
+        self.rate.take_in(sample, demand, now);
     }
 }

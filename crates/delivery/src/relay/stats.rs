@@ -29,9 +29,11 @@ pub struct Stats {
     pub catch_ups: usize,
     /// Bytes that wait for their subscribers.
     pub buffered_bytes: usize,
-    /// The longest wait of a live update in the last second, the link's queue included.
+    /// The longest wait of a live update in the last second or two, the link's standing queue included.
     pub wait: Nanos,
-    /// Whether that is so long that joiners are kept out.
+    /// The share of its capacity that is in use, of the processor, the rate or the link, up to 1.
+    pub load: f64,
+    /// Whether there is no room for all who would join.
     pub is_shut: bool,
     /// Whether they are refused, too.
     pub is_full: bool,

@@ -12,7 +12,7 @@ use super::lease::{Lease, Route, Served};
 use super::marks::Marks;
 use super::queues::{Filing, Queue, Rank};
 use super::{Asker, Declined, Job, JobId, Place, Relay, Source, Urgency, Wire};
-use crate::tuning::{MAX_JOBS, PIECE_BYTES, TRAIN_BYTES, TURN_BYTES};
+use crate::tuning::{LEASE, MAX_JOBS, PIECE_BYTES, TRAIN_BYTES, TURN_BYTES};
 
 /// The most that a train's frames take, whatever the path. It leaves room for a key and a few notices.
 const TRAIN_ROOM: usize = Train::capacity(SAFE_DATAGRAM_BYTES) - 1024;
@@ -26,6 +26,11 @@ impl<S: Source> Relay<S> {
         let is_awaited = |index: &usize| lease.queries[*index].job == NonZeroU64::new(job.number);
         let Some(index) = lease.find(job.query).ok().filter(is_awaited) else { return };
         lease.take_job(slot, index);
+        // A first window is not late yet, and must not make others so.
+        let is_first = urgency_of(&lease.queries[index], end, self.behind_epochs) == Urgency::FirstWindow;
+        if is_first {
+            self.load.note_first_window(now - (lease.until - LEASE));
+        }
         match outcome {
             Err(declined) => self.refuse_query(slot, job.query, &declined),
             Ok((_, bundle)) if bundle.is_empty() => lease.queries[index].due = end,
@@ -51,7 +56,7 @@ impl<S: Source> Relay<S> {
                 self.stats.pieces += 1;
             }
         }
-        self.file(slot, Queue::Repairs, now);
+        self.file(slot, if is_first { Queue::Live } else { Queue::Repairs }, now);
         self.limit_memory();
     }
 

@@ -31,6 +31,21 @@ pub fn twice(setup: Setup, ramp_ms: u64) -> Overload {
     }
 }
 
+/// The same within 2 s, at relays that were nearly empty, and so have learnt nothing of their limits. Lateness counts for
+/// everyone who was let in, from a second after the last came.
+pub fn rush(setup: Setup) -> Overload {
+    let first = Setup { subscribers: setup.subscribers / 5, load: setup.load / 5.0, ..setup };
+    let (mut crowd, capacity) = (Crowd::settle(first), setup.subscribers as f64 / setup.load);
+    let everyone = 0..crowd.join((2.0 * capacity) as usize - first.subscribers, 2000).end;
+    crowd.world.run(1000);
+    let span = crowd.watch(14_000);
+    assert_safe(&crowd.world);
+    Overload {
+        held: Waits::of(&crowd.world, span.end - ms(5000)..span.end, everyone.clone()).held / capacity,
+        late: Waits::of(&crowd.world, span, everyone).late(),
+    }
+}
+
 /// One subscriber takes `count` queries, replaces a quarter of them at once, and then loses its relay. Gives how many
 /// turned stale or ended since they had a result, and the longest wait after the loss.
 ///

@@ -6,6 +6,7 @@ use tickproof_sim::cases::overload::{self, Overload};
 use tickproof_sim::cases::passing::aftermath;
 use tickproof_sim::cases::{Crowd, Limit, Setup};
 use tickproof_sim::judge::{Waits, quantile};
+use tickproof_sim::net::Paths;
 use tickproof_sim::{Activity, World, ms};
 
 use crate::{LIMITS, LINKS, NO_LIMIT, each};
@@ -44,6 +45,16 @@ fn twice_a_links_capacity_comes_slowly() {
 #[test]
 fn twice_a_links_capacity_comes_within_two_seconds() {
     each(1000, LINKS, |setup| assert_holds(overload::twice(Setup { relays: 4, ..setup }, 2000)));
+}
+
+/// Eight machines on one link stand for two relays' threads.
+#[test]
+fn a_crowd_rushes_relays_that_share_a_link_and_those_who_get_in_are_on_time() {
+    each(1000, &[Limit::SharedBytes], |setup| {
+        let overload = overload::rush(Setup { relays: 8, ..setup });
+        let normal = if setup.paths == Paths::Far { 0.01 } else { 0.03 };
+        assert!(overload.held >= 0.65 && overload.late <= normal, "{overload:?}");
+    });
 }
 
 #[test]

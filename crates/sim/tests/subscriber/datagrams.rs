@@ -74,6 +74,11 @@ fn with_no_other_relay_they_make_nothing_stale() {
 #[test]
 fn a_damaged_datagram_is_a_loss_wherever_it_is_hit() {
     let mut world = started(true, 1);
+    // All join at once, and no probe gives one a second datagram to be hit.
+    world.relays[0].limits.admission = false;
+    world.kill(0);
+    world.restart(0);
+    world.run(200);
     join(&mut world, 600, &[VWAP]);
     world.run(1500);
     world.net.lines[0].impairment.damage = 1.0;

@@ -10,9 +10,10 @@ use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
 use self::gauge::Gauge;
 pub(super) use self::gauge::Sample;
 use self::pacer::Pacer;
+pub(super) use self::steering::Demand;
 use self::steering::Steering;
 use super::{Limits, LinkStats};
-use crate::tuning::{CARRIED_FADE, MARGIN, MARKS_PER_SECOND, REFUSAL_SHARE, ROUND, TRAIN_BYTES};
+use crate::tuning::{CARRIED_FADE, MARGIN, MARKS_PER_SECOND, ROUND, TRAIN_BYTES};
 
 /// What a link carries for a packet beside its payload.
 const HEADER_BYTES: usize = 50;
@@ -107,9 +108,9 @@ impl Rate {
         self.pacers.iter_mut().zip(before).for_each(|(pacer, before)| pacer.live += pacer.sent[0] - before);
     }
 
-    /// Whether a refusal may go ahead of everything else.
+    /// Whether a refusal may go ahead of everything else. Each spares the link several requests, so they get most of the rate.
     pub fn allows_refusal(&mut self, now: Nanos) -> bool {
-        let per_second = self.pacers[0].per_second * REFUSAL_SHARE;
+        let per_second = self.pacers[0].per_second * 0.75;
         self.refusals.try_spend(Allowance { per_second, burst: 1.0 + per_second / 10.0 }, 1.0, now)
     }
 

@@ -9,23 +9,35 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use super::Rate;
 use super::gauge::{Round, Sample};
 use crate::tuning::{
-    BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, CROWDED, DRAIN, EMPTY_QUEUE, GROW_WAIT, GROWTH,
-    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, TIGHT, TOLERANCE,
-    WARY,
+    BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, DRAIN, EMPTY_QUEUE, FULL_LOAD, GROW_WAIT, GROWTH,
+    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, TOLERANCE, WARY,
 };
 
 /// How long a round takes while marks are plenty.
 const USUAL_ROUND: f64 = ROUND as f64 * SECOND as f64 / MARKS_PER_SECOND as f64;
+
+/// What is asked of the rate.
+#[derive(Clone, Copy)]
+pub(in crate::relay) struct Demand {
+    /// How many leases there are, and how many of them wait to catch up.
+    pub leases: usize,
+    pub behind: usize,
+    /// The share of the time for which the link has a queue.
+    pub link: f64,
+    /// Whether joiners wait for room, and whether they are a crowd.
+    pub has_joiners: bool,
+    pub has_crowd: bool,
+}
 
 pub(super) struct Steering {
     /// When the link was last congested, first seemed full of late, and was last full beyond doubt.
     congested_at: Nanos,
     suspected_at: Nanos,
     limited_at: Nanos,
-    /// When a crowd was last turned away.
-    crowded_at: Nanos,
     /// Since when the link has been clear, and work has waited long for the rate.
     wanting_since: Nanos,
+    /// Whether the last sure sign of a full link came with a queue, and not by loss alone.
+    has_buffer: bool,
     /// Rounds that ended, and those that cut the rate for a loss and for a queue.
     pub rounds: u64,
     pub cuts: [u64; 2],
@@ -38,8 +50,8 @@ impl Steering {
             congested_at: long_ago,
             suspected_at: long_ago,
             limited_at: long_ago,
-            crowded_at: long_ago,
             wanting_since: NEVER,
+            has_buffer: true,
             rounds: 0,
             cuts: [0; 2],
         }
@@ -53,17 +65,6 @@ impl Rate {
         self.second_began - self.steering.congested_at < SECOND
     }
 
-    /// Whether the link, and not the processor, is what work waits for.
-    #[inline]
-    pub fn is_tight(&self) -> bool {
-        self.was_limited() && self.pacers.iter().any(|pacer| pacer.sent[1] > TIGHT[0] * pacer.per_second)
-    }
-
-    /// Call while a crowd is turned away.
-    pub fn note_crowd(&mut self, now: Nanos) {
-        self.steering.crowded_at = now;
-    }
-
     /// Call after an outage or a halt, when all `leases` are about to catch up. The link is tried afresh, the more
     /// gently the longer a round of marks takes.
     pub fn restart(&mut self, leases: usize) {
@@ -73,13 +74,14 @@ impl Rate {
         }
     }
 
-    /// Steers both rates at the end of a round. Of the `leases`, so many are `behind`.
-    pub fn take_in(&mut self, sample: Sample, leases: usize, behind: usize, now: Nanos) {
+    /// Steers both rates at the end of a round.
+    pub fn take_in(&mut self, sample: Sample, demand: Demand, now: Nanos) {
         let Some(round) = self.gauge.take_in(sample, now) else { return };
         let (excess, usage) = (self.gauge.excess(), self.usage(round.rates));
-        let behind = behind as f64 / leases.max(1) as f64;
-        self.note_round(excess, usage, behind, now);
-        let is_wary = self.is_wary(now);
+        let Demand { leases, link, .. } = demand;
+        let behind = demand.behind as f64 / leases.max(1) as f64;
+        self.note_round(excess, now);
+        let is_wary = demand.has_crowd && self.was_limited();
         let temper = if is_wary { WARY } else { BOLD };
         let tolerance = (temper.tolerance * usage.powi(temper.power)).clamp(TOLERANCE[0], TOLERANCE[1]);
 
@@ -89,18 +91,26 @@ impl Rate {
         };
         if excess > tolerance {
             self.cut(round, tolerance, now);
+        } else if self.steering.has_buffer
+            && usage.max(link) < FULL_LOAD
+            && excess < CLEAR
+            && (demand.behind == 0 || demand.has_joiners)
+        {
+            // It only spreads bursts that the link has time for, and a queue will say when that changes.
+            self.grow(round, GROWTH[1], EMPTY_QUEUE);
         } else if !is_wary || is_clear() {
             // Too much would spoil results that are on time, and costs nothing once many are late.
             let late = (usage - temper.short_from).max(0.0)
                 + if is_wary { 0.0 } else { (behind - MANY_BEHIND[0]).max(0.0) };
-            // Updates that are nearly late for the rate's sake may have all the room that is tolerated.
-            let is_pressed = !is_wary && self.pacers.iter().any(|pacer| pacer.wanting >= BUSY_WAIT);
+            // Updates that wait long for the rate's sake, and joiners, may have all the room that is tolerated.
+            let is_pressed = !is_wary
+                && (demand.has_joiners || self.pacers.iter().any(|pacer| pacer.wanting >= BUSY_WAIT));
             let late = late + if is_pressed { tolerance - excess } else { 0.0 };
             let seconds = (now - self.steering.wanting_since).max(0) as f64 / SECOND as f64;
             let growth = (GROWTH[0] * (1.0 + temper.haste * seconds) + late / 2.0).min(GROWTH[1]);
             // Marks are few while the rate is below what is needed, which must not keep it there.
             let rounds = if usage > 1.0 { (round.span as f64 / USUAL_ROUND).clamp(1.0, 4.0) } else { 1.0 };
-            self.grow(round, growth * rounds);
+            self.grow(round, growth * rounds, MARGIN);
         }
         for pacer in &mut self.pacers {
             let lowest = (pacer.unit * LOWEST_RATE * leases as f64).max(LOWEST_SHARE * pacer.carried);
@@ -113,7 +123,7 @@ impl Rate {
         (self.pacers[0].carried / rates[0]).max(self.pacers[1].carried / rates[1])
     }
 
-    fn note_round(&mut self, excess: f64, usage: f64, behind: f64, now: Nanos) {
+    fn note_round(&mut self, excess: f64, now: Nanos) {
         self.steering.rounds += 1;
         if excess > CONGESTED[0] {
             self.steering.congested_at = now;
@@ -127,10 +137,6 @@ impl Rate {
                 self.steering.limited_at = now;
             }
         }
-        // A crowd that has backed off will be back.
-        if (usage > TIGHT[1] || behind > MANY_BEHIND[0]) && self.is_wary(now) {
-            self.steering.crowded_at = now;
-        }
         if excess >= CLEAR || self.pacers.iter().all(|pacer| pacer.wanting < GROW_WAIT) {
             self.steering.wanting_since = now;
         }
@@ -142,6 +148,9 @@ impl Rate {
         self.steering.cuts[usize::from(gauge.loss() < gauge.excess() / 2.0)] += 1;
         let share = (gauge.excess() - tolerance).min((gauge.unpassed() - tolerance).max(0.0) + DRAIN);
         let is_certain = gauge.excess() > CONGESTED[0] || gauge.standing() > 0;
+        if is_certain {
+            self.steering.has_buffer = gauge.queue() > MARGIN / 2;
+        }
         let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
         for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
             // A rate far above what is sent has never been tried. The epochs' bursts have tried twice their mean.
@@ -151,21 +160,18 @@ impl Rate {
         }
     }
 
-    /// Raises the rates that hold work back by this share of what was tried. Marks from before a cut do not undo it.
-    fn grow(&mut self, round: Round, share: f64) {
+    /// Raises the rates that hold work back for longer than `wait` by this share of what was tried. Marks from before a cut do not undo it.
+    fn grow(&mut self, round: Round, share: f64, wait: Nanos) {
         for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
-            if pacer.wanting > MARGIN {
+            if pacer.wanting > wait {
                 pacer.per_second = pacer.per_second.max(marked.min(pacer.per_second) * (1.0 + share));
             }
         }
     }
 
-    fn is_wary(&self, now: Nanos) -> bool {
-        now - self.steering.crowded_at < CROWDED.longest && self.was_limited()
-    }
-
+    /// Whether the link has lately been found full beyond doubt.
     #[inline]
-    fn was_limited(&self) -> bool {
+    pub fn was_limited(&self) -> bool {
         self.second_began - self.steering.limited_at < LIMIT_COUNTS
     }
 }

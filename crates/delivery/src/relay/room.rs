@@ -1,0 +1,160 @@
+//! How many more may join. Like a congestion window, it grows with the headroom, and no faster than a joiner's load shows.
+
+use tickproof_core::{NEVER, Nanos, SECOND};
+use tickproof_protocol::{Allowance, Intent, TokenBucket};
+
+use super::load::weight;
+use crate::tuning::{FEW, FULL_AFTER, FULL_LOAD, JOIN_COST, SETTLING, SLACK};
+
+/// A lower load says nothing of the capacity.
+const LEAST_LOAD: f64 = FULL_LOAD / 10.0;
+
+pub(super) struct Room {
+    /// Those who may join now. It runs into debt, so that noise in the load admits nobody in the long run.
+    seats: f64,
+    /// Those that it has while nothing is known of its capacity.
+    first_seats: f64,
+    /// The seats that come in a second.
+    pace: f64,
+    /// The leases whose load has had time to show.
+    settled: f64,
+    /// The load now, and over about two seconds. A joiner cannot be taken back, so the higher counts.
+    load: f64,
+    usual_load: f64,
+    noted_at: Nanos,
+    /// Since when there has been no room for all who would join.
+    short_since: Nanos,
+    /// The joiners who have found no seat in about the last two seconds.
+    turned_away: f64,
+    turned_away_at: Nanos,
+    /// Limits the connections that a crowd may open.
+    connections: TokenBucket,
+}
+
+impl Room {
+    pub fn new(first_seats: usize, now: Nanos) -> Self {
+        Self {
+            seats: first_seats as f64,
+            first_seats: first_seats as f64,
+            pace: 0.0,
+            settled: 0.0,
+            load: 0.0,
+            usual_load: 0.0,
+            noted_at: now,
+            short_since: NEVER,
+            turned_away: 0.0,
+            turned_away_at: -NEVER,
+            connections: TokenBucket::default(),
+        }
+    }
+
+    /// Takes in that there are so many `leases`, and this `load`.
+    pub fn note(&mut self, leases: usize, load: f64, now: Nanos) {
+        let (passed, leases) = (now - std::mem::replace(&mut self.noted_at, now), leases as f64);
+        self.load = load.clamp(LEAST_LOAD, 1.0);
+        self.usual_load += (self.load - self.usual_load) * weight(passed / 4);
+        self.settled += (leases - self.settled) * weight(passed);
+        self.turned_away *= 1.0 - weight(passed / 4);
+
+        let load = self.load.max(self.usual_load);
+        let (few, headroom) = (FEW as f64, FULL_LOAD - load);
+        let spare = (self.settled + few) * FULL_LOAD / load - few - leases;
+        // Joiners may always take the headroom with their first windows. While they want more, the pace quickens
+        // for as long as the load allows.
+        let quickening = if self.turned_away > 1.0 { 2.5 * headroom } else { -1.0 };
+        let wish = self.pace * (1.0 + quickening * seconds(passed));
+        self.pace = wish.min(spare / seconds(SETTLING)).max(spare / seconds(JOIN_COST));
+        // Few are saved up, unless the machine is nearly idle.
+        let idle = (headroom / (FULL_LOAD - LEAST_LOAD)).max(0.0);
+        let most = 1.0 + (self.pace / 10.0).max(self.first_seats * idle.powi(3));
+        self.seats = (self.seats + self.pace * seconds(passed)).clamp(self.seats.min(-leases * SLACK), most);
+
+        if spare > self.turned_away.min(leases / 2.0) || (self.seats >= 1.0 && !self.has_crowd()) {
+            self.short_since = NEVER;
+        } else if self.seats < 1.0 {
+            self.short_since = self.short_since.min(now);
+        }
+    }
+
+    pub fn load(&self) -> f64 {
+        self.load
+    }
+
+    /// The seats that come in a second.
+    pub fn pace(&self) -> f64 {
+        self.pace.max(0.0)
+    }
+
+    /// Those who resume are kept out only where they would make results late for good.
+    pub fn has_seat(&self, intent: Intent) -> bool {
+        match intent {
+            Intent::Resume => {
+                !self.is_full_for_good() || (self.load < 1.0 && self.seats > -2.0 * self.settled * SLACK)
+            }
+            Intent::Join => self.seats >= 1.0,
+            Intent::Race => !self.is_short(),
+        }
+    }
+
+    pub fn take_seat(&mut self, intent: Intent, is_stream: bool) {
+        self.seats -= f64::from(u8::from(intent == Intent::Join || self.is_full_for_good()));
+        // The more of a crowd's connections are resumes, the more are taken.
+        if is_stream && intent == Intent::Resume {
+            self.note_connections(-2.0);
+        }
+    }
+
+    pub fn note_turned_away(&mut self) {
+        (self.turned_away, self.turned_away_at) = (self.turned_away + 1.0, self.noted_at);
+    }
+
+    /// Whether joiners wait for seats.
+    pub fn is_wanted(&self) -> bool {
+        self.is_short() && self.turned_away > 1.0
+    }
+
+    /// Whether so many do that they are a burden.
+    pub fn has_crowd(&self) -> bool {
+        self.turned_away > 1.0 + self.settled * SLACK / 2.0
+    }
+
+    /// Whether there is no room for all who would join.
+    pub fn is_short(&self) -> bool {
+        self.short_since < NEVER
+    }
+
+    /// Whether they are told so: it has lasted, or their requests are what fills the relay.
+    pub fn is_full(&self) -> bool {
+        self.noted_at - self.short_since >= FULL_AFTER
+            || (self.load > (1.0 + FULL_LOAD) / 2.0 && self.turned_away > self.settled / 4.0)
+    }
+
+    /// Whether that is for no trouble that passes: a crowd has filled the relay, or it has outlasted any recovery.
+    pub fn is_full_for_good(&self) -> bool {
+        (self.is_short() && self.has_crowd() && self.noted_at - self.turned_away_at < SECOND)
+            || self.noted_at - self.short_since >= 4 * FULL_AFTER
+    }
+
+    /// Until when a crowd has had all the connections that it may.
+    pub fn closed_until(&self) -> Option<Nanos> {
+        self.has_crowd()
+            .then(|| self.connections.ready_at(self.allowance(), 0.0))
+            .filter(|at| *at > self.noted_at)
+    }
+
+    pub fn note_connections(&mut self, count: f64) {
+        if self.has_crowd() {
+            self.connections.spend(self.allowance(), count, self.noted_at);
+        }
+    }
+
+    /// As many as seats come, and a few for those who resume or should be told.
+    fn allowance(&self) -> Allowance {
+        let per_second = self.pace() + FEW as f64 / 2.0 + self.settled * SLACK;
+        Allowance { per_second, burst: per_second / 20.0 }
+    }
+}
+
+fn seconds(span: Nanos) -> f64 {
+    span as f64 / SECOND as f64
+}
