@@ -149,6 +149,7 @@ impl Server {
 
     /// Adds the feed's metrics to `registry`.
     pub fn register(&self, registry: &mut Registry) {
+        self.node.meters.register_levels(registry);
         self.node.meters.register_serving(registry);
         let mut add = |name, help, read: fn(&Node) -> f64| {
             let node = Arc::downgrade(&self.node);
