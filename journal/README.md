@@ -22,6 +22,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [trusted-crate](trusted-crate.md) | One crate holds all that the promises rest on |
 | [times-in-queries](times-in-queries.md) | Fixed intervals and times of day |
 | **Exchange** | |
+| [recording-heads](recording-heads.md) | A head is signed only once the log has recorded it, and what that costs |
 | [agreeing-on-heads](agreeing-on-heads.md) | Members compare heads before signing, and a restored exchange takes history back from relays |
 | [slow-and-far-members](slow-and-far-members.md) | A slow member costs no more than a dead one, and links use BBR only under loss |
 | [packs](packs.md) | History in packs, rare checkpoints, and what outages and idle symbols cost |

@@ -18,7 +18,7 @@ The first reading found three faults with one cause: a node signed, or stopped, 
 2. A node could agree with one member, restart on another build, and agree with the other.
 3. A sound node could be outvoted while history was taken back.
 
-Now a node signs only what the log has recorded (da121f7, [agreeing-on-heads](agreeing-on-heads.md)). The model that followed found one more way, closed in 74705a5.
+Now a node signs only what the log has recorded (da121f7, [recording-heads](recording-heads.md)). The model that followed found one more way, closed in 74705a5.
 The second reading found nothing in either.
 
 ## Lost trades
@@ -58,7 +58,6 @@ new folder's name was not synced.
 
 All by reading.
 
-- A leader that has opened a stream and cannot sign keeps its publisher waiting past `patience_s`, without a reason. `status` gives it.
 - After `--vouch`, a backup into the old folder drops without a word any lost trades that only its `log` held.
 - A backup from before the first relay was listed waits for no relay.
 - Taking history back unpacks up to 1.8 GB from each relay that is being asked.

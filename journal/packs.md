@@ -58,6 +58,6 @@ MiB from 30 to 42 s, all listed at once, on four cores of a busy machine:
 |---|---|---|
 | 10,000 listed | 775, 795, 768 | 549, 565, 562 |
 | 500,000, pages kept whole (one run) | 2,376 | 1,584 |
-| 500,000, pages split | 1,376, 1,440, 1,625, MEMX | 948, 1,028, 1,529, MEMR |
+| 500,000, pages split | 1,376, 1,440, 1,625, 1,397 | 948, 1,028, 1,529, 997 |
 
-The third run shared its cores with tests and was still seconds behind, so it held a backlog and missed the aim. The others are under twice. The listing itself still peaks higher, and made acknowledgements 9 to 16 s late on these cores.
+The third run shared its cores with tests and was still seconds behind, so it held a backlog and missed the aim. The others are under twice. The listing itself still peaks higher, and made acknowledgements 9 to 19 s late on these cores.

@@ -39,6 +39,8 @@ From an epoch's end to its acknowledgement, p50 in ms. `acks` at 400,000 trades/
 
 Side by side a head is recorded 3 ms after it is built, and the difference is lost in the noise. At a distance the leader pays a round trip, and a follower one and a half or two.
 At 120 ms a trade now waits 464 and 481 ms (p50) against 320 to 343, so the promise of 500 ms is missed there. In the first such run a backlog made it 2.2 s, for a cause that was not found.
+At 40 ms with 0.5% loss an epoch is offered after 236 to 248 ms, where a quiet machine had shown 115 under the old rule. A leader on a slow link handed over in 1.43 to 2.84 s, and
+two runs of six missed 2 s. That was at a load average of 50, and the old rule was not run beside it.
 
 Catching up on an outage of 10,000 s got no slower: 8.6 to 9.9 s, against 10.4 to 12.7.
 
