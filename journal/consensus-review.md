@@ -44,7 +44,7 @@ By reading, a gap of 4,096 trades files, or 3.6 hours, also hid all older ones f
 | It rebuilt a relay's body before checking its digest. A true summary over an empty leaf caused a panic, which would end each leader in turn | A test of the rebuild. 23,400 randomly damaged bodies had not found it | The digest is checked first (48475b1), and such a body is refused (c2ba4cb) |
 
 Three smaller ones were fixed in 48475b1: a key's serial could be used twice after a restore, a stream whose acknowledgements had been dropped waited for ever, and a
-new folder's name was not synced.
+new folder's name was not synced. And a leader whose head was disputed kept its publishers waiting past `patience_s`, without a reason (d69f2bf).
 
 ## Found nothing
 
@@ -56,7 +56,7 @@ new folder's name was not synced.
 
 ## Left open
 
-All by reading.
+All by reading. The manual warns of the first two.
 
 - After `--vouch`, a backup into the old folder drops without a word any lost trades that only its `log` held.
 - A backup from before the first relay was listed waits for no relay.
