@@ -19,7 +19,7 @@ The example runs in a network namespace, on a veth pair whose far end is polled 
 AF_XDP was the cheapest in each run, at about a third of a socket.
 
 AF_XDP runs in copy mode, so it needs no XDP program and nothing of the driver. It is built on `rustix`, which has the socket options and
-ring layouts, with `etherparse` for headers and the `netlink-packet` crates for routes. The ring itself is about 100 lines of our own.
+ring layouts, with the `netlink-packet` crates for routes. The ring itself is about 100 lines of our own. So are the headers, which a test compares with those of `etherparse`.
 
 ## Where a frame goes
 
@@ -30,7 +30,7 @@ ring layouts, with `etherparse` for headers and the `netlink-packet` crates for 
 | **Ask the kernel for each peer's route, and forget all at any change** | Chosen. Until the answer is in, and for whatever is not a plain route through the interface, the socket sends |
 
 The kernel checks on a neighbour only while it sends to it, so it is left one datagram for each every 5 s. Trains of more than three datagrams also take the
-socket, where they stay in one piece. The table of peers costs 3% of a live thread, and reading it ahead gained nothing ([relay-cost.md](relay-cost.md)).
+socket, where they stay in one piece. Reading the table of peers ahead gained nothing, so IPv4 has a smaller one of its own ([relay-cost.md](relay-cost.md)).
 
 ## Gain
 

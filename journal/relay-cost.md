@@ -1,16 +1,86 @@
 # What a subscriber costs a relay
 
-**Problem.** A verified result was to cost 0.3 of what Valkey spends on a bare one with raw frames, 0.6 on sockets and 0.9 by TCP. **All three are missed:** it costs 0.45 to 0.56, 0.67 to 0.75 and 1.2 to 1.4. On sockets each added subscriber is a little cheaper than at a221f76, but the whole relay is dearer, since following the feed costs more.
+**Problem.** A verified result was to cost 0.3 of what Valkey spends on a bare one with raw frames, 0.6 on sockets and 0.9 by TCP. **All three are missed:** it costs 0.46 to 0.54, 0.75 to 0.95 and 1.5 to 1.6. A second round of work took about a sixth off the first, and little or nothing off the others.
 
 ## How it is measured
 
 `tickproof bench workloads/kestrel.toml --wire --server-cores 4 --relays 1 --duration 13s --subscribers N`, on an otherwise idle 32-core EPYC virtual machine, with two
 to four runs side by side on separate cores. [The wire](benchmark-lines.md) charges a server all the busy time of its cores. The runs end before the workload's burst, and nearly every
-subscriber is still in its first window, when updates are largest.
+subscriber is still in its first window. [A longer run](#a-longer-run) is no cheaper.
 
 `--against datagrams,frames` replays the bare results through one loop that only sends, which is the floor. Valkey gets the bare results too.
 
 This kernel runs a hook on each datagram that a socket sends, about a tenth of the live thread's time. The floor pays it too.
+
+## The limit
+
+Microseconds for a subscriber of the standard mix in a second, which is 2.8 updates in 3.5 packets. Valkey takes 34.
+
+| | Bare sending | With 0.7 a proof | Target | Measured |
+|---|---|---|---|---|
+| Raw frames | 5.6, at 1.6 a frame | 7.6 | 10 | 16 to 18 |
+| Sockets | 13, from the bare loop below | 15 | 21 | 27 to 33 |
+| TCP | About 40: the kernel's share of the relay's own | 42 | 31 | 52 to 55 |
+
+So by TCP this rig's kernel alone passes the target. Much of that is taking an interrupt for each acknowledgement, where a card would gather them. Valkey makes as many writes for less.
+I suspect that its audience, which verifies nothing, acknowledges in bursts that share an interrupt. That is not tested.
+
+## The second round: f897395 against 9d94ffa
+
+Three rounds in turn, with `--exchange 1` and three or four runs side by side. The newer build also has shorter proofs. Figures are cores, one for each round.
+
+| Server | Build | 2,000 subscribers | 18,000 | The difference, over Valkey's | The same in live threads alone, µs a subscriber-second | Wait p99 in the worst class at 18,000, ms |
+|---|---|---|---|---|---|---|
+| Raw frames | Old | 0.255, 0.242, 0.230 | 0.588, 0.558, 0.556 | 0.59, 0.59, 0.59 | 16.7, 16.3, 15.9 | 86, 83, 82 |
+| | New | 0.245, 0.235, 0.270 | 0.515, 0.527, 0.521 | 0.48, 0.54, 0.46 | 14.1, 13.5, 14.1 | 77, 77, 78 |
+| Sockets | Old | 0.260, 0.255, 0.242 | 0.705, 0.719, 0.712 | 0.78, 0.87, 0.86 | 25.7, 25.7, 24.9 | 91, 107, 98 |
+| | New | 0.356, 0.361, 0.335 † | 0.698, 0.689, 0.775 | 0.75, 0.80, 0.95 | 23.1, 24.2, 26.5 | 86, 90, 87 |
+| TCP | Old | 0.307, 0.321, 0.299 | 1.218, 1.210, 1.161 † | 1.61, 1.66, 1.57 | 41.3, 40.2, 40.7 | 94, 97, 93 |
+| | New | 0.291, 0.307, 0.295 | 1.118, 1.155, 1.177 † | 1.46, 1.58, 1.61 | 36.5, 39.4, 39.3 | 90, 149, 84 |
+| Valkey | | 0.098, 0.088, 0.086 | 0.665, 0.624, 0.635 | | | |
+
+† I gave these servers the machine's last core, which has about 0.1 core of other work, presumably a device's interrupts. On sockets that would flatter the ratio (0.60, 0.61, 0.80), so it is
+worked out from the process's own time at 2,000 (0.231, 0.225, 0.211) plus what the old build took outside its process (0.04). The ratios of TCP are left as measured, and may be 0.17 too high.
+
+Valkey was cheaper than in the first round, so the same old code has a worse ratio here. All were held but 5 and 16 in two old runs, and 51 and 105 in two new ones on sockets.
+
+| The new build | Cores | Subscribers a core | Aim | Wait p99, ms |
+|---|---|---|---|---|
+| 100,000 with raw frames, one run | 1.78 | 56,200 | 100,000 | 116 |
+| 100,000 on sockets, one run | 2.75 | 36,400 | 50,000 | 113 |
+| `desks.toml`, 20,000 | 1.51, 1.54, 1.60 | 13,300, 13,000, 12,500 | 15,000 | 94, 96, 113 |
+
+### Each change's own gain
+
+`cargo run --release --example proofs -- serve workloads/kestrel.toml` times the live threads' code without sockets. The machine has no counters of instructions, and two copies side by side differed by 15%.
+So a trial build switched each change for two of the four machines, drawn anew in each epoch. With nothing switched the halves differ by 4%, nearly all in the filtered aggregates, so the gains leave that class out.
+
+| Change | µs a subscriber-second, of about 9 | Outcome |
+|---|---|---|
+| Encode each busy lane's step once an epoch, on the thread that has just rebuilt it | −1.0 | Kept |
+| Make the whole bundle of a one-lane step from those bytes and a prepared anchor | −0.4 | Kept |
+| Preparing both | 5 ms a second, whatever the crowd: +0.3 at 18,000 | |
+| Sweep those tables into each thread's cache, by hints or by loads | Within the noise | Not committed |
+| Prefetch one lease in each turn, and not 16 at a time | Within the noise | Not committed |
+| Write frames' headers by hand, and keep IPv4's hops in a small table | Not measured apart. They were 9% of a live thread with raw frames | Kept |
+
+Of the 7.5 µs left, filtered aggregates take 2.3 though they are 7% of subscribers: their leaving edge reads pages from disk and hashes their ladders. Lists of symbols take 1.3, and the price alerts 1.1 for more than half of all updates.
+Sharing could not do more, because a window's start is each subscriber's own, and because sending is most of the rest.
+
+Not tried: `io_uring`, connected sockets, fewer threads at low load, and waking less often for renewals and echoes.
+
+### A longer run
+
+6,000 subscribers with raw frames for six minutes, once, on one core of a busy machine. By the last minute all first windows have passed, and four or five subscribers join each second.
+
+| | Bytes a second each | Packets | Live thread, cores | First windows |
+|---|---|---|---|---|
+| First 20 s | 1,690 | 3.5 | 0.10 to 0.11 | 0.002 |
+| Last minute | 1,370 | 3.4 | 0.10 to 0.12 | 0.009 |
+
+So the short runs overstate the bytes, but not the CPU.
+
+## The first round
 
 Three rounds, with the old builds and the new one alternating. a221f76's relay ran under the new benchmark (7cf2ea5). Figures are cores, one for each round.
 
@@ -38,7 +108,7 @@ The runs of 2,000 had late heads (p99 75 to 203 ms) and so waits past 100 ms. Th
 | 100,000 on sockets, one run | 2.78 | 36,000 | 50,000 | 139 |
 | `desks.toml`, 20,000 | 1.76, 1.52, 1.47 | 11,300 (19,844 held), 13,200, 13,600 | 15,000 | 213, 160, 162 |
 
-## Where the time goes
+### Where the time went
 
 Shares of a live thread with raw frames, from a profile on a busy machine.
 
@@ -52,7 +122,7 @@ Shares of a live thread with raw frames, from a profile on a busy machine.
 
 On sockets, with `desks.toml`, the kernel's sending is 40% and proving 44%. By TCP the kernel is 70%. No function of ours has more than 8%.
 
-## Each change's own gain
+### Its changes' own gains
 
 Two runs differ by more than any of these changes. So a trial build turned each on or off at random for every epoch, and the live threads' time for each
 bundle was fitted to those choices over 30 s. Switches that did nothing showed up to 2%, which is the noise.

@@ -9,7 +9,7 @@ const HOP_LIMIT: u8 = 64;
 const UDP: u8 = 17;
 const DONT_FRAGMENT: u8 = 0x40;
 
-/// Returns the frame's length. Each header is made whole and stored once, in half the time of a general builder.
+/// Returns the frame's length. A general builder took a twentieth of a live thread.
 #[inline]
 pub(super) fn write(
     hop: &Hop,
