@@ -71,7 +71,7 @@ Not tried: `io_uring`, connected sockets, fewer threads at low load, and waking 
 
 ### A longer run
 
-6,000 subscribers with raw frames for six minutes, once, on one core of a busy machine. By the last minute all first windows have passed, and four or five subscribers join each second.
+6,000 subscribers with raw frames for six minutes, once, on one core of a busy machine, where 5,280 were held. By the last minute all first windows have passed, and four or five subscribers join each second.
 
 | | Bytes a second each | Packets | Live thread, cores | First windows |
 |---|---|---|---|---|
