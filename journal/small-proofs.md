@@ -5,7 +5,7 @@ first window 2 MB. Bandwidth is a relay's largest bill.
 
 The mechanisms were chosen on a model that counted bytes on the real prover's results. This entry has what each gains as built.
 [Following lanes](following-lanes.md), [the cut](signed-cut.md), [ladders](ladders.md), [tables and tiles](tables-and-tiles.md) and
-[the cost of rebuilding](rebuild-cost.md) have the decisions.
+[the cost of rebuilding](rebuild-cost.md) have the decisions. [Short forms](short-forms.md) later mended the misses below.
 
 ## Each mechanism's own gain
 

@@ -35,3 +35,11 @@ The checker therefore verifies it to the end, says that only the key is at fault
 
 `feed.toml` did not say which signed list it was copied from, so any signed list replaced it. It now has `list_serial`. An older file cannot be dated, so its
 relays are kept beside those of any signed list. That costs a try at a relay that was removed; the other way round, one relay could hide all the others.
+
+## Size
+
+The aim was under 5,000 lines without tests, comments and blanks. **It is missed, at LINES.** From 5,593, [short forms](short-forms.md) added 210. Reading a recording's file, finding its gaps and comparing
+queries' meanings moved to `session`, which took away 280. Each recorded result is still made by the verifier.
+
+What no promise rests on and is still there comes to about 250 lines: signing, the checks on a publisher's trade, the writers of frames, and news of relays among the events. Each is a method of a
+type that the verifier needs, or is used by most crates. Even without them the aim would take the 260 lines of format 1 too, and those make verified results.
