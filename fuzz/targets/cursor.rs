@@ -5,7 +5,10 @@ use tickproof_core::{Cursor, Epoch};
 use tickproof_forest::{Packing, Prover, Stream};
 use tickproof_fuzz::{EPOCHS, SCENE};
 
-libfuzzer_sys::fuzz_target!(|input: (u8, [(bool, u8); 2], Option<u8>, [u8; 3])| {
+/// A query, two epochs, the siblings if lanes are held, and three heads.
+type Input = (u8, [(bool, u8); 2], Option<u8>, [u8; 3]);
+
+libfuzzer_sys::fuzz_target!(|input: Input| {
     let ((world, queries), (query, epochs, held, heads)) = (&*SCENE, input);
     let [first, known] =
         epochs.map(|(far, epoch)| Epoch(if far { Epoch::MAX.0 - u64::from(epoch) } else { epoch.into() }));
