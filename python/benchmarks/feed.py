@@ -1,15 +1,18 @@
-"""Times the feed on many machines: from each epoch's end until every node has it, and what the operator sends.
+"""Times the feed on many machines: from an epoch's end until each node has it, and what the operator sends.
 
     feed.py clock PORT                        on one exchange node, whose clock the others are judged by
     tickproof ... --log "$(feed.py filter)" 2>&1 | feed.py record site-0.feed --clock HOST:PORT > site-0.log
     feed.py report feed.toml *.feed --window far=START+SECONDS ...
 
-A record's role is its file's name up to the first dash. Those named `site` are the sites; the rest are the operator's.
+A record's role is its file's name up to the first dash. Those named `site` are the sites.
+The rest are the operator's.
 """
+
 import argparse
 import bisect
 import collections
 import gzip
+import itertools
 import math
 import re
 import socket
@@ -17,18 +20,22 @@ import struct
 import sys
 import threading
 import time
-import tomllib
 import urllib.request
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import TextIO
 
-FILTER = "error,openraft=off,tickproof=info,tickproof_feed=trace,tickproof_feed::serve::door=info,tickproof_exchange::sealer=debug"
+FILTER = (
+    "error,openraft=off,tickproof=info,tickproof_feed=trace,"
+    "tickproof_feed::serve::door=info,tickproof_exchange::sealer=debug"
+)
 METRICS = ["live_bytes_total", "history_bytes_total", "moves_total", "repairs_total", "missing_files"]
 STAGES = ["committed", "built", "recorded", "offered", "body", "received", "rebuilt"]
 # Of so many probes before and after a time, the one with the shortest round trip sets the clock.
 PROBES = 5
 
 
-def clock(args):
+def clock(args: argparse.Namespace) -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as server:
         server.bind((args.listen, args.port))
         while True:
@@ -37,7 +44,7 @@ def clock(args):
                 server.sendto(asked[:8] + struct.pack("d", time.time()), caller)
 
 
-def probe(address):
+def probe(address: str) -> dict[str, int]:
     """How far this machine's clock is ahead, and the round trip, in microseconds."""
     host, port = address.rsplit(":", 1)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as caller:
@@ -47,22 +54,22 @@ def probe(address):
     return {"ahead": round(((sent + now) / 2 - theirs) * 1e6), "trip": round((now - sent) * 1e6)}
 
 
-def scrape(address):
+def scrape(address: str) -> dict[str, int]:
     text = urllib.request.urlopen(f"http://{address}/metrics", timeout=0.5).read().decode()
     found = re.findall(r"^tickproof_feed_(\w+) (\S+)$", text, re.MULTILINE)
     return {name: int(float(value)) for name, value in found if name in METRICS}
 
 
-def count_sent(interface):
-    counts = re.search(rf"^ *{interface}:(.*)$", Path("/proc/net/dev").read_text(), re.MULTILINE)[1]
+def count_sent(interface: str) -> dict[str, int]:
+    counts = re.findall(rf"^ *{interface}:(.*)$", Path("/proc/net/dev").read_text(), re.MULTILINE)[0]
     return {"sent": int(counts.split()[8])}
 
 
-def record(args):
-    """Writes a line for each timed stage of an epoch, and samples once a second. Other log lines pass through."""
-    out = open(args.file, "a", buffering=1)
+def record(args: argparse.Namespace) -> None:
+    """Writes a line for each timed stage of an epoch, and samples once a second. Other lines pass through."""
+    out: TextIO = args.file.open("a", buffering=1)
 
-    def sample():
+    def sample() -> None:
         while True:
             for read, source in (probe, args.clock), (scrape, args.metrics), (count_sent, args.interface):
                 try:
@@ -77,51 +84,59 @@ def record(args):
         fields = dict(re.findall(r"(\w+)=(-?\d+)", line.replace("delay_us", "rebuilt_us")))
         kept = [name for name in fields if name.removesuffix("_us") in STAGES or name == "bytes"]
         if "epoch" in fields and kept:
-            out.write("".join(f"{name.removesuffix('_us')} {fields['epoch']} {fields[name]}\n" for name in kept))
+            out.write(
+                "".join(f"{name.removesuffix('_us')} {fields['epoch']} {fields[name]}\n" for name in kept)
+            )
         else:
             print(line, end="", flush=True)
 
 
 class Record:
-    def __init__(self, path):
+    def __init__(self, path: Path) -> None:
         self.name, self.role = path.name.split(".")[0], re.split("[-.]", path.name)[0]
         text = gzip.decompress(path.read_bytes()).decode() if path.suffix == ".gz" else path.read_text()
-        self.series = collections.defaultdict(dict)
+        self.series: dict[str, dict[float, int]] = collections.defaultdict(dict)
         for name, key, value in (line.split() for line in text.split("\n")[:-1]):
             self.series[name].setdefault(float(key), int(value))
-        self.probes = sorted(zip(self.series["ahead"], self.series["trip"].values(), self.series["ahead"].values()))
+        self.probes = sorted(
+            zip(
+                self.series["ahead"],
+                self.series["trip"].values(),
+                self.series["ahead"].values(),
+                strict=False,
+            )
+        )
 
-    def delay_ms(self, stage, epoch, end):
+    def delay_ms(self, stage: str, epoch: int, end: float) -> float:
         """An epoch that never reached the stage is late for ever."""
         at = bisect.bisect(self.probes, (end,))
         ahead = min((near[1:] for near in self.probes[max(0, at - PROBES) : at + PROBES]), default=(0, 0))[1]
         return (self.series[stage].get(epoch, math.inf) - ahead) / 1000
 
-    def rate(self, name, start, end):
+    def rate(self, name: str, start: float, end: float) -> float:
         """What a counter gains in a second. A restart counts as nothing."""
-        times, values = zip(*[item for item in self.series[name].items() if start <= item[0] <= end] or [(0, 0)])
-        gained = sum(max(0, later - earlier) for earlier, later in zip(values, values[1:]))
-        return gained / (times[-1] - times[0] or 1)
+        samples = [item for item in self.series[name].items() if start <= item[0] <= end] or [(0, 0)]
+        gained = sum(max(0, later - earlier) for (_, earlier), (_, later) in itertools.pairwise(samples))
+        return gained / (samples[-1][0] - samples[0][0] or 1)
 
 
-def spread(delays):
+def spread(delays: Iterable[float]) -> str:
     delays = sorted(delays)
     return " ".join(f"{delays[math.ceil(share * len(delays)) - 1]:7.1f}" for share in (0.5, 0.99, 1))
 
 
-def report(args):
-    feed = tomllib.loads(args.feed.read_text())
-    feed = feed.get("feed", feed)
+def report(args: argparse.Namespace) -> None:
+    feed = dict(re.findall(r'^(\w+_ns) *= *"?(\d+)', args.feed.read_text(), re.MULTILINE))
     genesis, length = int(feed["genesis_ns"]) / 1e9, int(feed["epoch_ns"]) / 1e9
     records = [Record(path) for path in args.records]
     for window in args.window:
-        name, start, seconds, only = re.fullmatch(r"(.+)=([\d.]+)\+([\d.]+)(?:@(.+))?", window).groups()
+        name, start, seconds, only = re.findall(r"^(.+)=([\d.]+)\+([\d.]+)(?:@(.+))?$", window)[0]
         start, end = float(start), float(start) + float(seconds)
         epochs = range(int((start - genesis) / length), int((end - genesis) / length))
         sites = [it for it in records if it.role == "site" and re.fullmatch(only or ".*", it.name)]
         operator = [it for it in records if it.role != "site"]
 
-        def delays(record, stage):
+        def delays(record: Record, stage: str, epochs: range = epochs) -> list[float]:
             return [record.delay_ms(stage, epoch, genesis + (epoch + 1) * length) for epoch in epochs]
 
         print(f"{name}: {len(epochs)} epochs, {len(sites)} sites; ms at p50, p99 and most")
@@ -131,8 +146,13 @@ def report(args):
                 if own:
                     print(f"  {role:10} {stage:10}", spread(ms for it in own for ms in delays(it, stage)))
         worst = sorted(sites, key=lambda site: -max(delays(site, "rebuilt")))[:3]
-        print("  latest:", "; ".join(f"{it.name} {' '.join(spread(delays(it, 'rebuilt')).split())}" for it in worst))
-        moves, repairs = (sum(it.rate(f"{what}_total", start, end) for it in sites) for what in ("moves", "repairs"))
+        print(
+            "  latest:",
+            "; ".join(f"{it.name} {' '.join(spread(delays(it, 'rebuilt')).split())}" for it in worst),
+        )
+        moves, repairs = (
+            sum(it.rate(f"{what}_total", start, end) for it in sites) for what in ("moves", "repairs")
+        )
         print(f"  a second: {moves:.1f} moves, {repairs:.1f} repairs")
         copies = sum(it.series["bytes"].get(epoch, 0) for it in sites for epoch in epochs) / (end - start)
         feeders = [it for it in operator if it.series["rebuilt"]] or operator
@@ -140,16 +160,18 @@ def report(args):
             if copies and not only and (sent := sum(it.rate(what, start, end) for it in feeders)):
                 print(f"  copies a site, {label}: {sent / copies:.3f}")
         for site in sites:
-            lacking = [at for at, files in site.series["missing_files"].items() if files and start <= at <= end]
+            lacking = [
+                at for at, files in site.series["missing_files"].items() if files and start <= at <= end
+            ]
             if lacking:
                 print(f"  {site.name} last lacked history {max(lacking) - start:.0f} s in")
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(required=True)
 
-    def command(name, run):
+    def command(name: str, run: Callable[[argparse.Namespace], None]) -> Callable[..., argparse.Action]:
         added = commands.add_parser(name)
         added.set_defaults(run=run)
         return added.add_argument
