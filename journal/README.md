@@ -14,6 +14,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [page-end](page-end.md) | Blocks of lanes rebuild side by side, and a page file is hashed in parts |
 | [signature-check](signature-check.md) | A table of the signing key's multiples, and not a faster backend |
 | [small-proofs](small-proofs.md) | Format 2: each mechanism's gain, the sweep of the language, and what lost |
+| [short-forms](short-forms.md) | Held siblings, summaries left out and short rungs, and why lists and two bounds stay dear |
 | [following-lanes](following-lanes.md) | A subscriber holds its leaves, and a catch-up replays the updates missed |
 | [signed-cut](signed-cut.md) | The exchange signs nodes across a directory that has its busy lanes first |
 | [ladders](ladders.md) | Sums by size and by price, for quiet lanes too |
