@@ -64,4 +64,4 @@ The hand-over adds one case to each model: a successor below its floor must refu
 ## The tests' time
 
 On two cores the crate's tests took 223 s (one run) and left the cores idle for two thirds of that. They now take 112 s: the models have their own binary, and `build.rs` has six
-tests run at once. No test changed for it.
+tests run at once. No test changed for it. On a busier machine, with the unit tests, they took 164 s, and those on whole exchanges passed eight runs of eight.
