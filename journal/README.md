@@ -36,7 +36,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [exchange-time](exchange-time.md) | Exchange time is the latest that a majority of clocks has reached |
 | [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
 | **Feed and relay** | |
-| [feed-far](feed-far.md) | An erasure code against TCP with BBR, direct against a tree, and what 60 far sites showed |
+| [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
+| [body-ahead](body-ahead.md) | Relays rebuild an epoch while the exchange signs it, and what limits rebuilding |
 | [relay-cost](relay-cost.md) | What a subscriber costs against Valkey, and each change's own gain |
 | [relay-priority](relay-priority.md) | The feed outranks subscribers when processors are short |
 | [raw-frames](raw-frames.md) | AF_XDP, and not a packet socket |

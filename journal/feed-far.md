@@ -18,12 +18,50 @@ Both are in the code, since the stream is also what a path without UDP gets. Thr
 | Pieces with Reed-Solomon spares | 68, 136; 69, 135; 69, 140 | 58, 93; 59, 87; 59, 87 | 1.13 |
 | TCP with BBR asked for on the socket | 116, 378; 118, 1,683; 116, 265 | 105, 366; 108, 1,656; 105, 237 | 1.06 to 1.09 |
 
-An epoch is 170 packets, so more than half lose one, and a stream then waits a round trip. The code costs 6% more bytes and saves 48 ms at the median. QUIC was not
-built: its streams repair by retransmission too, so it would wait the same round trip.
+An epoch is 170 packets, so more than half lose one, and a stream then waits a round trip. The code costs 6% more bytes and saves 48 ms at the median.
 
-The stream's two bad runs began with its connections. Some delivered a third of the feed's rate, and took 10 s to speed up, which looks like BBR leaving its start-up
-too early. A server now restarts BBR when epochs pile up (`20df23f`). Two later runs had p99 198 and 227. On one machine with an emulated line the fault never
-appeared, and p99 was 330 without the change and 340 with it, so its gain by itself is not shown.
+### QUIC
+
+`examples/quic.rs` at `45b519e` sends 300 epochs of noise over an emulated far line on one busy machine, by quinn with a stream for each epoch, or as bare pieces that are never repaired.
+Three runs; p50 and p99 in ms from sending, of which 20 is distance, without the first 30 epochs:
+
+| | 227 KB an epoch | 667 KB | Copies at 227 KB |
+|---|---|---|---|
+| The code | 30, 32; 30, 33; 30, 35 | 50, 53; 50, 54; 50, 59 | 1.083 |
+| QUIC with BBR | 67, 110; 68, 130; 69, 118 | 71, 155; 73, 134; 84, 129 | 1.049 |
+| The same without loss | 22, 24; 35, 37; 38, 40 | | 1.043 |
+| QUIC with CUBIC, quinn's default | It carried under a third of the feed | | |
+
+QUIC waits a round trip for most epochs, and two for some. The code lost no epoch, and stays. The prototype keeps about the pace that a path starts with, which its second column shows.
+
+### Restarting BBR: a wrong fix
+
+In the stream's two bad runs some connections delivered a third of the feed's rate for 10 s. I took that for BBR leaving its start-up too early, and had a server restart BBR
+when epochs piled up (`20df23f`). One later run in three then had a p99 of 3.3 s.
+
+The restart was the cause. Linux starts BBR from the connection's shortest round trip of the last five minutes, and those runs had lengthened the line under open connections. So the window fitted
+1 ms and not 40, and each restart, 3 s apart, renewed that figure before it could expire. BBR alone forgets it after 10 s, which may be what the first two runs showed. A change of route does the same.
+
+On an emulated line that goes from 1 ms to far, with UDP blocked 15 s later, four runs of 36 s had these p99:
+
+| With the restart | Without (`968db0a`) |
+|---|---|
+| 3,639; 3,682; 3,717; 3,727 ms | 188; 193; 281; **703** |
+
+What remains is BBR's own pause of 200 ms every 10 s. In the worst run the first one took 1.6 s to make up. The few epochs around the moment when UDP stops are up to 550 ms late.
+
+### Random loss is no full queue
+
+Any sample that lost over 3% cut the pace, so on a path that loses 2% or more by chance it fell to its slowest. A cut now needs more than the path's own mean loss explains (`92bb9b0`).
+Simulated medians from signing, three seeds, in ms:
+
+| Line | Before | Quicken whenever no cut is due | And only after samples under 3%: chosen |
+|---|---|---|---|
+| 2% loss | 87 | 22 | 23–25 |
+| 5% | 86 | 22 | 34–36 |
+| 12 MB/s with a queue of 1 ms, one seed; copies | 58; 1.11 | 43; 1.27 | 44; 1.22 |
+
+The middle rule let the pace drive up the very loss that it is judged by. The chosen one does so less, but on such a line it still sends a tenth more than before.
 
 ## Direct, or a tree
 
@@ -65,10 +103,43 @@ Compression saves 29% of every line, and is no slower even at 100 MB/s. A relay 
 - **That fix made the herd costly.** After all upstreams restarted, or in a burst, sites gathered at the first machine to answer. It owed them nothing, and they went home only once
   level, so they stayed up to 5 s late for half a minute. They now go home from behind (`47f84d4`).
 
-## Results
+## The table
 
-p50 and p99 in ms. **The last fix was shown only in the simulation** (`sites_that_have_crowded_one_machine_go_home_while_they_are_still_behind`, which failed
-without it). So no build has met the table in three runs of three.
+`406b589` on 76 virtual machines: 3 nodes of 7 cores, 12 relays of the operator's with 3, and 60 sites with 2, timed by `python/benchmarks/feed.py`. These are **three rounds of one deployment**, not
+three runs, with 8 to 15 s a cell. The rivals and the wiping were done once. Times are p50 and p99 in ms, and limits include the 20 ms allowed for the hop, agreement and proofs.
+
+| Case | Rounds | Limit | |
+|---|---|---|---|
+| Far | 54, 79; 54, 84; 54, 79 | 80, 110 | Met, also without the 20 |
+| Far, 1.2 million trades/s | 93, 251; 90, 729; 90, 185 | p99 150 | **Missed** |
+| 120 ms, no loss | 94, 123; 93, 131; 94, 122 | p99 160 | Met |
+| 5% loss | 58, 97; 58, 101; 58, 86 | p99 420 | Met |
+| No UDP | 94, 273; 103, 906; 106, 726 | p99 420 | **Missed** in two |
+| A feeding machine dies: the latest epoch | 164; 194; 134 | 320 | Met |
+| It freezes | 117; 110; 124 | 320 | Met |
+| The 60th site's p99 among rivals, in three windows | 95; 209; 196, against 75; 104; 89 | 10 more | **Missed** |
+| The operator's egress, far, in copies a site | 1.133; 1.134; 1.131 | 1.15 | Met |
+| Three wiped sites are whole after | 75, 77 and 83 s, with live p99 of 86 to 103 | 90 s | Met |
+
+Far, the stages ended at these medians: built 14, recorded 19 to 20, offered 22 to 23, checked by the operator's relay 24 to 25, at the site 48 to 49, rebuilt 54. The body was at the site after 43.
+So agreement costs 5 to 6 ms and the operator's hop 2 to 3. What the new proofs add was not timed apart here.
+
+**The burst.** The median site had a page's end after 119 to 142 ms, which leaves little room. The tail was a few sites at a time, 190 to 350 ms late while the operator's relays had the epoch after 50. Every site
+that passed 200 ms had changed upstream, and there were 13 to 33 moves a second against 2 to 4. A site away from home is owed nothing, so a move made because one relay announced late probably costs more than
+it saves; the records cannot show which came first. In the second round the exchange also committed 90 to 190 ms late for half a second, and some sites took over a second to make that up.
+
+**No UDP.** Between 5 and 24 sites of 60 had a spell of about a second at 400 to 1,300 ms, and all recovered. That is the shape which [BBR's pause](#restarting-bbr-a-wrong-fix) has on the emulated line, where a site
+then catches up slowly. No socket was inspected on these machines. The first two seconds after UDP stopped are outside the cells, and had epochs up to 2.7 s late.
+
+**Rivals.** The 60th's median did not move: 53 to 57 against 55. In 30 s it had three spells of two or three epochs at 140 to 255 ms, which is the p99 of a window of 100. In each it left home and came back, and the body never came ahead, though every
+one of the operator's relays had the epoch on time. They were sending 47 MB/s each. Whether it left for a late beat and then queued behind rivals, or lost its pieces first, is not known.
+
+Two of the three nodes also applied a commit over 60 ms late, mostly by 130, 14 and 21 times in 300 s. That was not traced, and may be much of what makes sites move.
+
+## Earlier results
+
+p50 and p99 in ms. The last fix was then shown only in the simulation (`sites_that_have_crowded_one_machine_go_home_while_they_are_still_behind`, which failed
+without it).
 
 | Case | `6d0271d`, three runs | `8489db1`, with cheaper page ends | Wanted, with 20 ms for the hop, agreement and proofs |
 |---|---|---|---|
@@ -85,8 +156,8 @@ At `8489db1` and 400,000 trades/s the stages took, at p50 and p99: commit 4, 7; 
 way to the site about 29, of which 20 is distance; rebuilding 8, 27. The first release signed and rebuilt in about 15 ms, so the new proofs and the agreement add about 6 at the median.
 
 The p99 is a page's end, which is one epoch in 32: at `6d0271d` it took 33 ms to build and 46 to rebuild on two cores. In the burst the one clean run had a median of 167 at page
-ends and 103 elsewhere. Each hop took over 20 ms there, mostly for four or five copies through the tunnel. At 5% loss the pace falls to its slowest, which costs 58 ms at the median, because
-random loss is taken for a full queue. That was left, as the case is well within its limit. After a death, the late epochs at `6d0271d` came when sites returned to the restarted machine before datagrams could flow,
+ends and 103 elsewhere. Each hop took over 20 ms there, mostly for four or five copies through the tunnel. At 5% loss the pace fell to its slowest, which cost 58 ms at the median.
+[Bodies now go ahead](body-ahead.md). After a death, the late epochs at `6d0271d` came when sites returned to the restarted machine before datagrams could flow,
 or on one slow site.
 
 Three wiped sites, before the line was presumed, had over five minutes of history after 57, 63 and 72 s, with live p99 of 149 to 167 against about 130 elsewhere. At `8489db1` their live p99 was 95 to 103.
@@ -100,3 +171,6 @@ measured by itself.
 
 The crate was meant to shrink, and grew from 4,328 lines to about 5,660, or from 3,284 to about 4,300 without comments, blank lines and unit tests. The tree's slots, parents and pulls went.
 Credentials, the code and its datagrams, the breaker, the shares of the line, and the check that history never forks came instead. No module imports itself through others.
+
+Sending bodies ahead and other fixes added about 340. Stating each message's layout and each meter once, and dropping the restart of BBR, took off 123. **It is 5,880 lines, and the aim of 4,300 is missed.**
+I saw no more repeats of any size, so the rest would have to come from dropping mechanisms. None was tried without.

@@ -38,4 +38,4 @@ A 32-core EPYC, the first release and format 2 alternately, three runs each. The
 The rows from `bench` also hold the new feed, and the members' agreement before signing. Rebuilding alone adds about 0.065 core, and the whole relay 0.075 to 0.106.
 
 **Missed.** The aim was a relay that has rebuilt within 60 ms at p99 in that burst. The head alone takes longer. Each trade is tallied three times, by its lane's size and price and by the market's size, and a page's end
-finishes about 2,700 lanes' ladders, twice in a row. Building the market's rungs from its lanes' would save a third of the tallies. Sending segments' ladders in the feed would spare relays most of the rest, for about 12% more feed.
+finishes about 2,700 lanes' ladders, twice in a row. The market's rungs are [now made of its lanes'](body-ahead.md), and the two builds overlap. Sending segments' ladders in the feed would spare relays most of the rest, for about 12% more feed.

@@ -167,4 +167,4 @@ share: [the cache of history](history-cache.md), and 16 MiB a thread of recent t
 | 3, 7–8 | 20–22, 40–43 | 23–24, 44–46 | 26–28, 47–50 | 40–43, 63–64 | 49–52, 91–93 |
 
 The aim of 60 ms at p99 is missed. The epoch is built twice in a row, at the exchange and at the relay, and [page ends](rebuild-cost.md) set the tail. Sending a committed body while
-the exchange still builds it would let the two overlap. That is not built.
+the exchange still builds it lets the two overlap, and [was built later](body-ahead.md).
