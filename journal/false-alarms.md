@@ -59,10 +59,10 @@ A ninth on one machine, at 60%, with rebuilding first. Each row adds to the one 
 
 With real processes the longest wait was 650 to 780 ms at p99, and 340 simulated. The simulated run displaced only 30 subscribers, so its p99 never met a lost first step, and its feed had no spikes.
 The real feed was 50 to 60 ms late at every page's end, which held each subscriber's deadline up. Now one result raises the deadline by 30 ms at most, and none does that home had called late.
-The first step follows the repair after 80 ms, not 120, and the next two after 120 ms, not 160.
+The first step follows the repair after 80 ms, not 120, and the next two after 120 ms, not 160. On one machine the p99 is now [432 to 440 ms](trouble-table.md).
 
 ## What is left
 
 **A queue of 600 ms each way still tips over for good** once everyone behind it is stale, at times even after a cut of 300 ms. Any loss there makes a query stale. A stale subscriber must ask four relays a second
 for two rounds, and with their cookies that alone is twice its usual packets. Only a change to that promise, or a shorter queue, mends it. The same arithmetic makes recovery from a cut slow behind any shared machine.
-Nothing here was measured with 2 million.
+The collapse was reproduced only in the simulation, and nothing here was measured with 2 million.
