@@ -109,7 +109,7 @@ pub const FULL_LOAD: f64 = 0.8;
 /// How long a joiner's load takes to show: an epoch for its nonce, three round trips, and some probes.
 pub const SETTLING: Nanos = 500 * MS;
 /// The service that a join costs as much as, with its handshake and its first window.
-pub const JOIN_COST: Nanos = 3 * SECOND;
+pub const JOIN_COST: Nanos = 2200 * MS;
 /// Fewer leases than this cannot tell their own paths from the relay's link.
 pub const FEW: usize = 8;
 /// The share of its leases that a full relay may owe in seats, and may take each second in connections that it turns away.
@@ -142,7 +142,7 @@ pub const TOLERANCE: [f64; 2] = [0.01, 0.3];
 /// Usually, 6% of excess is tolerated while live updates need half of the rate. So noise leaves room for them.
 pub const BOLD: Temper = Temper { tolerance: 0.25, power: 2, haste: 2.0, short_from: 0.9 };
 /// Under a crowd, the least excess takes away the room with which more would be let in than fit.
-pub const WARY: Temper = Temper { tolerance: 0.08, power: 4, haste: 0.5, short_from: 1.0 };
+pub const WARY: Temper = Temper { tolerance: 0.05, power: 4, haste: 0.5, short_from: 0.55 };
 /// The share of leases behind from which the rate grows faster, and from which a queue no longer stops it. Overload
 /// sheds fewer, and an outage leaves more.
 pub const MANY_BEHIND: [f64; 2] = [0.15, 0.2];

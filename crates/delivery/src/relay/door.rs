@@ -33,8 +33,10 @@ impl<S: Source> Relay<S> {
         let wait = self.queues.take_wait() + 2 * self.rate.gauge().standing();
         let is_waiting =
             [Queue::Live, Queue::CatchUps].into_iter().any(|queue| self.queues.since(queue).is_some());
-        // A rate that only noise has set will grow with the load, and is not the link's limit.
-        let busy = if is_paced && !self.rate.was_limited() { 0.6 } else { 1.0 };
+        // A rate that only noise has set will grow with the load. Streams get no such credit, since they
+        // take seconds to recover from a full queue.
+        let is_noise = !self.rate.was_limited() && self.by_stream.len() < self.stats.leases / 2;
+        let busy = if is_paced && is_noise { 0.6 } else { 1.0 };
         self.load.note(if is_waiting { busy } else { 0.0 }, wait, now);
         self.room.note(self.stats.leases, self.load.with(self.probes.load(now)), now);
         self.queues.is_strict =

@@ -22,6 +22,8 @@ pub(super) struct Alarms {
     heard_at: Nanos,
     /// How much later than its quickest home's last two updates came, at the first try. A queue delays both.
     delays: [Nanos; 2],
+    /// Since when every update of home's has been past the cap.
+    lags_since: Option<Nanos>,
 }
 
 impl Alarms {
@@ -31,6 +33,10 @@ impl Alarms {
 
     pub fn note_update(&mut self, now: Nanos) {
         self.heard_at = now;
+    }
+
+    pub fn note_lag(&mut self, lags: bool, now: Nanos) {
+        self.lags_since = lags.then(|| self.lags_since.unwrap_or(now));
     }
 
     pub fn note_delay(&mut self, delay: Nanos) {
@@ -69,6 +75,9 @@ impl Subscriber {
             stepped_at.filter(|_| is_heard || deadline.lacks_epoch).map_or(-NEVER, |at| at + PATIENT.first);
         // A search for an answer to a nonce must have time to go round before the bound runs out.
         let paid_at = alarms.steps.ready_at(ALARMS, 1.0).max(rested_at).min(clock.expiry() - 2 * NONCE_EVERY);
+        // A jolt is over sooner, so such an alarm is not false.
+        let lags_since = alarms.lags_since.filter(|_| !self.is_long(now));
+        let paid_at = paid_at.min(lags_since.map_or(NEVER, |since| since + PATIENT.longest / 2));
         self.queries.iter().map(|query| waits_until(query).unwrap_or(-NEVER)).fold(paid_at, Nanos::min)
     }
 

@@ -197,6 +197,7 @@ impl Subscriber {
         self.home.deadline.lags = self.home.deadline.was_past_cap
             && !advice.more
             && timetable.is_some_and(|timetable| timetable.cap(Epoch(place.to.0.saturating_sub(1))) < now);
+        self.home.alarms.note_lag(self.home.deadline.lags, now);
         let is_small =
             query.streamed_until.is_some_and(|until| !was_joining && now >= query.large_until.max(until));
         if is_small && now < query.late_at(timetable) {

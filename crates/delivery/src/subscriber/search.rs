@@ -444,7 +444,7 @@ impl Subscriber {
     }
 
     /// Whether the purse is nearly empty, and there is still more to it than a loss that a repair mends.
-    fn is_long(&self, now: Nanos) -> bool {
+    pub(super) fn is_long(&self, now: Nanos) -> bool {
         (self.search.steps > 0 || self.home.deadline.was_past_cap)
             && self.search.purse.ready_at(self.purse(now), UNPROMPTED.burst) > now
     }

@@ -162,7 +162,7 @@ fn a_fiftieth_want_megabytes_in_the_same_epoch_and_small_queries_wait_no_longer(
         let mut crowd = Crowd::settle_in(Setup { relays: 1, symbols: 500, ..setup }, |world| {
             world.relays[0].processor.cores = 0.1;
         });
-        let before = quantile(&crowd.waits(5000).all, 0.99);
+        let before = quantile(&crowd.waits(22_000).all, 0.99);
         let query = "SELECT * FROM trades WINDOW 10s EVERY 10s ALIGNED";
         let heavy: Vec<_> = (0..12).map(|_| crowd.world.join(&[query])).collect();
         let bytes = crowd.usage()[1];

@@ -10,7 +10,8 @@ use super::Rate;
 use super::gauge::{Round, Sample};
 use crate::tuning::{
     BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, DRAIN, EMPTY_QUEUE, FULL_LOAD, GROW_WAIT, GROWTH,
-    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, TOLERANCE, WARY,
+    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, SETTLING,
+    TOLERANCE, WARY,
 };
 
 /// How long a round takes while marks are plenty.
@@ -59,10 +60,10 @@ impl Steering {
 }
 
 impl Rate {
-    /// Whether the link was congested within about a second.
+    /// Whether the link was congested just now.
     #[inline]
     pub fn was_congested(&self) -> bool {
-        self.second_began - self.steering.congested_at < SECOND
+        self.marked_at.max(self.second_began) - self.steering.congested_at < SETTLING
     }
 
     /// Call after an outage or a halt, when all `leases` are about to catch up. The link is tried afresh, the more
@@ -91,13 +92,15 @@ impl Rate {
         };
         if excess > tolerance {
             self.cut(round, tolerance, now);
-        } else if self.steering.has_buffer
+        } else if (self.steering.has_buffer || (link > FULL_LOAD / 3.0 && !self.was_limited()))
             && usage.max(link) < FULL_LOAD
             && excess < CLEAR
             && (demand.behind == 0 || demand.has_joiners)
         {
             // It only spreads bursts that the link has time for, and a queue will say when that changes.
             self.grow(round, GROWTH[1], EMPTY_QUEUE);
+        } else if self.gauge.queue() > GROW_WAIT && usage < FULL_LOAD {
+            // The link is all in use, and more would only lengthen its queue.
         } else if !is_wary || is_clear() {
             // Too much would spoil results that are on time, and costs nothing once many are late.
             let late = (usage - temper.short_from).max(0.0)
