@@ -86,7 +86,9 @@ impl<S: Source> Relay<S> {
             // Two for each seat that comes, and a few more to see when the next may.
             self.probes.hurry(self.stats.leases as f64 / 8.0 + 2.0 * self.room.pace());
         }
-        if !self.limits.admission || self.room.has_seat(intent) {
+        // Probes may have met only a queue in front of the subscribers, which is no reason to keep out one who resumes.
+        let may_resume = intent == Intent::Resume && !self.load.is_saturated() && !self.rate.was_limited();
+        if !self.limits.admission || may_resume || self.room.has_seat(intent) {
             return Ok(());
         } else if intent == Intent::Join {
             self.room.note_turned_away();
