@@ -45,7 +45,9 @@ Serving the oldest first after only 8 s of overload slowed the recovery from pas
 - **65% held after a sudden crowd** is met only by stream: 70%, against 60 by datagram and 57 as browsers. Only those served within about 5 s count as held, and first windows take the headroom until then.
 - **On the processor** 30,000 came to two relays on one core. All who got in were on time, but they came at 2,000 a second at most, and 4,182 counted as held.
 - **No set of three on a quiet machine** was run, nor a slow crowd, and capacity was not measured again. The rate and the cost of a join changed once more after these runs.
-- **Probes also meet queues in front of subscribers.** With 160,000 in a swarm that filled its machine, 13,000 to 30,000 joiners were refused, against 1,800 before.
+- **Probes also meet queues in front of subscribers.** With 160,000 in a swarm that filled its machine, 13,000 to 30,000 joiners were refused, against 1,800 before. Across machines, 177 of 200,000 were refused after a cut, which took 11 s to recover from.
+  Since then probes alone keep out nobody who resumes, and a few joiners are told only after 32 s. Neither change has had a real run.
 - **A policer gives no warning.** In the simulation a sudden crowd by stream overfills it, and a quarter to a half of the first-comers' results are late. A short queue that relays share lets one of them take too much.
 - **Relays of 30 leases** and the heavy readers' case still miss, as `known-misses.txt` lists.
+- **Three simulated runs fail and are not listed:** a halt of 3 s, mixed and by stream (3.6 s against 3); a cut on stalling machines (10.3% late in one second, against 10); and a jolt of 400 ms behind a shared machine (4.5 s against 3).
 - Constants were compared on seeds from 100, but the last of them were chosen while seed 0's tests were in view. Any change moves several runs across their limits.

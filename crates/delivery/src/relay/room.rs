@@ -123,16 +123,26 @@ impl Room {
         self.short_since < NEVER
     }
 
-    /// Whether they are told so: it has lasted, or their requests are what fills the relay.
+    /// Whether they are told so: they are many and it has lasted, or their requests are what fills the relay.
     pub fn is_full(&self) -> bool {
-        self.noted_at - self.short_since >= FULL_AFTER
-            || (self.load > (1.0 + FULL_LOAD) / 2.0 && self.turned_away > self.settled / 4.0)
+        let is_besieged = self.load > (1.0 + FULL_LOAD) / 2.0 && self.turned_away > self.settled / 4.0;
+        is_besieged
+            || self.has_been_short(if self.outnumber_turnover() { FULL_AFTER } else { 4 * FULL_AFTER })
     }
 
     /// Whether that is for no trouble that passes: a crowd has filled the relay, or it has outlasted any recovery.
     pub fn is_full_for_good(&self) -> bool {
         (self.is_short() && self.has_crowd() && self.noted_at - self.turned_away_at < SECOND)
-            || self.noted_at - self.short_since >= 4 * FULL_AFTER
+            || self.has_been_short(4 * FULL_AFTER)
+    }
+
+    /// Whether more are turned away than gather during an outage, to take the places of those who have left.
+    fn outnumber_turnover(&self) -> bool {
+        self.turned_away > 1.0 + self.settled * SLACK * 1.5
+    }
+
+    fn has_been_short(&self, span: Nanos) -> bool {
+        self.noted_at - self.short_since >= span
     }
 
     /// Until when a crowd has had all the connections that it may.
