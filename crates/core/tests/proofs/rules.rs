@@ -92,5 +92,7 @@ fn only_a_long_first_window_of_an_aggregate_with_two_bounds_goes_by_every_lane()
     ] {
         let plan = plan(columns, &format!("WHERE {rest}"));
         assert_eq!([plan.scope(true), plan.scope(false)], [first, Scope::Market], "{rest}");
+        let pass = Pass::entering(&plan, plan.schedule(Epoch(999)), 900, 1000);
+        assert_eq!(pass.keeps_lanes(), first == Scope::Market, "{rest}");
     }
 }

@@ -173,6 +173,8 @@ fn short_rungs_grow_to_their_label_and_have_a_limit() {
     // A tick of 5. One buy of 3 lots, 2 ticks up; then 4 sells of 4 to 6 lots, 20 in all, 7 ticks of a lot up.
     let short = [10, 2 << 4 | 1, 2, 3 << 4 | 3 << 2, 2, 4, 20, 7];
     assert_eq!(coding.lengthen(20, &short), Ok(vec![2, 1, 60, 0, 3, 2, 0, 4, 20, 70]));
+    let one_side = Coding { sides: [true, false, false], ..coding };
+    assert_eq!(one_side.lengthen(20, &[10, 3 << 2 | 1, 2, 4, 7]), Ok(vec![3, 2, 1, 4, 70]));
     assert_eq!([4096, 4097].map(|bytes| coding.lengthen(0, &vec![0; bytes]).is_ok()), [true, false]);
 }
 
