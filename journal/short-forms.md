@@ -92,7 +92,7 @@ so a relay can still make it keep about 300 bytes for each symbol and step.
 
 The property test for two bounds found that a bundle could put a query's second update before its first.
 
-Four fuzz targets ran for one to three minutes each, and found nothing: 129,000 updates, 76,000 bundles, 1.2 million cursors and 464,000 frames. Of 66 chosen mutants of the new checks, 66 were tried against the quick tests alone,
-and 5 survived. Those in `Coding::lengthen` and `Pass::keeps_lanes` got quick tests. No survivor was tried again.
+Four fuzz targets ran for one to three minutes each, and found nothing: 129,000 updates, 76,000 bundles, 1.2 million cursors and 464,000 frames. Sixty-six chosen mutants of the new checks were tried against the quick tests alone,
+and 5 survived. Those in `Coding::lengthen` and `Pass::keeps_lanes` got quick tests, and the second walk in `Walk::proven` has a slow one. No survivor was tried again.
 
 Verifying the mix took 454 to 475 µs a subscriber a second in the calmest runs, and 416 to 462 before, on a busy machine. Format 1 took 692 to 812.
