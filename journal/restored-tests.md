@@ -19,6 +19,9 @@ product compared each test with a221f76 and with its own history, put the old li
 | A filtered first window takes under 4,000 B | 4,500, as the window gained a page when spans were staggered | 4,000 for the old shape of one page and a span, beside 4,500 |
 | Python: a query past every relay's budget | Gone, since a burst is no longer refused for good | Back, with a first window that is past the budget |
 
+The product failed three restored limits. Two were mended: a relay that repeats itself 200 times is left within 3 s, where the test had gone to 2,000 times (1805e20), and a halt
+costs under 20 packets in its seconds 20 to 40, where the test had waited 40 s (91f0bbb). The third is [below](#stalling-machines).
+
 New tests cover a front that speaks only TLS 1.2 from Python (it fails without the client's `tls12` feature), and a liar of every kind on 10,000 mostly idle symbols.
 
 ## Where the old limit contradicts a rule
@@ -48,3 +51,10 @@ A checksum on each train would have passed the old test, and proved nothing: UDP
 
 So the rule stays, and its tests now excuse no more than it does. The simulation had excused any blame once a relay's line had damaged two datagrams of anybody's; now both must
 have gone to that subscriber. A new test damages one datagram of each of 600 subscribers, and allows no blame. The audit does the same with real packets, and excuses no client that takes only streams.
+
+## Stalling machines
+
+Recovery on stalling machines had meant under 5% of results late, then under 10%, and by f70d187 one run missed that too, with 10.3% in the eighth second after a cut. With no cut at all, the same run has 13.9% late
+in that second. So the test measured one bad stall, and not the recovery. It now takes off what a twin with the same stalls and no trouble makes late, and allows 5% again.
+
+**Open:** that stall. Its 13.9% is a cost of the product that no test limits. After the cut, the same second had 6.4% at f897395; with one seed, that may be chance.

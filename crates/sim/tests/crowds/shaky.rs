@@ -17,10 +17,14 @@ fn each_shaky(case: impl Fn(Shaky) + Sync + std::panic::RefUnwindSafe) {
     each(1200, &[Limit::Processor], |setup| case(Shaky::settle(Setup { relays: 2, load: 0.4, ..setup })));
 }
 
-/// From the end of a trouble, the seconds until under a tenth of the results are late for good. The stalls alone
-/// make nearly that many late in some seconds.
-fn recovery(waits: &Waits) -> usize {
-    waits.late_by_second().iter().rposition(|late| *late > 0.1).map_or(0, |second| second + 1)
+/// From the end of a trouble, the seconds until it makes under a twentieth of the results late for good. The stalls
+/// alone make more late in some seconds, so those of a twin with the same stalls and no trouble are taken off.
+fn recovery(shaky: &mut Shaky) -> (usize, Vec<f64>) {
+    let mut twin = Shaky::settle(shaky.crowd.setup);
+    twin.run((shaky.crowd.world.now() - twin.crowd.world.now()).as_millis() as u64);
+    let (late, anyway) = (shaky.waits(10_000).late_by_second(), twin.waits(10_000).late_by_second());
+    let excess = Vec::from_iter(late.iter().zip(anyway).map(|(late, anyway)| late - anyway));
+    (excess.iter().rposition(|excess| *excess > 0.05).map_or(0, |second| second + 1), excess)
 }
 
 #[test]
@@ -44,9 +48,9 @@ fn everyone_is_cut_off_for_five_seconds() {
             accesses.for_each(|access| (access.cut_up, access.cut_down) = (is_cut, is_cut));
             shaky.run(milliseconds);
         }
-        let waits = shaky.waits(10_000);
+        let (seconds, late) = recovery(&mut shaky);
         let most = if shaky.crowd.setup.datagrams { 5 } else { 6 };
-        assert!((1..=most).contains(&recovery(&waits)), "late: {:.3?}", waits.late_by_second());
+        assert!((1..=most).contains(&seconds), "late: {late:.3?}");
     });
 }
 
@@ -56,8 +60,8 @@ fn the_rate_returns_once_the_subscribers_machines_are_no_longer_swamped() {
         shaky.set_speed(0.7);
         assert!(!shaky.waits(9000).is_normal(), "the trouble hit nothing");
         shaky.set_speed(3.0);
-        let waits = shaky.waits(10_000);
-        assert!(recovery(&waits) <= 5, "late: {:.3?}", waits.late_by_second());
+        let (seconds, late) = recovery(&mut shaky);
+        assert!(seconds <= 5, "late: {late:.3?}");
     });
 }
 
