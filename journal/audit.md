@@ -432,3 +432,27 @@ On an idle core, with 45 s of history at 400,000 trades/s, a query of 100 ms ste
 | Four of those | 1.13 s | 1.12 s |
 
 On a core half as fast, the silence passes 2 s with no `stale`. That breaks the promise that a timer marks staleness, although nothing is called fresh that is not.
+
+The client now reads ahead for 50 ms at most (d591b51). The same watch then had silences of 0.2 s, but that proves little: those first windows had meanwhile become a tenth as costly.
+
+### Runs of the second reading
+
+Every run is listed, besides the trial of seed 41 and one rehearsal of `record`, which passed. All had both libraries, and shared their machine. Clients were also killed or paused about six times a second.
+
+| Commit | Where | Seed | Seconds | Trades/s | Faults | Results | Outcome |
+|---|---|---|---|---|---|---|---|
+| 16be91a | 3 cores, upgraded | 42 | 180 | 3,000 | 155 | 336,477 | **Failed**: one result was printed as fresh at 4.0 s (a) |
+| 2220d4a | 3 cores, upgraded | 43 | 200 | 3,000 | 151 | 345,991 | Passed |
+| 5ada62a | 3 cores, five members | 44 | 240 | 3,000 | | | No verdict: the machine's disk was full |
+| 5ada62a | The same | 44 | 240 | 3,000 | 217 | 387,750 | Passed |
+| 10c952d | 3 cores, upgraded | 45 | 220 | 10,000 | 178 | 306,748 | Passed |
+| 406b589 | 10 cores, upgraded | 961434 | 540 | 400,000 | 326 | 859,800 | **Failed**: one wait of 2,247 ms (b) |
+| f70d187 | 7 cores, upgraded | 849318 | 170 | 400,000 | 111 | 345,162 | Passed |
+| f70d187 | 3 cores, five members | 314939 | 240 | 3,000 | 187 | 365,848 | Passed |
+
+Neither check was changed.
+
+(a) The audit had stopped that Python process amid a burst of results, when this one was 296 ms old. It was the first line after the process woke, and the next were stale. The library judges freshness just
+before it returns, so the stop probably fell between that and the adapter's first byte, which no client can prevent. The record cannot prove it.
+
+(b) One subscriber of six, while a follower had a narrow link. Other programs were using seven of the cores until about then, and these subscribers had been up to 2.6 s late when they joined. So starvation is likely, and not shown.
