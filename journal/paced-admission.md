@@ -40,6 +40,9 @@ The fifth row crept to 110% of capacity, because a dip in a noisy load admits mo
 These did not help in the simulation: a higher floor for the rate under a crowd, joiners who turn patient sooner, a shorter memory of a full link, and counting loss as load.
 Serving the oldest first after only 8 s of overload slowed the recovery from passing trouble, so without a crowd it waits 32 s.
 
+Two rules of the subscriber's changed with it. Steps are no longer rationed once home has been late for 4 s, or one lost packet left too little time for a second round of the list.
+And a home that says that it lacks the epoch gets 0.4 s more, which keeps a jolt of the feed from swamping a shared machine.
+
 ## What is missed
 
 - **65% held after a sudden crowd** is met only by stream: 70%, against 60 by datagram and 57 as browsers. Only those served within about 5 s count as held, and first windows take the headroom until then.
@@ -49,5 +52,5 @@ Serving the oldest first after only 8 s of overload slowed the recovery from pas
   Since then probes alone keep out nobody who resumes, and a few joiners are told only after 32 s. Neither change has had a real run.
 - **A policer gives no warning.** In the simulation a sudden crowd by stream overfills it, and a quarter to a half of the first-comers' results are late. A short queue that relays share lets one of them take too much.
 - **Relays of 30 leases** and the heavy readers' case still miss, as `known-misses.txt` lists.
-- **Three simulated runs fail and are not listed:** a halt of 3 s, mixed and by stream (3.6 s against 3); a cut on stalling machines (10.3% late in one second, against 10); and a jolt of 400 ms behind a shared machine (4.5 s against 3).
+- **One simulated run fails and is not listed:** a halt of 3 s, mixed and by stream, takes 3.6 s against 3. A gentler restart of the rate gave 4.0 s, a bolder one 3.8, and keeping strangers out 5.0.
 - Constants were compared on seeds from 100, but the last of them were chosen while seed 0's tests were in view. Any change moves several runs across their limits.

@@ -67,12 +67,17 @@ impl Subscriber {
             Some(if is_lossy {
                 progress.stale_at
             } else {
-                clock.earliest_end(progress.due, now)? + FULL_PACE_FROM
+                clock.earliest_end(progress.due, now)?
+                    + FULL_PACE_FROM
+                    + if deadline.lacks_epoch { BEHIND } else { 0 }
             })
         };
         // There is no hurry to leave a home that is not dead.
         let rested_at =
             stepped_at.filter(|_| is_heard || deadline.lacks_epoch).map_or(-NEVER, |at| at + PATIENT.first);
+        // One that waits for its feed most likely does so with all the others.
+        let rested_at =
+            rested_at.max(noticed_at.filter(|_| deadline.lacks_epoch).map_or(-NEVER, |at| at + BEHIND));
         // A search for an answer to a nonce must have time to go round before the bound runs out.
         let paid_at = alarms.steps.ready_at(ALARMS, 1.0).max(rested_at).min(clock.expiry() - 2 * NONCE_EVERY);
         // A jolt is over sooner, so such an alarm is not false.
