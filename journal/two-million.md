@@ -20,6 +20,8 @@ None that was checked gave a wrong, repeated or falsely fresh result.
 | e765273 | 200,000; 60 and 28 | **Lost.** The machines were given up before their reports were fetched |
 | 51990a6 | 200,000; 60 and 28 | **No pass:** neither loss of power was injected. 199,989 held, 9 refused, wait p99 157 ms. Silent cut p99 652 ms; on time 3.8 s after the cut of everyone |
 | 51990a6 | 2,000,000; 180 and 200 | **Collapsed** 8 s in, before any planned fault, and never recovered. None held, 400,603 refused. 906 million results checked and 892 million undelivered at the end |
+| f897395 | 14,000; 5 and 2 | A rehearsal of 135 s. All held, wait p99 225 ms. p99 750 ms after the power loss and 744 after the silent cut; on time 3.3 s after the cut of everyone |
+| ff3bd84 | 200,000; 60 and 28 | **No pass,** with every fault injected. 199,729 held and 177 refused, wait p99 228 ms. p99 660 ms after the power loss and 584 after the silent cut; on time 11 s after the cut of everyone |
 
 ## The collapse of 2 million
 
