@@ -61,6 +61,12 @@ The hand-over adds one case to each model: a successor below its floor must refu
 | A restored node knew only the relays of `init` | Always wait 3 s for relays to call; back the list up | The list, which the node also follows while it listens. Waiting would slow every start from cold |
 | One relay could stall a take-back | Ask all at once; ask one more every 500 ms | The second, as sixty pages at once would share one line |
 
+## A restore on five machines
+
+At ff3bd84, under 400,000 trades/s, two backups took 2.9 and 4.2 s. All three nodes were then killed and erased, and `restore` took 0.7 s on each. Within 2 s of starting they had taken the rest back from the relay.
+A subscriber had verified a count of 20,379,107 before, and had 20,620,040 after. Its 156 results had no gap, and `verify` accepted them as one history. The running publisher was told that its rows cannot be known.
+The script then waited in vain for `status` to show no warning, as the machines' small disks were filling. So its last steps, a `--resume` and a new publisher, have run only on one machine.
+
 ## The tests' time
 
 On two cores the crate's tests took 223 s (one run) and left the cores idle for two thirds of that. They now take 112 s: the models have their own binary, and `build.rs` has six

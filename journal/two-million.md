@@ -41,7 +41,18 @@ behind, which kept everyone overdue. Subscribers then turned to streams, until r
 
 I sized it wrongly too. Tunnels were 60% busy at 10,000 subscribers, where 9,400 had taken 43% with 12 relays: more peers make smaller batches. The simulation says that they need room for three times the demand.
 
-[False alarms](false-alarms.md) has what the simulation then showed, and what was changed.
+[False alarms](false-alarms.md) has what the simulation then showed, and what was changed. The run has not been repeated, as it takes about 200 core-hours.
+
+## A tenth, after those changes
+
+At ff3bd84 the exchange's nodes had 6 cores, relays' machines 2 and subscribers' 3. History was 65 s. A machine that lost power first dropped all its packets, so that the fault began on time and sent no resets.
+
+- **Late epochs tipped nothing over.** After the leader was gone, epochs were 200 to 300 ms late at 228, 238 and 273 s. Each time about a fifth of one second's results were late, and the next second had 98.9% or more on time.
+  Two of the three were already late at the operator's relays; with two nodes left, either one's stall holds a head up. The report's `recovery_ms` counts such seconds, and so says 59 s for the leader and 44 for the cut. Results were first on time after 2 and 11 s.
+- **The cut took 11 s, against 3.8 at 51990a6.** Subscribers' machines were full for about 4 s, with 2.5 cores busy and 0.4 withheld. Relays were 55 to 65% busy, yet the median one ignored 1,000 requests a second, and some refused subscribers.
+  I think that the new door took the queue in front of the subscribers for load of its own. f70d187 and 565b18b let resumes in regardless, and have not been run at this size. The machines differed too, so the cause is not isolated.
+- **The wait p99 rose from 157 to 228 ms.** The median was 118, of which the feed took about 60 and the second hop 20. Relays at a third of their processors still spread an epoch's updates over 30 to 45 ms.
+- **Subscribers move needlessly:** 156,806 times in five minutes, to a relay that won a race, though the honest ones were alike.
 
 ## What the smaller runs taught
 
