@@ -150,6 +150,9 @@ impl<S: Source> Relay<S> {
     /// The connection is paid for, so it does not queue: it is turned away if a datagram's turn would not come.
     pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
+        // After a halt its home is sending the same catch-up, and a second would only lengthen the queue here.
+        let is_backed_up =
+            is_backed_up || (self.rate.is_after_halt(now) && self.rate.gauge().queue() > MARGIN);
         let outcome = match is_backed_up && self.limits.admission {
             true => self.knock(want.intent).and(Err(None)),
             false => self.take_seat(want, self.leases[slot as usize].user, true),

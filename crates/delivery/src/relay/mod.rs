@@ -153,6 +153,7 @@ impl<S: Source> Relay<S> {
         let end = self.source.end();
         if end.0 > self.queues.end().0 + 2 * self.behind_epochs {
             self.rate.restart(self.stats.leases);
+            self.rate.note_halt(now);
         }
         self.queues.advance(end, Epoch(end.0.saturating_sub(self.behind_epochs)), now);
         self.probes.epoch_at = now;

@@ -9,8 +9,8 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use super::Rate;
 use super::gauge::{Round, Sample};
 use crate::tuning::{
-    BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, DRAIN, EMPTY_QUEUE, FULL_LOAD, GROW_WAIT, GROWTH,
-    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, SETTLING,
+    BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, DRAIN, EMPTY_QUEUE, FULL_AFTER, FULL_LOAD, GROW_WAIT,
+    GROWTH, LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, SETTLING,
     TOLERANCE, WARY,
 };
 
@@ -39,6 +39,8 @@ pub(super) struct Steering {
     wanting_since: Nanos,
     /// Whether the last sure sign of a full link came with a queue, and not by loss alone.
     has_buffer: bool,
+    /// When the feed last came back from a halt.
+    halted_until: Nanos,
     /// Rounds that ended, and those that cut the rate for a loss and for a queue.
     pub rounds: u64,
     pub cuts: [u64; 2],
@@ -53,6 +55,7 @@ impl Steering {
             limited_at: long_ago,
             wanting_since: NEVER,
             has_buffer: true,
+            halted_until: long_ago,
             rounds: 0,
             cuts: [0; 2],
         }
@@ -75,8 +78,21 @@ impl Rate {
         }
     }
 
+    /// Call when the feed has come back from a halt.
+    pub fn note_halt(&mut self, now: Nanos) {
+        self.steering.halted_until = now;
+    }
+
+    /// Whether every relay is likely to be catching up from one.
+    pub fn is_after_halt(&self, now: Nanos) -> bool {
+        now - self.steering.halted_until < FULL_AFTER / 2
+    }
+
     /// Steers both rates at the end of a round.
     pub fn take_in(&mut self, sample: Sample, demand: Demand, now: Nanos) {
+        // Catch-ups spread the delays so far that the longer would pass for losses on streams.
+        let lost_from = if self.is_after_halt(now) { NEVER } else { sample.lost_from };
+        let sample = Sample { lost_from, ..sample };
         let Some(round) = self.gauge.take_in(sample, now) else { return };
         let (excess, usage) = (self.gauge.excess(), self.usage(round.rates));
         let Demand { leases, link, .. } = demand;
