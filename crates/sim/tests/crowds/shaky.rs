@@ -23,6 +23,7 @@ fn recovery(shaky: &mut Shaky) -> (usize, Vec<f64>) {
     let mut twin = Shaky::settle(shaky.crowd.setup);
     twin.run((shaky.crowd.world.now() - twin.crowd.world.now()).as_millis() as u64);
     let (late, anyway) = (shaky.waits(10_000).late_by_second(), twin.waits(10_000).late_by_second());
+    assert!(anyway.iter().all(|late| *late < 0.15), "late with no trouble: {anyway:.3?}");
     let excess = Vec::from_iter(late.iter().zip(anyway).map(|(late, anyway)| late - anyway));
     (excess.iter().rposition(|excess| *excess > 0.05).map_or(0, |second| second + 1), excess)
 }
