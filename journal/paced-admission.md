@@ -55,3 +55,8 @@ And a home that says that it lacks the epoch gets 0.4 s more, which keeps a jolt
 - **For 4 s after a halt** two exceptions apply to streams: a delay is not taken for a loss, and a relay whose link has a queue takes no new one. They were found on the one run that took 3.6 s against 3, and tried on no other seed.
   A gentler restart of the rate gave 4.0 s, a bolder one 3.8, and ignoring all connections 5.0.
 - Constants were compared on seeds from 100, but the last of them were chosen while seed 0's tests were in view. Any change moves several runs across their limits.
+
+## What it cost
+
+At 6562ccc, `tickproof bench workloads/kestrel.toml --subscribers 18000` on an idle machine held 18,000, 18,000 and 17,992, with a wait p99 of 53 to 61 ms. The relay used 0.7 core, and still refused 8 in the third run.
+That is a fault, and it is not traced. [Across machines](two-million.md), runs with this door refused more subscribers than the one before it, and recovered more slowly from a cut.

@@ -22,6 +22,7 @@ None that was checked gave a wrong, repeated or falsely fresh result.
 | 51990a6 | 2,000,000; 180 and 200 | **Collapsed** 8 s in, before any planned fault, and never recovered. None held, 400,603 refused. 906 million results checked and 892 million undelivered at the end |
 | f897395 | 14,000; 5 and 2 | A rehearsal of 135 s. All held, wait p99 225 ms. p99 750 ms after the power loss and 744 after the silent cut; on time 3.3 s after the cut of everyone |
 | ff3bd84 | 200,000; 60 and 28 | **No pass,** with every fault injected. 199,729 held and 177 refused, wait p99 228 ms. p99 660 ms after the power loss and 584 after the silent cut; on time 11 s after the cut of everyone |
+| 25354a3 | 200,000; 60 and 28 | **No pass,** with the same faults in 135 s. None held, 40 refused and 4 unserved, wait p99 450 ms. p99 978 ms after the power loss and 556 after the silent cut; on time 14 s after the cut of everyone |
 
 ## The collapse of 2 million
 
@@ -50,7 +51,9 @@ At ff3bd84 the exchange's nodes had 6 cores, relays' machines 2 and subscribers'
 - **Late epochs tipped nothing over.** After the leader was gone, epochs were 200 to 300 ms late at 228, 238 and 273 s. Each time about a fifth of one second's results were late, and the next second had 98.9% or more on time.
   Two of the three were already late at the operator's relays; with two nodes left, either one's stall holds a head up. The report's `recovery_ms` counts such seconds, and so says 59 s for the leader and 44 for the cut. Results were first on time after 2 and 11 s.
 - **The cut took 11 s, against 3.8 at 51990a6.** Subscribers' machines were full for about 4 s, with 2.5 cores busy and 0.4 withheld. Relays were 55 to 65% busy, yet the median one ignored 1,000 requests a second, and some refused subscribers.
-  I think that the new door took the queue in front of the subscribers for load of its own. f70d187 and 565b18b let resumes in regardless, and have not been run at this size. The machines differed too, so the cause is not isolated.
+  I think that the new door took the queue in front of the subscribers for load of its own. That guess was wrong, or not the whole: 25354a3 lets resumes in regardless, and took 14 s.
+  There the median subscribers' machine was clear after 7 s, and the busiest was still full after 11. So verifying the catch-up may be the limit on 3 cores. The machines differed from 51990a6's, and no run separates the two causes.
+- **The burst was worse at 25354a3:** 39% on time in its worst second, against 88%. That was not traced. In the short run it is enough to put every class's p99 past 250 ms.
 - **The wait p99 rose from 157 to 228 ms.** The median was 118, of which the feed took about 60 and the second hop 20. Relays at a third of their processors still spread an epoch's updates over 30 to 45 ms.
 - **Subscribers move needlessly:** 156,806 times in five minutes, to a relay that won a race, though the honest ones were alike.
 
