@@ -437,7 +437,7 @@ The client now reads ahead for 50 ms at most (d591b51). The same watch then had 
 
 ### Runs of the second reading
 
-Every run is listed, besides the trial of seed 41 and one rehearsal of `record`, which passed. All had both libraries, and shared their machine. Clients were also killed or paused about six times a second.
+Every run is listed, besides the trial of seed 41 and one rehearsal of `record`, which passed. Those on one machine had both libraries, and shared it with other work. Clients were also killed or paused about six times a second.
 
 | Commit | Where | Seed | Seconds | Trades/s | Faults | Results | Outcome |
 |---|---|---|---|---|---|---|---|
@@ -449,10 +449,17 @@ Every run is listed, besides the trial of seed 41 and one rehearsal of `record`,
 | 406b589 | 10 cores, upgraded | 961434 | 540 | 400,000 | 326 | 859,800 | **Failed**: one wait of 2,247 ms (b) |
 | f70d187 | 7 cores, upgraded | 849318 | 170 | 400,000 | 111 | 345,162 | Passed |
 | f70d187 | 3 cores, five members | 314939 | 240 | 3,000 | 187 | 365,848 | Passed |
+| f70d187 | **Eight virtual machines**, with Python of 406b589 and no JavaScript | 419241 | 165 | 400,000 | 27 scheduled, and the lies | 276,989 | **Failed**: the wait for every node to recover (c) |
+| e51f283 | 7 cores, five members | 941197 | 330 | 20,000 | 266 | 459,088 | Passed |
+| 10d432b | 7 cores, upgraded | 743233 | 220 | 400,000 | 175 | 362,706 | Passed |
 
-Neither check was changed.
+No check was changed after these runs. Those on one machine had 1,766 faults in all, and only the last ran the final code.
 
 (a) The audit had stopped that Python process amid a burst of results, when this one was 296 ms old. It was the first line after the process woke, and the next were stale. The library judges freshness just
 before it returns, so the stop probably fell between that and the adapter's first byte, which no client can prevent. The record cannot prove it.
 
 (b) One subscriber of six, while a follower had a narrow link. Other programs were using seven of the cores until about then, and these subscribers had been up to 2.6 s late when they joined. So starvation is likely, and not shown.
+
+(c) The audit waits until `status` has no warning. All nodes were level and missed no file, but each relay rightly warned that its 8 GB disk would fill within 6 hours: the run should have set `--max-disk`.
+The other 12 checks that apply passed, over 66 million trades. The faults were power losses that dropped unsynced writes, two of them of all members at once, partitions, pauses, a slow disk and a narrow link.
+The nodes' own notes confirm 24 restarts after a power loss; the other faults are counted as scheduled. On each honest relay's machine, `watch --cursor` went through four power losses with no gap or repeat.
