@@ -9,10 +9,10 @@ use foldhash::fast::FixedState;
 use rand::prelude::*;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Cursor, Epoch, Refusal};
+use tickproof_core::{Cursor, Epoch};
 use tickproof_delivery::relay::Declined;
 use tickproof_forest::{Packing, Prover, Stream, View};
-use tickproof_protocol::{Advice, RelayList, Reply};
+use tickproof_protocol::{Advice, REFUSALS, RelayList, Reply};
 use tickproof_proving::Tamper;
 
 use crate::graft::{graft, proof_of};
@@ -32,14 +32,6 @@ const SLIP: u64 = 50;
 const PACKING: Packing = Packing { budget_bytes: 16 << 10, delegation: false };
 /// No subscriber has a query with this id.
 const NOBODYS_ID: u32 = u32::MAX >> 1;
-const REFUSALS: [Refusal; 6] = [
-    Refusal::Busy,
-    Refusal::OverLimit,
-    Refusal::HistoryGone,
-    Refusal::Invalid,
-    Refusal::Draining,
-    Refusal::Congested,
-];
 
 /// Bundles, each with the id of its query.
 type ById = Vec<(u32, Vec<u8>)>;

@@ -7,17 +7,10 @@ use tickproof_core::{Seq, Side, Submission};
 
 use super::TradeMark;
 use super::question::{Comparison, Question};
-use super::tally::Tally;
+use super::tally::{Record, Tally};
 
 /// Runs shorter than this are tallied when needed, as a kept tally would add much to their size.
 const TALLIED_FROM: usize = 16;
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Record {
-    pub mark: TradeMark,
-    pub price: i64,
-    pub qty: u64,
-}
 
 /// Trades of one symbol, epoch and side, sorted by quantity. Never empty.
 pub(super) struct Run {

@@ -3,8 +3,15 @@
 use num_bigint::{BigInt, BigUint};
 use tickproof_core::{Decimal, I256};
 
-use super::Cell;
-use super::store::Record;
+use super::{Cell, TradeMark};
+
+/// What is kept of one trade.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Record {
+    pub mark: TradeMark,
+    pub price: i64,
+    pub qty: u64,
+}
 
 /// What aggregates need of some trades. The order in which they are added does not matter.
 #[derive(Clone, Copy, Debug)]

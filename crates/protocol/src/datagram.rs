@@ -2,7 +2,7 @@
 
 use tickproof_core::codec::{Malformed, Put, Reader};
 
-use crate::Cookie;
+use crate::{Cookie, Tag};
 
 /// The longest datagram: a packet of 1,500 bytes, less the headers of IPv6 and UDP.
 pub const MAX_DATAGRAM_BYTES: usize = 1452;
@@ -15,10 +15,6 @@ const COOKIE: u8 = 0;
 const FRAGMENT: u8 = 1;
 const MARKED: u8 = 2;
 const CUT: u8 = 4;
-
-/// On every datagram, both ways. A subscriber draws one for each relay, so that strangers cannot forge either side.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Tag(pub u64);
 
 /// From a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,14 +12,16 @@ mod datagram;
 mod relay_list;
 mod reply;
 mod request;
+mod tag;
 
 pub use backoff::Backoff;
 pub use bucket::{Allowance, TokenBucket};
 pub use cookie::{Cookie, CookieKey};
-pub use datagram::{Datagram, Fragment, MAX_DATAGRAM_BYTES, MAX_FRAGMENTS, SAFE_DATAGRAM_BYTES, Tag, Train};
+pub use datagram::{Datagram, Fragment, MAX_DATAGRAM_BYTES, MAX_FRAGMENTS, SAFE_DATAGRAM_BYTES, Train};
 pub use relay_list::{KnownRelays, RelayList};
-pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply};
+pub use reply::{Advice, MAX_REASON_BYTES, MAX_REPLY_BYTES, REFUSALS, Reply};
 pub use request::{Entry, FeedPrefix, Holes, Intent, MAX_REQUEST_BYTES, Request, Want};
+pub use tag::Tag;
 
 /// A subscriber's first bytes on a stream and in each datagram. They end in the protocol's version.
 pub const PREAMBLE: [u8; 4] = *b"TPS2";

@@ -13,7 +13,8 @@ pub const MAX_REASON_BYTES: usize = 300;
 
 /// A refusal has this kind and one layout in every version, so that any peer can read why it is turned away.
 const REFUSED: u8 = 6;
-const REFUSALS: [Refusal; 6] = [
+/// Every kind of refusal. Its place here is its byte on the wire.
+pub const REFUSALS: [Refusal; 6] = [
     Refusal::Busy,
     Refusal::OverLimit,
     Refusal::HistoryGone,

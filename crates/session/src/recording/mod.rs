@@ -1,11 +1,13 @@
 //! Checks a [recording](tickproof_core::recording) offline. The verifier proves each result, and this reads the file
 //! and finds gaps and forks between them.
 
+mod error;
 mod extents;
 mod replay;
 
+pub use error::RecordingError;
 pub use extents::Extent;
-pub use replay::{Entry, RecordingError, Replay};
+pub use replay::{Entry, Replay};
 use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::{MAX_FRAME_BYTES, split_frame};
 use tickproof_core::recording::MAGIC;

@@ -1,14 +1,14 @@
-//! Checks a recording offline.
+//! Reads a recording's frames, and has the verifier prove each result.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{Anchor, Evidence, MAX_FRAME_BYTES, split_frame};
 use tickproof_core::recording::{DELIVERED, MAGIC, QUERY, checksum};
-use tickproof_core::{Answer, Digest, Epoch, Feed, Keyring, Query, QueryError, Rejection, Series};
+use tickproof_core::{Answer, Digest, Epoch, Feed, Keyring, Query, Series};
 
-use super::HEADER_BYTES;
 use super::extents::{Extent, Extents};
+use super::{HEADER_BYTES, RecordingError};
 
 /// In place of [`QUERY`], for one whose proofs have the [old shape](Query::has_old_shape).
 const OLD_QUERY: u8 = 128;
@@ -22,48 +22,6 @@ pub enum Entry {
     Query(u32, Query),
     /// A verified result of the query with this number.
     Result(u32, Answer),
-}
-
-/// Why a recording does not check.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RecordingError {
-    /// It does not start with [`MAGIC`].
-    #[error("it is no recording, or one of another format version")]
-    NotRecording,
-    /// It names another feed.
-    #[error("it was recorded from another feed")]
-    OtherFeed,
-    /// It ends inside a frame.
-    #[error("it is cut short")]
-    CutShort,
-    /// It lacks results between two that it has.
-    #[error("results are missing between epochs {after} and {before} of: {query}")]
-    Gap {
-        /// The query's text.
-        query: String,
-        /// The result before the gap.
-        after: Epoch,
-        /// The result after it.
-        before: Epoch,
-    },
-    /// It proves two different things of one epoch.
-    #[error("the exchange signed two histories, which differ by epoch {0}")]
-    Fork(Epoch),
-    /// Every proof holds, but some under a key that the operator has retired.
-    #[error("every proof holds, but under signing key {0}, which has been retired and may have been stolen")]
-    Retired(u32),
-    /// One of its queries is not valid.
-    #[error(transparent)]
-    Query(#[from] QueryError),
-    /// One of its frames does not verify.
-    #[error(transparent)]
-    Rejected(#[from] Rejection),
-}
-
-impl From<Malformed> for RecordingError {
-    fn from(malformed: Malformed) -> Self {
-        Self::Rejected(malformed.into())
-    }
 }
 
 /// Checks a recording, a piece at a time.

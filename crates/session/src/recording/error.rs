@@ -1,0 +1,46 @@
+//! How a recording fails.
+
+use tickproof_core::codec::Malformed;
+use tickproof_core::{Epoch, QueryError, Rejection};
+
+/// Why a recording does not check.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordingError {
+    /// It does not start with [`MAGIC`](tickproof_core::recording::MAGIC).
+    #[error("it is no recording, or one of another format version")]
+    NotRecording,
+    /// It names another feed.
+    #[error("it was recorded from another feed")]
+    OtherFeed,
+    /// It ends inside a frame.
+    #[error("it is cut short")]
+    CutShort,
+    /// It lacks results between two that it has.
+    #[error("results are missing between epochs {after} and {before} of: {query}")]
+    Gap {
+        /// The query's text.
+        query: String,
+        /// The result before the gap.
+        after: Epoch,
+        /// The result after it.
+        before: Epoch,
+    },
+    /// It proves two different things of one epoch.
+    #[error("the exchange signed two histories, which differ by epoch {0}")]
+    Fork(Epoch),
+    /// Every proof holds, but some under a key that the operator has retired.
+    #[error("every proof holds, but under signing key {0}, which has been retired and may have been stolen")]
+    Retired(u32),
+    /// One of its queries is not valid.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    /// One of its frames does not verify.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+}
+
+impl From<Malformed> for RecordingError {
+    fn from(malformed: Malformed) -> Self {
+        Self::Rejected(malformed.into())
+    }
+}
