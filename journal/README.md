@@ -43,14 +43,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [raw-frames](raw-frames.md) | AF_XDP, and not a packet socket |
 | [history-cache](history-cache.md) | A relay forgets only the oldest pages that proofs have read |
 | [tls-handshakes](tls-handshakes.md) | Handshakes yield to updates |
-| [feed-distribution](feed-distribution.md) | A self-arranging tree, with heads on every link and pulls when a push is late |
-| [relay-identity](relay-identity.md) | A relay is known by its address on a signed list |
-| [relay-io](relay-io.md) | A few event loops, and not a task for each connection |
-| [datagrams](datagrams.md) | Small updates go by UDP, and the cursor repairs a loss |
 | [linger](linger.md) | Two epochs may share a packet, at the operator's choice |
 | [spread-and-pacing](spread-and-pacing.md) | A crowd is spread over epochs, and a burst is paced |
-| [overload](overload.md) | Admission by measured load, and the first gauge of the link |
-| [full-links](full-links.md) | The retries of refused subscribers fill a link; updates should queue in the relay, where they merge |
 | **Subscribers** | |
 | [delivery-layer](delivery-layer.md) | Leases over datagrams, with both ends as state machines |
 | [trains-streams-and-quic](trains-streams-and-quic.md) | Trains for all but the largest updates, and why not QUIC |
@@ -61,11 +55,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [local-time](local-time.md) | A result's age is the most that any clock shows |
 | [places-and-waits](places-and-waits.md) | No result is lost on its way to the application |
 | [freshness](freshness.md) | A nonce in a signed head bounds exchange time |
-| [failover](failover.md) | Probe another relay, and move only if it delivers first |
-| [mass-failover](mass-failover.md) | A resume does only what is urgent, and probes that do not help are held back |
-| [silent-relays](silent-relays.md) | A probe that meets silence says nothing of the next relay |
 | [resuming-exactly-once](resuming-exactly-once.md) | After a kill, the output file says what was printed, and any other reader says what it kept |
-| [pings](pings.md) | What a late subscriber does goes by datagram, so that a crowd cannot hold a network down |
 | [python-client](python-client.md) | Python does all the waiting, and Rust never blocks |
 | [browser](browser.md) | A committed WebAssembly build, with trades handed over as a table |
 | **Checking and measuring** | |
@@ -87,4 +77,15 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [benchmark-harness](benchmark-harness.md) | Each checker regenerates the trades from the seed and the acknowledgements |
 | [benchmark-swarm](benchmark-swarm.md) | Real state machines as subscribers, and what the brokers are given |
 | [baseline](baseline.md) | The commit that speed is measured against, and the runs against it and the brokers |
+| **Designs since replaced** | |
+| [feed-distribution](feed-distribution.md) | A self-arranging tree, with heads on every link and pulls when a push is late |
+| [relay-identity](relay-identity.md) | A relay is known by its address on a signed list |
+| [relay-io](relay-io.md) | A few event loops, and not a task for each connection |
+| [datagrams](datagrams.md) | Small updates go by UDP, and the cursor repairs a loss |
+| [overload](overload.md) | Admission by measured load, and the first gauge of the link |
+| [full-links](full-links.md) | The retries of refused subscribers fill a link; updates should queue in the relay, where they merge |
+| [failover](failover.md) | Probe another relay, and move only if it delivers first |
+| [mass-failover](mass-failover.md) | A resume does only what is urgent, and probes that do not help are held back |
+| [silent-relays](silent-relays.md) | A probe that meets silence says nothing of the next relay |
+| [pings](pings.md) | What a late subscriber does goes by datagram, so that a crowd cannot hold a network down |
 | [scale](scale.md) | What limits a real machine, and how recovery can feed an overload |

@@ -404,7 +404,7 @@ On 32 cores, `.ci/audit --seconds 120 --rate 400000 --subscribers 12 --old PROGR
 
 ## A second reading
 
-Another model that wrote none of the product listed the promises of the brief and the manual afresh, and looked for each in the audit. These were missing:
+Another model that wrote none of the product listed the promises in the requirements and the manual afresh, and looked for each in the audit. These were missing:
 
 | Promise | Check that was added |
 |---|---|
