@@ -15,6 +15,7 @@ use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Format, Tag};
 
 use crate::Tree;
+use crate::fetch::fetch;
 use crate::links::{EMPTY, offsets};
 use crate::names::Names;
 use crate::write::put_lane_label;
@@ -144,6 +145,17 @@ impl Directory {
             }
             None => self.top.node(height - BLOCK_HEIGHT, index as usize),
         }
+    }
+
+    /// Fetches the lowest siblings above a place. The higher ones are shared by many, and so at hand.
+    #[inline]
+    pub fn fetch_path(&self, place: u32) {
+        const HEIGHTS: usize = 3;
+        self.blocks[place as usize / BLOCK_LANES]
+            .tree
+            .siblings(place as usize % BLOCK_LANES)
+            .take(HEIGHTS)
+            .for_each(|(_, sibling)| fetch(sibling));
     }
 
     /// Writes the paths from some leaves, in rising order, to the root.

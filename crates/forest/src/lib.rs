@@ -11,6 +11,7 @@ mod cut;
 mod directory;
 mod draft;
 mod error;
+mod fetch;
 mod forest;
 mod index;
 mod ladder;

@@ -25,8 +25,7 @@ pub(crate) struct Link {
     pub bounds: Bounds,
     open: Price,
     close: Price,
-    /// Its ladder, and the digest of the node that hangs that beside its summary's child.
-    pub ladder: Option<Box<(Arc<Ladder>, Digest)>>,
+    pub ladder: Option<Box<Hung>>,
     /// The digest of the chain before it.
     pub older: Digest,
     pub segment: Digest,
@@ -35,6 +34,15 @@ pub(crate) struct Link {
     top: Place,
     /// How many of those are its closed root: a bare leaf, or a summary and its child's digest.
     pub root_len: u32,
+}
+
+/// A segment's ladder, with all that a proof needs which does not climb it.
+#[derive(Clone, Debug)]
+pub(crate) struct Hung {
+    pub ladder: Arc<Ladder>,
+    pub digests: Ladders,
+    /// That of the node which hangs it beside the summary's child.
+    pub digest: Digest,
 }
 
 impl Link {
@@ -71,9 +79,10 @@ impl Links {
             (segment.digest, Place { offset: self.tops.len() as u32, len: segment.root.len() as u32 });
         let ladder = ladder.map(|ladder| {
             let (_, sum, child) = closed_root(segment.root).expect(GENUINE);
-            let child = Ladders::default().with(&ladder).digest(child.unwrap_or_default());
+            let digests = Ladders::default().with(&ladder);
+            let child = digests.digest(child.unwrap_or_default());
             digest = sum.digest(&[child]);
-            Box::new((ladder, child))
+            Box::new(Hung { ladder, digests, digest: child })
         });
         self.tops.extend_from_slice(segment.root);
         let (bounds, open, close, place) =
@@ -98,11 +107,15 @@ impl Links {
         self.links.last_mut().expect("a link was pushed").top.len += bytes.len() as u32;
     }
 
-    /// A link and the first bytes of its segment.
     #[inline]
-    pub fn get(&self, index: usize) -> (&Link, &[u8]) {
-        let link = &self.links[index];
-        (link, &self.tops[link.top.range()])
+    pub fn get(&self, index: usize) -> &Link {
+        &self.links[index]
+    }
+
+    /// The first bytes of the segment of one of its links.
+    #[inline]
+    pub fn top(&self, link: &Link) -> &[u8] {
+        &self.tops[link.top.range()]
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -179,11 +192,11 @@ impl Strips {
         self.find(place).and_then(|(strip, position)| strip.links.links.get(position))
     }
 
-    /// The link of the lane at `place`, which has a segment, and the first bytes of that.
+    /// Where the link is of the lane at `place`, which has a segment.
     #[inline]
-    pub fn link(&self, place: u32) -> (&Link, &[u8]) {
+    pub fn link(&self, place: u32) -> (&Links, usize) {
         let (strip, position) = self.find(place).expect("the lane has a segment");
-        strip.links.get(position)
+        (&strip.links, position)
     }
 
     /// The digest of the chain before that lane's bar, and the bar's label.

@@ -8,7 +8,7 @@ use tickproof_core::proof::lane::Prices;
 use tickproof_core::{Digest, SignedHead};
 
 use crate::directory::{BLOCK_LANES, Directory, Places};
-use crate::links::Strips;
+use crate::links::{Link, Strips};
 use crate::prove::Steps;
 use crate::state::State;
 use crate::{Cut, SignedEpoch};
@@ -41,8 +41,14 @@ impl Moment {
     /// The link that its epoch added to a lane's chain, if any.
     #[inline]
     pub fn prices(&self, lane: u32) -> Option<Prices> {
+        self.link(lane).map(Link::prices)
+    }
+
+    /// That of the lane's segment in its epoch, if it has one.
+    #[inline]
+    pub fn link(&self, lane: u32) -> Option<&Link> {
         let (strips, places) = self.strips.as_ref()?;
-        strips.find_link(places.of(lane)).map(|link| link.prices())
+        strips.find_link(places.of(lane))
     }
 
     fn memory_bytes(&self) -> usize {

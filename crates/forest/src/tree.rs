@@ -54,11 +54,19 @@ impl Tree {
 
     /// The path from a leaf to the root.
     pub fn path(&self, leaf: usize) -> Path {
-        let steps = self.levels.iter().enumerate().filter_map(|(height, level)| {
+        let step = |(is_left, sibling): (bool, &Digest)| {
+            if is_left { Step::Left(*sibling) } else { Step::Right(*sibling) }
+        };
+        Path(self.siblings(leaf).map(step).collect())
+    }
+
+    /// The siblings on that path, each with whether it is the left one.
+    #[inline]
+    pub(crate) fn siblings(&self, leaf: usize) -> impl Iterator<Item = (bool, &Digest)> {
+        self.levels.iter().enumerate().filter_map(move |(height, level)| {
             let sibling = (leaf >> height) ^ 1;
-            level.get(sibling).copied().map(if sibling & 1 == 0 { Step::Left } else { Step::Right })
-        });
-        Path(steps.collect())
+            Some((sibling & 1 == 0, level.get(sibling)?))
+        })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Prepared steps change no byte of any update.
+//! Prepared steps, and fetching ahead, change no byte of any update.
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -70,6 +70,7 @@ fn updates_are_the_same_with_and_without_them() {
         if epoch.0 % 17 > 0 {
             let expected = bundles(&view, &mut plain);
             view.prepare_steps();
+            Prover::default().fetch_ahead(&view, stepped.iter());
             assert_eq!(bundles(&view, &mut stepped), expected, "in epoch {epoch}");
             assert!(stepped.iter().map(Stream::cursor).eq(plain.iter().map(Stream::cursor)));
             updates += expected.iter().filter(|bundle| !bundle.is_empty()).count();

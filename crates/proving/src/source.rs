@@ -167,6 +167,13 @@ impl Source for Proving {
     }
 
     #[inline]
+    fn fetch_ahead<'a>(&mut self, queries: impl Iterator<Item = &'a OpenQuery> + Clone) {
+        if let Some((view, _)) = &self.newest {
+            self.prover.fetch_ahead(view, queries.map(|query| &query.stream));
+        }
+    }
+
+    #[inline]
     fn prove<'a>(
         &mut self,
         queries: impl Iterator<Item = (u32, &'a mut OpenQuery)>,

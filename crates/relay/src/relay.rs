@@ -174,7 +174,9 @@ fn follow(shared: &Arc<Shared>, address: SocketAddr) -> Result<Follower> {
     let shared = shared.clone();
     let handle = move |event| match event {
         Event::View(view) => {
-            view.prepare_steps();
+            if shared.census.held().subscribers > 0 {
+                view.prepare_steps();
+            }
             let first = shared.backlog.view().is_none();
             shared.backlog.set_view(view.clone(), || shared.tell_workers(|| Mail::View(view.clone())));
             if first || view.end().0.is_multiple_of(PAGE_EPOCHS) {

@@ -277,7 +277,7 @@ impl<S: Source> Relay<S> {
     /// Has the processor fetch the next leases together. Each was last read an epoch or more ago, and one after
     /// another their cache misses would cost as much as their proofs.
     #[inline]
-    fn fetch_ahead(&self) {
+    fn fetch_ahead(&mut self) {
         const LEASES: usize = 16;
         fn fetch<T>(value: &T) {
             let start = std::ptr::from_ref(value).cast::<u8>();
@@ -286,8 +286,13 @@ impl<S: Source> Relay<S> {
                 .for_each(|at| prefetch_read_data::<_, 0>(start.wrapping_add(at)));
         }
         let leases = self.queues.coming(LEASES).filter_map(|slot| self.leases.get(slot as usize));
+        if leases.clone().next().is_none() {
+            return;
+        }
         leases.clone().for_each(fetch);
-        leases.filter_map(|lease| lease.queries.first()).for_each(fetch);
+        let queries = leases.filter_map(|lease| lease.queries.first());
+        queries.clone().for_each(fetch);
+        self.source.fetch_ahead(queries.map(|query| &query.stream));
     }
 
     fn waiting_since(&self) -> Option<Nanos> {

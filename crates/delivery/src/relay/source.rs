@@ -31,6 +31,14 @@ pub trait Source {
     /// Whether a due stream's next update is cheap enough to prove while others wait.
     fn is_quick(&self, stream: &Self::Stream) -> bool;
 
+    /// Hears of the streams that are about to be proven, so that it can have the processor fetch what they need.
+    #[inline]
+    fn fetch_ahead<'a>(&mut self, _streams: impl Iterator<Item = &'a Self::Stream> + Clone)
+    where
+        Self::Stream: 'a,
+    {
+    }
+
     /// Appends one bundle of about `budget_bytes` at most, which advances due streams of one subscriber, and returns
     /// those that it gives up. If it appends nothing, it is asked again in the next epoch.
     fn prove<'a>(

@@ -10,6 +10,7 @@ use super::Both;
 use super::extremes::{Extremes, Fill, Marks, SIGN};
 use super::rungs::{Amounts, MAX_PRICE_RUNGS, Rung, Rungs, key};
 use crate::GENUINE;
+use crate::fetch::fetch_all;
 
 /// Enough for most lanes' pages.
 const USUAL_RUNGS: usize = 24;
@@ -126,6 +127,12 @@ struct Cells {
 impl<C: Cell> Tally<C> {
     pub fn new() -> Self {
         Self { rungs: Vec::new(), cells: Vec::new() }
+    }
+
+    #[inline]
+    pub fn fetch(&self) {
+        fetch_all(&self.rungs[..]);
+        fetch_all(&self.cells[..]);
     }
 
     pub fn clear(&mut self) {

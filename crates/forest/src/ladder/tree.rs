@@ -1,6 +1,7 @@
 //! A ladder's forks and leaves.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::proof::ladder::{Axis, Coding};
@@ -11,6 +12,7 @@ use tickproof_core::{Digest, Tag};
 use super::rungs::{Rung, Rungs, Writer};
 use super::short::put_short;
 use crate::body::Place;
+use crate::fetch::fetch;
 
 const LEAF_RUNGS: usize = 12;
 /// Past this depth forks halve by position, so that no choice of trades makes a ladder deep.
@@ -38,6 +40,8 @@ struct Part {
     node: Place,
     /// Which part is its upper child, or 0 in a leaf.
     upper: u32,
+    /// A leaf as proofs show it, once one has. All who filter a lane by quantity open the same few.
+    shown: OnceLock<Box<[u8]>>,
 }
 
 impl Ladder {
@@ -59,9 +63,18 @@ impl Ladder {
         self.parts[0].digest
     }
 
+    #[inline]
+    pub fn fetch(&self) {
+        fetch(&self.parts[..]);
+        fetch(&self.nodes[..]);
+        fetch(&self.wide[..]);
+    }
+
+    /// With room for each leaf as it is shown, which is shorter.
     pub fn memory_bytes(&self) -> usize {
         self.parts.capacity() * size_of::<Part>()
             + self.nodes.capacity()
+            + self.nodes.len()
             + self.extremes.0.capacity()
             + 16 * self.wide.capacity()
     }
@@ -73,17 +86,23 @@ impl Ladder {
 
     /// Writes a part, of which the root is 0.
     pub(super) fn prove(&self, index: usize, filter: &Filter, out: &mut Vec<u8>) {
-        let Part { values: (low, high), digest, node, upper } = &self.parts[index];
+        let Part { values: (low, high), digest, node, upper, shown } = &self.parts[index];
         if self.coding.axis.overlap(filter, *low..=*high) != Overlap::Cut {
             return digest.encode(out);
         }
         let node = &self.nodes[node.range()];
-        if *upper > 0 || put_short(&self.coding, *low, node, out).is_none() {
-            out.extend_from_slice(node);
-        }
         if *upper > 0 {
+            out.extend_from_slice(node);
             self.prove(index + 1, filter, out);
             self.prove(*upper as usize, filter, out);
+        } else if let Some(shown) = shown.get() {
+            out.extend_from_slice(shown);
+        } else {
+            let start = out.len();
+            match put_short(&self.coding, *low, node, out) {
+                Some(()) => _ = shown.set(out[start..].into()),
+                None => out.extend_from_slice(node),
+            }
         }
     }
 }
@@ -108,6 +127,7 @@ impl Builder<'_> {
             digest: Digest::default(),
             node: Place::default(),
             upper: 0,
+            shown: OnceLock::new(),
         });
         if rungs.len() <= LEAF_RUNGS {
             rungs.iter().for_each(|rung| all.add(rung));

@@ -6,8 +6,9 @@ use tickproof_core::query::Overlap;
 
 use super::lanes::Lanes;
 use super::tree::{Walk, Walked};
+use crate::fetch::fetch;
 use crate::span::{Span, last_page};
-use crate::{GENUINE, Unavailable};
+use crate::{GENUINE, PAGE_EPOCHS, Unavailable};
 use tickproof_core::proof::pass::Use;
 
 /// The most spans that a stream remembers: 32 KB, or about a hundred lanes. Longer lists are found anew.
@@ -43,6 +44,23 @@ impl Held {
     #[inline]
     pub fn is_cut(&self, horizon: u64) -> bool {
         horizon >= self.next_cut
+    }
+
+    #[inline]
+    pub fn fetch(&self) {
+        self.spans.iter().for_each(|spans| fetch(&spans[..]));
+    }
+
+    /// The page and lane of each record that a move of the horizon to `horizon` is likely to read. If it `descends` to a
+    /// span's first page at once, the way there is guessed as if the lane had traded in every page.
+    #[inline]
+    pub fn records(&self, horizon: u64, descends: bool) -> impl Iterator<Item = (u64, u32)> {
+        let cut = self.spans.iter().flatten().filter(move |span| span.cut_at <= horizon);
+        cut.flat_map(move |Pending { lane, height, epochs, .. }| {
+            let lefts = (0..if descends { *height } else { 0 })
+                .map(|height| epochs.start / PAGE_EPOCHS + (1 << height) - 1);
+            lefts.chain([last_page(epochs)]).map(|page| (page, *lane))
+        })
     }
 
     /// Opens the held spans that a move of the horizon across `horizons` cuts. `first` ends the first window.

@@ -13,6 +13,8 @@ use super::steps::Table;
 use super::tree::Walk;
 use crate::Unavailable;
 use crate::directory::Leaf;
+use crate::fetch::fetch;
+use crate::links::Link;
 use crate::moment::Moment;
 use crate::state::State;
 use crate::write::{put_change, put_prices};
@@ -51,6 +53,11 @@ impl Lanes {
     pub fn only(&self, state: &State) -> Option<u32> {
         let [(lane, true)] = self.opened[..] else { return None };
         (self.resolved_at == state.lanes() as u32).then_some(lane)
+    }
+
+    #[inline]
+    pub fn fetch(&self) {
+        fetch(&self.opened[..]);
     }
 
     pub fn count(&self, state: &State, scope: Scope<'_>) -> usize {
@@ -168,10 +175,11 @@ fn follow(walk: &mut Walk<'_>, leaf: &Leaf, old: Option<&Leaf>) -> bool {
         return true;
     }
     let (Some(old), mut links) = (old, SmallVec::<[Prices; 16]>::new()) else { return false };
-    for edge in (epochs.start + 1..=epochs.end).filter(|_| !is_idle) {
-        let Some(prices) = walk.view.moments.at(edge).and_then(|moment| moment.prices(leaf.lane)) else {
-            continue;
-        };
+    // All are found before any is read, so that their cache misses overlap.
+    let edges = (epochs.start + 1..=epochs.end).filter(|_| !is_idle);
+    let found = edges.filter_map(|edge| walk.view.moments.at(edge)?.link(leaf.lane));
+    found.clone().for_each(fetch);
+    for prices in found.map(Link::prices) {
         if !plan.uses_bars && plan.filter.overlap(&prices.bounds()) != Overlap::Outside {
             return false;
         }

@@ -1,5 +1,6 @@
 //! Makes the updates that `tickproof_core::Subscription` checks.
 
+mod ahead;
 mod bundle;
 mod held;
 mod lanes;
@@ -45,6 +46,7 @@ pub struct Prover {
     wanted: Vec<Wanted>,
     siblings: Siblings,
     pending: Vec<held::Pending>,
+    coming: Vec<ahead::Coming>,
     /// Holds what is read from disk.
     buffer: Vec<u8>,
     tables: table::Memo,

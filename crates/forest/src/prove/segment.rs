@@ -9,8 +9,8 @@ use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
 use crate::body::{Place, Segment, closed_root, summarise};
-use crate::ladder::{Ladders, Of, SEGMENT_TRADES};
-use crate::links::{Link, Links, chain_base, offsets};
+use crate::ladder::{Of, SEGMENT_TRADES};
+use crate::links::{Hung, Link, Links, chain_base, offsets};
 use crate::store::{PageFile, PageRecord, TradesFile};
 use crate::{GENUINE, Unavailable, View};
 
@@ -156,7 +156,7 @@ impl<'a> Source<'a> {
         one_symbol: bool,
         out: &mut Vec<u8>,
     ) -> Result<bool, Unavailable> {
-        let Some((ladder, digest)) = link.ladder.as_deref() else { return Ok(true) };
+        let Some(Hung { ladder, digests, digest }) = link.ladder.as_deref() else { return Ok(true) };
         let ((sum, child), usable) = (self.next()?, pass.sum_use(one_symbol));
         if !pass.opens(usable, sum.label).expect(GENUINE) {
             sum.put(out);
@@ -172,7 +172,7 @@ impl<'a> Source<'a> {
             put_opened(sum, out)
         }
         let by_time = || child.map_or(Digest::default(), |(child, _)| child);
-        Ok(!Ladders::default().with(ladder).prove(climbed, pass, by_time, out))
+        Ok(!digests.prove(climbed, pass, by_time, out))
     }
 
     /// Writes the rest of the segment opened, which takes no judging.

@@ -14,10 +14,13 @@ use super::bundle::{put_paths, put_update, signed_node};
 use super::lanes::{is_one_piece, put_held_links, put_held_totals};
 use crate::View;
 use crate::directory::Paths;
+use crate::fetch::fetch;
 use crate::moment::Moment;
 
 /// The places that have steps. Later lanes seldom trade.
 const PLACES: usize = 2048;
+/// The most lanes of one stream that are fetched ahead. More would push out those of the streams before it.
+const FETCHED_LANES: usize = 64;
 /// The bounds of no trade, which every filter leaves out.
 const NO_TRADES: Bounds = Bounds { price: (Price(0), Price(-1)), qty: (Qty(0), Qty(0)) };
 
@@ -125,6 +128,26 @@ impl Steps {
         });
         (stream.known, stream.siblings) = (end, anchor.about.siblings.into());
         Some(())
+    }
+
+    /// Fetches the steps of a stream's lanes, and the foot of their paths.
+    #[inline]
+    pub(super) fn fetch(&self, view: &View, stream: &Stream) {
+        let (state, directory) = (&*view.state, &*view.state.directory);
+        let pass = Pass::entering(&stream.plan, stream.schedule, stream.known, state.end);
+        let (table, is_alone) = (self.table(&pass), stream.lanes.only(state).is_some());
+        for (lane, _) in stream.lanes.each(state, pass.scope).take(FETCHED_LANES) {
+            let Some((place, leaf)) = directory.find(lane) else { continue };
+            match table {
+                Table::Totals(steps) => steps.get(place as usize).map_or_else(|| fetch(leaf), fetch),
+                Table::Links(steps) => steps.get(place as usize).map_or_else(|| fetch(leaf), fetch),
+                Table::None => fetch(leaf),
+            }
+            match self.anchors.get(place as usize).filter(|_| is_alone && !matches!(table, Table::None)) {
+                Some(anchor) => fetch(anchor),
+                None => directory.fetch_path(place),
+            }
+        }
     }
 
     /// Those for a walk over held lanes that ends at the newest edge.

@@ -2,20 +2,29 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
-use tickproof_core::proof::node::{EpochLabel, NEAR_LINK, Node, SHORT_RANGE};
+use tickproof_core::proof::node::{EpochLabel, NEAR_LINK, Node, PAGE_EPOCHS, SHORT_RANGE};
 use tickproof_core::proof::pass::{Pass, Use};
 use tickproof_core::query::Overlap;
 use tickproof_core::{Digest, Tag};
 
 use super::segment::{Source, read_links};
+use crate::body::Place;
+use crate::fetch::fetch;
 use crate::ladder::{Ladder, Of, SPAN_HEIGHT};
-use crate::links::{EMPTY, Link, Links, Strips};
+use crate::links::{EMPTY, Link, Links, Strips, offsets};
 use crate::span::{Peak, Span, last_page, split};
 use crate::store::{PageFile, Record};
 use crate::{GENUINE, Unavailable, View};
 use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::summary::Summary;
+
+/// What a proof that opens a segment nearly always reads of it: its root and the first tier beneath.
+const OPENED_BYTES: u32 = 384;
+
+/// Something for each epoch of a page, at most.
+type PageOf<T> = SmallVec<[T; PAGE_EPOCHS as usize]>;
 
 pub(super) type Walked = Result<(), Unavailable>;
 
@@ -49,6 +58,18 @@ struct Chain<'a> {
     page_start: u64,
     /// The digest over the pages before.
     spine: &'a Digest,
+}
+
+impl<'a> Chain<'a> {
+    /// The link at `offset` in the page, and the list that holds it. `mask` has that link and all before it.
+    #[inline]
+    fn link(&self, mask: u32, offset: usize) -> (&'a Links, &'a Link) {
+        let (links, index) = match self.stored {
+            Stored::Strips(strips, place) => strips[offset].link(place),
+            Stored::Links(links) => (links, (mask & ((1 << offset) - 1)).count_ones() as usize),
+        };
+        (links, links.get(index))
+    }
 }
 
 impl<'a> Walk<'a> {
@@ -85,6 +106,7 @@ impl<'a> Walk<'a> {
         }
         bars.encode(self.out);
         let chain = Chain { stored: Stored::Strips(&state.strips, place), page_start, spine: &lane.spine };
+        self.fetch_chain(&chain, lane.mask);
         self.chain(&chain, lane.mask, epochs, links)
     }
 
@@ -255,28 +277,47 @@ impl<'a> Walk<'a> {
             ),
         };
         let chain = Chain { stored, page_start: epochs.start, spine: &record.spine };
+        self.fetch_chain(&chain, record.mask);
         self.chain(&chain, record.mask, epochs.clone(), &record.chain)
+    }
+
+    /// Fetches the wanted links of a chain, then their segments' roots, and then what a proof opens first under those.
+    fn fetch_chain(&self, chain: &Chain<'_>, mask: u32) {
+        let (pass, epoch) = (&self.pass, |offset: usize| chain.page_start + offset as u64);
+        let wanted = offsets(mask).filter(|offset| pass.epochs().contains(&epoch(*offset)));
+        let wanted: PageOf<_> = wanted.map(|offset| (epoch(offset), chain.link(mask, offset))).collect();
+        wanted.iter().for_each(|(_, (_, link))| fetch(*link));
+        let mut climbed = PageOf::new();
+        for (epoch, (links, link)) in wanted {
+            fetch(links.top(link));
+            link.ladder.as_deref().into_iter().for_each(fetch);
+            if pass.plan.filter.overlap(&link.bounds) == Overlap::Cut && link.root_len < link.place.len {
+                let climbs = pass.axis(pass.sum_use(self.lane != 0), &link.bounds) == Some(Axis::Qty);
+                climbed.extend(link.ladder.as_deref().filter(|_| climbs));
+                let opened = Place { len: link.place.len.min(OPENED_BYTES), ..link.place };
+                self.view.in_memory(epoch).inspect(|signed| fetch(&signed.body.bytes()[opened.range()]));
+            }
+        }
+        climbed.iter().for_each(|hung| fetch(&*hung.ladder));
+        climbed.iter().for_each(|hung| hung.ladder.fetch());
     }
 
     /// Proves the part of a chain that has the segments in `mask` and the digest `digest`.
     fn chain(&mut self, chain: &Chain<'_>, mask: u32, epochs: Range<u64>, digest: &Digest) -> Walked {
-        let Chain { stored, page_start, spine } = *chain;
+        let Chain { page_start, spine, .. } = *chain;
         if self.closes(&epochs, digest) {
             return Ok(());
         }
         let Some(offset) = mask.checked_ilog2() else { return self.chain_base(page_start, spine, epochs) };
         let (epoch, older) = (page_start + u64::from(offset), mask ^ (1 << offset));
-        let (link, top) = match stored {
-            Stored::Strips(strips, place) => strips[offset as usize].link(place),
-            Stored::Links(links) => links.get(older.count_ones() as usize),
-        };
+        let (links, link) = chain.link(mask, offset as usize);
         match epochs.end - 1 - epoch {
             back if back < SHORT_RANGE.into() => self.out.push(NEAR_LINK + back as u8),
             _ => self.put_epoch(Tag::Link, epoch),
         }
         self.chain(chain, older, epochs.start..epoch, &link.older)?;
         if !self.closes(&(epoch..epoch + 1), &link.segment) {
-            self.segment(epoch, link, top)?;
+            self.segment(epoch, link, links.top(link))?;
             self.check_room(epoch + 1);
         }
         Ok(())
@@ -290,8 +331,8 @@ impl<'a> Walk<'a> {
         let taken = overlap == Overlap::Inside && self.pass.sum_use(one_symbol) == Use::Take;
         if taken || overlap == Overlap::Outside || link.root_len == link.place.len {
             self.out.extend_from_slice(root);
-            if let Some((_, child)) = link.ladder.as_deref() {
-                self.out.last_chunk_mut().into_iter().for_each(|digest| *digest = child.0);
+            if let Some(hung) = link.ladder.as_deref() {
+                self.out.last_chunk_mut().into_iter().for_each(|digest| *digest = hung.digest.0);
             }
             return Ok(());
         }

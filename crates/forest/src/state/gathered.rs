@@ -15,6 +15,7 @@ use super::{Past, State};
 use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
+use crate::fetch::{fetch, fetch_end};
 use crate::ladder::{Both, Fill, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES, put_loose};
 use crate::threads::Threads;
 use crate::write::Columns;
@@ -25,6 +26,8 @@ const BATCH_TRADES: usize = 96;
 const LAST_BATCH_OFFSET: u8 = 29;
 /// Lanes take turns over this many of a page's epochs to merge the rungs of the page before.
 const SETTLING_EPOCHS: u64 = 26;
+/// About what a trade takes in a segment.
+const TRADE_BYTES: usize = 6;
 /// The bytes of segments that one thread gathers at a time.
 const JOB_BYTES: usize = 24 << 10;
 
@@ -129,6 +132,19 @@ impl Gathered {
         Ok(own.rungs(summary).map(|rungs| Of::Segment(offset).build(&rungs, &mut self.ladders)))
     }
 
+    /// Fetches what adding `segment` is likely to touch.
+    fn fetch(&self, segment: &Segment<'_>) {
+        self.columns.labels().iter().for_each(|label| fetch_end(label));
+        fetch_end(&self.places);
+        fetch_end(&self.untallied);
+        let trades = segment.bytes.len() / TRADE_BYTES;
+        if trades > SEGMENT_TRADES as usize || self.untallied.len() + trades >= BATCH_TRADES {
+            fetch(&self.untallied[..]);
+            self.by_qty.iter().for_each(QtyTally::fetch);
+            self.by_price.iter().for_each(PriceTally::fetch);
+        }
+    }
+
     /// Tallies the trades that wait, if the page has enough for ladders, and says whether it has.
     fn tally(&mut self) -> bool {
         let has_ladders = self.summary.sides.iter().map(|side| side.sums.count).sum::<u64>() >= PAGE_TRADES
@@ -229,7 +245,13 @@ impl State {
         });
         let done = threads.map(jobs.collect(), |job| {
             let (mut tallies, mut added) = (EpochTallies::new(), Vec::with_capacity(job.len() + 1));
-            for (gathered, segment) in job {
+            let mut rest = job;
+            while let Some((gathered, segment)) = rest.split_off_first_mut() {
+                // Each lane's memory was last touched an epoch or more ago, so that of the next two is on its way meanwhile.
+                rest.get(1).and_then(|(later, _)| later.as_deref()).into_iter().for_each(fetch);
+                if let Some((Some(next), (_, segment))) = rest.first() {
+                    next.fetch(segment);
+                }
                 added.push(self.gather_lane(epoch, **segment, gathered, &mut tallies)?);
             }
             tallies.market.add(&tallies.small);

@@ -156,6 +156,12 @@ impl Archive {
         self.export(id).ok().map(|contents| self.write(id, &contents).map(|()| contents.len())).transpose()
     }
 
+    /// A page's file, if that takes no reading.
+    #[inline]
+    pub(crate) fn loaded_page(&self, page: u64) -> Option<Arc<PageFile>> {
+        self.loaded.get(page)
+    }
+
     pub(crate) fn page_file(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
         if let Some(file) = self.loaded.get(page) {
             return Ok(file);

@@ -19,6 +19,7 @@ use super::record::Record;
 use super::{Archive, FileId, Kind, damaged};
 use crate::Tree;
 use crate::directory::BLOCK_LANES;
+use crate::fetch::fetch;
 use crate::ladder::{Ladder, Of, Rungs};
 use crate::links::Links;
 use crate::market::{Tables, tiles_before, tiles_ending};
@@ -275,7 +276,26 @@ impl PageFile {
         let found = found.and_then(|(index, each)| {
             Some((self.header.market_entries() + each * index, self.loaded.get(index)?))
         });
-        found.filter(|(entry, _)| !self.range(*entry).is_empty()).ok_or(Unavailable::Missing(self.id()))
+        // Format 2 lists no others, which spares a look at `ends`.
+        found
+            .filter(|(entry, _)| self.header.format() == Format::Two || !self.range(*entry).is_empty())
+            .ok_or(Unavailable::Missing(self.id()))
+    }
+
+    /// Fetches what says where a lane's record is.
+    #[inline]
+    pub fn fetch_lane(&self, lane: u32) {
+        self.find(lane).into_iter().for_each(|(_, loaded)| fetch(loaded));
+    }
+
+    /// Fetches the record, if it has been read.
+    #[inline]
+    pub fn fetch_record(&self, lane: u32) {
+        self.find(lane)
+            .ok()
+            .and_then(|(_, loaded)| loaded.record.get())
+            .into_iter()
+            .for_each(|bytes| fetch(&**bytes));
     }
 
     /// The nodes of a lane that end with this page.
@@ -287,6 +307,7 @@ impl PageFile {
             Some(bytes) => bytes,
             None => self.keep(archive, &loaded.record, read)?,
         };
+        fetch(bytes);
         Ok(Record::new(bytes, self.header.format()))
     }
 
@@ -338,6 +359,9 @@ impl PageFile {
 
     #[inline]
     fn in_memory(&self, entry: usize) -> Option<&[u8]> {
+        if self.memory.is_empty() {
+            return None;
+        }
         let range = self.range(entry);
         let (start, part) =
             self.memory[..self.memory.partition_point(|(start, _)| *start <= range.start)].last()?;

@@ -1,0 +1,41 @@
+//! Fetches what the next streams' updates will read.
+//!
+//! A live update computes little. It follows a few chains of pointers through memory that no cache holds, and each
+//! link would wait for the one before. Here the same link of many chains is asked for at once.
+
+use std::sync::Arc;
+
+use tickproof_core::proof::pass::Pass;
+
+use super::{Prover, Stream};
+use crate::store::PageFile;
+use crate::{PAGE_EPOCHS, View};
+
+/// The most records that are fetched at once. More would push the first out of a core's own cache.
+const MAX_RECORDS: usize = 256;
+
+/// A lane's record in a page.
+pub(super) type Coming = (Arc<PageFile>, u32);
+
+impl Prover {
+    /// Makes it quicker to prove these streams next, and changes no proof. It never reads the disk.
+    pub fn fetch_ahead<'a>(&mut self, view: &View, streams: impl Iterator<Item = &'a Stream> + Clone) {
+        let (end, steps) = (view.state.end, view.moments.steps.get());
+        let streams =
+            streams.filter(|stream| stream.holds && !stream.plan.is_board() && stream.due() < view.end());
+        let cut = streams.clone().map(|stream| (stream, stream.schedule.horizon(end)));
+        let cut = cut.filter(|(stream, horizon)| stream.held.is_cut(*horizon));
+        streams.clone().for_each(|stream| stream.lanes.fetch());
+        cut.clone().for_each(|(stream, _)| stream.held.fetch());
+        steps.into_iter().for_each(|steps| streams.clone().for_each(|stream| steps.fetch(view, stream)));
+        let records = cut
+            .flat_map(|(Stream { plan, schedule, known, held, .. }, horizon)| {
+                let leads = Pass::entering(plan, *schedule, *known, end).lead(2 * PAGE_EPOCHS) > 0;
+                held.records(horizon, !leads)
+            })
+            .take(MAX_RECORDS);
+        self.coming.extend(records.filter_map(|(page, lane)| Some((view.archive.loaded_page(page)?, lane))));
+        self.coming.iter().for_each(|(file, lane)| file.fetch_lane(*lane));
+        self.coming.drain(..).for_each(|(file, lane)| file.fetch_record(lane));
+    }
+}
