@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -10,9 +11,11 @@ use tickproof_core::Keyring;
 use tickproof_core::codec::Encoded;
 use tickproof_forest::{FileId, Unavailable};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::member::{Member, NodeId};
+use crate::replica::page_end;
 use crate::shared::Shared;
 use crate::vault::WrappedKey;
 
@@ -161,6 +164,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::CopyRelays => return Ok(Answer::Relays(shared.outlet.server.relays_file())),
         Order::CopyLog => {
             ensure!(shared.agreement.is_current(), "{}", shared.cold_start.lock());
+            finish_page(shared).await;
             let (log, feed) = (shared.consensus.copy_log().await?, shared.feed);
             return Ok(Answer::Log(spawn_blocking(move || log.to_bytes(&feed.id.0)).await??.into()));
         }
@@ -173,6 +177,16 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
     }
     Ok(Answer::Status(NodeStatus::of(shared).into()))
+}
+
+/// Waits until the open page is signed, unless the feed stands still. Files hold only whole pages, so a restore that
+/// cannot take the rest of a page back from relays loses its beginning too.
+async fn finish_page(shared: &Shared) {
+    let (end, mut signed) = (page_end(shared.ledger.lock().open.epoch), shared.outlet.signed());
+    let patience = Duration::from_nanos(shared.feed.epoch_ns) + Duration::from_secs(BEHIND_S);
+    while *signed.borrow_and_update() < end && matches!(timeout(patience, signed.changed()).await, Ok(Ok(())))
+    {
+    }
 }
 
 async fn commit(shared: &Shared, command: Command) -> Result<()> {

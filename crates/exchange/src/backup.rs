@@ -92,7 +92,8 @@ fn sync_files(dir: &Path) -> io::Result<()> {
     RealDisk.sync_folder(dir)
 }
 
-/// Asks the nodes in turn for each file that the archive lacks, and checks it against the view's head.
+/// Asks the nodes in turn for each file that the archive lacks, and checks it against the view's head, or across a gap
+/// against the file at its edge.
 async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>]) -> Result<Copied> {
     let (mut copied, mut expired) = (Copied::default(), BTreeSet::new());
     // They come newest first, so whatever follows an expired one of its kind has expired too.
@@ -103,7 +104,7 @@ async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>]) -> Result<Copie
         let mut denials = 0;
         for node in nodes.iter_mut() {
             match node.ask::<Option<Bytes>>(&Order::CopyFile(id.to_bytes())).await {
-                Ok(Some(bytes)) => match view.archive().import(view, id, &bytes) {
+                Ok(Some(bytes)) => match view.archive().import_from_member(view, id, &bytes) {
                     Ok(()) => {
                         copied.files += 1;
                         continue 'files;

@@ -15,6 +15,7 @@ mod clock;
 mod command;
 mod consensus;
 mod files;
+mod gaps;
 mod halt;
 mod history;
 mod host;

@@ -28,7 +28,7 @@ use crate::peer::Dialer;
 use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
-use crate::{history, metrics, nonce_roots, sequencer, server, warnings};
+use crate::{gaps, history, metrics, nonce_roots, sequencer, server, warnings};
 
 /// How a node is started.
 pub struct Options {
@@ -135,7 +135,7 @@ impl Node {
                 history::guard(&node),
                 warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),
-                node.outlet.fill_history(id, node.consensus.members(), &node.upstreams),
+                gaps::fill(&node),
             );
             Ok(())
         }));

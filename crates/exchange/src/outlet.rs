@@ -1,4 +1,4 @@
-//! The node's feed server: offers signed epochs to relays, and fetches the history that the node lacks.
+//! The node's feed server: offers signed epochs to relays.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -12,7 +12,6 @@ use tickproof_forest::View;
 use tokio::sync::{mpsc, watch};
 
 use crate::files::NodeFile;
-use crate::member::{Members, NodeId};
 
 /// Nonce roots that may wait for the leader. The feed server offers a lost one again.
 pub(crate) const WAITING_ROOTS: usize = 256;
@@ -69,26 +68,5 @@ impl Outlet {
 
     pub(crate) fn missing_files(&self) -> u64 {
         self.server.missing_files() as u64
-    }
-
-    /// Keeps node `id`'s history complete, from whoever the other members are and the operator's `upstreams`, and
-    /// failing them from the listed relays.
-    pub(crate) async fn fill_history(
-        &self,
-        id: NodeId,
-        mut members: watch::Receiver<Members>,
-        upstreams: &[String],
-    ) {
-        loop {
-            let mut others = members.borrow_and_update().addresses.clone();
-            others.remove(&id);
-            let sources = others.into_values().map(|member| member.feed).chain(upstreams.iter().cloned());
-            let (relays_changed, _filler) =
-                (self.server.relays_changed(), self.server.fill(sources.collect()));
-            tokio::select! {
-                changed = members.changed() => if changed.is_err() { return },
-                () = relays_changed => {}
-            }
-        }
     }
 }

@@ -37,6 +37,8 @@ pub(crate) enum Service {
     NonceRoots,
     /// The member reports the heads that it has built, unasked.
     Heads,
+    /// Questions about the history files before a gap.
+    Gaps,
 }
 
 /// Connections to each member that are kept ready: for a pre-vote, a vote, heartbeats and entries. A handshake takes two
@@ -132,6 +134,7 @@ impl Peer {
             Some((_, _, link)) => link,
             None => self.dial().await?,
         };
+        link.incoming.allow(MAX_MESSAGE_BYTES);
         link.outgoing.send(&self.service).await?;
         Ok(link)
     }

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::member::NodeId;
 use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, SPARE_LIFE, Service};
 use crate::shared::Shared;
-use crate::{admin, ingest, nonce_roots};
+use crate::{admin, gaps, ingest, nonce_roots};
 
 /// Handshakes under way. Beyond this the oldest is dropped, so that strangers who connect and say
 /// nothing cannot keep members out.
@@ -89,6 +89,9 @@ async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Resu
         Service::Clock => answer_each(shared, from, link, |()| ready(Ok(shared.dialer.host.wall_ns()))).await,
         Service::NonceRoots => {
             answer_each(shared, from, link, |roots| ready(nonce_roots::take(shared, roots))).await
+        }
+        Service::Gaps => {
+            answer_each(shared, from, link, |question| gaps::answer(&shared.outlet, question)).await
         }
         Service::Heads => shared.agreement.report(&mut link.outgoing).await,
     }

@@ -1,6 +1,7 @@
 //! Fetches the history files that a node's archive lacks.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,7 +24,7 @@ const LOOK_EVERY: Nanos = 250 * MS;
 /// The pause before a file that nobody gave is tried again, and the same once it has expired everywhere.
 const RETRY: [Backoff; 2] =
     [Backoff { first: 100 * MS, longest: 2500 * MS }, Backoff { first: 100 * MS, longest: 300 * SECOND }];
-/// Files that may be wanted ahead of the rest, and that are looked at in search of one that is ready.
+/// Files that may be wanted ahead of the rest.
 const MAX_WANTED: usize = 4096;
 
 /// Repairs and completes a node's archive until it is dropped: pages and trades, newest first.
@@ -42,6 +43,8 @@ struct Work {
 #[derive(Default)]
 struct State {
     missing: BTreeSet<FileId>,
+    /// Those of them that could be checked now, as their provers are here, and that have not been asked for.
+    untried: BTreeSet<FileId>,
     wanted: BTreeSet<FileId>,
     fetching: BTreeSet<FileId>,
     setbacks: HashMap<FileId, Setback>,
@@ -81,7 +84,19 @@ impl Filler {
             self.work.stirred.notify_one();
         }
         let expired = |id: &FileId| state.setbacks.get(id).is_some_and(|setback| setback.expired);
-        !expired(&id) && !state.of(Kind::Page).rev().take_while(|page| page.page >= id.page).any(expired)
+        !expired(&id)
+            && !state
+                .missing
+                .range(all(Kind::Page))
+                .rev()
+                .take_while(|page| page.page >= id.page)
+                .any(expired)
+    }
+
+    /// Tells it that files have reached the archive by another way.
+    pub fn look_again(&self) {
+        self.work.state.lock().scanned = None;
+        self.work.stirred.notify_one();
     }
 }
 
@@ -92,30 +107,37 @@ impl Drop for Filler {
 }
 
 impl State {
-    fn of(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &FileId> {
-        self.missing.range(FileId { kind, page: 0 }..=FileId { kind, page: u64::MAX })
+    fn is_provable(&self, id: FileId) -> bool {
+        self.missing.contains(&id) && !self.missing.contains(&id.prover())
     }
 
-    /// The next file to fetch. A page is checked against the page after it, and trades against their page.
+    fn set_missing(&mut self, missing: BTreeSet<FileId>) {
+        self.missing = missing;
+        self.setbacks.retain(|id, _| self.missing.contains(id));
+        let is_untried = |id: &FileId| !self.setbacks.contains_key(id) && !self.fetching.contains(id);
+        self.untried =
+            self.missing.iter().copied().filter(|id| self.is_provable(*id) && is_untried(id)).collect();
+    }
+
+    /// The next file to fetch. However many files nobody has, each of the others gets its turn.
     fn pick(&mut self, now: Nanos) -> Option<FileId> {
         let ready = |id: &&FileId| {
-            let needs = FileId { kind: Kind::Page, page: id.page + u64::from(id.kind == Kind::Page) };
             let rested = |Setback { at, tries, expired }: &Setback| {
                 let pause = RETRY[usize::from(*expired)].pause(*tries, (*at as u32).reverse_bits());
                 now >= at + if *expired || self.wanted.is_empty() { pause } else { pause.min(LOOK_EVERY) }
             };
-            !self.missing.contains(&needs)
-                && !self.fetching.contains(id)
-                && self.setbacks.get(id).is_none_or(rested)
+            self.is_provable(**id) && !self.fetching.contains(id) && self.setbacks.get(id).is_none_or(rested)
+        };
+        let untried = |kind| self.untried.range(all(kind)).next_back();
+        let again = |kind| {
+            let due = self.setbacks.iter().filter(|(id, _)| id.kind == kind && ready(id));
+            due.min_by_key(|(_, setback)| setback.at).map(|(id, _)| id)
         };
         // Pages are small, and everything older waits for them, so they go before unwanted trades.
-        let wanted = self.wanted.iter().rev().filter(|id| self.missing.contains(id));
-        let pages = self.of(Kind::Page).rev().take(MAX_WANTED);
-        // However many files nobody has, each of the others gets its turn.
-        let untried =
-            self.of(Kind::Trades).rev().filter(|id| !self.setbacks.contains_key(id)).take(MAX_WANTED);
-        let again = || self.setbacks.iter().filter(|(id, _)| ready(id)).min_by_key(|(_, setback)| setback.at);
-        let id = *wanted.chain(pages).chain(untried).find(ready).or_else(|| Some(again()?.0))?;
+        let by_kind =
+            || [Kind::Page, Kind::Trades].into_iter().find_map(|kind| untried(kind).or_else(|| again(kind)));
+        let id = *self.wanted.iter().rev().find(ready).or_else(by_kind)?;
+        self.untried.remove(&id);
         self.fetching.insert(id);
         Some(id)
     }
@@ -125,6 +147,8 @@ impl State {
         let tries = self.setbacks.remove(&id).map_or(0, |last| last.tries + 1);
         if matches!(outcome, Outcome::Filled) {
             self.missing.remove(&id);
+            let proven = id.proves().filter(|id| self.missing.contains(id) && !self.fetching.contains(id));
+            self.untried.extend(proven);
         } else if self.missing.contains(&id) {
             self.setbacks
                 .insert(id, Setback { at: now(), tries, expired: matches!(outcome, Outcome::Expired) });
@@ -132,19 +156,26 @@ impl State {
     }
 }
 
+fn all(kind: Kind) -> RangeInclusive<FileId> {
+    FileId { kind, page: 0 }..=FileId { kind, page: u64::MAX }
+}
+
 impl Work {
     /// Brings the list of missing files up to date.
     fn look(&self, view: &View) {
-        let losses = Some(view.archive().losses());
-        let scan = (self.state.lock().scanned != losses).then(|| view.archive().missing(view));
+        let losses = view.archive().losses();
+        let is_due = self.state.lock().scanned.replace(losses) != Some(losses);
+        let scan = is_due.then(|| view.archive().missing(view));
         let state = &mut *self.state.lock();
         if let Some(missing) = scan {
-            (state.missing, state.scanned) = (missing.into_iter().collect(), losses);
-            state.setbacks.retain(|id, _| state.missing.contains(id));
+            state.set_missing(missing.into_iter().collect());
         }
         for kind in [Kind::Page, Kind::Trades] {
             let expired = FileId { kind, page: 0 }..FileId { kind, page: view.archive().oldest(kind) };
-            state.missing.extract_if(expired, |_| true).for_each(|id| _ = state.setbacks.remove(&id));
+            for id in state.missing.extract_if(expired, |_| true) {
+                state.setbacks.remove(&id);
+                state.untried.remove(&id);
+            }
         }
         state.wanted.retain(|id| state.missing.contains(id));
     }
@@ -214,12 +245,26 @@ mod tests {
     #[test]
     fn files_that_nobody_has_hide_no_older_one() {
         let missing = (0..MAX_WANTED as u64 + 2).map(|page| FileId { kind: Kind::Trades, page }).collect();
-        let mut state = State { missing, ..State::default() };
+        let mut state = State::default();
+        state.set_missing(missing);
         for page in (0..MAX_WANTED as u64 + 2).rev() {
             let id = state.pick(now() + 10 * SECOND).unwrap();
             assert_eq!(id.page, page);
             state.finished(id, &Outcome::Later);
         }
         assert!(state.pick(now() + 10 * SECOND).is_some());
+    }
+
+    #[test]
+    fn a_gap_of_days_hides_no_file_before_it() {
+        let both = |page| [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page });
+        let (mut state, gap, mut filled) = (State::default(), 10..100_000, BTreeSet::new());
+        let wanted = BTreeSet::from_iter((0..9).flat_map(both).chain([both(9)[1]]));
+        state.set_missing(gap.clone().flat_map(both).chain(wanted.clone()).collect());
+        while let Some(id) = state.pick(0) {
+            filled.extend((id.page < gap.start).then_some(id));
+            state.finished(id, if id.page < gap.start { &Outcome::Filled } else { &Outcome::Later });
+        }
+        assert_eq!(filled, wanted);
     }
 }

@@ -379,3 +379,28 @@ fn a_body_whose_summary_belies_its_trades_stops_no_relay() {
         forest.follow(signed, keyring).unwrap();
     }
 }
+
+#[test]
+fn only_the_files_at_a_gaps_edge_are_taken_on_a_members_word() {
+    let (origin, fork, dir) =
+        (origin(), origin_of(|random| random.random_range(0..3)), TempDir::new().unwrap());
+    let (view, _) = lacking_trades(&origin.forest.view(), &dir);
+    let (archive, page) = (view.archive(), |page| FileId { kind: Kind::Page, page });
+    let [genuine, forked] = [&origin, &fork].map(|it| move |id| it.forest.archive().export(id).unwrap());
+    let is_rejected = |id, bytes: Vec<u8>| {
+        matches!(archive.import_from_member(&view, id, &bytes), Err(ForestError::Rejected(_)))
+    };
+    // Nobody has the files of page 5, nor any of page 6 but its trades.
+    let edge = [page(4), FileId { kind: Kind::Trades, page: 6 }];
+    for id in edge {
+        assert!(matches!(archive.import(&view, id, &genuine(id)), Err(ForestError::Unavailable(_))));
+        assert!(is_rejected(id, genuine(FileId { page: 3, ..id })), "another page's file");
+        archive.import_from_member(&view, id, &genuine(id)).unwrap();
+    }
+    assert_eq!(archive.stranded(&view), [edge[1], edge[0]]);
+    for id in archive.missing(&view).into_iter().filter(|id| id.page <= 4) {
+        assert!(is_rejected(id, forked(id)), "{id} of another history");
+        archive.import(&view, id, &genuine(id)).unwrap();
+    }
+    assert!(archive.missing(&view).iter().all(|id| id.page > 4));
+}

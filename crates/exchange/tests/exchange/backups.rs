@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use tickproof_feed::{Config, Follower, inspect, offer_relays};
+use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 
 use crate::cluster::{Cluster, eventually, fresh_addresses};
@@ -22,8 +23,8 @@ fn restore(cluster: &mut Cluster, from: &Path) -> u64 {
     missing
 }
 
-fn relay(cluster: &Cluster, address: &str) -> Follower {
-    let config = Config::new(cluster.feed_file(), cluster.dir.path().join("relay"));
+fn relay(cluster: &Cluster, address: &str, retention: Retention) -> Follower {
+    let config = Config { retention, ..Config::new(cluster.feed_file(), cluster.dir.path().join("relay")) };
     let follower = Follower::start(config, |_| {}).unwrap();
     follower.listen(TcpListener::bind(address).unwrap()).unwrap();
     follower
@@ -51,7 +52,7 @@ fn a_restored_exchange_hears_a_relay_that_was_listed_after_init() {
     for node in &file.upstreams {
         cluster.runtime.block_on(offer_relays(&file.feed, node, &list)).unwrap();
     }
-    let _relay = relay(&cluster, &address);
+    let _relay = relay(&cluster, &address, Retention::FOR_EVER);
     cluster.stream("before").publish(5);
     cluster.runtime.block_on(operator.backup(&backup)).unwrap();
     cluster.stream("after").publish(5);
@@ -100,4 +101,50 @@ fn a_backup_that_succeeds_has_no_damaged_file() {
     assert_eq!(cluster.runtime.block_on(operator.backup(&backup)).unwrap().missing_files, 0);
     cluster.kill(&ALL);
     assert_eq!(restore(&mut cluster, &backup), 0, "files that the restore could not read");
+}
+
+/// An exchange that was restored from `backup` after its relay had let go of the pages that came next, and the file
+/// with the five trades that were acknowledged just before the backup.
+fn restored_across_a_gap(backup: &str) -> (Cluster, Follower, FileId) {
+    let address = fresh_addresses().address;
+    let mut cluster = Cluster::init(3, vec![address.clone()]);
+    let relay =
+        relay(&cluster, &address, Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS });
+    let backup = cluster.dir.path().join(backup);
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    cluster.wait_for_compaction();
+    let page = cluster.stream("before").publish(5).epoch / PAGE_EPOCHS;
+    cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+    (0..2).for_each(|_| cluster.wait_for_compaction());
+    lose_the_exchange(&mut cluster, &address);
+    restore(&mut cluster, &backup);
+    cluster.wait_until_all_serve();
+    (cluster, relay, FileId { kind: Kind::Trades, page })
+}
+
+#[test]
+fn what_lies_before_a_gap_outlives_every_member_and_reaches_a_new_backup() {
+    let (mut cluster, _relay, trades) = restored_across_a_gap("backup");
+    let mut before = cluster.history(0);
+    assert!(before.contains_key(&trades), "the restore dropped trades that the backup was to hold");
+    let gap = (0..).find(|page| !before.contains_key(&FileId { kind: Kind::Page, page: *page })).unwrap();
+    assert!((trades.page..cluster.status(0).next_epoch / PAGE_EPOCHS - 2).contains(&gap), "there is no gap");
+    before.retain(|id, _| id.page < gap);
+
+    for id in ALL {
+        cluster.kill(&[id]);
+        cluster.wipe(id);
+        cluster.restart(id);
+        eventually("the erased member has all from before the gap", || {
+            let history = cluster.history(id);
+            before.iter().all(|(id, bytes)| history.get(id) == Some(bytes)).then_some(())
+        });
+        cluster.wait_until_all_serve();
+    }
+    let new = cluster.dir.path().join("new");
+    cluster.runtime.block_on(cluster.operator().backup(&new)).unwrap();
+    let copy = Forest::create(new.join("forest"), cluster.feed_file().feed, Retention::FOR_EVER).unwrap();
+    for (id, bytes) in before {
+        assert!(copy.archive().export(id) == Ok(bytes), "the new backup lacks {id}");
+    }
 }

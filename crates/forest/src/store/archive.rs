@@ -105,6 +105,18 @@ impl Archive {
         ids
     }
 
+    /// The files that it holds without their [provers](FileId::prover), which are those before a gap.
+    pub fn stranded(&self, view: &View) -> Vec<FileId> {
+        let missing = self.missing(view);
+        let shelf = self.shelf.lock();
+        missing.into_iter().flat_map(FileId::proves).filter(|id| shelf.has(*id)).collect()
+    }
+
+    /// Whether it holds a file that is not known to be damaged.
+    pub fn has(&self, id: FileId) -> bool {
+        self.shelf.lock().has(id)
+    }
+
     /// A file's contents, for another node to import. Reading it whole also finds any damage in it.
     pub fn export(&self, id: FileId) -> Result<Vec<u8>, Unavailable> {
         let blocks = self.blocks(id)?;

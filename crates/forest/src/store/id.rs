@@ -24,6 +24,20 @@ pub struct FileId {
 }
 
 impl FileId {
+    /// The file that it is checked against: for a page file the next, and for trades their page file.
+    pub fn prover(self) -> Self {
+        Self { kind: Kind::Page, page: self.page + u64::from(self.kind == Kind::Page) }
+    }
+
+    /// The files whose [`prover`](Self::prover) it is.
+    pub fn proves(self) -> impl Iterator<Item = Self> {
+        let before = self.page.checked_sub(1).map(|page| Self { kind: Kind::Page, page });
+        before
+            .into_iter()
+            .chain([Self { kind: Kind::Trades, ..self }])
+            .filter(move |_| self.kind == Kind::Page)
+    }
+
     pub(super) fn from_name(name: &str) -> Option<Self> {
         let page = name.split_once('.')?.0.parse().ok()?;
         [Kind::Page, Kind::Trades]

@@ -207,8 +207,8 @@ impl PageFile {
         }
     }
 
-    /// The digest that [`Self::build`] gave, from a file's untrusted contents.
-    pub(super) fn digest(bytes: &[u8]) -> Result<Digest, Malformed> {
+    /// The page and the digest that [`Self::build`] gave, from a file's untrusted contents.
+    pub(super) fn digest(bytes: &[u8]) -> Result<(u64, Digest), Malformed> {
         let reader = &mut Reader::new(bytes);
         let Front { header, lanes, ends } = Front::decode(reader)?;
         let (mut parts, mut start) = (vec![&bytes[..bytes.len() - reader.rest().len()]], 0);
@@ -220,7 +220,8 @@ impl PageFile {
         for end in [market].into_iter().chain(blocks).filter_map(|ends| ends.last().copied()) {
             parts.push(reader.take((end - std::mem::replace(&mut start, end)) as usize)?);
         }
-        reader.finish().map(|()| Tree::new(parts.iter().map(|part| Digest::of(Tag::PageFile, part))).root())
+        reader.finish()?;
+        Ok((header.page, Tree::new(parts.iter().map(|part| Digest::of(Tag::PageFile, part))).root()))
     }
 
     pub(super) fn open(blocks: &Blocks) -> io::Result<Self> {

@@ -1,13 +1,14 @@
-//! Takes history files from nodes that are not trusted.
+//! Takes history files from other nodes.
+
+use std::sync::Arc;
 
 use tickproof_core::{Keyring, Rejection};
 
 use super::{Archive, FileId, Kind, PageFile, TradesFile};
-use crate::{ForestError, PAGE_EPOCHS, Unavailable, View};
+use crate::{ForestError, PAGE_EPOCHS, SignedEpoch, Unavailable, View};
 
 impl Archive {
-    /// Stores a file if the view's head proves it: a page file by the chain of page files, which needs the
-    /// one after it, and a trades file by its page file.
+    /// Stores a file from anybody if the view's head proves it, which takes the file's [prover](FileId::prover).
     pub fn import(&self, view: &View, id: FileId, bytes: &[u8]) -> Result<(), ForestError> {
         if id.page >= view.pages() {
             return Err(Unavailable::Missing(id).into());
@@ -17,25 +18,48 @@ impl Archive {
                 let is_newest = id.page + 1 == view.pages();
                 let digest =
                     if is_newest { view.state.page } else { view.page(id.page + 1)?.header.previous };
-                if PageFile::digest(bytes) != Ok(digest) {
+                if PageFile::digest(bytes) != Ok((id.page, digest)) {
                     return Err(Rejection::WrongRoot.into());
                 }
                 bytes
             }
             Kind::Trades => {
-                let (page, epochs) = (view.page(id.page)?, TradesFile::parse(bytes)?);
-                // Old epochs bear retired keys. That is safe, since the page file proves their trades.
-                let mut keyring = Keyring::new(*self.feed(), 0);
-                for ((number, body), epoch) in (id.page * PAGE_EPOCHS..).zip(&page.header.bodies).zip(&epochs)
-                {
-                    if epoch.check(&mut keyring)?.epoch().0 != number || epoch.details.body != *body {
-                        return Err(Rejection::WrongRoot.into());
-                    }
+                let (page, epochs) = (view.page(id.page)?, self.signed_epochs(id.page, bytes)?);
+                if !epochs.iter().map(|epoch| &epoch.details.body).eq(&page.header.bodies) {
+                    return Err(Rejection::WrongRoot.into());
                 }
                 // Only what was checked is stored.
                 &TradesFile::build(&epochs)
             }
         };
         Ok(self.write_imported(id, contents)?)
+    }
+
+    /// The same for a file that an authenticated member of the exchange has sent. Where its prover is missing, the
+    /// member's word stands in for that: the member built the file, or checked it when it came. It then proves the
+    /// files before it as any other does, so one such word carries the chain across a gap.
+    pub fn import_from_member(&self, view: &View, id: FileId, bytes: &[u8]) -> Result<(), ForestError> {
+        match self.import(view, id, bytes) {
+            Err(ForestError::Unavailable(Unavailable::Missing(absent))) if absent == id.prover() => {}
+            checked => return checked,
+        }
+        let contents = match id.kind {
+            Kind::Page if PageFile::digest(bytes)?.0 == id.page => bytes,
+            Kind::Page => return Err(Rejection::WrongRoot.into()),
+            Kind::Trades => &TradesFile::build(&self.signed_epochs(id.page, bytes)?),
+        };
+        Ok(self.write_imported(id, contents)?)
+    }
+
+    /// The epochs in a trades file, if they are signed and are those of `page`. Old epochs bear retired keys, so this
+    /// alone does not prove them.
+    fn signed_epochs(&self, page: u64, bytes: &[u8]) -> Result<Vec<Arc<SignedEpoch>>, Rejection> {
+        let (epochs, mut keyring) = (TradesFile::parse(bytes)?, Keyring::new(*self.feed(), 0));
+        for (number, epoch) in (page * PAGE_EPOCHS..).zip(&epochs) {
+            if epoch.check(&mut keyring)?.epoch().0 != number {
+                return Err(Rejection::WrongRoot);
+            }
+        }
+        Ok(epochs)
     }
 }
