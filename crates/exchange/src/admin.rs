@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tickproof_core::Keyring;
 use tickproof_core::codec::Encoded;
+use tickproof_core::{Epoch, Keyring};
 use tickproof_forest::{FileId, Unavailable};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -49,6 +49,8 @@ pub(crate) enum Order {
     CopyRelays,
     /// An encoded [`FileId`]. Answered by that history file, or by `None` if it has expired.
     CopyFile(Vec<u8>),
+    /// Answered by the digest of that epoch's signed head, if the node has it.
+    CopyHead(Epoch),
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -59,6 +61,7 @@ pub(crate) enum Answer {
     Log(Bytes),
     File(Option<Bytes>),
     Relays(Option<(u64, Vec<u8>)>),
+    Head(Option<[u8; 32]>),
 }
 
 /// One node's view of itself and of the exchange.
@@ -167,6 +170,9 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             finish_page(shared).await;
             let (log, feed) = (shared.consensus.copy_log().await?, shared.feed);
             return Ok(Answer::Log(spawn_blocking(move || log.to_bytes(&feed.id.0)).await??.into()));
+        }
+        Order::CopyHead(epoch) => {
+            return Ok(Answer::Head(shared.outlet.signed_head(epoch).await.map(|head| head.0)));
         }
         Order::CopyFile(id) => {
             let (id, view) = (FileId::from_bytes(&id)?, shared.outlet.view().context("starting")?);

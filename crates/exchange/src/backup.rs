@@ -4,19 +4,20 @@
 //! no secret in the clear. What was signed after it is taken back from relays when the restored nodes start (`history`).
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Feed, Keyring};
+use tickproof_core::{Digest, Epoch, Feed, Keyring};
 use tickproof_disk::{Disk, Lock, Readers, RealDisk};
 use tickproof_feed::RELAYS_FILE;
-use tickproof_forest::{FileId, Forest, ForestError, Kind, PAGE_EPOCHS, Retention, View};
+use tickproof_forest::{FileId, Forest, ForestError, Kind, PAGE_EPOCHS, Retention, SignedEpoch, View};
 
 use crate::admin::Order;
+use crate::command::Command;
 use crate::consensus::{Folder, LogCopy};
 use crate::files::NodeFile;
 use crate::host::RealHost;
@@ -26,23 +27,68 @@ use crate::sealer::FOREST_DIR;
 
 const LOG_FILE: &str = "log";
 
+/// Followed by its last epoch, this names an earlier log that was kept.
+const KEPT_LOG: &str = "log-until-";
+
 /// What a backup or a restore has copied.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Copied {
     /// History files copied this time.
     pub files: u64,
     /// Those that have not expired, and of which there was no sound copy.
     pub missing_files: u64,
+    /// Where the folder's earlier log was put, since it may hold trades that nothing else there does.
+    pub kept_log: Option<PathBuf>,
+}
+
+/// The signed epochs that a backup holds in its log, and in no history file.
+struct Tail {
+    first: Epoch,
+    last: Epoch,
+    /// The digest of the last head, which stands for all before it.
+    head: Digest,
+}
+
+impl Tail {
+    fn of(log: &LogCopy, feed: &Feed) -> Result<Option<Self>> {
+        let (mut first, mut newest) =
+            (checkpoint_in(&log.image)?.map_or(Epoch(0), |at| at.epoch().next()), None);
+        for command in log.commands() {
+            match command {
+                Command::Record { epoch, head } => newest = Some((*epoch, Digest(*head))),
+                Command::TakeBack { epochs, .. } => {
+                    for epoch in epochs {
+                        let head = SignedEpoch::from_bytes(epoch)?.head.head;
+                        (first, newest) = (first.min(head.epoch), Some((head.epoch, head.digest(feed))));
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(newest.map(|(last, head)| Self { first, last, head }))
+    }
+
+    /// Whether a backup of the same history, whose log starts at `view`, has the files of these epochs.
+    fn is_filed(&self, view: &View) -> bool {
+        let pages =
+            self.first.0 / PAGE_EPOCHS..(self.last.0 / PAGE_EPOCHS + 1).min(view.end().0 / PAGE_EPOCHS);
+        pages.into_iter().all(|page| view.archive().has(FileId { kind: Kind::Trades, page }))
+    }
 }
 
 impl Operator {
     /// Copies into `dir` every trade that was acknowledged before this call and has not expired. An earlier backup
-    /// there is read back, repaired and extended, and stays good if this is interrupted.
+    /// there is read back, repaired and extended, and stays good if this is interrupted. It loses no trade: a folder
+    /// with another history is refused, and a log that the new backup is not shown to cover is kept.
     pub async fn backup(&self, dir: &Path) -> Result<Copied> {
         let feed = *self.feed();
         let _lock = lock(dir)?;
-        let is_ours =
-            |name: &str| [FOREST_DIR, LOG_FILE, RELAYS_FILE].contains(&name.trim_end_matches(".new"));
+        let is_ours = |name: &str| {
+            [FOREST_DIR, LOG_FILE, RELAYS_FILE].contains(&name.trim_end_matches(".new"))
+                || name.starts_with(KEPT_LOG)
+        };
+        let given_up =
+            || anyhow!("{} holds a history that the exchange has given up; use a new folder", dir.display());
         for entry in fs::read_dir(dir)? {
             let name = entry?.file_name();
             ensure!(
@@ -52,16 +98,28 @@ impl Operator {
             );
         }
         let earlier = dir.join(LOG_FILE).exists().then(|| read_log(dir, &feed)).transpose()?;
+        let tail = earlier.as_ref().map(|log| Tail::of(log, &feed)).transpose()?.flatten();
         let earlier = earlier.map(|log| checkpoint_in(&log.image)).transpose()?.flatten();
 
         let mut nodes = self.links_to_serving_nodes().await?;
         let log: Bytes = nodes.last_mut().context("there is no leader")?.ask(&Order::CopyLog).await?;
+        let copy = LogCopy::from_bytes(&feed.id.0, &log)?;
+        let mut is_covered = false;
+        if let Some(tail) = &tail {
+            for node in &mut nodes {
+                if let Ok(Some(head)) = node.ask::<Option<[u8; 32]>>(&Order::CopyHead(tail.last)).await {
+                    ensure!(head == tail.head.0, given_up());
+                    // History that is taken back leaps over epochs.
+                    is_covered = !copy.commands().any(|command| matches!(command, Command::TakeBack { .. }));
+                }
+            }
+        }
         let mut relays = None;
         for node in &mut nodes {
             relays = relays.max(node.ask::<Option<(u64, Vec<u8>)>>(&Order::CopyRelays).await.ok().flatten());
         }
         let mut copied = Copied::default();
-        if let Some(forest) = open_forest(dir, &feed, &LogCopy::from_bytes(&feed.id.0, &log)?)? {
+        if let Some(forest) = open_forest(dir, &feed, &copy)? {
             let view = forest.view();
             // A file that cannot be read counts as missing from then on.
             view.archive().files().for_each(|id| drop(view.archive().export(id)));
@@ -74,8 +132,13 @@ impl Operator {
             if let Some((id, Ok(bytes))) = joint.map(|id| (id, view.archive().export(id)))
                 && let Err(ForestError::Rejected(_)) = view.archive().import(&view, id, &bytes)
             {
-                bail!("{} holds a history that the exchange has given up; use a new folder", dir.display());
+                return Err(given_up());
             }
+            is_covered &= tail.as_ref().is_some_and(|tail| tail.is_filed(&view));
+        }
+        if let Some(tail) = tail.filter(|_| !is_covered) {
+            let kept = copied.kept_log.insert(dir.join(format!("{KEPT_LOG}{}", tail.last)));
+            store(kept, &fs::read(dir.join(LOG_FILE))?)?;
         }
         relays.map(|(_, relays)| store(&dir.join(RELAYS_FILE), &relays)).transpose()?;
         store(&dir.join(LOG_FILE), &log).map(|()| copied)

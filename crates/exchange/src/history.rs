@@ -237,10 +237,7 @@ async fn compare(shared: &Shared, head: &Head) -> Finding {
     }
     let is_signed = epoch < view.end();
     let own = match shared.agreement.own_head(epoch) {
-        None if is_signed => {
-            let stored = move || Some(view.epoch(epoch).ok()?.head.head.digest(view.feed()));
-            spawn_blocking(stored).await.ok().flatten()
-        }
+        None if is_signed => shared.outlet.signed_head(epoch).await,
         recent => recent,
     };
     match (own.map(|own| own == head.digest(&shared.feed)), is_signed) {
@@ -251,7 +248,8 @@ async fn compare(shared: &Shared, head: &Head) -> Finding {
     }
 }
 
-/// Asks the operator's relays, and every listed one. This node's list may be old, so it takes theirs meanwhile.
+/// Asks the operator's relays, and every listed one. This node's list may be old, so it takes theirs meanwhile. If it
+/// must `insist` and knows of none, it gives them the same time to call: each hands its list to its upstreams.
 async fn hear_relays(shared: &Shared, insist: bool) -> Shown {
     let (feed, deadline) = (shared.feed, Instant::now() + HEARING_TIME);
     let ask = |relay: String| async move {
@@ -268,8 +266,11 @@ async fn hear_relays(shared: &Shared, insist: bool) -> Shown {
         let relays_changed = server.relays_changed();
         let known = server.relays().into_iter().chain(shared.upstreams.iter().cloned());
         answers.extend(known.filter(|relay| asked.insert(relay.clone())).map(ask));
+        let next = async {
+            if insist && asked.is_empty() { std::future::pending().await } else { answers.next().await }
+        };
         let answer = tokio::select! {
-            answer = timeout_at(deadline, answers.next()) => answer,
+            answer = timeout_at(deadline, next) => answer,
             () = relays_changed => continue,
         };
         let Ok(Some((relay, answer))) = answer else { return shown };

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tickproof_core::{Epoch, Nonce};
+use tickproof_core::{Digest, Epoch, Nonce};
 use tickproof_feed::{Credentials, Limits, Server};
 use tickproof_forest::View;
 use tokio::sync::{mpsc, watch};
@@ -60,6 +60,13 @@ impl Outlet {
     /// What is on offer.
     pub(crate) fn view(&self) -> Option<Arc<View>> {
         self.view.lock().clone()
+    }
+
+    /// The digest of a signed head, unless its file is missing or has expired.
+    pub(crate) async fn signed_head(&self, epoch: Epoch) -> Option<Digest> {
+        let view = self.view().filter(|view| epoch < view.end())?;
+        let read = move || Some(view.epoch(epoch).ok()?.head.head.digest(view.feed()));
+        tokio::task::spawn_blocking(read).await.ok()?
     }
 
     pub(crate) fn is_serving(&self) -> bool {

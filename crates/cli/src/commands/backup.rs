@@ -18,8 +18,14 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { operator, to }: Args) -> Result<()> {
-    let Copied { files, missing_files } = Operator::load(operator)?.backup(&to).await?;
+    let Copied { files, missing_files, kept_log } = Operator::load(operator)?.backup(&to).await?;
     outln!("{} has the exchange's log, and {files} more history files", to.display())?;
+    if let Some(kept) = kept_log {
+        outln!(
+            "the earlier log is now {}, since it may hold trades that no history file does",
+            kept.display()
+        )?;
+    }
     ensure!(
         missing_files == 0,
         "it lacks {missing_files} files that no member could give; repeat this later"

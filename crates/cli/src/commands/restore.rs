@@ -21,7 +21,7 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
-    let Copied { files, missing_files } = tickproof_exchange::restore(&node, &from).await?;
+    let Copied { files, missing_files, .. } = tickproof_exchange::restore(&node, &from).await?;
     outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
     if missing_files > 0 {
         errln!("warning: {missing_files} more are damaged; the node will ask members and relays for them");

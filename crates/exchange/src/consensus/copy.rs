@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
-use openraft::{LogIdOptionExt, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use serde::{Deserialize, Serialize};
 
 use super::folder::{self, Folder};
@@ -11,6 +11,7 @@ use super::local::Consensus;
 use super::log::Log;
 use super::snapshots::Snapshots;
 use super::types::{Entry, SnapshotMeta, Vote};
+use crate::command::Command;
 use crate::halt::Halt;
 
 /// A snapshot, and the committed entries after it.
@@ -41,6 +42,14 @@ impl LogCopy {
 
     pub(crate) fn from_bytes(feed_id: &[u8], bytes: &[u8]) -> Result<Self> {
         folder::unwrap(feed_id, bytes)?.context("it is damaged")
+    }
+
+    /// The commands after the snapshot.
+    pub(crate) fn commands(&self) -> impl DoubleEndedIterator<Item = &Command> {
+        self.entries.iter().filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(command) => Some(command),
+            _ => None,
+        })
     }
 
     /// Fills an empty folder. Until the last step, a node would take it for a lost disk.

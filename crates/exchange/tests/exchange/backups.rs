@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use tickproof_feed::{Config, Follower, inspect, offer_relays};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
@@ -43,18 +44,22 @@ fn lose_the_exchange(cluster: &mut Cluster, relay: &str) {
     cluster.heal();
 }
 
-#[test]
-fn a_restored_exchange_hears_a_relay_that_was_listed_after_init() {
+/// Lists an exchange's first relay, publishes five trades on each side of a backup, and restores that.
+fn restore_with_a_relay_that_was_listed_after_init(is_backup_older: bool) {
     let (mut cluster, address) = (Cluster::start(3), fresh_addresses().address);
     let (file, operator, backup) =
         (cluster.feed_file(), cluster.operator(), cluster.dir.path().join("backup"));
+    let back_up = || {
+        cluster.stream("before").publish(5);
+        cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    };
+    is_backup_older.then(back_up);
     let list = RelayList::sign(&file.feed, &operator.root_key(), 1, vec![address.clone()]);
     for node in &file.upstreams {
         cluster.runtime.block_on(offer_relays(&file.feed, node, &list)).unwrap();
     }
     let _relay = relay(&cluster, &address, Retention::FOR_EVER);
-    cluster.stream("before").publish(5);
-    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    (!is_backup_older).then(back_up);
     cluster.stream("after").publish(5);
     lose_the_exchange(&mut cluster, &address);
 
@@ -62,6 +67,16 @@ fn a_restored_exchange_hears_a_relay_that_was_listed_after_init() {
     cluster.wait_until_all_serve();
     assert_eq!(cluster.status(0).trades, 10, "the relay holds ten acknowledged trades");
     cluster.finish(10);
+}
+
+#[test]
+fn a_restored_exchange_hears_a_relay_that_was_listed_after_init() {
+    restore_with_a_relay_that_was_listed_after_init(false);
+}
+
+#[test]
+fn a_restored_exchange_hears_a_relay_that_was_listed_after_its_backup() {
+    restore_with_a_relay_that_was_listed_after_init(true);
 }
 
 #[test]
@@ -103,18 +118,18 @@ fn a_backup_that_succeeds_has_no_damaged_file() {
     assert_eq!(restore(&mut cluster, &backup), 0, "files that the restore could not read");
 }
 
-/// An exchange that was restored from `backup` after its relay had let go of the pages that came next, and the file
+/// An exchange that was restored from what `back_up` made after its relay had let go of the pages that came next, and the file
 /// with the five trades that were acknowledged just before the backup.
-fn restored_across_a_gap(backup: &str) -> (Cluster, Follower, FileId) {
+fn restored_across_a_gap(back_up: impl FnOnce(&Cluster, &Path)) -> (Cluster, Follower, FileId) {
     let address = fresh_addresses().address;
     let mut cluster = Cluster::init(3, vec![address.clone()]);
     let relay =
         relay(&cluster, &address, Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS });
-    let backup = cluster.dir.path().join(backup);
+    let backup = cluster.dir.path().join("backup");
     ALL.into_iter().for_each(|id| cluster.restart(id));
     cluster.wait_for_compaction();
     let page = cluster.stream("before").publish(5).epoch / PAGE_EPOCHS;
-    cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+    back_up(&cluster, &backup);
     (0..2).for_each(|_| cluster.wait_for_compaction());
     lose_the_exchange(&mut cluster, &address);
     restore(&mut cluster, &backup);
@@ -124,7 +139,9 @@ fn restored_across_a_gap(backup: &str) -> (Cluster, Follower, FileId) {
 
 #[test]
 fn what_lies_before_a_gap_outlives_every_member_and_reaches_a_new_backup() {
-    let (mut cluster, _relay, trades) = restored_across_a_gap("backup");
+    let (mut cluster, _relay, trades) = restored_across_a_gap(|cluster, backup| {
+        drop(cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap())
+    });
     let mut before = cluster.history(0);
     assert!(before.contains_key(&trades), "the restore dropped trades that the backup was to hold");
     let gap = (0..).find(|page| !before.contains_key(&FileId { kind: Kind::Page, page: *page })).unwrap();
@@ -147,4 +164,60 @@ fn what_lies_before_a_gap_outlives_every_member_and_reaches_a_new_backup() {
     for (id, bytes) in before {
         assert!(copy.archive().export(id) == Ok(bytes), "the new backup lacks {id}");
     }
+}
+
+#[test]
+fn a_backup_after_a_false_vouch_leaves_the_lost_trades_where_they_are() {
+    let mut cluster = Cluster::start(3);
+    let (operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
+    let ([a, b, behind], mut stream) = (cluster.roles(), cluster.stream("a"));
+    // The histories are to part within the page that the backup has only in its log.
+    eventually("a page has just begun", || {
+        (2..8).contains(&(cluster.status(behind).next_epoch % PAGE_EPOCHS)).then_some(())
+    });
+    cluster.isolate(&[behind]);
+    stream.publish(5);
+    drop(stream);
+    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+
+    cluster.kill(&ALL);
+    [a, b].into_iter().for_each(|id| cluster.wipe(id));
+    cluster.heal();
+    ALL.into_iter().for_each(|id| cluster.launch(id, true));
+    cluster.wait_until_all_serve();
+    assert_eq!(cluster.status(behind).trades, 0);
+    let again = cluster.runtime.block_on(operator.backup(&backup));
+    assert!(again.unwrap_err().to_string().contains("use a new folder"));
+
+    cluster.kill(&ALL);
+    restore(&mut cluster, &backup);
+    cluster.wait_until_all_serve();
+    assert_eq!(cluster.status(0).trades, 5);
+}
+
+#[test]
+fn a_backup_keeps_the_earlier_log_only_if_no_file_has_its_epochs() {
+    let set_clocks = |cluster: &Cluster, apart_s: i64| {
+        for (id, machine) in &cluster.machines {
+            machine.clock_offset_ns.store(-(*id as i64) * apart_s * 1_000_000_000, Ordering::Relaxed);
+        }
+    };
+    // The feed stands still within a page, so the backup cannot wait for its end.
+    let (cluster, _relay, _) = restored_across_a_gap(|cluster, backup| {
+        eventually("the backup ends within a page", || {
+            set_clocks(cluster, 60);
+            cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap();
+            let end = cluster.status(0).next_epoch;
+            set_clocks(cluster, 0);
+            cluster.wait_until_all_serve();
+            (end % PAGE_EPOCHS != 0).then_some(())
+        })
+    });
+    cluster.wait_for_compaction();
+    let backup = cluster.dir.path().join("backup");
+    let back_up = || cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap().kept_log;
+    let earlier = std::fs::read(backup.join("log")).unwrap();
+    assert!(std::fs::read(back_up().expect("the log was dropped")).unwrap() == earlier);
+    cluster.wait_for_compaction();
+    assert_eq!(back_up(), None);
 }
