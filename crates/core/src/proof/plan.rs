@@ -178,9 +178,10 @@ impl Plan {
 
     /// The last end of a window before the subscriber must have one proven from nothing, if that is ever so.
     ///
-    /// With very many steps in a window it keeps only the total of what has entered, and so cannot let any of it leave.
+    /// With very many steps in a window it keeps only the total of what has entered, and so cannot let any of it leave. So
+    /// it does for a board that tables could answer, whose lanes any relay may choose to send.
     pub fn renewal(&self, schedule: &Schedule) -> Option<u64> {
-        let long = self.uses_bars && self.window / self.step > MAX_PIECES;
+        let long = self.uses_table() || (self.uses_bars && self.window / self.step > MAX_PIECES);
         schedule.last_end(schedule.first + self.window).filter(|_| long)
     }
 

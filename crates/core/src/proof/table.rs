@@ -7,6 +7,10 @@ use super::totals::{Depth, Totals};
 use crate::codec::{Malformed, Reader};
 use crate::{Digest, Hasher, Tag};
 
+/// An era ends with a page once its table has more rows than this, beyond twice the lanes that traded in the page.
+/// So a market of up to this many symbols has one era, and any window of it takes two tables.
+pub const SPARE_ROWS: usize = 16_384;
+
 /// In place of a row's change: a varint follows, of how many more rows than this one are unchanged.
 pub const IDLE_RUN: u64 = 1;
 

@@ -1,5 +1,6 @@
 //! Reads the sums that a filter matches from a ladder, opening only the parts that its bounds fall in.
 
+use super::work::Work;
 use crate::codec::{Encoded, Reader};
 use crate::proof::ladder::{Axis, Coding, Rung, SHORT_RUNGS};
 use crate::proof::node::Node;
@@ -11,11 +12,14 @@ use crate::{Digest, Rejection, Tag};
 
 /// Deeper than any genuine ladder.
 const MAX_DEPTH: u32 = 64;
+/// So many bytes of rungs count as one more node.
+const RUNG_BYTES_A_NODE: usize = 8;
 
 /// Reads the ladders that have a bit in `present`, and passes `each` their digests. Returns the matching trades' sums
 /// if one of them settles the summary `above`.
 pub(super) fn climb_ladders(
     reader: &mut Reader<'_>,
+    work: &mut Work,
     pass: &Pass<'_>,
     present: u8,
     above: Option<(Use, &[u8])>,
@@ -36,6 +40,7 @@ pub(super) fn climb_ladders(
             coding: Coding::new(axis, summary),
             filter: &pass.plan.filter,
             sums: Some(Sums::default()),
+            work,
         };
         each(climb.part(reader, &Rung::whole(axis, summary), 0)?);
         settled = climb.sums;
@@ -47,6 +52,7 @@ struct Climb<'a> {
     coding: Coding,
     filter: &'a Filter,
     sums: Option<Sums>,
+    work: &'a mut Work,
 }
 
 impl Climb<'_> {
@@ -66,10 +72,12 @@ impl Climb<'_> {
         if self.settles(whole) {
             return Ok(Digest::decode(reader)?);
         }
+        let unread = reader.rest().len();
         let short =
             reader.skip(SHORT_RUNGS).then(|| self.coding.lengthen(whole.low, reader.blob()?)).transpose()?;
         let node =
             short.as_ref().map_or_else(|| Node::read(reader), |label| Ok(Node { tag: Tag::Rungs, label }))?;
+        self.work.spend(1 + (unread - reader.rest().len()) / RUNG_BYTES_A_NODE)?;
         let (label, mut floor) = (&mut Reader::new(node.label), whole.low);
         match node.tag {
             Tag::Fork if depth < MAX_DEPTH => {

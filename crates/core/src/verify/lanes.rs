@@ -60,6 +60,9 @@ pub(crate) fn open_lanes<'a>(
             }
             _ => last.unwrap_or_default(),
         };
+        if lanes.len() == root.most_lanes(scope) {
+            return Err(Rejection::Shape("too many lanes"));
+        }
         let lane = read_lane(walk, asked, &held.lanes, end)?;
         if *lane.name > *asked || (!lane.next.is_empty() && *lane.next <= *asked) {
             return Err(Rejection::Shape("a lane is another symbol's"));
@@ -138,6 +141,7 @@ fn follow<'a>(
         walk.closed()?
     } else {
         let (links, scale, mut last) = (walk.reader.length()?, lane.totals.scale, before.close);
+        walk.work.spend(links)?;
         let tick = if links > 0 { walk.reader.signed()?.wrapping_mul(scale.price_unit()) } else { 0 };
         for link in 0..links {
             let prices = Prices::read(last, tick, scale.qty_unit(), walk.reader)?;

@@ -4,6 +4,7 @@ mod ladder;
 mod lanes;
 mod root;
 mod tree;
+mod work;
 
 pub(crate) use lanes::{Lane, Lanes, open_lanes};
 pub(crate) use root::Root;

@@ -3,6 +3,7 @@
 use crate::codec::Reader;
 use crate::evidence::SharedPaths;
 use crate::merkle::{MAX_PATH_STEPS, read_paths};
+use crate::proof::plan::Scope;
 use crate::{Digest, Epoch, Head, Keyring, Rejection, SignedNode};
 
 /// What an update rests on. A head's signature has been checked, and a node's is checked here.
@@ -31,6 +32,15 @@ impl<'a> Root<'a> {
         }
     }
 
+    /// The most lanes that a true proof of `scope` has. No signed node but the first lane's is above all of them.
+    pub fn most_lanes(&self, scope: Scope<'_>) -> usize {
+        match scope {
+            Scope::Named(names) => names.len().max(1),
+            Scope::Market => 1,
+            Scope::Every => self.head().map_or(1, |head| head.lanes as usize),
+        }
+    }
+
     /// Fails unless every one of `leaves` lies beneath it. Unless their paths are shared it reads those, which may
     /// refer to the digests `held`, and returns their *siblings*: the other nodes in them, from left to right.
     pub fn prove(
@@ -41,13 +51,13 @@ impl<'a> Root<'a> {
     ) -> Result<Vec<Digest>, Rejection> {
         let mut siblings = Vec::new();
         let mut top = || {
+            if reader.clone().length()? > MAX_PATH_STEPS * leaves.len().max(1) {
+                return Err(Rejection::Shape("the paths are too long"));
+            }
             let mut used = vec![None; leaves.len()];
             let top = read_paths(reader, leaves, held, |shown| match shown {
                 Ok(at) => used[at] = Some(leaves[at].0),
-                // Only false paths have more, and two of their bytes would take 32.
-                Err(digest) => {
-                    siblings.extend((siblings.len() < MAX_PATH_STEPS * leaves.len()).then_some(digest))
-                }
+                Err(digest) => siblings.extend((!leaves.is_empty()).then_some(digest)),
             })?;
             used.sort_unstable();
             let all = leaves.iter().all(|leaf| used.binary_search(&Some(leaf.0)).is_ok());

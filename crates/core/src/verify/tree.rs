@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::ladder::climb_ladders;
+use super::work::Work;
 use crate::codec::{Encoded, Reader, utf8};
 use crate::merkle::pair;
 use crate::proof::bars::{COLUMNS, read_bar};
@@ -48,8 +49,7 @@ pub(crate) struct Walk<'a, 'r> {
     findings: Vec<Finding<'a>>,
     /// The most findings to keep.
     room: usize,
-    /// In nodes. A true proof has two bytes or more for each, so one-byte nodes make a false one little slower to reject.
-    work_left: usize,
+    pub(super) work: Work,
     /// The summary that was opened last, for the ladders beneath it.
     above: Option<(Use, &'a [u8])>,
     /// Its matching trades, if a ladder has settled them.
@@ -60,18 +60,19 @@ pub(crate) struct Walk<'a, 'r> {
 
 impl<'a, 'r> Walk<'a, 'r> {
     /// Runs `check`, which must compare the walk's digest with a signed one, and then returns the findings.
-    /// A proof with very many is walked twice, so that only a true one can take much memory.
+    /// A proof with very many is walked twice, so that only a true one can take much memory. It opens up to `lanes`.
     pub fn proven<T>(
         pass: Pass<'a>,
+        lanes: usize,
         reader: &'r mut Reader<'a>,
         mut check: impl FnMut(&mut Self) -> Result<T, Rejection>,
     ) -> Result<(T, Vec<Finding<'a>>), Rejection> {
-        let (start, work_left) = (reader.clone(), reader.rest().len() / 2 + MAX_DEPTH as usize);
+        let (start, work) = (reader.clone(), Work::new(reader.rest().len(), lanes));
         let mut walk = Self {
             pass,
             reader,
             findings: Vec::new(),
-            work_left,
+            work,
             room: MAX_UNPROVEN_FINDINGS,
             above: None,
             climbed: None,
@@ -79,7 +80,7 @@ impl<'a, 'r> Walk<'a, 'r> {
         };
         let mut checked = check(&mut walk)?;
         if walk.findings.len() == walk.room {
-            (*walk.reader, walk.room, walk.above, walk.work_left) = (start, usize::MAX, None, work_left);
+            (*walk.reader, walk.room, walk.above, walk.work) = (start, usize::MAX, None, work);
             walk.findings.clear();
             checked = check(&mut walk)?;
         }
@@ -102,8 +103,7 @@ impl<'a, 'r> Walk<'a, 'r> {
             return Err(Rejection::Shape("the tree is too deep"));
         }
         let is_opened_sum = self.reader.skip(OPENED_SUM);
-        let work_left = self.work_left.checked_sub(if is_opened_sum { OPENED_SUM_WORK } else { 1 });
-        self.work_left = work_left.ok_or(Rejection::Shape("too many nodes for its length"))?;
+        self.work.spend(if is_opened_sum { OPENED_SUM_WORK } else { 1 })?;
         if is_opened_sum {
             return self.opened_sum(symbol, epochs, depth);
         } else if let Some(back) = read_short(self.reader, NEAR_LINK) {
@@ -157,7 +157,8 @@ impl<'a, 'r> Walk<'a, 'r> {
             }
             Tag::Ladders => {
                 let (present, above) = (Reader::new(node.label).byte()?, self.above.take());
-                self.climbed = climb_ladders(self.reader, &self.pass, present, above, &mut child)?;
+                self.climbed =
+                    climb_ladders(self.reader, &mut self.work, &self.pass, present, above, &mut child)?;
                 child(self.beside_ladders(symbol, epochs, present & 1 << Axis::Qty as u8 != 0, depth)?);
             }
             Tag::Bar => {

@@ -69,7 +69,7 @@ impl AggregateWindow {
             for (epochs, digest) in lane.pieces.held_before(reach).filter(|(epochs, _)| pass.has_cut(epochs))
             {
                 let mut rest = reader.clone();
-                let ((), findings) = Walk::proven(pass, &mut rest, |walk| {
+                let ((), findings) = Walk::proven(pass, 1, &mut rest, |walk| {
                     if walk.subtree(name, epochs.clone(), 0)? == *digest {
                         Ok(())
                     } else {

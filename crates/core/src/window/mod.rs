@@ -211,10 +211,11 @@ impl Subscription {
                 }
                 let (mut reader, pass, none) = (advance.reader(), advance.entering(), Lanes::default());
                 let before = held.as_ref().filter(|_| method == Method::Held && !renews);
-                let (lanes, findings) = Walk::proven(pass, &mut reader, |walk| match old_head {
-                    Some(head) => format1::open_lanes(walk, head, method, before),
-                    None => open_lanes(walk, root, before.unwrap_or(&none)),
-                })?;
+                let (lanes, findings) =
+                    Walk::proven(pass, root.most_lanes(pass.scope), &mut reader, |walk| match old_head {
+                        Some(head) => format1::open_lanes(walk, head, method, before),
+                        None => open_lanes(walk, root, before.unwrap_or(&none)),
+                    })?;
                 let contents = if let Window::Trades(window) = window {
                     reader.finish()?;
                     window.apply(&advance, findings)?.into_iter().map(Content::Trades).collect()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::{Advance, Groups};
 use crate::codec::{Encoded, Reader};
-use crate::proof::table::{chain_name, column_digest, read_changes, table_digest};
+use crate::proof::table::{SPARE_ROWS, chain_name, column_digest, read_changes, table_digest};
 use crate::proof::tile::{Bar, read_bars, tile_digest, tiling};
 use crate::proof::totals::{Depth, Totals};
 use crate::verify::Root;
@@ -181,7 +181,10 @@ impl Mover<'_, '_> {
         while table.edge < to {
             let edge = table.edge;
             self.hop(table, false)?;
-            if table.edge == edge || table.edge > to || (edge > from && table.era != Some(edge)) {
+            // Only the first era can end with few rows, at an upgrade. More would each have their rows hashed again.
+            let ends_early = table.edge < to && table.era != Some(0) && table.rows.len() <= SPARE_ROWS;
+            if table.edge == edge || table.edge > to || ends_early || (edge > from && table.era != Some(edge))
+            {
                 return Err(Rejection::Shape("a table is out of place"));
             }
         }

@@ -32,4 +32,5 @@ mod timetables;
 mod upgrade;
 mod vectors;
 mod verifier;
+mod work;
 mod world;

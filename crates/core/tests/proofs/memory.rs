@@ -5,6 +5,7 @@ use tickproof_core::codec::Put;
 use tickproof_core::evidence::{Method, Update};
 
 use crate::history::{EPOCHS, FIRST, history, trades};
+use crate::random;
 use crate::world::{World, update};
 
 const FALSE_BYTES: usize = 4 << 20;
@@ -90,4 +91,19 @@ fn a_board_of_sums_is_not_proven_by_lanes() {
         let frame = world.subscribe(&list, FIRST).peek(&world.views[FIRST as usize]).unwrap();
         assert_eq!(world.subscribe(&board, FIRST).offer(FIRST, &update(&frame)).is_ok(), is_taken);
     }
+}
+
+/// A board of prices needs lanes just after an upgrade, and a subscriber cannot know when that was.
+#[test]
+fn a_board_of_prices_that_is_proven_by_lanes_keeps_nothing_for_each_step() {
+    const SYMBOLS: u64 = 50;
+    const WINDOW: u64 = 640;
+    let lines = (0..WINDOW + 40)
+        .flat_map(|epoch| (0..SYMBOLS).map(move |n| format!("{epoch} S{n} {} 1", 1 + epoch % 9)));
+    let world = World::upgraded(random::feed(), &trades(&Vec::from_iter(lines)), WINDOW + 40, 32);
+    let mut client = world.subscribe("SELECT symbol, close FROM trades GROUP BY symbol WINDOW 64s", 32);
+    client.follow(WINDOW).assert_exact();
+    assert!(client.updates.iter().all(|(method, _)| *method == Method::Trees));
+    let memory = -allocation_counter::measure(|| drop(client.subscription)).bytes_current;
+    assert!(memory < (SYMBOLS << 15) as i64, "{memory} bytes");
 }

@@ -21,27 +21,32 @@ fn rejection(query: &str, method: Method, proof: &[u8]) -> Rejection {
     client.offer(FIRST, &Update { id: 0, method, from, to: Epoch(FIRST + 1), proof }).unwrap_err()
 }
 
-fn node(tag: Tag, label: &[u8]) -> Vec<u8> {
+pub fn node(tag: Tag, label: &[u8]) -> Vec<u8> {
     let mut out = Vec::new();
     Node { tag, label }.put(&mut out);
     out
 }
 
 /// The market's lane up to its tree, with no trades.
-fn market_lane(next: &str) -> Vec<u8> {
+pub fn market_lane(next: &str) -> Vec<u8> {
     let mut out = vec![NAMED | WALKED, 0];
     out.put_blob(next.as_bytes());
     [&out[..], &[0; 33]].concat()
 }
 
-#[test]
-fn endless_forks_of_a_ladder_do_not_overflow_the_stack() {
+/// The market's lane up to a ladder by quantity, of two trades of 1 and 9 billionths.
+pub fn above_a_ladder() -> Vec<u8> {
     let mut stats = Stats::of(Seq(1), Price(1), Qty(1));
     stats.merge(&Stats::of(Seq(2), Price(1), Qty(9)));
     let summary = Summary { scale: Scale::new(0, 0), sides: [stats, Stats::EMPTY, Stats::EMPTY] };
     let mut label = Vec::new();
     summary.encode(&mut label);
-    let top = [market_lane(""), node(Tag::Sum, &label), node(Tag::Ladders, &[1])].concat();
+    [market_lane(""), node(Tag::Sum, &label), node(Tag::Ladders, &[1])].concat()
+}
+
+#[test]
+fn endless_forks_of_a_ladder_do_not_overflow_the_stack() {
+    let top = above_a_ladder();
     // The bound falls in the lower part every time, or in the upper.
     for fork in [node(Tag::Fork, &[2 * 9, 0]), [node(Tag::Fork, &[1, 8, 0]), vec![0; 32]].concat()] {
         let (query, proof) = (
@@ -190,7 +195,7 @@ fn a_proof_has_two_bytes_for_each_node_and_six_for_each_summary_that_it_leaves_o
         let list = |child: Vec<u8>| [node(Tag::List, &[50]), child.repeat(50)].concat();
         let proof = [market_lane(""), list(list([nest, trade.clone()].concat()))].concat();
         let why = rejection("SELECT * FROM trades WINDOW 10s", Method::Trees, &proof);
-        assert_eq!(why != Rejection::Shape("too many nodes for its length"), is_allowed, "{why}");
+        assert_eq!(why != Rejection::Shape("more nodes than a true proof has"), is_allowed, "{why}");
     }
 }
 

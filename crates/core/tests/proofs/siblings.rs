@@ -132,7 +132,8 @@ fn a_million_references_take_little_memory() {
     let proof =
         [&update(&frame).proof[..3], &[0x80, 0x80, 0x40, 1, 0], &[3, 1].repeat((1 << 20) - 1)].concat();
     let lie = Update { proof: &proof, ..update(&frame) };
-    let memory =
-        allocation_counter::measure(|| assert_eq!(client.offer(41, &lie), Err(Rejection::WrongRoot)));
+    let memory = allocation_counter::measure(|| {
+        assert_eq!(client.offer(41, &lie), Err(Rejection::Shape("the paths are too long")))
+    });
     assert!(memory.bytes_max < 64 << 10, "{memory:?}");
 }

@@ -11,7 +11,7 @@ use tickproof_core::merkle::pair;
 use tickproof_core::proof::lane::Prices;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::stats::{Scale, Sums};
-use tickproof_core::proof::table::{chain_name, table_digest};
+use tickproof_core::proof::table::{SPARE_ROWS, chain_name, table_digest};
 use tickproof_core::proof::tile::{Bar, read_bars};
 use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Epoch, Format, Hasher, Tag, format1};
@@ -26,9 +26,6 @@ use crate::store::Part;
 use crate::threads::Threads;
 use crate::write::put_bars;
 
-/// An era ends with a page once its table has more rows than this, beyond twice the lanes that traded in the page.
-/// So a market of up to this many symbols has one era, and any window of it takes two tables.
-const SPARE_ROWS: usize = 16_384;
 /// A page's file holds the table at its start at least this often. It does so sooner once the changes since the last
 /// that it holds are as large, so a quiet market stores little.
 const MAX_BASE_PAGES: u64 = 64;

@@ -1,0 +1,83 @@
+//! No timer runs while an update is checked, so a false one that fills a frame must be given up long before its end.
+
+use tickproof_core::codec::Put;
+use tickproof_core::evidence::{MAX_FRAME_BYTES, Method, Update};
+use tickproof_core::proof::lane::NAMED;
+use tickproof_core::proof::node::SHORT_LIST;
+use tickproof_core::{Epoch, Rejection, Tag};
+
+use crate::history::{FIRST, history, trades};
+use crate::shapes::{above_a_ladder, market_lane, node};
+use crate::world::World;
+
+const COUNT: &str = "SELECT count FROM trades WHERE qty > 0.000000005 WINDOW 10s";
+const BOARD: &str = "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 10s";
+const TOO_MUCH: Rejection = Rejection::Shape("more nodes than a true proof has");
+
+/// Why a first window is rejected that begins with `proof`, and is as long as a frame allows.
+fn rejection(query: &str, method: Method, mut proof: Vec<u8>) -> Rejection {
+    let world = World::new(&history(), FIRST + 1);
+    let mut client = world.subscribe(query, FIRST);
+    proof.resize(MAX_FRAME_BYTES, 0);
+    let from = client.subscription.cursor().known;
+    let update = Update { id: 0, method, from, to: Epoch(FIRST + 1), proof: &proof };
+    let mut why = None;
+    let memory = allocation_counter::measure(|| why = client.offer(FIRST, &update).err()).bytes_max;
+    assert!(memory < 32 << 20, "it took {memory} bytes");
+    why.unwrap()
+}
+
+#[test]
+fn millions_of_empty_nodes_are_not_all_hashed() {
+    let list = |child: Vec<u8>| [node(Tag::List, &[255]), child.repeat(255)].concat();
+    let tree = [vec![SHORT_LIST + 2], list(list(list(node(Tag::Empty, &[])))).repeat(2)].concat();
+    assert_eq!(rejection(COUNT, Method::Trees, [market_lane(""), tree].concat()), TOO_MUCH);
+}
+
+#[test]
+fn nor_are_millions_of_rungs_all_read() {
+    let rungs = node(Tag::Rungs, &[0; MAX_FRAME_BYTES - 1000]);
+    assert_eq!(rejection(COUNT, Method::Trees, [above_a_ladder(), rungs].concat()), TOO_MUCH);
+}
+
+#[test]
+fn no_more_lanes_are_read_than_the_head_has() {
+    let mut proof = market_lane("0000000");
+    proof[0] = NAMED;
+    for number in 0..1_200_000 {
+        proof.extend(&market_lane("")[..1]);
+        [number, number + 1].into_iter().for_each(|name| proof.put_blob(format!("{name:07}").as_bytes()));
+        proof.extend([&[0; 33][..], &node(Tag::Empty, &[])].concat());
+    }
+    let query = "SELECT symbol, count FROM trades WHERE qty > 1 GROUP BY symbol WINDOW 10s";
+    assert_eq!(rejection(query, Method::Trees, proof), Rejection::Shape("too many lanes"));
+}
+
+#[test]
+fn nor_more_paths_than_the_leaves_can_have() {
+    let (mut proof, nodes) = ([&[100, 100, 0][..], &[0; 64]].concat(), MAX_FRAME_BYTES / 2 - 100);
+    proof.put_varint(nodes as u64);
+    proof.extend([&[1, 0][..], &[3, 0].repeat(nodes - 1)].concat());
+    assert_eq!(rejection(BOARD, Method::Table, proof), Rejection::Shape("the paths are too long"));
+}
+
+/// Each era may list every symbol again.
+#[test]
+fn a_small_market_has_no_more_eras_than_an_upgrade_makes() {
+    let era = [&[1, 1, 0][..], &[0; 64]].concat();
+    assert_eq!(rejection(BOARD, Method::Table, era.repeat(100)), Rejection::Shape("a table is out of place"));
+}
+
+/// A relay writes 24 MiB of these before it ends an update, and they have the fewest bytes for each node.
+#[test]
+#[ignore = "it takes a minute, and gigabytes"]
+fn the_leanest_trades_of_many_lanes_are_within_the_limit() {
+    const EPOCHS: u64 = 3200;
+    let names = Vec::from_iter((0..800).map(|number| format!("S{number}")));
+    let lines = (0..EPOCHS).flat_map(|epoch| names.iter().map(move |name| format!("{epoch} {name} 0 0")));
+    let world = World::new(&trades(&Vec::from_iter(lines)), EPOCHS);
+    let query = format!("SELECT * FROM trades WHERE symbol IN ('{}') WINDOW 320s", names.join("', '"));
+    let mut client = world.subscribe(&query, EPOCHS - 1);
+    client.catch_up(EPOCHS - 1);
+    assert!(client.updates.iter().any(|(_, bytes)| *bytes > 24 << 20), "{:?}", client.updates);
+}
