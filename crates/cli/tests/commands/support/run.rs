@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -37,6 +38,8 @@ pub struct Run {
 
 impl Run {
     pub fn start(command: &mut Command) -> Self {
+        // A stopped process is hung up on when its group is orphaned, as the test's is if the shell that began it ends.
+        command.process_group(0);
         let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = piped.spawn().unwrap();
         let (stdout, stderr) = (Arc::default(), Arc::default());
