@@ -21,14 +21,18 @@ const NEEDED_BYTES_PER_S: f64 = 30e6;
 /// How long BBR stays after the last loss that called for it.
 const BBR_TIME: Duration = Duration::from_secs(60);
 
+/// What was sent and lost counts less by a factor of e in this time. One look is too short to tell a rare loss from a
+/// frequent one: on a line of 4 ms, a single packet would call for BBR.
+const MEMORY: Duration = Duration::from_secs(10);
+
+/// Where BBR is the default, a program without privileges may ask only for that and for Reno, which has no pauses either.
+const WITHOUT_PAUSES: [&str; 2] = ["cubic", "reno"];
+
 /// A connection that sends small messages at once, and judges its line as it writes.
 pub struct Connection {
     socket: TcpStream,
     looked: Instant,
-    /// The kernel's count at that look.
-    retransmitted: u32,
-    /// Since that look.
-    sent_bytes: usize,
+    line: Line,
     bbr_until: Option<Instant>,
 }
 
@@ -36,13 +40,13 @@ impl Connection {
     /// Takes over a socket that has sent nothing yet.
     pub fn new(socket: TcpStream) -> Self {
         socket.set_nodelay(true).ok();
-        choose(&socket, "cubic");
-        Self { socket, looked: Instant::now(), retransmitted: 0, sent_bytes: 0, bbr_until: None }
+        choose_first(&socket, &WITHOUT_PAUSES);
+        Self { socket, looked: Instant::now(), line: Line::default(), bbr_until: None }
     }
 
     fn look(&mut self) {
-        let (info, now) = (TcpInfo::of(&self.socket), Instant::now());
-        if is_too_lossy(&info, self.sent_bytes, info.retransmitted.wrapping_sub(self.retransmitted)) {
+        let now = Instant::now();
+        if self.line.is_too_lossy(TcpInfo::of(&self.socket), now - std::mem::replace(&mut self.looked, now)) {
             if self.bbr_until.replace(now + BBR_TIME).is_none() && !choose(&self.socket, "bbr") {
                 static SAID: std::sync::Once = std::sync::Once::new();
                 SAID.call_once(|| {
@@ -50,17 +54,40 @@ impl Connection {
                 });
             }
         } else if self.bbr_until.take_if(|until| *until <= now).is_some() {
-            choose(&self.socket, "cubic");
+            choose_first(&self.socket, &WITHOUT_PAUSES);
         }
-        (self.looked, self.retransmitted, self.sent_bytes) = (now, info.retransmitted, 0);
     }
 }
 
-/// Whether CUBIC would carry less than is needed, by Mathis's formula: 1.22 / √loss packets a round trip.
-fn is_too_lossy(line: &TcpInfo, sent_bytes: usize, lost_packets: u32) -> bool {
-    let segment_bytes = f64::from(line.segment_bytes);
-    let loss = f64::from(lost_packets) * segment_bytes / sent_bytes as f64;
-    1.22 * segment_bytes < NEEDED_BYTES_PER_S * line.round_trip.as_secs_f64() * loss.sqrt()
+/// What a connection has lately sent and lost.
+#[derive(Default)]
+struct Line {
+    sent_bytes: f64,
+    lost_packets: f64,
+    /// What the kernel said at the last look.
+    last: TcpInfo,
+}
+
+impl Line {
+    /// Takes in a look. Says whether CUBIC would carry less than is needed, by Mathis's formula: 1.22 / √loss packets a
+    /// round trip.
+    fn is_too_lossy(&mut self, info: TcpInfo, since_last: Duration) -> bool {
+        let last = std::mem::replace(&mut self.last, info);
+        self.lost_packets += f64::from(info.retransmitted.wrapping_sub(last.retransmitted));
+        // A peer that stalls lengthens one look's round trip, and has packets sent again that were never lost.
+        let round_trip =
+            if last.round_trip.is_zero() { info.round_trip } else { info.round_trip.min(last.round_trip) };
+        let segment_bytes = f64::from(info.segment_bytes);
+        // It takes two losses to show a rate.
+        let loss = (self.lost_packets - 1.0).max(0.0) * segment_bytes / self.sent_bytes;
+        let kept = (-since_last.div_duration_f64(MEMORY)).exp();
+        (self.sent_bytes, self.lost_packets) = (self.sent_bytes * kept, self.lost_packets * kept);
+        1.22 * segment_bytes < NEEDED_BYTES_PER_S * round_trip.as_secs_f64() * loss.sqrt()
+    }
+}
+
+fn choose_first(socket: &TcpStream, congestion_controls: &[&str]) {
+    congestion_controls.iter().any(|name| choose(socket, name));
 }
 
 /// False if the system refuses.
@@ -96,7 +123,7 @@ impl AsyncWrite for Connection {
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
         if let Poll::Ready(Ok(bytes)) = written {
-            self.sent_bytes += bytes;
+            self.line.sent_bytes += bytes as f64;
         }
         if self.looked.elapsed() >= LOOK_EVERY {
             self.look();
@@ -117,16 +144,44 @@ impl AsyncWrite for Connection {
     }
 }
 
-#[test]
-fn only_loss_together_with_distance_calls_for_bbr() {
-    let calls = |round_trip_ms, lost_of_2000| {
-        let line = TcpInfo {
-            round_trip: Duration::from_millis(round_trip_ms),
-            segment_bytes: 1448,
-            retransmitted: 0,
-        };
-        is_too_lossy(&line, 2000 * 1448, lost_of_2000)
-    };
-    assert_eq!([calls(120, 0), calls(1, 2), calls(40, 1), calls(2, 10)], [false, false, true, true]);
-    assert!(!is_too_lossy(&TcpInfo::default(), 0, 0), "a system that does not say");
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first look that calls for BBR, of a busy feed's 2,000 packets a look. Each has its round trip and its losses.
+    fn first_call(looks: impl IntoIterator<Item = (u64, u32)>) -> Option<usize> {
+        let (mut line, mut retransmitted) = (Line::default(), 0);
+        looks.into_iter().position(|(round_trip_ms, lost)| {
+            (line.sent_bytes, retransmitted) = (line.sent_bytes + 2000.0 * 1448.0, retransmitted + lost);
+            let round_trip = Duration::from_millis(round_trip_ms);
+            line.is_too_lossy(TcpInfo { round_trip, segment_bytes: 1448, retransmitted }, LOOK_EVERY)
+        })
+    }
+
+    #[test]
+    fn only_loss_together_with_distance_calls_for_bbr() {
+        let calls = [(120, 0), (1, 2), (40, 1), (2, 10)].map(|look| first_call([look; 200]));
+        assert_eq!(calls, [None, None, Some(1), Some(0)]);
+        assert!(!Line::default().is_too_lossy(TcpInfo::default(), LOOK_EVERY), "a system that does not say");
+    }
+
+    #[test]
+    fn a_rare_loss_or_a_stall_of_a_near_peer_does_not() {
+        assert_eq!(first_call((0..1000).map(|look| (4, u32::from(look % 12 == 0)))), None);
+        assert_eq!(first_call((1..1000).map(|look| if look % 100 == 0 { (30, 10) } else { (2, 0) })), None);
+    }
+
+    #[test]
+    fn a_line_that_turns_far_and_lossy_does_within_half_a_second() {
+        assert_eq!(first_call([[(2, 0); 400], [(40, 2); 400]].concat()), Some(401));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_connection_that_may_not_use_the_first_choice_takes_the_next() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        choose_first(&socket, &["none-such", WITHOUT_PAUSES[1]]);
+        assert!(socket2::SockRef::from(&socket).tcp_congestion().unwrap().starts_with(b"reno"));
+    }
 }
