@@ -1,7 +1,7 @@
 //! What simulated subscribers saw, kept raw so that judging it costs nothing during the run.
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::{Answer, Content, Value};
+use tickproof_core::{Answer, Column, Content, Row, Value};
 
 use crate::oracle::Seen;
 
@@ -69,9 +69,16 @@ pub struct Arrival {
 
 /// What a service without proofs would send for a result: 8 bytes for its time and for each number, and the texts.
 pub fn bare_bytes(answer: &Answer) -> u64 {
-    let value = |value: Value<'_>| if let Value::Symbol(symbol) = value { 1 + symbol.len() } else { 8 };
     let content: usize = match answer.content() {
-        Content::Rows(rows) => rows.iter().flat_map(|row| row.values()).map(|(_, cell)| value(cell)).sum(),
+        Content::Rows(rows) => {
+            // Only names are looked at, as working out a VWAP would cost the swarm a division.
+            let names = rows.columns().iter().filter(|column| **column == Column::Symbol).count();
+            let name = |row: Row<'_>| match row.get(Column::Symbol) {
+                Some(Value::Symbol(symbol)) => 1 + symbol.len(),
+                _ => 8,
+            };
+            rows.iter().map(|row| 8 * (rows.columns().len() - names) + names * name(row)).sum()
+        }
         Content::Trades(change) => {
             change.added.iter().map(|trade| 4 * 8 + 3 + trade.symbol.len() + trade.reference.len()).sum()
         }
