@@ -29,7 +29,8 @@ FILTER = (
     "error,openraft=off,tickproof=info,tickproof_feed=trace,"
     "tickproof_feed::serve::door=info,tickproof_exchange::sealer=debug"
 )
-METRICS = ["live_bytes_total", "history_bytes_total", "moves_total", "repairs_total", "missing_files"]
+ASKS = ["moves", "hedges", "repairs"]
+METRICS = ["live_bytes_total", "history_bytes_total", "missing_files", *(f"{what}_total" for what in ASKS)]
 STAGES = ["committed", "built", "recorded", "offered", "body", "received", "rebuilt"]
 # Of so many probes before and after a time, the one with the shortest round trip sets the clock.
 PROBES = 5
@@ -150,10 +151,8 @@ def report(args: argparse.Namespace) -> None:
             "  latest:",
             "; ".join(f"{it.name} {' '.join(spread(delays(it, 'rebuilt')).split())}" for it in worst),
         )
-        moves, repairs = (
-            sum(it.rate(f"{what}_total", start, end) for it in sites) for what in ("moves", "repairs")
-        )
-        print(f"  a second: {moves:.1f} moves, {repairs:.1f} repairs")
+        rates = {what: sum(it.rate(f"{what}_total", start, end) for it in sites) for what in ASKS}
+        print("  a second:", ", ".join(f"{rate:.1f} {what}" for what, rate in rates.items()))
         copies = sum(it.series["bytes"].get(epoch, 0) for it in sites for epoch in epochs) / (end - start)
         feeders = [it for it in operator if it.series["rebuilt"]] or operator
         for what, label in ("live_bytes_total", "without headers"), ("sent", "on the interfaces"):

@@ -49,7 +49,7 @@ async fn follow(file: &FeedFile, address: &str, credentials: Option<&Credentials
     for turn in 1.. {
         let request = match wire::read_reply(&mut socket, usize::MAX).await? {
             Reply::Beat(beat) if !std::mem::replace(&mut follows, true) => {
-                Request::Follow(beat.newest.map(|newest| newest.epoch()))
+                Request::Follow(beat.newest.map_or(Epoch(0), |newest| newest.epoch())..Epoch::MAX)
             }
             Reply::Sent(epoch) => Request::Repair(epoch, u32::MAX),
             _ => Request::Receipt(Receipt { received: 75 * turn, through: 100 * turn }),

@@ -67,6 +67,7 @@ meters! {
     /// What a relay also counts.
     register_following by counter {
         repairs: "Requests for more pieces of an epoch",
+        hedges: "Times that a late epoch was asked of a second upstream",
         moves: "Times that the relay began to follow an upstream",
         checkpoints: "Times that the relay started over from a fetched checkpoint",
     }

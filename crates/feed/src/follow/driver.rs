@@ -178,6 +178,7 @@ impl Driver {
         let (Context { node, sources, progress, .. }, receiver) = (&*self.context, &self.receiver);
         progress.announced.store(receiver.announced().0, Relaxed);
         node.meters.repairs.set(receiver.stats.repairs);
+        node.meters.hedges.set(receiver.stats.hedges);
         node.meters.moves.set(receiver.stats.moves);
         {
             let standing = &mut *node.standing.lock();

@@ -16,8 +16,6 @@ use crate::wire::{
 const REORDERING: Nanos = 2 * MS;
 /// The longest path of a time proof, which leaves room for this node's own tree.
 const MAX_UPSTREAM_STEPS: usize = MAX_PATH_STEPS - 20;
-/// What each epoch multiplies the relay's patience by, down to 1.
-const PATIENCE_DECAY: f64 = 0.98;
 
 impl Receiver {
     /// Runs a step on what an upstream sent, and leaves that upstream if it fails.
@@ -62,7 +60,7 @@ impl Receiver {
             refusal @ (Reply::NoSlot | Reply::Lacking(_)) => {
                 self.upstreams[from].barred_until = now + SECOND;
                 self.upstreams[from].was_full |= refusal == Reply::NoSlot;
-                self.followed.take_if(|followed| *followed == from);
+                self.drop_source(from);
             }
             _ => return Err(Malformed("a reply that a link does not carry").into()),
         }
@@ -185,7 +183,7 @@ impl Receiver {
         }
         if self.chain.next() > before {
             (self.waiting_since, self.progressed_at) = (now, now);
-            self.patience = (self.patience * PATIENCE_DECAY).max(1.0);
+            self.note_first(from, now);
         }
         while let Some(parcel) = self.chain.take() {
             self.upstreams[from].fork = None;

@@ -2,7 +2,7 @@
 //!
 //! A relay links to every upstream, hears each head from all of them, and *follows* one, which sends it the epochs.
 //! Lateness is judged from the upstreams' announcements and not from a clock, so one that is dead, frozen, lying
-//! or slow is left alike, and an exchange that pauses sets nothing off.
+//! or slow is treated alike, and an exchange that pauses sets nothing off.
 
 mod chain;
 mod intake;
@@ -67,6 +67,8 @@ pub enum Output {
 pub struct Stats {
     /// Requests for more pieces.
     pub repairs: u64,
+    /// Times that it asked a second upstream for a late epoch.
+    pub hedges: u64,
     /// Times that it began to follow an upstream.
     pub moves: u64,
 }
@@ -80,9 +82,14 @@ pub struct Receiver {
     /// Its place on the relay list, or any number.
     place: usize,
     followed: Option<usize>,
+    /// Who is asked for each epoch too, until the followed upstream is first with one.
+    second: Option<usize>,
+    /// When it was chosen.
+    hedged_at: Nanos,
+    /// The epochs in a row that others have brought.
+    missed: u64,
     /// Where nonce roots go, if not to the followed upstream.
     detour: Option<usize>,
-    patience: f64,
     /// Since when the next epoch has been awaited from the followed upstream.
     waiting_since: Nanos,
     /// When the newest epoch was first announced.
@@ -120,8 +127,10 @@ impl Receiver {
             upstreams: (0..upstreams).map(|_| Upstream::new()).collect(),
             place: 0,
             followed: None,
+            second: None,
+            hedged_at: now,
+            missed: 0,
             detour: None,
-            patience: 1.0,
             waiting_since: now,
             announced_at: now,
             progressed_at: now,
@@ -171,7 +180,7 @@ impl Receiver {
     /// Notes that a link has ended.
     pub fn handle_closed(&mut self, from: usize) {
         self.upstreams[from].link = None;
-        self.followed.take_if(|followed| *followed == from);
+        self.drop_source(from);
     }
 
     /// Takes a frame from a link's stream.
@@ -233,7 +242,7 @@ impl Receiver {
     /// The upstream that nonce roots go to. When it changes, those that are unanswered should go again.
     pub fn nonce_route(&self) -> Option<usize> {
         let linked = |index: &usize| self.upstreams[*index].link.is_some();
-        self.detour.into_iter().chain(self.followed).chain(self.preferred()).find(linked)
+        self.detour.into_iter().chain(self.second).chain(self.followed).chain(self.preferred()).find(linked)
     }
 
     /// Notes that roots have gone unanswered, so that they take another route if there is one that keeps up.

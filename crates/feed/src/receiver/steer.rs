@@ -1,18 +1,23 @@
 //! Where a relay takes its next epoch from.
+//!
+//! A late epoch is asked of a *second* upstream, and the followed one is left to go on, so whichever is first counts.
+//! The second sends only what it is asked for, a round trip after announcing it. So the followed one is first again
+//! as soon as it recovers, and is left only if it goes on losing in spite of that start.
 
-use tickproof_core::{Epoch, MS, NEVER, Nanos};
+use std::ops::Range;
+
+use tickproof_core::{Epoch, MS, Nanos};
 use tickproof_forest::PAGE_EPOCHS;
 
 use super::upstream::Upstream;
 use super::{Output, RETRY, Receiver, home};
-use crate::wire::Request;
 
 /// How long the followed upstream may take to deliver an epoch, beside a round trip: in pieces, and by a stream that may lose packets.
 const DELIVER_WITHIN: [Nanos; 2] = [120 * MS, 400 * MS];
 /// Waits start again with each piece, but only for so long.
 const DRIP: Nanos = 500 * MS;
-/// Each move doubles the waits, up to this many times, since the relay's own line may be what is slow.
-const MAX_PATIENCE: f64 = 8.0;
+/// A second upstream that is first with this many epochs in a row is followed. That outlasts a machine's usual stall.
+const MOVE_AFTER_EPOCHS: u64 = 4;
 /// A relay further behind than this fetches epochs as history.
 const LIVE_EPOCHS: u64 = 32;
 /// One this far behind starts over from a checkpoint, and fetches the gap as files.
@@ -40,13 +45,47 @@ impl Receiver {
     }
 
     pub(super) fn follow(&mut self, upstream: Option<usize>, now: Nanos) {
+        let next = self.chain.next();
         if let Some(old) = std::mem::replace(&mut self.followed, upstream) {
-            self.upstreams[old].send(&Request::Follow(None));
+            // The next epoch may be on its way already, and the new upstream is a round trip off.
+            self.upstreams[old].ask(next..if upstream.is_some() { next.next() } else { next });
         }
+        self.second.take_if(|second| Some(*second) == upstream);
         if let Some(new) = upstream {
-            self.upstreams[new].send(&Request::Follow(Some(self.chain.next())));
-            (self.waiting_since, self.detour) = (now, None);
+            self.upstreams[new].ask(next..Epoch::MAX);
+            (self.waiting_since, self.detour, self.missed) = (now, None, 0);
             self.stats.moves += 1;
+        } else {
+            self.dismiss_second();
+        }
+    }
+
+    /// Awaits nothing more from an upstream that sends nothing more.
+    pub(super) fn drop_source(&mut self, upstream: usize) {
+        self.followed.take_if(|followed| *followed == upstream);
+        self.second.take_if(|second| *second == upstream);
+    }
+
+    fn dismiss_second(&mut self) {
+        self.second.take().into_iter().for_each(|second| self.upstreams[second].ask(Range::default()));
+    }
+
+    /// Notes which upstream was first with the epoch that was awaited.
+    pub(super) fn note_first(&mut self, first: usize, now: Nanos) {
+        let Some(followed) = self.followed else { return };
+        self.missed = if first == followed { 0 } else { self.missed + 1 };
+        if first == followed {
+            self.dismiss_second();
+        } else if self.missed < MOVE_AFTER_EPOCHS {
+            // It need not send what has come.
+            self.upstreams[followed].ask(self.chain.next()..Epoch::MAX);
+        } else {
+            // Beats show when a slow one has recovered. Only a trial shows that of one whose beats were on time.
+            let upstream = &mut self.upstreams[followed];
+            if upstream.end() >= self.chain.next() && now >= upstream.rests_until {
+                upstream.rest(now);
+            }
+            self.follow(Some(first), now);
         }
     }
 
@@ -88,20 +127,8 @@ impl Receiver {
             if self.fetching.is_none() {
                 self.follow(best, now);
             }
-        } else if let Some(followed) = self.followed.filter(|_| behind > 0)
-            && self.is_due(self.deadline(followed), now)
-        {
-            let rescuer = self.best(now, |index, it| index != followed && may_follow(it) && it.end() > next);
-            // With nobody else to follow, a call can still get what the upstream no longer sends unasked.
-            if rescuer.is_some() || now >= self.waiting_since + 2 * RETRY {
-                // Only a trial shows whether one that announces an epoch also delivers it.
-                if self.upstreams[followed].end() > next {
-                    self.upstreams[followed].rest(now);
-                }
-                self.patience = (self.patience * 2.0).min(MAX_PATIENCE);
-                self.follow(rescuer, now);
-                self.upstreams[followed].barred_until = if rescuer.is_some() { -NEVER } else { now + RETRY };
-            }
+        } else if let Some(followed) = self.followed.filter(|_| behind > 0) {
+            self.hedge(followed, now);
         }
 
         // Replaying from far behind is the way only while no checkpoint is to be had.
@@ -114,15 +141,43 @@ impl Receiver {
         }
     }
 
-    /// When the followed upstream is late with the next epoch.
-    fn deadline(&self, followed: usize) -> Nanos {
-        let Some(link) = &self.upstreams[followed].link else { return self.waiting_since };
+    /// Sees to the next epoch, which some upstream has announced.
+    fn hedge(&mut self, followed: usize, now: Nanos) {
+        let (next, awaited) = (self.chain.next(), self.second.unwrap_or(followed));
+        if let Some(second) = self.second.map(|second| &mut self.upstreams[second])
+            && second.link.as_ref().is_some_and(|link| link.end > link.asked_until.max(next))
+        {
+            second.ask(next..second.end());
+        }
+        let able = |index, it: &Upstream| {
+            ![followed, awaited].contains(&index) && it.end() > next && now >= it.barred_until
+        };
+        let other = self.best(now, able);
+        if self.is_due(self.waiting_since + 2 * RETRY, now) {
+            // With nobody else to follow, a call can still get what the upstream no longer sends unasked.
+            self.upstreams[followed].rest(now);
+            self.upstreams[followed].barred_until = now + RETRY;
+            self.follow(other.or(self.second), now);
+        } else if self.is_due(self.deadline(awaited), now)
+            && let Some(other) = other
+        {
+            self.second.into_iter().for_each(|failed| self.upstreams[failed].rest(now));
+            self.dismiss_second();
+            let upstream = &mut self.upstreams[*self.second.insert(other)];
+            upstream.ask(next..upstream.end());
+            self.hedged_at = now;
+            self.stats.hedges += 1;
+        }
+    }
+
+    /// When an upstream that was asked for the next epoch is late with it.
+    fn deadline(&self, asked: usize) -> Nanos {
+        let Some(link) = &self.upstreams[asked].link else { return self.waiting_since };
         let wait = match link.coded {
             _ if link.end > self.chain.next() => link.round_trip + DELIVER_WITHIN[usize::from(!link.coded)],
             true => link.announce_within(),
             false => DELIVER_WITHIN[0],
         };
-        link.piece_at.clamp(self.waiting_since, self.waiting_since + DRIP)
-            + (wait as f64 * self.patience) as Nanos
+        link.piece_at.clamp(self.waiting_since, self.waiting_since + DRIP).max(self.hedged_at) + wait
     }
 }

@@ -1,6 +1,7 @@
 //! What a relay knows of one upstream, and its end of the link to it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use tickproof_core::{Epoch, MS, NEVER, Nanos, SECOND};
@@ -9,8 +10,8 @@ use tickproof_protocol::Backoff;
 
 use crate::wire::{Assembly, Channel, Fork, Label, Portion, Request};
 
-/// How long an upstream may take to announce an epoch that another has: beside the round trip that a
-/// move costs, and at most.
+/// How long an upstream may take to announce an epoch that another has: beside the round trip that
+/// asking that one costs, and at most.
 const ANNOUNCE_WITHIN: [Nanos; 2] = [12 * MS, 50 * MS];
 /// How long an upstream that failed is passed over. Failures are forgotten after twice the longest.
 const REST: Backoff = Backoff { first: 2 * SECOND, longest: 60 * SECOND };
@@ -52,6 +53,8 @@ pub(super) struct Uplink {
     pub coded: bool,
     /// What the stream has brought of the next epoch that it carries.
     pub parts: Vec<u8>,
+    /// The end of the epochs that it was last asked for.
+    pub asked_until: Epoch,
     /// When some of an epoch last came.
     pub piece_at: Nanos,
     pub assemblies: BTreeMap<Label, Assembly>,
@@ -90,6 +93,12 @@ impl Upstream {
         (self.rests_until, self.failures, self.failed_at) = (now + pause, failures + 1, now);
     }
 
+    /// Asks for these epochs, in place of any others.
+    pub fn ask(&mut self, epochs: Range<Epoch>) {
+        self.link.iter_mut().for_each(|link| link.asked_until = epochs.end);
+        self.send(&Request::Follow(epochs));
+    }
+
     pub fn send(&mut self, request: &Request) {
         if let Some(link) = &mut self.link {
             let frame = request.frame();
@@ -125,6 +134,7 @@ impl Uplink {
             bodies,
             rests,
             parts: Vec::new(),
+            asked_until: Epoch(0),
             piece_at: now,
             receipt_at: now,
             outbox,

@@ -12,6 +12,7 @@ mod line;
 mod path;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -115,9 +116,9 @@ struct Recipient {
     path: Path,
     requests: TokenBucket,
     pace: TokenBucket,
-    /// The next epoch to send, while it follows.
-    cursor: Option<Epoch>,
-    /// The number of the frame that set the cursor, since frames can pass each other.
+    /// The epochs that are still to be sent. It follows while there are any.
+    wanted: Range<Epoch>,
+    /// The number of the frame that asked for those, since frames can pass each other.
     followed_by: u64,
     transfers: BTreeMap<Label, Transfer>,
     /// Whether epochs go in pieces, as the path was last found. If not, its datagrams are probes.
@@ -179,7 +180,7 @@ impl Sender {
 
     /// How many links follow.
     pub fn followers(&self) -> usize {
-        self.links.values().filter(|link| link.cursor.is_some()).count()
+        self.links.values().filter(|link| !link.wanted.is_empty()).count()
     }
 
     /// Sets what later beats say of this node.
@@ -250,7 +251,7 @@ impl Sender {
             path: Path::new(now, self.quiet()),
             requests: TokenBucket::default(),
             pace: TokenBucket::default(),
-            cursor: None,
+            wanted: Range::default(),
             followed_by: 0,
             transfers: BTreeMap::new(),
             coded: false,
@@ -305,27 +306,36 @@ impl Sender {
     }
 
     fn obey(&mut self, key: Key, number: u64, request: Request, now: Nanos) -> Result<(), Malformed> {
-        let holds_slot = |link: &&Recipient| link.rank == Rank::Stranger && link.cursor.is_some();
+        let holds_slot = |link: &&Recipient| link.rank == Rank::Stranger && !link.wanted.is_empty();
         let full = || self.links.values().filter(holds_slot).count() >= self.slots;
         let oldest = self.oldest();
-        let (no_slot, end) = (matches!(request, Request::Follow(Some(_))) && full(), self.end());
+        let (no_slot, end) =
+            (matches!(&request, Request::Follow(range) if !range.is_empty()) && full(), self.end());
         let Some(link) = self.links.get_mut(&key) else { return Ok(()) };
         match request {
             Request::Receipt(receipt) => {
-                let behind = link.cursor.is_some_and(|cursor| cursor < end);
+                let behind = link.wanted.start < link.wanted.end.min(end);
                 self.stats.trips += u64::from(link.path.note(receipt, behind, now));
             }
             Request::Follow(_) if number < link.followed_by => {}
-            Request::Follow(_) if no_slot && link.rank == Rank::Stranger && link.cursor.is_none() => {
+            Request::Follow(_) if no_slot && link.rank == Rank::Stranger && link.wanted.is_empty() => {
                 link.send(key, Reply::NoSlot.frame(), &mut self.outputs);
             }
-            Request::Follow(Some(from)) if from < oldest => {
-                (link.cursor, link.followed_by) = (None, number);
+            Request::Follow(range) if range.start < oldest && !range.is_empty() => {
+                (link.wanted, link.followed_by) = (Range::default(), number);
                 link.send(key, Reply::Lacking(Lack::Expired).frame(), &mut self.outputs);
             }
-            Request::Follow(from) => {
-                (link.cursor, link.followed_by) = (from, number);
-                link.transfers.retain(|_, transfer| transfer.streamed > 0);
+            Request::Follow(mut range) => {
+                link.transfers.retain(|label, transfer| range.contains(&label.0) || transfer.streamed > 0);
+                let is_begun = |epoch| {
+                    [Portion::Rest, Portion::Whole]
+                        .iter()
+                        .any(|it| link.transfers.contains_key(&Label(epoch, *it)))
+                };
+                while is_begun(range.start) {
+                    range.start = range.start.next();
+                }
+                (link.wanted, link.followed_by) = (range, number);
             }
             Request::Repair(label, pieces) => {
                 let idle = |transfer: &&mut Transfer| !transfer.whole && transfer.sent == transfer.goal;
@@ -428,12 +438,12 @@ impl Recipient {
         if let Some((label, transfer)) = unfinished.min_by_key(|(_, transfer)| transfer.streamed == 0) {
             return (!(transfer.whole && self.writing)).then_some(*label);
         }
-        let cursor = self.cursor?;
+        let cursor = (!self.wanted.is_empty()).then_some(self.wanted.start)?;
         let index = usize::try_from(cursor.0.checked_sub(oldest.0)?).ok()?;
         let has_body = self.transfers.contains_key(&Label(cursor, Portion::Body));
         let packed = match recent.get(index) {
             Some(Recent { whole, rest }) => {
-                self.cursor = Some(cursor.next());
+                self.wanted.start = cursor.next();
                 rest.as_ref().filter(|_| has_body).unwrap_or_else(|| whole.packed())
             }
             None => ahead.filter(|body| !has_body && body.signed().epoch() == cursor)?.packed(),

@@ -1,5 +1,7 @@
 //! The frames of both directions.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use tickproof_core::codec::Malformed;
 use tickproof_core::{Delegation, Digest, Epoch, Nonce, TimeProof};
@@ -28,8 +30,8 @@ pub enum Request {
     Answer(Box<Answer>),
     /// Says how the server's datagrams fare, and keeps a link alive.
     Receipt(Receipt),
-    /// Asks on a link for every epoch from this one on, or for no more.
-    Follow(Option<Epoch>),
+    /// Asks on a link for these epochs and no others. One that the request before had asked for too is not sent twice.
+    Follow(Range<Epoch>),
     /// Asks on a link for so many more pieces of an epoch.
     Repair(Label, u32),
     /// Asks on a link for a [`Reply::Time`] for each root.
@@ -43,7 +45,7 @@ pub enum Request {
     /// Calls for a [`Report`].
     Report,
     /// Calls for epochs, each in a reply of its own, up to the first that is lacking.
-    Epochs(std::ops::Range<Epoch>),
+    Epochs(Range<Epoch>),
 }
 
 /// Who is connecting, and what for.
@@ -152,7 +154,7 @@ pub struct Time {
     pub proof: TimeProof,
 }
 
-variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(from), 4 Repair(label, pieces),
+variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed));

@@ -124,7 +124,7 @@ async fn a_bad_request_ends_its_connection_and_nothing_else() {
         let (misplaced, alive) = if link {
             (Request::Checkpoint, Request::Receipt(Receipt::default()))
         } else {
-            (Request::Follow(Some(Epoch(0))), Request::Report)
+            (Request::Follow(Epoch(0)..Epoch::MAX), Request::Report)
         };
         for bytes in [&[0xff; 4][..], &[0; 4], &[1, 0, 0, 0, 99], &too_many_roots, &misplaced.frame()] {
             let (mut socket, mut replies) = (connect(&exchange, link, None).await, 0);
@@ -190,7 +190,7 @@ async fn changed_and_cut_frames_decode_to_an_error_or_to_what_they_say() {
     let exchange = Exchange::small(1);
     let mut socket = connect(&exchange, true, None).await;
     let requests = [
-        Request::Follow(Some(Epoch(0))),
+        Request::Follow(Epoch(0)..Epoch::MAX),
         Request::Repair(Epoch(0).into(), 3),
         Request::Nonces(vec![Digest([3; 32])]),
     ];

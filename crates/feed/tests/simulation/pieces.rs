@@ -77,7 +77,7 @@ fn each_frame_counts_once_by_whichever_path_is_first_and_only_with_the_key() {
     assert_eq!(far.receipt(), Receipt { received: 5, through: 1028 });
     assert_eq!(near.send(&[0; 1400], true), None);
     // A frame is cut from its padding, and with the headers of UDP and IPv4 that fits a tunnel's packet.
-    let (request, mut far) = (Request::Follow(None).frame(), Channel::new(7));
+    let (request, mut far) = (Request::Follow(Default::default()).frame(), Channel::new(7));
     let probe = Bytes::from(Channel::new(7).send(&request, true).unwrap());
     assert_eq!(far.read_datagram(&probe), Ok(Some(Datagram::Frame(0, request))));
     assert!(probe.len() + 28 <= 1420);

@@ -45,7 +45,7 @@ fn so_it_is_where_the_machines_are_not_told_what_their_lines_carry() {
 }
 
 fn is_as_early(told: bool) {
-    let follow = |turn| (turn == 1).then_some(Request::Follow(Some(Epoch(0))));
+    let follow = |turn| (turn == 1).then_some(Request::Follow(Epoch(0)..Epoch::MAX));
     let (honest, usual_copies) =
         beside(told, |_, turn| [receipt(turn, 100)].into_iter().chain(follow(turn)).collect());
     let greedy: [&dyn Fn(Epoch, u64) -> Vec<Request>; 4] = [
@@ -60,12 +60,12 @@ fn is_as_early(told: bool) {
         },
         // They keep starting over.
         &|newest, turn| {
-            vec![receipt(turn, 100), Request::Follow(Some(Epoch(newest.0.saturating_sub(turn % 3))))]
+            vec![receipt(turn, 100), Request::Follow(Epoch(newest.0.saturating_sub(turn % 3))..Epoch::MAX)]
         },
         // They take the stream.
         &|newest, turn| {
             Vec::from_iter(
-                (turn % 10 == 0).then_some(Request::Follow(Some(Epoch(newest.0.saturating_sub(5))))),
+                (turn % 10 == 0).then_some(Request::Follow(Epoch(newest.0.saturating_sub(5))..Epoch::MAX)),
             )
         },
     ];
@@ -87,7 +87,7 @@ fn a_site_that_has_fallen_behind_catches_up_among_rivals() {
         for site in 1..40 {
             world.say(site, 0, &receipt(turn, 100));
             if turn == 1 {
-                world.say(site, 0, &Request::Follow(Some(Epoch(0))));
+                world.say(site, 0, &Request::Follow(Epoch(0)..Epoch::MAX));
             }
         }
         world.run(100 * MS);

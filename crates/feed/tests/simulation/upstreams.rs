@@ -417,7 +417,7 @@ fn a_relay_goes_home_only_once_that_has_been_linked_and_on_time_for_a_while() {
 }
 
 #[test]
-fn the_wait_for_an_upstream_starts_when_another_announces_and_shrinks_again_after_a_move() {
+fn the_wait_for_an_upstream_starts_when_another_announces_and_ends_with_asking_that_one() {
     let (exchange, mut waits) = (&mut Exchange::new(), Vec::new());
     let mut relay = Relay::new(exchange);
     for on_time in [1, 5, 40] {
@@ -429,12 +429,12 @@ fn the_wait_for_an_upstream_starts_when_another_announces_and_shrinks_again_afte
                 .gets_piece(0, &parcel, 0)
                 .waits(100);
         }
-        let (late, moves) = (exchange.sign(10), relay.receiver.stats.moves);
+        let (late, hedges) = (exchange.sign(10), relay.receiver.stats.hedges);
         relay.hears(1, beat(&late));
-        waits.extend((1..100).find(|_| relay.waits(1).receiver.stats.moves > moves));
+        waits.extend((1..100).find(|_| relay.waits(1).receiver.stats.hedges > hedges));
         relay.hears(1, whole(&late)).hears(0, beat(&late)).waits(100);
     }
-    assert_eq!(waits, [12, 22, 19]);
+    assert_eq!((waits, relay.receiver.stats.moves), (vec![12; 3], 1));
 }
 
 #[test]

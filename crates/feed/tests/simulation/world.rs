@@ -93,6 +93,8 @@ pub struct Machine {
     pub frozen: bool,
     /// It gets each epoch this late.
     pub lag: Nanos,
+    /// It gets none before this.
+    pub held_until: Nanos,
     pub sent_bytes: usize,
     wake_at: Nanos,
 }
@@ -168,6 +170,7 @@ impl World {
                 queue: conditions.queue,
                 frozen: false,
                 lag: 0,
+                held_until: 0,
                 sent_bytes: 0,
                 wake_at: NEVER,
             }
@@ -219,6 +222,20 @@ impl World {
             self.closed.push((machine, site));
             self.sites[site].receiver.handle_closed(machine);
             self.poll_site(site);
+        }
+    }
+
+    /// Leaves each site only the link to its home, so that it can ask nobody else.
+    pub fn keep_at_home(&mut self) {
+        let machines = self.machines.len();
+        for site in 0..self.sites.len() {
+            for machine in (0..machines).filter(|machine| *machine != home(site, machines)) {
+                if self.sites[site].rogue.is_none() {
+                    self.closed.push((machine, site));
+                    self.sites[site].receiver.handle_closed(machine);
+                    self.machines[machine].sender.close(key(site));
+                }
+            }
         }
     }
 
@@ -285,7 +302,8 @@ impl World {
                 let signed = self.exchange.sign(self.epoch_bytes);
                 let body = Arc::new(self.exchange.body(&signed));
                 for machine in 0..self.machines.len() {
-                    self.at(now + self.machines[machine].lag, Event::PublishBody(machine, body.clone()));
+                    let Machine { lag, held_until, .. } = self.machines[machine];
+                    self.at(held_until.max(now + lag), Event::PublishBody(machine, body.clone()));
                 }
                 self.committed = Some(signed);
             }
@@ -298,7 +316,8 @@ impl World {
                 self.ahead.into_iter().for_each(|ahead| self.at(now + EPOCH - ahead, Event::Commit));
                 for machine in 0..self.machines.len() {
                     let lag = self.machines[machine].lag + self.random.random_range(0..2 * MS);
-                    self.at(now + lag, Event::Publish(machine, signed.clone()));
+                    let at = self.machines[machine].held_until.max(now + lag);
+                    self.at(at, Event::Publish(machine, signed.clone()));
                 }
                 self.at(now + EPOCH, Event::Sign);
             }
