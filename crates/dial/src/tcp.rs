@@ -9,6 +9,8 @@ use tokio::net::TcpStream;
 pub struct TcpInfo {
     /// Smoothed over the last few packets.
     pub round_trip: Duration,
+    /// The shortest of the last five minutes.
+    pub shortest_trip: Duration,
     /// What a full packet carries.
     pub segment_bytes: u32,
     /// Packets sent again so far. It wraps.
@@ -30,6 +32,7 @@ impl TcpInfo {
         };
         Self {
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            shortest_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
             segment_bytes: info.tcpi_snd_mss,
             retransmitted: info.tcpi_total_retrans,
         }

@@ -154,7 +154,10 @@ mod tests {
         looks.into_iter().position(|(round_trip_ms, lost)| {
             (line.sent_bytes, retransmitted) = (line.sent_bytes + 2000.0 * 1448.0, retransmitted + lost);
             let round_trip = Duration::from_millis(round_trip_ms);
-            line.is_too_lossy(TcpInfo { round_trip, segment_bytes: 1448, retransmitted }, LOOK_EVERY)
+            line.is_too_lossy(
+                TcpInfo { round_trip, segment_bytes: 1448, retransmitted, ..TcpInfo::default() },
+                LOOK_EVERY,
+            )
         })
     }
 

@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tickproof_core::{Nanos, Nonce};
+use tickproof_core::{MS, NEVER, Nanos, Nonce};
 use tickproof_forest::SignedBody;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
@@ -22,6 +22,8 @@ use crate::wire::{self, MAX_REQUEST_BYTES, Parcel, Refusal, Reply, Route, Time, 
 
 /// Frames that wait for a follower's stream: over ten seconds of them. One that takes none for so long is closed.
 const MAX_QUEUED_FRAMES: usize = 1024;
+/// A stream that has carried no epoch for this long has idled: BBR remembers ten round trips.
+const IDLE: Nanos = 400 * MS;
 
 /// The [`Output`]s for a stream.
 enum Queued {
@@ -121,11 +123,18 @@ async fn carry(
         }
     };
     let write = async {
+        let mut streamed_at = -NEVER;
         while let Some(queued) = queued.recv().await {
-            let (Queued::Frame(frame) | Queued::Epoch(frame)) = &queued;
-            wire::write_frame(&mut writer, frame).await?;
-            if let Queued::Epoch(_) = queued {
-                let _ = inputs.send(Input::Written(*key));
+            match queued {
+                Queued::Frame(frame) => wire::write_frame(&mut writer, &frame).await?,
+                Queued::Epoch(frame) => {
+                    if now() > streamed_at + IDLE {
+                        wire::remeasure(writer.as_ref());
+                    }
+                    wire::write_frame(&mut writer, &frame).await?;
+                    streamed_at = now();
+                    let _ = inputs.send(Input::Written(*key));
+                }
             }
         }
         Ok(())

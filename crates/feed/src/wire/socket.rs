@@ -93,6 +93,22 @@ pub(crate) fn round_trip(socket: &TcpStream) -> Duration {
     tickproof_dial::TcpInfo::of(socket).round_trip
 }
 
+/// Has BBR measure a path afresh, as on a new connection. On one that has idled its estimate falls to a twentieth of
+/// the feed's rate, and then takes over a second to rise.
+///
+/// BBR would start from the shortest round trip of the last five minutes, so a path that has since grown is left alone.
+pub(crate) fn remeasure(socket: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    if let (info, socket) = (tickproof_dial::TcpInfo::of(socket), socket2::SockRef::from(socket))
+        && info.round_trip < 2 * info.shortest_trip
+        && socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
+    {
+        let _ = socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(b"bbr"));
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = socket;
+}
+
 /// Acknowledges whatever it reads at once. The sender of a file would take a delayed acknowledgement for a queue,
 /// and the slower it then sent, the longer the delay would be.
 pub(crate) struct Acking<'a>(pub &'a mut TcpStream);
