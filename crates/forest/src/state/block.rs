@@ -13,6 +13,7 @@ use tickproof_core::{Digest, Format, Tag};
 use super::gathered::{Added, Gathered, GatheredBlock};
 use super::past::Past;
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
+use crate::fetch::fetch;
 use crate::ladder::{Both, Ladders, Of, SPAN_HEIGHT, SPAN_TRADES, tally_loose};
 use crate::links::{EMPTY, Strip, chain_base};
 use crate::market::Traded;
@@ -116,7 +117,14 @@ impl Step<'_> {
                 |lane: &Lane| if lane.mask == 0 { 0 } else { 700 + 40 * lane.mask.count_ones() as usize };
             let mut records = Part::with_capacity(job.iter().map(|(((lane, _), _), _)| estimate(lane)).sum());
             let mut counts = Vec::with_capacity(job.len());
-            for (((lane, leaf), past), gathered) in job {
+            let mut rest = job;
+            while let Some((((lane, leaf), past), gathered)) = rest.split_off_first_mut() {
+                // As in gathering, the next two lanes are fetched meanwhile.
+                rest.get(1).and_then(|(_, later)| later.as_deref()).into_iter().for_each(fetch);
+                if let Some(((_, past), Some(next))) = rest.first() {
+                    next.fetch_page();
+                    past.peaks.newest().into_iter().for_each(fetch);
+                }
                 let Some(gathered) = gathered.take() else {
                     records.skip_lane(self.format);
                     continue;

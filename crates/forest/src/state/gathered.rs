@@ -139,10 +139,20 @@ impl Gathered {
         fetch_end(&self.untallied);
         let trades = segment.bytes.len() / TRADE_BYTES;
         if trades > SEGMENT_TRADES as usize || self.untallied.len() + trades >= BATCH_TRADES {
-            fetch(&self.untallied[..]);
-            self.by_qty.iter().for_each(QtyTally::fetch);
-            self.by_price.iter().for_each(PriceTally::fetch);
+            self.fetch_tallies();
         }
+    }
+
+    /// Fetches what ending its page reads.
+    pub fn fetch_page(&self) {
+        self.columns.labels().iter().chain([&self.places]).for_each(|bytes| fetch(&bytes[..]));
+        self.fetch_tallies();
+    }
+
+    fn fetch_tallies(&self) {
+        fetch(&self.untallied[..]);
+        self.by_qty.iter().for_each(QtyTally::fetch);
+        self.by_price.iter().for_each(PriceTally::fetch);
     }
 
     /// Tallies the trades that wait, if the page has enough for ladders, and says whether it has.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::block::{Block, Lane};
 use super::{Changed, Past, State};
-use crate::directory::BLOCK_LANES;
+use crate::directory::{BLOCK_LANES, Leaf, Leaves};
 
 impl State {
     /// Moves the lanes that traded in the page to the first places, the busiest first. Those that they displace take
@@ -25,26 +25,50 @@ impl State {
             return;
         }
 
-        let (lanes, directory, blocks) =
-            (self.names.len() as u32, Arc::make_mut(&mut self.directory), Arc::make_mut(&mut self.blocks));
-        let mut places = Vec::from_iter((0..lanes).map(|lane| directory.places.of(lane)));
-        // Every place that is left is filled again, so pasts are moved. A copy would touch all that they point to.
+        let mut places = Vec::from_iter((0..self.lanes() as u32).map(|lane| self.directory.places.of(lane)));
+        let directory = Arc::make_mut(&mut self.directory);
+        // Every place that is left is filled again, so these are all that change.
+        let mut moved = vec![0u128; directory.blocks.len()];
+        moves
+            .iter()
+            .for_each(|(_, to)| moved[*to as usize / BLOCK_LANES] |= 1 << (*to as usize % BLOCK_LANES));
+        // Each block is unshared once. That is an atomic operation, across which no two moves' cache misses would overlap.
+        let blocks = Arc::make_mut(&mut self.blocks).iter_mut().zip(&mut directory.blocks).zip(&moved);
+        let mut blocks =
+            Vec::from_iter(blocks.map(
+                |((block, leaves), moved)| {
+                    if *moved == 0 { Slots::default() } else { Slots::of(block, leaves) }
+                },
+            ));
+        // Pasts are moved, since a copy would touch all that they point to.
         let lift = |(from, to): (u32, u32)| {
-            let (lane, past) = at_mut(blocks, from);
-            (to, *directory.at(from), *lane, std::mem::take(past))
+            let (leaf, lane, past) = at(&mut blocks, from);
+            (to, *leaf, *lane, std::mem::take(past))
         };
         for (place, leaf, lane, past) in Vec::from_iter(moves.into_iter().map(lift)) {
-            let slots = at_mut(blocks, place);
-            (*slots.0, *slots.1) = (lane, past);
-            (*directory.at_mut(place), places[leaf.lane as usize]) = (leaf, place);
-            changed.mark(place);
+            let slots = at(&mut blocks, place);
+            (*slots.0, *slots.1, *slots.2, places[leaf.lane as usize]) = (leaf, lane, past, place);
+        }
+        for (block, moved) in moved.into_iter().enumerate().filter(|(_, moved)| *moved != 0) {
+            *changed.0.entry(block).or_default() |= moved;
         }
         directory.places.0 = Arc::new(places);
     }
 }
 
-fn at_mut(blocks: &mut [Arc<Block>], place: u32) -> (&mut Lane, &mut Past) {
-    let (block, index) =
-        (Arc::make_mut(&mut blocks[place as usize / BLOCK_LANES]), place as usize % BLOCK_LANES);
-    (&mut block.lanes[index], &mut Arc::make_mut(&mut block.pasts)[index])
+/// What one block holds for each of its places.
+#[derive(Default)]
+struct Slots<'a>(&'a mut [Leaf], &'a mut [Lane], &'a mut [Past]);
+
+impl<'a> Slots<'a> {
+    fn of(block: &'a mut Arc<Block>, leaves: &'a mut Arc<Leaves>) -> Self {
+        let Block { lanes, pasts } = Arc::make_mut(block);
+        Self(&mut Arc::make_mut(leaves).leaves, lanes, Arc::make_mut(pasts).as_mut_slice())
+    }
+}
+
+fn at<'a>(blocks: &'a mut [Slots<'_>], place: u32) -> (&'a mut Leaf, &'a mut Lane, &'a mut Past) {
+    let (Slots(leaves, lanes, pasts), index) =
+        (&mut blocks[place as usize / BLOCK_LANES], place as usize % BLOCK_LANES);
+    (&mut leaves[index], &mut lanes[index], &mut pasts[index])
 }
