@@ -1,4 +1,4 @@
-"""Every member loses what it has signed lately, and only the relays still hold it.
+"""Every member loses what it has signed lately, and only the relays or a backup still hold it.
 
 A restored exchange ends its publishers' streams, and the generator cannot resume. So these come
 after the market, each with a publisher of its own.
@@ -21,13 +21,15 @@ HAND_OUT_S = 2
 
 
 class Disasters:
-    def __init__(self, members: list[Node], recorder: Recorder, changes: Changes) -> None:
-        self._members = members
+    def __init__(self, nodes: list[Node], recorder: Recorder, changes: Changes) -> None:
+        self._members = [node for node in nodes if node.role == "exchange"]
+        self._relays = [node.host for node in nodes if node.role != "exchange"]
         self._recorder = recorder
         self._changes = changes
 
     def play(self, rng: random.Random) -> None:
         plays: list[Callable[[], None]] = [self._restore_a_backup, self._return_to_old_disks]
+        plays += [self._restore_what_no_relay_has]
         for play in rng.sample(plays, len(plays)):
             play()
         self._recorder.publisher("afterwards", RATE, 1).wait(SECONDS)
@@ -36,13 +38,34 @@ class Disasters:
         with self._disaster("restore a backup") as strike:
             self._recorder.wait_for(self._changes.back_up, "a backup")
             strike()
-            for member in self._members:
-                disks.wipe(member.data)
-                argv = [member.argv[0], "restore", "--config", member.argv[-1]]
-                argv += ["--from", str(self._changes.backup)]
-                done = subprocess.run(argv, capture_output=True, text=True, check=False)
-                if done.returncode:
-                    self._recorder.log.add("stuck", what=f"restore failed: {done.stderr}")
+            self._restore()
+
+    def _restore_what_no_relay_has(self) -> None:
+        """A backup holds every trade that was acknowledged before it, even just before.
+
+        The epochs after it have no trades or nonces, so they must be signed the same way again.
+        """
+        recorder, started, what = self._recorder, time.time_ns(), "restore what no relay has"
+        recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
+        for member in self._members:
+            sandbox.cut(f"cut{member.host.group}", member.host, self._relays, "both")
+        publisher = recorder.publisher("backed-up", RATE, 1)
+        publisher.wait(SECONDS)
+        recorder.wait_for(self._changes.back_up, "a backup")
+        for member in self._members:
+            member.kill()
+        dropped = sum(sandbox.mend(f"cut{member.host.group}") for member in self._members)
+        self._restore()
+        self._recover(what, started, hit=dropped > 0 and publisher.acknowledged_bytes() > 0)
+
+    def _restore(self) -> None:
+        for member in self._members:
+            disks.wipe(member.data)
+            argv = [member.argv[0], "restore", "--config", member.argv[-1]]
+            argv += ["--from", str(self._changes.backup)]
+            done = subprocess.run(argv, capture_output=True, text=True, check=False)
+            if done.returncode:
+                self._recorder.log.add("stuck", what=f"restore failed: {done.stderr}")
 
     def _return_to_old_disks(self) -> None:
         with self._disaster("old disks everywhere") as strike:
@@ -77,10 +100,12 @@ class Disasters:
             sizes.append(publisher.acknowledged_bytes())
 
         yield strike
+        self._recover(what, started, hit=sizes[1] > sizes[0])
+
+    def _recover(self, what: str, started: int, hit: bool) -> None:
+        recorder = self._recorder
         for member in self._members:
             member.start()
-        recorder.log.add(
-            "fault", what=what, role="exchange", started=started, hit=sizes[1] > sizes[0]
-        )
+        recorder.log.add("fault", what=what, role="exchange", started=started, hit=hit)
         recorder.wait_until_whole(f"the exchange to recover from: {what}")
         recorder.finish_publishers(after_disaster=True)

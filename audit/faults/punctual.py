@@ -7,7 +7,7 @@ import math
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 from audit.faults import disks, kinds, sandbox, slow
 from audit.faults.cluster import Node
@@ -22,6 +22,8 @@ HAND_OVER_S = 4
 AFTER_A_CUT_S = 6
 AFTER_A_NARROW_LINK_S = AFTER_A_WIPE_S = 10
 AFTER_A_LEADER_S = 3
+AFTER_UDP_S = 10
+"""The 8 s after which a subscriber must try a stream, and 2 s to catch up."""
 
 
 @contextmanager
@@ -32,6 +34,11 @@ def _lost(blow: Blow) -> Iterator[Json]:
     yield {"hit": True, "how": how.name}
     blow.node.kill()
     blow.node.start()
+
+
+def _far(node: Node) -> AbstractContextManager[Json]:
+    """Both its hops have round trips of 40 ms, and lose 0.5% each way."""
+    return sandbox.line(node.host, 0.02, 0.005, math.inf)
 
 
 class Punctual:
@@ -82,10 +89,14 @@ class Punctual:
         return outcome
 
     def far_relay(self, blow: Blow) -> Json:
-        """Both its hops have round trips of 40 ms, and lose 0.5% each way."""
-        far = sandbox.line(blow.node.host, 0.02, 0.005, math.inf)
-        with self._served([blow.node]) as judge, far as outcome:
+        with self._served([blow.node]) as judge, _far(blow.node) as outcome:
             judge("a far relay", 0, 2 * JUDGED_S)
+        return outcome
+
+    def far_relay_without_udp(self, blow: Blow) -> Json:
+        node = blow.node
+        with self._served([node]) as judge, _far(node), sandbox.without_udp(node.host) as outcome:
+            judge("a far relay without UDP", AFTER_UDP_S, 2 * JUDGED_S)
         return outcome
 
     def narrow_relay(self, blow: Blow) -> Json:

@@ -77,6 +77,15 @@ def cut_subscribers(name: str) -> None:
 
 
 @contextmanager
+def without_udp(host: Host) -> Iterator[Json]:
+    """Drops a host's datagrams, both ways. Afterwards says if there were any."""
+    name, outcome = f"firewall{host.group}", {"hit": False}
+    _add_table(name, "input", [f"ip protocol udp {rule} counter drop" for rule in _matches(host)])
+    yield outcome
+    outcome["hit"] = mend(name) > 0
+
+
+@contextmanager
 def line(host: Host, delay_s: float, loss: float, bytes_per_s: float) -> Iterator[Json]:
     """Sends a host's packets, both ways, through one line. Afterwards says if there were any."""
     name, group = f"line{host.group}", host.group

@@ -92,7 +92,7 @@ class Schedule:
     def then(self) -> None:
         """The faults that end every publisher's stream."""
         if self._sandboxed:
-            Disasters(self._members, self._recorder, self._changes).play(self._rng("disasters"))
+            Disasters(self._nodes, self._recorder, self._changes).play(self._rng("disasters"))
 
     def last(self) -> None:
         """The fault that needs a cluster with no client."""
@@ -196,7 +196,7 @@ class Schedule:
         ]
         others: list[Kind] = [scenes.cut_off_every_subscriber, scenes.halt_the_exchange]
         others += [scenes.far_relay, scenes.narrow_relay, scenes.empty_relay]
-        others += [scenes.lose_the_leader, scenes.lose_a_relay]
+        others += [scenes.lose_the_leader, scenes.lose_a_relay, scenes.far_relay_without_udp]
         for kind in _deal(rng, [*of_members, *others, scenes.feeders_fail_in_turn]):
             if recorder.over.wait(rng.uniform(10, 30)):
                 return

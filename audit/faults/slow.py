@@ -68,4 +68,9 @@ def far_link(node: Node, rng: random.Random) -> AbstractContextManager[Json]:
     return sandbox.line(node.host, round_trip_s / 2, loss, math.inf)
 
 
-EVERY_WAY: list[Slowness] = [slow_disk, slow_processor, narrow_link, far_link]
+def no_udp(node: Node, rng: random.Random) -> AbstractContextManager[Json]:
+    """Its feed and its subscribers have to change to streams, and back."""
+    return sandbox.without_udp(node.host)
+
+
+EVERY_WAY: list[Slowness] = [slow_disk, slow_processor, narrow_link, far_link, no_udp]
