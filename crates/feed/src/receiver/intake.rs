@@ -85,11 +85,12 @@ impl Receiver {
         if let Some(link) = &mut upstream.link {
             if end > announced {
                 self.announced_at = now;
-            } else if link.heard
-                && end > link.end
-                && (end < announced || now > self.announced_at + link.announce_within())
-            {
-                upstream.rests_until = upstream.rests_until.max(now + PROBATION);
+            }
+            if link.heard && end > link.end {
+                link.late = end < announced || now > self.announced_at + link.announce_within();
+                if link.late {
+                    upstream.rests_until = upstream.rests_until.max(now + PROBATION);
+                }
             }
             (link.end, link.depth, link.heard) = (link.end.max(end), beat.depth, true);
         }

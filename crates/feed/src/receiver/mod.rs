@@ -82,7 +82,7 @@ pub struct Receiver {
     /// Its place on the relay list, or any number.
     place: usize,
     followed: Option<usize>,
-    /// Who is asked for each epoch too, until the followed upstream is first with one.
+    /// Who is asked for each epoch too, until the followed upstream is first with one that it announced on time.
     second: Option<usize>,
     /// When it was chosen.
     hedged_at: Nanos,

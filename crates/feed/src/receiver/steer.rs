@@ -75,7 +75,10 @@ impl Receiver {
         let Some(followed) = self.followed else { return };
         self.missed = if first == followed { 0 } else { self.missed + 1 };
         if first == followed {
-            self.dismiss_second();
+            // One that is steadily late must race a second that no longer waits for it.
+            if self.upstreams[followed].link.as_ref().is_some_and(|link| !link.late) {
+                self.dismiss_second();
+            }
         } else if self.missed < MOVE_AFTER_EPOCHS {
             // It need not send what has come.
             self.upstreams[followed].ask(self.chain.next()..Epoch::MAX);

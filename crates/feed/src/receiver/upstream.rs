@@ -49,6 +49,8 @@ pub(super) struct Uplink {
     pub depth: Option<u8>,
     /// Whether a beat has come.
     pub heard: bool,
+    /// Whether its newest epoch was announced late.
+    pub late: bool,
     /// Whether its last epoch came in pieces.
     pub coded: bool,
     /// What the stream has brought of the next epoch that it carries.
@@ -128,6 +130,7 @@ impl Uplink {
             end,
             depth,
             heard,
+            late: false,
             coded,
             assemblies,
             repairs,

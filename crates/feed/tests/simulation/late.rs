@@ -106,6 +106,18 @@ fn a_late_epoch_costs_its_site_two_more_copies_at_most() {
 }
 
 #[test]
+fn a_machine_that_is_steadily_late_is_left_even_if_a_request_to_another_would_be_later_still() {
+    for lag in [55, 70, 85, 100, 150] {
+        let mut world = World::new(1, 3, 250_000_000, 3, FAR);
+        world.run(2 * SECOND);
+        world.machines[0].lag = lag * MS;
+        world.run(3 * SECOND);
+        let [longest] = world.delays(20, [1.0]);
+        assert!(longest <= 30 && world.machines[0].sender.followers() == 0, "{lag}: {longest}");
+    }
+}
+
+#[test]
 fn a_frozen_machine_costs_a_site_little_more_than_one_round_trip_however_far_it_is() {
     for round_trip in [40, 120] {
         let mut world = World::new(1, 3, 250_000_000, 6, Conditions { round_trip: round_trip * MS, ..FAR });
