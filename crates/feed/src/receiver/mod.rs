@@ -29,8 +29,6 @@ const PROBATION: Nanos = 250 * MS;
 const MAX_ROUND_TRIP: Nanos = 300 * MS;
 /// How often an upstream is told how its datagrams fare.
 const RECEIPT_EVERY: Nanos = 100 * MS;
-/// A wake-up this late means that the relay did not run, which is no upstream's fault.
-const PAUSED: Nanos = 25 * MS;
 /// A relay whose next epoch has been declined for this long starts over from a checkpoint. It is also the pause
 /// between calls for either.
 const RETRY: Nanos = 500 * MS;
@@ -262,9 +260,6 @@ impl Receiver {
     /// The next thing to do at `now`. After `None`, come back with the next input or at [`Self::poll_timeout`].
     pub fn poll(&mut self, now: Nanos) -> Option<Output> {
         self.queued().or_else(|| {
-            if now > self.wake_at + PAUSED {
-                self.waiting_since = now;
-            }
             self.wake_at = NEVER;
             self.steer(now);
             self.tend_links(now);

@@ -309,14 +309,10 @@ impl Sender {
         let holds_slot = |link: &&Recipient| link.rank == Rank::Stranger && !link.wanted.is_empty();
         let full = || self.links.values().filter(holds_slot).count() >= self.slots;
         let oldest = self.oldest();
-        let (no_slot, end) =
-            (matches!(&request, Request::Follow(range) if !range.is_empty()) && full(), self.end());
+        let no_slot = matches!(&request, Request::Follow(range) if !range.is_empty()) && full();
         let Some(link) = self.links.get_mut(&key) else { return Ok(()) };
         match request {
-            Request::Receipt(receipt) => {
-                let behind = link.wanted.start < link.wanted.end.min(end);
-                self.stats.trips += u64::from(link.path.note(receipt, behind, now));
-            }
+            Request::Receipt(receipt) => self.stats.trips += u64::from(link.path.note(receipt, now)),
             Request::Follow(_) if number < link.followed_by => {}
             Request::Follow(_) if no_slot && link.rank == Rank::Stranger && link.wanted.is_empty() => {
                 link.send(key, Reply::NoSlot.frame(), &mut self.outputs);
@@ -449,13 +445,7 @@ impl Recipient {
             None => ahead.filter(|body| !has_body && body.signed().epoch() == cursor)?.packed(),
         };
         let needed = packed.needed().filter(|_| self.coded);
-        // To a follower that is catching up, the line's room is worth more than the round trip of a repair.
-        let is_live = index + 2 >= recent.len();
-        let goal =
-            needed.map_or(
-                1,
-                |needed| if is_live { self.path.pieces_for(needed) } else { fewest_pieces_for(needed) },
-            );
+        let goal = needed.map_or(1, |needed| self.path.pieces_for(needed));
         let transfer = Transfer {
             packed: packed.clone(),
             sent: 0,

@@ -25,8 +25,6 @@ const PACES: [f64; 3] = [2e6, 32e6, 112e6];
 const SLOWING: f64 = 0.8;
 /// Any other sample raises it by this share for each clean one in a row, counting at most so many.
 const QUICKENING: (f64, u32) = (0.001, 50);
-/// It raises it by this share while epochs wait for the follower.
-const CATCHING_UP: f64 = 0.1;
 /// The breaker trips at this loss, or when no receipt shows a new datagram for so long.
 const BREAKING_LOSS: f64 = 0.3;
 const BREAKING_SILENCE: Nanos = 500 * MS;
@@ -65,9 +63,8 @@ impl Path {
         }
     }
 
-    /// Takes a follower's word, which can only harm that follower, who may be `behind`. Says whether it tripped
-    /// the breaker.
-    pub fn note(&mut self, receipt: Receipt, behind: bool, now: Nanos) -> bool {
+    /// Takes a follower's word, which can only harm that follower. Says whether it tripped the breaker.
+    pub fn note(&mut self, receipt: Receipt, now: Nanos) -> bool {
         let in_use = self.takes_pieces(now);
         if receipt.through > self.through {
             (self.through, self.carried_at) = (receipt.through, Some(now));
@@ -86,8 +83,7 @@ impl Path {
             && lost as f64 > most_lost(sent as f64 * self.loss.clamp(PLANNED_LOSS[0], RANDOM_LOSS));
         self.loss += (share - self.loss) * sent as f64 / sent.saturating_add(SAMPLE[1]) as f64;
         self.clean = if share > CROWDED { 0 } else { QUICKENING.1.min(self.clean + 1) };
-        let quickening = if behind { CATCHING_UP } else { QUICKENING.0 * f64::from(self.clean) };
-        let step = if crowded { SLOWING * (1.0 - share) } else { 1.0 + quickening };
+        let step = if crowded { SLOWING * (1.0 - share) } else { 1.0 + QUICKENING.0 * f64::from(self.clean) };
         self.bytes_per_s = (self.bytes_per_s * step).clamp(PACES[0], PACES[2]);
         if self.loss < BREAKING_LOSS {
             return false;
