@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
     let (place, results) = (replay.checked_bytes(), printer.results);
     let extents = replay.finish().map_err(|error| failure(&args.recording, error, place, results))?;
     extents.iter().for_each(|extent| errln!("{}", describe(extent, &file.feed)));
-    errln!("verified {results} results");
+    errln!("verified {results} result{}", if results == 1 { "" } else { "s" });
     Ok(())
 }
 

@@ -102,7 +102,7 @@ async fn trade(cluster: &Cluster, show: &Mutex<Show>) -> Result<()> {
 
 /// Plays a subscriber, who knows the public feed file and nothing else.
 async fn subscribe(cluster: &Cluster, show: &Mutex<Show>) -> Result<()> {
-    // In order, so that it starts at the relay that is going to lie.
+    // In order, so that it changes relays only for a fault.
     let mut client =
         Client::direct(Options { choice: Choice::InOrder, ..Options::new(&cluster.feed_file()) });
     for query in QUERIES {

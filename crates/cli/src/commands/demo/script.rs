@@ -12,9 +12,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::show::{Kind, Show};
 
-/// The relay that lies.
-const LIAR: usize = 0;
-
 /// The time from one act to the next, unless the demo is too short for that.
 const ACT: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(20);
@@ -37,14 +34,24 @@ pub async fn play(cluster: &Arc<Cluster>, show: &Mutex<Show>, length: Option<Dur
 
     served_by_other_than(None).await;
     sleep_until(start + act).await;
-    cluster.lie(LIAR, Some(Mode::Drop))?;
-    let liar = name(Node::Relay(LIAR));
-    show.lock().lying.insert(liar.clone(), Mode::Drop);
-    show.lock().note(Kind::Fault, format!("{liar} now hides a trade, and builds a proof that leaves it out"));
+    // On a busy machine the subscriber may leave a relay before it has heard the lie.
+    let liar = loop {
+        let relay = served_by_other_than(None).await;
+        let liar = name(Node::Relay(relay));
+        cluster.lie(relay, Some(Mode::Drop))?;
+        show.lock().lying.insert(liar.clone(), Mode::Drop);
+        show.lock()
+            .note(Kind::Fault, format!("{liar} now hides a trade, and builds a proof that leaves it out"));
+        served_by_other_than(Some(relay)).await;
+        if show.lock().shunned.contains(&liar) {
+            break relay;
+        }
+        cluster.lie(relay, None)?;
+        show.lock().lying.remove(&liar);
+    };
 
-    served_by_other_than(Some(LIAR)).await;
     sleep_until(start + act * 2).await;
-    let relay = served_by_other_than(Some(LIAR)).await;
+    let relay = served_by_other_than(Some(liar)).await;
     let victim = Node::Relay(relay);
     cluster.kill(victim)?;
     show.lock().killed(&name(victim), "the relay in use");
