@@ -29,7 +29,7 @@ use crate::shared::Shared;
 /// proportion to its length. The longest is well within the time for which `members replace` waits.
 const LOOK_EVERY: Backoff = Backoff { first: 250 * MS, longest: 30 * SECOND };
 
-/// How long a member has to send one file: the largest that a message holds, at 10 MB/s.
+/// How long a member has to send one file: the largest, at 16 MB/s.
 const FILE_TIME: Duration = Duration::from_secs(100);
 
 /// What a member is asked, with each [`FileId`] encoded.

@@ -12,8 +12,11 @@ use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, Head, Keyring};
-use tickproof_feed::{Report, inspect, newest_page};
+use tickproof_core::{Epoch, Head, Keyring, SignedHead};
+use tickproof_feed::wire::MAX_EPOCH_BYTES;
+use tickproof_feed::{MAX_DATA_BYTES, Report, decode, inspect, packed_checkpoint, packed_epochs};
+use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -30,8 +33,9 @@ const REDIAL: Duration = Duration::from_millis(50);
 /// How often a running exchange asks the relays.
 const HEAR_EVERY: Duration = Duration::from_secs(5);
 
-/// How long one relay has to hand over its newest page.
+/// How long one relay has to hand over its newest checkpoint, and again for the epochs after it.
 const FETCH_TIME: Duration = Duration::from_secs(30);
+const LATE: &str = "no answer in time";
 
 /// How long it is asked before the next is too.
 const HEAD_START: Duration = Duration::from_millis(500);
@@ -113,9 +117,10 @@ async fn start_from_cold(shared: &Shared, term: Term, shown: &mut Shown) -> Resu
 /// The first page that reaches the head of the first of `relays`, or failing that the newest that any hands over. So one
 /// that is silent, or gives a little at a time, holds up no other.
 async fn fetch_newest(shared: &Shared, relays: &[(&String, &Head)]) -> Option<Command> {
+    let unpacking = &Arc::default();
     let mut pages = FuturesUnordered::from_iter((0..).zip(relays).map(|(place, (relay, _))| async move {
         sleep(HEAD_START * place).await;
-        let page = fetch(shared, relay).await;
+        let page = fetch(shared, relay, unpacking).await;
         page.inspect_err(|error| tracing::warn!(relay, "cannot take history back: {error:#}")).ok()
     }));
     let (wanted, mut newest) = (rank(relays.first()?.1), None);
@@ -132,29 +137,45 @@ fn rank(head: &Head) -> (u32, Epoch) {
     (head.serial, head.epoch)
 }
 
-/// The relay's newest head and the command that takes back its page, if that verifies and is new.
-async fn fetch(shared: &Shared, relay: &str) -> Result<(Head, Command)> {
-    let (checkpoint, epochs) =
-        timeout(FETCH_TIME, newest_page(&shared.feed, relay)).await.context("no answer in time")??;
-    let (own, mut keyring) = (shared.outlet.view().context("starting")?, Keyring::new(shared.feed, 0));
+/// The relay's newest head and the command that takes back its page, if that verifies and is new. An entry that one node
+/// could not apply would stop them all.
+async fn fetch(shared: &Shared, relay: &str, unpacking: &Arc<Mutex<()>>) -> Result<(Head, Command)> {
+    let (feed, own) = (shared.feed, shared.outlet.view().context("starting")?);
     let signed = own.latest().map(|latest| latest.head);
-    // An entry that one node could not apply would stop them all.
-    let (view, command) = spawn_blocking(move || -> Result<_> {
-        let mut view = own.at(checkpoint.as_ref(), &mut keyring)?;
-        for epoch in &epochs {
-            epoch.check(&mut keyring)?;
-            view = view.follow(Arc::clone(epoch), &mut keyring)?;
-        }
-        let same_epoch = signed.and_then(|own| epochs.iter().find(|it| it.epoch() == own.head.epoch));
-        ensure!(same_epoch.is_none_or(|it| Some(it.head) == signed), "it holds another history");
-        let checkpoint = checkpoint.map(|checkpoint| checkpoint.to_bytes().into());
-        let epochs = epochs.iter().map(|epoch| epoch.to_bytes().into()).collect();
-        Ok((view, Command::TakeBack { checkpoint, epochs }))
+    let packed = timeout(FETCH_TIME, packed_checkpoint(&feed, relay)).await.context(LATE)??;
+    let (mut view, checkpoint, mut keyring) = in_turn(unpacking, move || {
+        let checkpoint: Option<Checkpoint> =
+            packed.map(|packed| decode(&packed, MAX_DATA_BYTES)).transpose()?;
+        let mut keyring = Keyring::new(feed, 0);
+        Ok((own.at(checkpoint.as_ref(), &mut keyring)?, checkpoint, keyring))
     })
-    .await??;
+    .await?;
+    let rest_of_page = view.end()..Epoch(view.end().0 + PAGE_EPOCHS - 1);
+    let packed = timeout(FETCH_TIME, packed_epochs(&feed, relay, rest_of_page)).await.context(LATE)??;
+    let (view, command) = in_turn(unpacking, move || {
+        let mut epochs = Vec::new();
+        for packed in packed {
+            let epoch: Arc<SignedEpoch> = Arc::new(decode(&packed, MAX_EPOCH_BYTES)?);
+            view = view.follow(epoch.clone(), &mut keyring)?;
+            let is_other = |own: SignedHead| own.head.epoch == epoch.epoch() && own != epoch.head;
+            ensure!(!signed.is_some_and(is_other), "it holds another history");
+            epochs.push(epoch.to_bytes().into());
+        }
+        Ok((view, Command::TakeBack { checkpoint: checkpoint.map(|it| it.to_bytes().into()), epochs }))
+    })
+    .await?;
     let newest = view.latest().context("it has no epoch")?.head.head;
     ensure!(compare(shared, &newest).await == Finding::Lacking, "it has nothing new");
     Ok((newest, command))
+}
+
+/// Unpacks and checks what one relay has sent, while no other's is. A few false bytes can unpack to gigabytes.
+async fn in_turn<T: Send + 'static>(
+    unpacking: &Arc<Mutex<()>>,
+    check: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let turn = unpacking.clone().lock_owned().await;
+    spawn_blocking(move || (check(), turn).0).await?
 }
 
 /// Commits each head that a majority builds, upon which the nodes sign it.

@@ -16,7 +16,7 @@ use crate::admin::{NodeStatus, Order};
 use crate::consensus::{NOT_LEADING, UNFINISHED};
 use crate::files::{self, FEED_FILE, FolderLock, NodeFile, NodeFiles, OperatorFile};
 use crate::member::NodeId;
-use crate::peer::GREETING_TIME;
+use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES};
 
 /// How long a node has to report its status.
 const STATUS_TIME: Duration = Duration::from_secs(1);
@@ -276,7 +276,7 @@ impl OrderLink<'_> {
                 timeout(GREETING_TIME, call).await.context("no answer in time")??
             }
         };
-        link.incoming.allow(u32::MAX as usize);
+        link.incoming.allow(MAX_MESSAGE_BYTES);
         link.outgoing.send(order).await?;
         let answer = timeout(ORDER_TIME, link.incoming.receive()).await.context("no answer in time")?;
         let answer: Result<T, String> = answer?;

@@ -18,8 +18,8 @@ use tokio::time::{sleep, timeout};
 use crate::host::Host;
 use crate::member::{Member, Members, NodeId};
 
-/// The largest message between members, which a snapshot must fit in.
-pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
+/// The largest message between members, which a snapshot of the most symbols must fit in: all that a length can say.
+pub(crate) const MAX_MESSAGE_BYTES: usize = u32::MAX as usize;
 
 /// How long a caller has for its handshake, and then for its first request.
 pub(crate) const GREETING_TIME: Duration = Duration::from_secs(5);

@@ -1,12 +1,13 @@
 //! The node's TLS port: authenticates each caller, and serves it as what it proved to be.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use futures_util::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tickproof_publisher::link::{Connection, Link, Outgoing};
@@ -15,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::ledger::MAX_LIVE_STREAMS;
 use crate::member::NodeId;
 use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, SPARE_LIFE, Service};
 use crate::shared::Shared;
@@ -24,8 +26,11 @@ use crate::{admin, gaps, ingest, nonce_roots};
 /// nothing cannot keep members out.
 const MAX_HANDSHAKES: usize = 512;
 
-/// Authenticated connections, well within a process's open files.
+/// No publisher is let in beyond this many connections, which is well within a process's open files.
 const MAX_CONNECTIONS: usize = 4096;
+
+/// Those of one certificate, revoked or not: as many as it may have streams, and as many again that are turned away.
+const MAX_PUBLISHER_CONNECTIONS: usize = 2 * MAX_LIVE_STREAMS;
 
 /// A member's connection that is idle for this long is closed.
 const IDLE_TIME: Duration = Duration::from_secs(3600);
@@ -33,6 +38,7 @@ const IDLE_TIME: Duration = Duration::from_secs(3600);
 pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer: Answerer) {
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
     let (mut recent, mut outdated) = (VecDeque::new(), BTreeSet::new());
+    let mut publishers = BTreeMap::<u64, Arc<()>>::new();
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
@@ -50,8 +56,18 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
                 }
             },
             Some(finished) = handshakes.join_next() => match finished {
-                Ok(Ok((_, Ok((identity, link))))) if connections.len() < MAX_CONNECTIONS => {
-                    connections.spawn(serve(shared.clone(), identity, link));
+                Ok(Ok((_, Ok((identity, link))))) => {
+                    let counted = match identity {
+                        Identity::Publisher(id) => Some(publishers.entry(id).or_default().clone()),
+                        Identity::Node(_) | Identity::Operator => None,
+                    };
+                    // The map holds one more.
+                    let is_too_many = |counted: &Arc<()>| {
+                        Arc::strong_count(counted) > MAX_PUBLISHER_CONNECTIONS + 1 || connections.len() >= MAX_CONNECTIONS
+                    };
+                    if !counted.as_ref().is_some_and(is_too_many) {
+                        connections.spawn(serve(shared.clone(), identity, link).map(|()| drop(counted)));
+                    }
                 }
                 Ok(Ok((from, Err(error)))) if error.kind() == io::ErrorKind::Unsupported => {
                     let is_news = outdated.len() < MAX_HANDSHAKES && outdated.insert(from.ip());

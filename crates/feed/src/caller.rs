@@ -2,14 +2,13 @@
 
 use std::fmt::Display;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tickproof_core::codec::{Encoded, Malformed};
 use tickproof_core::{Epoch, Feed, MS, NEVER, Nanos, Rejection, SECOND};
-use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch};
+use tickproof_forest::PAGE_EPOCHS;
 use tickproof_protocol::RelayList;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -19,7 +18,7 @@ use crate::pace::now;
 use crate::wire::{self, Acking, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
 
 /// The longest checkpoint or file: a page of the longest epochs.
-pub(crate) const MAX_DATA_BYTES: usize = PAGE_EPOCHS as usize * MAX_EPOCH_BYTES;
+pub const MAX_DATA_BYTES: usize = PAGE_EPOCHS as usize * MAX_EPOCH_BYTES;
 /// How long a call runs alone before another source is asked too. It doubles with each call that is running, since
 /// the caller's own line may be what is slow.
 const HEAD_START: Duration = Duration::from_secs(5);
@@ -175,23 +174,24 @@ pub async fn offer_relays(feed: &Feed, address: &str, list: &RelayList) -> Resul
         .await
 }
 
-/// The newest checkpoint of the node at `address`, and the epochs that it holds after that. Nothing is checked.
-pub async fn newest_page(
-    feed: &Feed,
-    address: &str,
-) -> Result<(Option<Checkpoint>, Vec<Arc<SignedEpoch>>), CallError> {
+/// The newest checkpoint of the node at `address`, if it has one, still packed.
+pub async fn packed_checkpoint(feed: &Feed, address: &str) -> Result<Option<bytes::Bytes>, CallError> {
     let socket = &mut wire::connect(address, (feed.id, 0), false, None).await?;
-    let checkpoint = match ask(socket, &Request::Checkpoint).await? {
-        Reply::Data(packed) => Some(decode::<Checkpoint>(&packed, MAX_DATA_BYTES).map_err(invalid)?),
-        _ => None,
-    };
-    let (first, mut epochs) = (checkpoint.as_ref().map_or(Epoch(0), |it| it.epoch().next()), Vec::new());
-    read_epochs(socket, first..Epoch(first.0 + PAGE_EPOCHS - 1), |_, packed| epochs.push(packed)).await?;
-    let epochs = epochs.iter().map(|packed| decode(packed, MAX_EPOCH_BYTES).map(Arc::new));
-    Ok((checkpoint, epochs.collect::<Result<_, _>>().map_err(invalid)?))
+    Ok(if let Reply::Data(packed) = ask(socket, &Request::Checkpoint).await? { Some(packed) } else { None })
 }
 
-pub(crate) fn decode<T: Encoded>(packed: &[u8], limit: usize) -> Result<T, Malformed> {
+/// The epochs of `range` that it holds, up to the first that it lacks, still packed.
+pub async fn packed_epochs(
+    feed: &Feed,
+    address: &str,
+    range: Range<Epoch>,
+) -> Result<Vec<bytes::Bytes>, CallError> {
+    let (mut socket, mut epochs) = (wire::connect(address, (feed.id, 0), false, None).await?, Vec::new());
+    read_epochs(&mut socket, range, |_, packed| epochs.push(packed)).await.map(|_| epochs)
+}
+
+/// Unpacks and reads what a node has sent, if it is no longer than `limit`. Nothing is checked.
+pub fn decode<T: Encoded>(packed: &[u8], limit: usize) -> Result<T, Malformed> {
     T::from_bytes(&unpack(packed, limit)?)
 }
 

@@ -21,7 +21,9 @@ mod serve;
 mod server;
 pub mod wire;
 
-pub use caller::{inspect, newest_page, offer_relays, read_epochs};
+pub use caller::{
+    MAX_DATA_BYTES, decode, inspect, offer_relays, packed_checkpoint, packed_epochs, read_epochs,
+};
 pub use credentials::{Credentials, CredentialsError, Holder};
 pub use fill::Filler;
 pub use follow::{Config, Event, Follower, StartError};

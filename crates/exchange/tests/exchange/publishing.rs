@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use tickproof_core::{MAX_EPOCH_SYMBOLS, Price, Qty, Side, Submission};
 use tickproof_forest::PAGE_EPOCHS;
@@ -11,6 +12,7 @@ use tickproof_publisher::tls::{Caller, Identity};
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
 
@@ -256,4 +258,28 @@ fn a_publisher_of_many_files_can_resume_new_ones_and_keeps_its_quiet_stream() {
     assert_eq!(quiet.publish(1).first_row, 2);
     let forgotten = cluster.runtime.block_on(Publisher::open(&file, "first", resume)).err().unwrap();
     assert!(forgotten.to_string().contains("cannot be resumed"), "{forgotten}");
+}
+
+/// A revoked certificate still passes the handshake, and its connections could fill the room that members need.
+#[test]
+fn silent_connections_of_one_certificate_are_few() {
+    let cluster = Cluster::start(1);
+    let file = cluster.publisher_file();
+    let caller = Caller::new(&file.tls, Identity::Publisher(file.id)).unwrap();
+    let call = || async {
+        caller.call(connect_tcp(&cluster.machines[&0].address).await.unwrap(), None).await.unwrap()
+    };
+    // The oldest is closed too if the machine stalls for as long as a greeting may take.
+    eventually("the newest is closed while the oldest is open", || {
+        cluster.runtime.block_on(async {
+            let mut links = Vec::new();
+            for _ in 0..200 {
+                links.push(call().await);
+            }
+            links[199].incoming.receive::<Reply>().await.err()?;
+            timeout(Duration::from_millis(100), links[0].incoming.receive::<Reply>()).await.err()
+        })
+    });
+    cluster.stream("a").publish(5);
+    cluster.finish(5);
 }

@@ -4,7 +4,9 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server};
+use parking_lot::Mutex;
+use tickproof_feed::wire::{MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame};
+use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server, inspect};
 use tickproof_forest::View;
 use tokio::io::{AsyncReadExt, copy};
 
@@ -68,4 +70,35 @@ pub fn stalling_relay(cluster: &Cluster, address: &str, source: &str) {
             });
         }
     });
+}
+
+/// A relay at `address` that shows the head of the one at `source`, and hands over `checkpoint`. Returns what it is asked.
+pub fn relay_with_checkpoint(
+    cluster: &Cluster,
+    address: &str,
+    source: &str,
+    checkpoint: &[u8],
+) -> Arc<Mutex<Vec<Request>>> {
+    let report = cluster.runtime.block_on(inspect(&cluster.feed_file().feed, source)).unwrap();
+    let (report, data) = (Reply::Report(report.into()).frame(), Reply::Data(pack(checkpoint)).frame());
+    let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind(address)).unwrap();
+    let asked = Arc::<Mutex<Vec<Request>>>::default();
+    let requests = asked.clone();
+    cluster.runtime.spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            caller.read_exact(&mut [0; PREAMBLE.len()]).await.ok();
+            while let Ok(frame) = read_frame(&mut caller, MAX_REQUEST_BYTES).await {
+                let request = Request::decode(&frame).unwrap();
+                requests.lock().push(request.clone());
+                let reply = match request {
+                    Request::Hello(_) => continue,
+                    Request::Report => &report,
+                    Request::Checkpoint => &data,
+                    _ => break,
+                };
+                write_frame(&mut caller, reply).await.ok();
+            }
+        }
+    });
+    asked
 }

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tickproof_core::Epoch;
+use tickproof_core::codec::Encoded;
 use tickproof_exchange::DEFAULT_KEY_LIFE;
+use tickproof_feed::wire::Request;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tickproof_publisher::{Publisher, Start};
 
 use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
-use crate::relay::{Relay, stalling_relay, stuck_relay};
+use crate::relay::{Relay, relay_with_checkpoint, stalling_relay, stuck_relay};
 
 const ALL: [u64; 3] = [0, 1, 2];
 
@@ -243,4 +245,22 @@ fn a_key_that_gives_a_history_up_is_later_than_any_that_a_relay_has_shown() {
     start_all(&mut cluster);
     cluster.wait_until_any_says("whose log lacks it");
     assert_eq!(cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 3);
+}
+
+/// A false checkpoint may have unpacked to gigabytes, and the relay could keep those in memory by stalling on its epochs.
+#[test]
+fn a_relay_whose_checkpoint_is_false_is_asked_for_nothing_more() {
+    let mut relays = [(); 2].map(|()| fresh_addresses().address);
+    relays.sort();
+    let (mut cluster, view) = older_than_a_key(&relays);
+    let mut checkpoint = view.checkpoint().unwrap().to_bytes();
+    *checkpoint.last_mut().unwrap() ^= 1;
+    let _honest = stuck_relay(&cluster, &relays[1], view);
+    let asked = relay_with_checkpoint(&cluster, &relays[0], &relays[1], &checkpoint);
+    start_all(&mut cluster);
+    cluster.wait_until_any_says("delegation has ended");
+    let asked = asked.lock().clone();
+    assert!(asked.contains(&Request::Checkpoint) && !asked.iter().any(|it| matches!(it, Request::Epochs(_))));
+    cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    cluster.finish(5);
 }
