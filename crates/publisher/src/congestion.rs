@@ -25,6 +25,9 @@ const BBR_TIME: Duration = Duration::from_secs(60);
 /// frequent one: on a line of 4 ms, a single packet would call for BBR.
 const MEMORY: Duration = Duration::from_secs(10);
 
+/// So much is taken to have passed without a loss, or a new connection's first would be a frequent one.
+const PRESUMED_BYTES: f64 = NEEDED_BYTES_PER_S;
+
 /// Where BBR is the default, a program without privileges may ask only for that and for Reno, which has no pauses either.
 const WITHOUT_PAUSES: [&str; 2] = ["cubic", "reno"];
 
@@ -64,22 +67,24 @@ impl Connection {
 struct Line {
     sent_bytes: f64,
     lost_packets: f64,
-    /// What the kernel said at the last look.
-    last: TcpInfo,
+    /// The kernel's count at the last look.
+    retransmitted: u32,
+    /// At the last second's looks. The least counts, since a peer that stalls lengthens them, and has packets sent again
+    /// that were never lost.
+    round_trips: [Option<Duration>; 4],
 }
 
 impl Line {
     /// Takes in a look. Says whether CUBIC would carry less than is needed, by Mathis's formula: 1.22 / √loss packets a
     /// round trip.
     fn is_too_lossy(&mut self, info: TcpInfo, since_last: Duration) -> bool {
-        let last = std::mem::replace(&mut self.last, info);
-        self.lost_packets += f64::from(info.retransmitted.wrapping_sub(last.retransmitted));
-        // A peer that stalls lengthens one look's round trip, and has packets sent again that were never lost.
-        let round_trip =
-            if last.round_trip.is_zero() { info.round_trip } else { info.round_trip.min(last.round_trip) };
+        let before = std::mem::replace(&mut self.retransmitted, info.retransmitted);
+        self.lost_packets += f64::from(info.retransmitted.wrapping_sub(before));
+        self.round_trips.rotate_right(1);
+        self.round_trips[0] = Some(info.round_trip);
+        let round_trip = self.round_trips.into_iter().flatten().min().unwrap_or_default();
         let segment_bytes = f64::from(info.segment_bytes);
-        // It takes two losses to show a rate.
-        let loss = (self.lost_packets - 1.0).max(0.0) * segment_bytes / self.sent_bytes;
+        let loss = self.lost_packets * segment_bytes / (self.sent_bytes + PRESUMED_BYTES);
         let kept = (-since_last.div_duration_f64(MEMORY)).exp();
         (self.sent_bytes, self.lost_packets) = (self.sent_bytes * kept, self.lost_packets * kept);
         1.22 * segment_bytes < NEEDED_BYTES_PER_S * round_trip.as_secs_f64() * loss.sqrt()
@@ -164,19 +169,19 @@ mod tests {
     #[test]
     fn only_loss_together_with_distance_calls_for_bbr() {
         let calls = [(120, 0), (1, 2), (40, 1), (2, 10)].map(|look| first_call([look; 200]));
-        assert_eq!(calls, [None, None, Some(1), Some(0)]);
+        assert_eq!(calls, [None, None, Some(0), Some(2)]);
         assert!(!Line::default().is_too_lossy(TcpInfo::default(), LOOK_EVERY), "a system that does not say");
     }
 
     #[test]
     fn a_rare_loss_or_a_stall_of_a_near_peer_does_not() {
         assert_eq!(first_call((0..1000).map(|look| (4, u32::from(look % 12 == 0)))), None);
-        assert_eq!(first_call((1..1000).map(|look| if look % 100 == 0 { (30, 10) } else { (2, 0) })), None);
+        assert_eq!(first_call((1..1000).map(|look| if look % 100 > 96 { (30, 3) } else { (2, 0) })), None);
     }
 
     #[test]
-    fn a_line_that_turns_far_and_lossy_does_within_half_a_second() {
-        assert_eq!(first_call([[(2, 0); 400], [(40, 2); 400]].concat()), Some(401));
+    fn a_line_that_turns_far_and_lossy_does_within_a_second() {
+        assert_eq!(first_call([[(2, 0); 400], [(40, 2); 400]].concat()), Some(403));
     }
 
     #[cfg(target_os = "linux")]
