@@ -64,11 +64,13 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [two-million](two-million.md) | Every run across two far hops, up to the whole network |
 | [format-2-review](format-2-review.md) | What attempts to break format 2 found |
 | [consensus-review](consensus-review.md) | What two readings of the exchange found, and how each finding ended |
+| [gaps-and-backups](gaps-and-backups.md) | History is copied across a gap on a member's word, and a backup drops no trade |
 | [mutation-testing](mutation-testing.md), [mutation-feed](mutation-feed.md) | Mutants of the trusted crate, and of a relay's checks on its upstream |
 | [benchmark-lines](benchmark-lines.md) | A wire and a far line under the benchmark |
 | [oracle](oracle.md) | Results are checked by code that shares nothing with the product |
 | [lying-relays](lying-relays.md) | Liars run the real prover on a doctored fork |
 | [verifier-review](verifier-review.md) | What attacks on the verifier found, and what is left open |
+| [false-frames](false-frames.md) | Limits on the work and memory that a proof takes before its signature |
 | [safety-review](safety-review.md) | Ways to lose a trade or stop a node, and how each was closed |
 | [audit](audit.md) | A check written from the manual alone, and what its runs found |
 | [tests-under-stalls](tests-under-stalls.md) | Scenes are staged by events, so that a busy machine fails fewer tests |

@@ -433,7 +433,7 @@ On an idle core, with 45 s of history at 400,000 trades/s, a query of 100 ms ste
 
 On a core half as fast, the silence passes 2 s with no `stale`. That breaks the promise that a timer marks staleness, although nothing is called fresh that is not.
 
-The client now reads ahead for 50 ms at most (d591b51). The same watch then had silences of 0.2 s, but that proves little: those first windows had meanwhile become a tenth as costly.
+The client now reads ahead for 50 ms at most (d591b51). The same watch then had silences of 0.2 s, but that proves little: those first windows had meanwhile become a tenth as costly. `crates/client/tests/reading.rs` now shows it: a result waits for at most 0.2 MB of later proofs, and without the limit for 35 MB.
 
 ### Runs of the second reading
 

@@ -30,7 +30,7 @@ All four were in backup and restore, and each was shown by a failing test.
 | A backup left out the signed list of relays. A restored exchange asked only those of `node.toml`, and signed their epochs again | 5 of 10 trades | The list is copied, and followed as it changes (48475b1) |
 | `backup` copied any node that had once caught up. After a majority was lost, it replaced a good backup by the lagging survivor's log, and succeeded | 0 of 5 trades | Only a leader answers, after a commit (48475b1) |
 | A repeated backup never read its old files, so those that a loss of power had torn stayed so | 3 files unreadable after a backup that missed none | It reads them all (48475b1), so its time grows with the history |
-| Page files are proven by the one after. So after a restore across a gap in them, nothing earlier can be copied | An erased member never got the trades | **Open**, and in the manual. It takes a backup older than the relays' 25 hours of summaries |
+| Page files are proven by the one after. So after a restore across a gap in them, nothing earlier can be copied | An erased member never got the trades | [Copied from a member](gaps-and-backups.md) |
 
 By reading, a gap of 4,096 trades files, or 3.6 hours, also hid all older ones from a member that was refilling. Untried files now go first (c2ba4cb).
 
@@ -56,11 +56,4 @@ new folder's name was not synced. And a leader whose head was disputed kept its 
 
 ## Left open
 
-All by reading. The manual warns of the first two.
-
-- After `--vouch`, a backup into the old folder drops without a word any lost trades that only its `log` held.
-- A backup from before the first relay was listed waits for no relay.
-- Taking history back unpacks up to 1.8 GB from each relay that is being asked.
-- The checksums of forgotten streams' names are kept for ever.
-- Near 4 million symbols a snapshot may pass the 1 GiB that a member accepts.
-- A revoked publisher's connections count against a node's 4,096, for 5 s each before they are refused.
+The checksums of forgotten streams' names are kept for ever, at four bytes each. Five other findings of the reading were [closed later](gaps-and-backups.md).

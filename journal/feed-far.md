@@ -134,7 +134,7 @@ then catches up slowly. No socket was inspected on these machines. The first two
 **Rivals.** The 60th's median did not move: 53 to 57 against 55. In 30 s it had three spells of two or three epochs at 140 to 255 ms, which is the p99 of a window of 100. In each it left home and came back, and the body never came ahead, though every
 one of the operator's relays had the epoch on time. They were sending 47 MB/s each. Whether it left for a late beat and then queued behind rivals, or lost its pieces first, is not known.
 
-Two of the three nodes also applied a commit over 60 ms late, mostly by 130, 14 and 21 times in 300 s. That was not traced, and may be much of what makes sites move.
+Two of the three nodes also applied a commit over 60 ms late, mostly by 130, 14 and 21 times in 300 s. That may be much of what makes sites move, and was later [traced to BBR](slow-and-far-members.md#one-lost-packet).
 
 ## Earlier results
 

@@ -66,5 +66,5 @@ That is a fault, and it is not traced. [Across machines](two-million.md), runs w
 - **`overload::rush` was eased before it first passed.** Over its whole 14 s, streams held 62 to 64% against a limit of 65, so `held` is taken over the last 5 s. The whole span is still a miss.
 - **Two exceptions stand on the rate and the door:** for 4 s after a halt, delays on streams are not losses, and a queue keeps streams out (`is_after_halt`). They mend one seeded run. The rule beneath should tell a catch-up's delay from a loss.
 - **`tuning.rs` understates the constants.** The door's 0.6, the refusals' 0.75 and the probes' memory stand in the code, and several others are derived from unrelated ones.
-- **One failure is unexplained.** While this was being built, `clocks::a_wall_clock_that_is_minutes_off…` failed once under load: `watch` ended before every query was fresh. It has passed since.
-  A try to repeat it, with eight copies a core, was stopped after 110 s with no verdict.
+- **One failure was probably the test's.** While this was being built, `clocks::a_wall_clock_that_is_minutes_off…` failed once under load: `watch` ended before every query was fresh.
+  The kernel hangs up on a stopped process whose group is orphaned, as when the shell that began the tests ends. Doing that gave the same message, so each command now has its own group. 1,728 stops with steps of the clock ended `watch` in no other way.

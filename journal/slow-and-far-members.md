@@ -83,6 +83,27 @@ It was BBR, which drops to four packets a round trip for 200 ms every 10 s, to m
 Each connection looks at its retransmissions and round trip four times a second, and applies Mathis's formula. The one late `Seal` of 110 ms is unexplained. With publishers as far away, the last case takes 147, 144 and 151 ms (p50).
 Nearly every epoch then loses a packet and waits a round trip for it. An erasure code, as on the feed, would spare that, but members are meant to be near.
 
+### One lost packet
+
+On separate machines two followers still applied a commit about 130 ms late, 14 and 21 times in 300 s ([the feed's table](feed-far.md#the-table)). The first guess was that a follower hears of a commit only with the next
+append, but openraft sends each commit at once. It was the same pause of BBR. One loss in a look of 2,000 packets passes Mathis's limit from 2.6 ms on, and BBR then stayed for a minute.
+
+`acks --round-trip 4 --loss 0.002` shows it: `ss` had a link on BBR after its first retransmission, and that follower's commits then came 140 to 180 ms late. The sockets of those machines were not inspected.
+
+Loss is now counted with a memory of 10 s, from a presumed clean second, and the round trip is the least of the last second's. These are runs at 400,000 trades/s in 10 symbols, on three cores of a busy machine.
+
+| | Before | Now |
+|---|---|---|
+| 4 ms, 0.002% loss, 45 s: links that went to BBR | All 6 of three runs | 0 of 6 |
+| Times that one follower alone was over 100 ms late, after the first 40 epochs | 3, 3, 2 | 0, 0, 0 |
+| Times that all three nodes were, at once | 0, 0, 0 | 1, 0, 0 |
+| 40 ms, 0.5% loss, 20 s: acknowledged, p99 in ms | 833, 456, 915 | 533, 752, 580 |
+
+Two of the new near runs also had commits 126 and 158 ms late in their first 40 epochs, just after a cold start. The far runs alternated. The near ones alternated with an earlier rule, which left out the first loss: no link went to BBR either, and in one run all three nodes were up to 410 ms late for 2 s, probably for the disk that they shared.
+That rule's far p99 was 604, 659 and 731, against 627, 488 and 419, so it was dropped. One before it took the lesser of two looks' round trips, and a link of starved nodes still went to BBR in one run of three.
+
+There was a second way, found by reading. Where BBR is the system's default, a program without privileges may not ask for CUBIC unless that is listed, and the refusal went unnoticed. It now asks for Reno, which is always allowed.
+
 ## A clean restart while another node is dead
 
 With one of three dead, a restart needed the dead one's answer. A stopping node now leaves its position with others.

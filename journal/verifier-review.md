@@ -96,8 +96,8 @@ relay out. Both findings were costs that a relay could choose.
 
 | Finding | Measured | Now |
 |---|---|---|
-| A board that honest relays prove by tables was accepted by lanes too, and then kept a piece for each symbol and step | 153 MB against 145 KB, at 500 symbols and 650 steps, for 197 MB of true proofs | Refused for a board of sums (3048a29). **Open** for a board of prices, which needs lanes after an upgrade whose epoch the verifier does not know |
-| Nodes of one byte made a false proof slow to reject, and no timer runs meanwhile | 21.6 s for 64 MiB, scaled from a shorter proof on a busy machine | A walk may take one node for two bytes (3048a29): 3.6 s. **Open:** empty nodes take 4.7 s |
+| A board that honest relays prove by tables was accepted by lanes too, and then kept a piece for each symbol and step | 153 MB against 145 KB, at 500 symbols and 650 steps, for 197 MB of true proofs | Refused for a board of sums (3048a29). A board of prices needs lanes after an upgrade, and was [bounded later](false-frames.md#a-board-by-lanes) |
+| Nodes of one byte made a false proof slow to reject, and no timer runs meanwhile | 21.6 s for 64 MiB, scaled from a shorter proof on a busy machine | A walk may take one node for two bytes (3048a29): 3.6 s. Empty nodes took 4.7 s, and were [bounded later](false-frames.md) |
 
 True proofs of the leanest trades, with one-letter names, pass that bound. The faster rebuild (b076a35) gave the heads of f897395 on 24 random markets of up to 2,200 epochs.
 
