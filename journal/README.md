@@ -39,6 +39,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
 | [body-ahead](body-ahead.md) | Relays rebuild an epoch while the exchange signs it, and what limits rebuilding |
 | [relay-cost](relay-cost.md) | What a subscriber costs against Valkey, and each change's own gain |
+| [fetching-ahead](fetching-ahead.md) | Where a subscriber's microseconds go, and overlapping the waits for memory |
 | [relay-priority](relay-priority.md) | The feed outranks subscribers when processors are short |
 | [raw-frames](raw-frames.md) | AF_XDP, and not a packet socket |
 | [history-cache](history-cache.md) | A relay forgets only the oldest pages that proofs have read |

@@ -23,7 +23,7 @@ Microseconds for a subscriber of the standard mix in a second, which is 2.8 upda
 | TCP | About 40: the kernel's share of the relay's own | 42 | 31 | 52 to 55 |
 
 So by TCP this rig's kernel alone passes the target. Much of that is taking an interrupt for each acknowledgement, where a card would gather them. Valkey makes as many writes for less.
-I suspect that its audience, which verifies nothing, acknowledges in bursts that share an interrupt. That is not tested.
+I suspect that its audience, which verifies nothing, acknowledges in bursts that share an interrupt. [A later trial](fetching-ahead.md#tcp) counted the interrupts, and did not bear that cause out.
 
 ## The second round: f897395 against 9d94ffa
 
