@@ -11,6 +11,8 @@ pub struct TcpInfo {
     pub round_trip: Duration,
     /// The shortest of the last five minutes.
     pub shortest_trip: Duration,
+    /// The pace that congestion control has set.
+    pub bytes_per_s: u64,
     /// What a full packet carries.
     pub segment_bytes: u32,
     /// Packets sent again so far. It wraps.
@@ -33,6 +35,7 @@ impl TcpInfo {
         Self {
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
             shortest_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            bytes_per_s: info.tcpi_pacing_rate,
             segment_bytes: info.tcpi_snd_mss,
             retransmitted: info.tcpi_total_retrans,
         }

@@ -4,15 +4,17 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tickproof_core::{MS, NEVER, Nanos, Nonce};
+use tickproof_core::{MS, NEVER, Nanos, Nonce, nanos};
 use tickproof_forest::SignedBody;
-use tokio::io::BufReader;
+use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio::time::timeout;
 
 use super::gate::{Caller, Gate, Share};
 use crate::node::Node;
@@ -22,8 +24,10 @@ use crate::wire::{self, MAX_REQUEST_BYTES, Parcel, Refusal, Reply, Route, Time, 
 
 /// Frames that wait for a follower's stream: over ten seconds of them. One that takes none for so long is closed.
 const MAX_QUEUED_FRAMES: usize = 1024;
-/// A stream that has carried no epoch for this long has idled: BBR remembers ten round trips.
-const IDLE: Nanos = 400 * MS;
+/// How long a write waits before the stream's pace is looked into.
+const HELD_UP: Duration = Duration::from_millis(20);
+/// How long a path that is measured afresh is given: ten far round trips.
+const REMEASURE_EVERY: Nanos = 400 * MS;
 
 /// The [`Output`]s for a stream.
 enum Queued {
@@ -58,6 +62,7 @@ struct Connection {
 pub(crate) struct Links {
     inputs: mpsc::UnboundedSender<Input>,
     live: Handle,
+    node: Arc<Node>,
 }
 
 /// Tells of a link's end, also when its task is aborted.
@@ -74,10 +79,17 @@ impl Links {
         let (inputs, inbox) = mpsc::unbounded_channel();
         let sender = Sender::new(node.feed.epoch_ns as Nanos, node.limits.slots);
         live.spawn(
-            Driver { node, gate, sender, links: HashMap::new(), inputs: inputs.clone(), udp: None }
-                .run(inbox),
+            Driver {
+                node: node.clone(),
+                gate,
+                sender,
+                links: HashMap::new(),
+                inputs: inputs.clone(),
+                udp: None,
+            }
+            .run(inbox),
         );
-        Self { inputs, live: live.clone() }
+        Self { inputs, live: live.clone(), node }
     }
 
     /// Opens the socket that epochs leave by.
@@ -98,12 +110,13 @@ impl Links {
 
     pub(super) fn open(&self, socket: std::net::TcpStream, caller: Caller, share: Arc<Share>) -> AbortHandle {
         let closer = Closer(rand::random(), self.inputs.clone());
-        self.live.spawn(carry(socket, caller, share, closer)).abort_handle()
+        self.live.spawn(carry(self.node.clone(), socket, caller, share, closer)).abort_handle()
     }
 }
 
-/// Moves one link's frames, and decides nothing.
+/// Moves one link's frames.
 async fn carry(
+    node: Arc<Node>,
     socket: std::net::TcpStream,
     caller: Caller,
     share: Arc<Share>,
@@ -123,18 +136,27 @@ async fn carry(
         }
     };
     let write = async {
-        let mut streamed_at = -NEVER;
+        let mut remeasured_at = -NEVER;
         while let Some(queued) = queued.recv().await {
-            match queued {
-                Queued::Frame(frame) => wire::write_frame(&mut writer, &frame).await?,
-                Queued::Epoch(frame) => {
-                    if now() > streamed_at + IDLE {
-                        wire::remeasure(writer.as_ref());
+            let (Queued::Frame(frame) | Queued::Epoch(frame), began) = (&queued, now());
+            let mut rest = &frame[..];
+            while !rest.is_empty() {
+                match timeout(HELD_UP, writer.write_buf(&mut rest)).await {
+                    Ok(written) => _ = written?,
+                    Err(_) if now() < remeasured_at + REMEASURE_EVERY => {}
+                    Err(_) => {
+                        let needed = node.standing.lock().bytes_per_s;
+                        if wire::remeasure(writer.as_ref(), needed) {
+                            remeasured_at = now();
+                        }
                     }
-                    wire::write_frame(&mut writer, &frame).await?;
-                    streamed_at = now();
-                    let _ = inputs.send(Input::Written(*key));
                 }
+                if now() > began + nanos(wire::SILENCE) && !rest.is_empty() {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+            }
+            if let Queued::Epoch(_) = queued {
+                let _ = inputs.send(Input::Written(*key));
             }
         }
         Ok(())

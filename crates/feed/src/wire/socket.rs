@@ -93,20 +93,23 @@ pub(crate) fn round_trip(socket: &TcpStream) -> Duration {
     tickproof_dial::TcpInfo::of(socket).round_trip
 }
 
-/// Has BBR measure a path afresh, as on a new connection. On one that has idled its estimate falls to a twentieth of
-/// the feed's rate, and then takes over a second to rise.
+/// Has BBR measure a path afresh if its pace is under `bytes_per_s`, and says whether it did. A stream with gaps gives
+/// BBR few samples, so one poor sample can cut its pace to a fiftieth, from which it takes seconds to rise.
 ///
-/// BBR would start from the shortest round trip of the last five minutes, so a path that has since grown is left alone.
-pub(crate) fn remeasure(socket: &TcpStream) {
+/// BBR starts from the shortest round trip of the last five minutes, so a path that has since grown, or has a long
+/// queue, is left alone.
+pub(crate) fn remeasure(socket: &TcpStream, bytes_per_s: f64) -> bool {
     #[cfg(target_os = "linux")]
     if let (info, socket) = (tickproof_dial::TcpInfo::of(socket), socket2::SockRef::from(socket))
+        && (info.bytes_per_s as f64) < bytes_per_s
         && info.round_trip < 2 * info.shortest_trip
         && socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
     {
-        let _ = socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(b"bbr"));
+        return socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(b"bbr")).is_ok();
     }
     #[cfg(not(target_os = "linux"))]
-    let _ = socket;
+    let _ = (socket, bytes_per_s);
+    false
 }
 
 /// Acknowledges whatever it reads at once. The sender of a file would take a delayed acknowledgement for a queue,
