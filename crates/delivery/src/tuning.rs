@@ -106,16 +106,31 @@ pub const SHARES: [usize; 2] = [16, 4];
 
 /// The load up to which joiners are admitted. The rest is for repairs, heavy epochs and the error of the measure.
 pub const FULL_LOAD: f64 = 0.8;
+/// What waiting for the processor counts as. Its load is measured without error, so more of it may be used.
+pub const PROCESSOR_LOAD: f64 = 0.92;
+/// What waiting for a rate counts as while nothing shows that the link is short.
+pub const SPREAD_LOAD: f64 = 0.7;
+/// The load from which updates hardly ever cease to wait.
+pub const SATURATED: f64 = 0.86;
 /// How long a joiner's load takes to show: an epoch for its nonce, three round trips, and some probes.
 pub const SETTLING: Nanos = 500 * MS;
 /// The service that a join costs as much as, with its handshake and its first window.
 pub const JOIN_COST: Nanos = 2200 * MS;
+/// How fast the pace of seats rises in a second, as a multiple of the headroom. Any faster overshoots before load shows.
+pub const QUICKENING: f64 = 2.5;
+/// How long the door remembers a load, a probe's delay and a joiner whom it turned away: a few of that joiner's steps.
+pub const DOOR_MEMORY: Nanos = 2 * SECOND;
+/// The requests in that time, for each lease, from which joiners are a crowd. Fewer gather during any outage.
+pub const CROWD: f64 = 0.1;
 /// Fewer leases than this cannot tell their own paths from the relay's link.
 pub const FEW: usize = 8;
 /// The share of its leases that a full relay may owe in seats, and may take each second in connections that it turns away.
 pub const SLACK: f64 = 0.03;
-/// How long room stays short before joiners are told: longer than their quick tries, and than the recovery from an outage.
-pub const FULL_AFTER: Nanos = 8 * SECOND;
+/// How long room stays short before a crowd is told, which outlasts its quick tries, and before a few joiners are, which
+/// outlasts the recovery from an outage.
+pub const FULL_AFTER: [Nanos; 2] = [8 * SECOND, 32 * SECOND];
+/// The share of the rate that refusals may take. Each spares the link several requests.
+pub const REFUSALS: f64 = 0.75;
 
 // The relay's rate.
 
@@ -123,10 +138,14 @@ pub const FULL_AFTER: Nanos = 8 * SECOND;
 pub const MARKS_PER_SECOND: u32 = 128;
 /// Marks in a round: enough that no one path sways it.
 pub const ROUND: usize = 16;
+/// Lost marks in a round that are no chance. Where 1% are lost, two are in one round of a hundred.
+pub const SURE_LOSSES: usize = 3;
 /// How long a lease that has lost something is not marked. Its own path would otherwise slow the relay for everyone.
 pub const SUSPICION: Nanos = 10 * SECOND;
 /// Beyond a round trip, the delay from which a mark on a stream must have been sent again.
 pub const RETRANSMISSION: Nanos = 50 * MS;
+/// How long a catch-up may stay in the queues of the link and of TCP after it has left the machine.
+pub const CATCHING_UP: Nanos = 2 * SECOND;
 /// A queue this short counts as none, and a baseline may rise by as much with each mark.
 pub const EMPTY_QUEUE: Nanos = 3 * MS;
 /// The queue that one round may show for a stall's sake. Over n rounds it is one part in n squared of this.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tickproof_core::{Epoch, Rejection};
 use tickproof_delivery::{Action, Event, LinkId, QueryId, Start, Subscriber};
 use tickproof_oracle::Seen;
+use tickproof_protocol::Request;
 
 use crate::end_of;
 use crate::judge::Packets;
@@ -44,6 +45,8 @@ pub struct User {
     pub origin: Duration,
     /// How many millionths its clock gains.
     pub drift: f64,
+    /// Whether it withholds the echoes of marked datagrams.
+    pub is_mute: bool,
     activity: Activity,
     /// Whether it has always been running and reading.
     pub(crate) attentive: bool,
@@ -112,6 +115,7 @@ impl User {
             connections: 0,
             origin: Duration::from_millis(123_456),
             drift: 0.0,
+            is_mute: false,
             activity: Activity::Reading,
             attentive: true,
             number,
@@ -247,6 +251,8 @@ impl User {
                 self.links.push((link, net.connect(self.number, Line::number_of(&relay))));
             }
             Action::Send { link, bytes } => _ = net.write(self.links[place(link)?].1, End::User, &bytes),
+            Action::Datagram { bytes, .. }
+                if self.is_mute && matches!(Request::from_datagram(&bytes), Ok((_, Request::Echo(_)))) => {}
             Action::Datagram { relay, bytes } => net.send_up(self.number, Line::number_of(&relay), bytes),
             Action::Close { link } => net.reset(self.links.remove(place(link)?).1, End::User),
         }

@@ -1,14 +1,15 @@
 //! Who gets a lease. Those already served come first, then those who resume, then joiners, then racers.
 
 use rand::Rng;
-use tickproof_core::{Nanos, Refusal};
+use tickproof_core::{NEVER, Nanos, Refusal};
 use tickproof_protocol::{Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want};
 
 use super::lease::{ByDatagram, Route};
 use super::limits::User;
+use super::load::Holdup;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, MARGIN, OPENING};
+use crate::tuning::{BUSY_WAIT, MANY_BEHIND, MARGIN, OPENING};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -33,12 +34,19 @@ impl<S: Source> Relay<S> {
         let wait = self.queues.take_wait() + 2 * self.rate.gauge().standing();
         let is_waiting =
             [Queue::Live, Queue::CatchUps].into_iter().any(|queue| self.queues.since(queue).is_some());
-        // A rate that only noise has set will grow with the load. Streams get no such credit, since they
-        // take seconds to recover from a full queue.
-        let is_noise = !self.rate.was_limited() && self.by_stream.len() < self.stats.leases / 2;
-        let busy = if is_paced && is_noise { 0.6 } else { 1.0 };
-        self.load.note(if is_waiting { busy } else { 0.0 }, wait, now);
-        self.room.note(self.stats.leases, self.load.with(self.probes.load(now)), now);
+        let holdup = match () {
+            () if !is_waiting => Holdup::Nothing,
+            () if !is_paced => Holdup::Processor,
+            () if self.rate.was_limited() || self.rate.was_congested() || self.queues.catch_ups() > 0 => {
+                Holdup::Rate
+            }
+            // Streams take seconds to recover from a full queue, so with them no chance is taken.
+            () if self.by_stream.len() >= self.stats.leases / 2 => Holdup::Rate,
+            () => Holdup::Spread,
+        };
+        self.load.note(holdup, wait, self.probes.load(now), now);
+        let is_filled = self.load.is_filled(self.rate.was_limited());
+        self.room.note(self.stats.leases, self.load.share(), is_filled, now);
         self.queues.is_strict =
             self.limits.admission && self.room.is_full_for_good() && self.load.is_saturated();
     }
@@ -73,25 +81,43 @@ impl<S: Source> Relay<S> {
         let stranger = || Stranger { since: now, path, datagram: datagram.into() };
         // One that has only changed its address needs no room.
         let has_lease = self.by_tag.get(&tag).is_some_and(|slot| self.leases[*slot as usize].is_open);
-        match if has_lease { Ok(()) } else { self.knock(intent) } {
+        match if has_lease { Ok(()) } else { self.knock(intent, false) } {
             Ok(()) if self.door.len() < MAX_STRANGERS => self.door.push_back(stranger()),
             Err(Some(_)) if self.rate.allows_refusal(now) => self.unwanted.push(stranger()),
             _ => self.stats.ignored += 1,
         }
     }
 
+    pub(super) fn note_catch_up(&mut self, slot: u32, now: Nanos) {
+        let lease = &mut self.leases[slot as usize];
+        lease.marks.note_catch_up(now);
+        // A newcomer is behind for another relay's sake.
+        if lease.sent_at > -NEVER {
+            self.load.note_catch_up();
+        }
+    }
+
+    /// Whether the catch-ups of many of its own leases queue on the link. They go first there too. A stranger's home is
+    /// then most likely sending it the same, and a second copy would only lengthen the queues.
+    fn is_recovering(&self) -> bool {
+        self.load.catch_ups() > MANY_BEHIND[0] * self.stats.leases as f64
+            && self.rate.gauge().queue() > MARGIN
+    }
+
     /// Fails if the load leaves no room for a stranger with this `intent`.
-    fn knock(&mut self, intent: Intent) -> Result<(), TurnedAway> {
+    fn knock(&mut self, intent: Intent, is_stream: bool) -> Result<(), TurnedAway> {
         if intent == Intent::Join {
             // Two for each seat that comes, and a few more to see when the next may.
             self.probes.hurry(self.stats.leases as f64 / 8.0 + 2.0 * self.room.pace());
+        } else if self.limits.admission && self.is_recovering() {
+            return Err(None);
         }
         // Probes may have met only a queue in front of the subscribers, which is no reason to keep out one who resumes.
         let may_resume = intent == Intent::Resume && !self.load.is_saturated() && !self.rate.was_limited();
         if !self.limits.admission || may_resume || self.room.has_seat(intent) {
             return Ok(());
         } else if intent == Intent::Join {
-            self.room.note_turned_away();
+            self.room.note_turned_away(is_stream);
         }
         Err((intent == Intent::Join && self.room.is_full()).then(congested))
     }
@@ -113,7 +139,7 @@ impl<S: Source> Relay<S> {
             (Some(_), None) => Ok(None),
             // The subscriber has a new address, and keeps its rank.
             (Some(slot), Some(_)) => Ok(Some(slot)),
-            (None, None) => self.judge(&want).and_then(|()| {
+            (None, None) => self.judge(&want, false).and_then(|()| {
                 let seat = self.census.check_seat(&self.limits, user, false, want.intent);
                 let seat = seat.or_else(|full| self.must_yield(&want, user, false).map(drop).ok_or(full));
                 seat.map(|()| None).map_err(|full| told(&want, full))
@@ -150,11 +176,8 @@ impl<S: Source> Relay<S> {
     /// The connection is paid for, so it does not queue: it is turned away if a datagram's turn would not come.
     pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
-        // After a halt its home is sending the same catch-up, and a second would only lengthen the queue here.
-        let is_backed_up =
-            is_backed_up || (self.rate.is_after_halt(now) && self.rate.gauge().queue() > MARGIN);
         let outcome = match is_backed_up && self.limits.admission {
-            true => self.knock(want.intent).and(Err(None)),
+            true => self.knock(want.intent, true).and(Err(None)),
             false => self.take_seat(want, self.leases[slot as usize].user, true),
         };
         match &outcome {
@@ -174,7 +197,7 @@ impl<S: Source> Relay<S> {
     }
 
     fn take_seat(&mut self, want: &Want<'_>, user: User, is_stream: bool) -> Result<(), TurnedAway> {
-        self.judge(want)?;
+        self.judge(want, is_stream)?;
         if self.census.check_seat(&self.limits, user, is_stream, want.intent).is_err()
             && let Some(slot) = self.must_yield(want, user, is_stream)
         {
@@ -204,7 +227,7 @@ impl<S: Source> Relay<S> {
         self.stats.admitted += 1;
     }
 
-    fn judge(&mut self, want: &Want<'_>) -> Result<(), TurnedAway> {
+    fn judge(&mut self, want: &Want<'_>, is_stream: bool) -> Result<(), TurnedAway> {
         let (end, joins) = (self.queues.end(), want.intent == Intent::Join);
         if want.feed != self.feed {
             Err(told(want, Declined::invalid("this relay serves another feed")))
@@ -215,7 +238,7 @@ impl<S: Source> Relay<S> {
         } else if end < want.needs {
             Err(None)
         } else {
-            self.knock(want.intent)
+            self.knock(want.intent, is_stream)
         }
     }
 

@@ -1,45 +1,85 @@
 //! How much of its capacity a machine uses.
 //!
 //! Each epoch's updates leave together, and queue at whatever is slowest. The share of the time for which that queue
-//! lasts is the load, so it shows long before anything is late.
+//! lasts is the load, so it shows long before anything is late. Load lasts or recurs, and a stall does neither.
 
-use tickproof_core::{Nanos, SECOND};
+use tickproof_core::{NEVER, Nanos, SECOND};
 
-use crate::tuning::{FEW, FULL_LOAD, SETTLING, SHED_WAIT};
+use crate::tuning::{
+    BUSY_WAIT, CATCHING_UP, FEW, FULL_LOAD, PROCESSOR_LOAD, SATURATED, SETTLING, SHED_WAIT, SPREAD_LOAD,
+};
+
+/// What updates wait for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Holdup {
+    #[default]
+    Nothing,
+    Processor,
+    /// A rate that may be all that the link takes.
+    Rate,
+    /// A rate that only noise has set, and that will grow with the load.
+    Spread,
+}
 
 #[derive(Default)]
 pub(super) struct Load {
-    /// The share of the time in which live updates have lately waited for the processor or the rate.
+    /// The share of the time in which updates have lately waited for the processor or the rate, and for the first alone.
     own: f64,
+    processor: f64,
+    /// The link's load, and since when it has been full.
+    link: f64,
+    link_full_since: Option<Nanos>,
     noted_at: Nanos,
-    /// What the time since then counts as.
-    busy: f64,
-    /// The longest wait of a live update in this second and in the last.
-    waits: [Nanos; 2],
+    /// What updates have waited for since then.
+    holdup: Holdup,
+    /// The longest wait of a live update in this second, and in each of the last three.
+    waits: [Nanos; 4],
     /// The first windows that were proven in this epoch, and the least that one took.
     first_windows: (usize, Nanos),
     /// The queue that those of the last epoch all met.
     backlog: Nanos,
+    /// The catch-ups that have left within [`CATCHING_UP`].
+    catch_ups: f64,
 }
 
 impl Load {
-    /// Call whenever live updates may have begun or ceased to wait, with the `longest` wait since the last call. The time
-    /// until the next counts as so `busy`, from 0 to 1.
+    /// Call whenever the `holdup` may have changed, with the `longest` wait of a live update since the last call.
     #[inline]
-    pub fn note(&mut self, busy: f64, longest: Nanos, now: Nanos) {
-        let passed = now - self.noted_at;
-        self.own += (self.busy - self.own) * weight(2 * passed);
+    pub fn note(&mut self, holdup: Holdup, longest: Nanos, link: f64, now: Nanos) {
+        let (passed, before) = (now - self.noted_at, std::mem::replace(&mut self.holdup, holdup));
+        // Turns follow each other closely while updates wait, unless the machine has stalled.
+        let (busy, counted) = match before {
+            Holdup::Nothing => (0.0, NEVER),
+            Holdup::Processor => (PROCESSOR_LOAD, BUSY_WAIT),
+            Holdup::Rate => (1.0, BUSY_WAIT),
+            Holdup::Spread => (SPREAD_LOAD, BUSY_WAIT),
+        };
+        self.catch_ups *= 1.0 - weight(passed / (CATCHING_UP / SETTLING));
+        let weight = weight(2 * passed.min(counted));
+        self.own += (busy - self.own) * weight;
+        self.processor += (f64::from(u8::from(before == Holdup::Processor)) - self.processor) * weight;
         if now / SECOND != self.noted_at / SECOND {
-            self.waits = [0, if passed < SECOND { self.waits[0] } else { 0 }];
+            let [last, second, third, _] = if passed < SECOND { self.waits } else { [0; 4] };
+            self.waits = [0, last, second, third];
         }
         self.waits[0] = self.waits[0].max(longest);
-        (self.noted_at, self.busy) = (now, busy);
+        self.link_full_since = (link > FULL_LOAD).then(|| self.link_full_since.unwrap_or(now));
+        (self.link, self.noted_at) = (link, now);
     }
 
     /// Notes a first window that was asked for so long ago.
     pub fn note_first_window(&mut self, wait: Nanos) {
         let (count, least) = self.first_windows;
         self.first_windows = (count + 1, if count == 0 { wait } else { least.min(wait) });
+    }
+
+    pub fn note_catch_up(&mut self) {
+        self.catch_ups += 1.0;
+    }
+
+    /// How many have lately been noted.
+    pub fn catch_ups(&self) -> f64 {
+        self.catch_ups
     }
 
     /// A few first windows may be slow by themselves.
@@ -56,12 +96,21 @@ impl Load {
 
     /// Whether updates hardly ever cease to wait.
     pub fn is_saturated(&self) -> bool {
-        self.own > (1.0 + FULL_LOAD) / 2.0
+        self.own > SATURATED
     }
 
-    /// The load, given that of the `link`. Where one epoch is far heavier than the others, its wait is the limit.
-    pub fn with(&self, link: f64) -> f64 {
-        self.own.max(link).max((self.wait().max(self.backlog) as f64 / SHED_WAIT as f64).powi(2))
+    /// Whether the processor or the link is full beyond doubt. The rate shows that only if the link `was_limited`.
+    #[inline]
+    pub fn is_filled(&self, was_limited: bool) -> bool {
+        (if was_limited { self.own } else { self.processor }) > FULL_LOAD
+            || self.link_full_since.is_some_and(|since| self.noted_at - since >= SETTLING)
+    }
+
+    /// The load. Where one epoch of each second is far heavier than the others, its wait is the limit.
+    #[inline]
+    pub fn share(&self) -> f64 {
+        let recurring = self.waits[1].min(self.waits[2]).min(self.waits[3]);
+        self.own.max(self.link).max((recurring.max(self.backlog) as f64 / SHED_WAIT as f64).powi(2))
     }
 }
 

@@ -5,7 +5,7 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
 use super::rate::Sample;
-use crate::tuning::{EMPTY_QUEUE, MARGIN, RETRANSMISSION, SUSPICION};
+use crate::tuning::{CATCHING_UP, EMPTY_QUEUE, MARGIN, RETRANSMISSION, SUSPICION};
 
 const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 
@@ -19,6 +19,9 @@ pub(super) struct Marks {
     marked_at: Nanos,
     /// Whether that ended a long train, whose delay may be its own on the subscriber's link.
     was_long: bool,
+    /// When it was last sent a catch-up.
+    caught_up_at: Nanos,
+    has_echoed: bool,
     /// When it last lost something, and how many losses all leases had had then.
     lost: (Nanos, u32),
 }
@@ -31,6 +34,8 @@ impl Marks {
             awaited: None,
             marked_at: -NEVER,
             was_long: false,
+            caught_up_at: -NEVER,
+            has_echoed: false,
             lost: (-NEVER, 0),
         }
     }
@@ -56,6 +61,16 @@ impl Marks {
         (self.awaited, self.marked_at) = (Some((number, rates)), now);
     }
 
+    pub fn note_catch_up(&mut self, now: Nanos) {
+        self.caught_up_at = now;
+    }
+
+    /// Whether it has ever echoed. Until then a missing echo shows neither a loss nor an outage.
+    #[inline]
+    pub fn has_echoed(&self) -> bool {
+        self.has_echoed
+    }
+
     pub fn awaits(&self, number: u8) -> bool {
         self.awaited.is_some_and(|(awaited, _)| awaited == number)
     }
@@ -73,12 +88,15 @@ impl Marks {
     /// Takes in an echo, while the link is known to have this `queue`.
     pub fn echo(&mut self, number: u8, is_stream: bool, queue: Nanos, now: Nanos) -> Option<Sample> {
         let (_, rates) = self.awaited.take_if(|(awaited, _)| *awaited == number)?;
+        self.has_echoed = true;
         let round_trip = now - self.marked_at;
         let baseline = self.baseline.replace(round_trip)?;
         // A longer silence was an outage or another path, which says nothing of the rate.
         let delay = Some(round_trip - baseline).filter(|delay| *delay < SECOND)?;
         self.baseline = Some(round_trip.min(baseline + EMPTY_QUEUE.max(delay / 32)));
-        let lost_from = if is_stream { baseline + RETRANSMISSION } else { NEVER };
+        // A stream shows a loss only as a delay, and behind its own catch-up a delay shows none.
+        let shows_loss = is_stream && self.marked_at - self.caught_up_at > CATCHING_UP;
+        let lost_from = if shows_loss { baseline + RETRANSMISSION } else { NEVER };
         Some(Sample {
             rates,
             marked_at: self.marked_at,
@@ -92,10 +110,10 @@ impl Marks {
         self.awaited.is_some() && now - self.marked_at >= in_flight && !self.is_rested(now)
     }
 
-    /// Counts a mark from `before` then as lost, if it still has no echo.
+    /// Gives up on a mark from `before` then that still has no echo, so that the next may follow. Returns it if it is lost.
     pub fn give_up(&mut self, before: Nanos) -> Option<Sample> {
         let (_, rates) = self.awaited.take_if(|_| self.marked_at < before)?;
-        Some(Sample { rates, marked_at: self.marked_at, delay: None, lost_from: NEVER })
+        self.has_echoed.then_some(Sample { rates, marked_at: self.marked_at, delay: None, lost_from: NEVER })
     }
 
     /// Call when the subscriber has a new address. What went to the old one tells nothing.

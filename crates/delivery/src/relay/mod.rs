@@ -153,7 +153,6 @@ impl<S: Source> Relay<S> {
         let end = self.source.end();
         if end.0 > self.queues.end().0 + 2 * self.behind_epochs {
             self.rate.restart(self.stats.leases);
-            self.rate.note_halt(now);
         }
         self.queues.advance(end, Epoch(end.0.saturating_sub(self.behind_epochs)), now);
         self.probes.epoch_at = now;
@@ -231,7 +230,12 @@ impl<S: Source> Relay<S> {
                 }
                 Next::Lease(queue) => {
                     self.fetch_ahead();
-                    self.queues.pop(queue).map_or(0, |turn| self.serve(turn.slot, wire, now))
+                    self.queues.pop(queue).map_or(0, |turn| {
+                        if queue == Queue::CatchUps {
+                            self.note_catch_up(turn.slot, now);
+                        }
+                        self.serve(turn.slot, wire, now)
+                    })
                 }
             };
             if next == Next::Lease(Queue::Live) || self.queues.is_strict {

@@ -11,10 +11,7 @@ use tickproof_protocol::{MAX_DATAGRAM_BYTES, Reply, Train};
 
 use super::lease::Route;
 use super::{Relay, Source, Wire};
-use crate::tuning::{EMPTY_QUEUE, FEW, MARGIN, MARKS_PER_SECOND, ROUND};
-
-/// How long an echo counts.
-const MEMORY: Nanos = 2 * SECOND;
+use crate::tuning::{DOOR_MEMORY, EMPTY_QUEUE, FEW, MARGIN, MARKS_PER_SECOND, ROUND};
 
 pub(super) struct Probes {
     epoch: Nanos,
@@ -49,7 +46,7 @@ impl Probes {
 
     /// The share of the time for which the link is busy. Past 1, a queue stands on it.
     pub fn load(&self, now: Nanos) -> f64 {
-        if self.delays.front().is_some_and(|(at, _)| now - at < MEMORY) { self.load } else { 0.0 }
+        if self.delays.front().is_some_and(|(at, _)| now - at < DOOR_MEMORY) { self.load } else { 0.0 }
     }
 
     /// Call when somebody asks to join. The load matters only then, so that is when probes are many.
@@ -85,7 +82,7 @@ impl Probes {
     /// for how much longer than half an epoch, and no few paths with queues of their own can sway that. Below
     /// that, the share that meet one says it, unless even the deepest tenth are too shallow for that.
     fn take_in(&mut self, delay: Nanos, now: Nanos) {
-        self.delays.retain(|(at, _)| now - at < MEMORY);
+        self.delays.retain(|(at, _)| now - at < DOOR_MEMORY);
         self.delays.truncate(2 * ROUND - 1);
         self.delays.push_front((now, delay));
         let mut delays: Vec<_> =

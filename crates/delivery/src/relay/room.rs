@@ -4,7 +4,10 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::{Allowance, Intent, TokenBucket};
 
 use super::load::weight;
-use crate::tuning::{FEW, FULL_AFTER, FULL_LOAD, JOIN_COST, SETTLING, SLACK};
+use crate::tuning::{
+    CONNECTION_PACKETS, CROWD, DOOR_MEMORY, FEW, FULL_AFTER, FULL_LOAD, JOIN_COST, QUICKENING, SETTLING,
+    SLACK,
+};
 
 /// A lower load says nothing of the capacity.
 const LEAST_LOAD: f64 = FULL_LOAD / 10.0;
@@ -18,13 +21,15 @@ pub(super) struct Room {
     pace: f64,
     /// The leases whose load has had time to show.
     settled: f64,
-    /// The load now, and over about two seconds. A joiner cannot be taken back, so the higher counts.
+    /// The load now, and over [`DOOR_MEMORY`]. A joiner cannot be taken back, so the higher counts.
     load: f64,
     usual_load: f64,
+    /// Whether the processor or the link is full beyond doubt.
+    is_filled: bool,
     noted_at: Nanos,
     /// Since when there has been no room for all who would join.
     short_since: Nanos,
-    /// The joiners who have found no seat in about the last two seconds.
+    /// The packets of joiners who have found no seat within [`DOOR_MEMORY`].
     turned_away: f64,
     turned_away_at: Nanos,
     /// Limits the connections that a crowd may open.
@@ -40,6 +45,7 @@ impl Room {
             settled: 0.0,
             load: 0.0,
             usual_load: 0.0,
+            is_filled: false,
             noted_at: now,
             short_since: NEVER,
             turned_away: 0.0,
@@ -49,19 +55,20 @@ impl Room {
     }
 
     /// Takes in that there are so many `leases`, and this `load`.
-    pub fn note(&mut self, leases: usize, load: f64, now: Nanos) {
+    pub fn note(&mut self, leases: usize, load: f64, is_filled: bool, now: Nanos) {
         let (passed, leases) = (now - std::mem::replace(&mut self.noted_at, now), leases as f64);
-        self.load = load.clamp(LEAST_LOAD, 1.0);
-        self.usual_load += (self.load - self.usual_load) * weight(passed / 4);
+        let forgotten = weight(passed / (DOOR_MEMORY / SETTLING));
+        (self.load, self.is_filled) = (load.clamp(LEAST_LOAD, 1.0), is_filled);
+        self.usual_load += (self.load - self.usual_load) * forgotten;
         self.settled += (leases - self.settled) * weight(passed);
-        self.turned_away *= 1.0 - weight(passed / 4);
+        self.turned_away *= 1.0 - forgotten;
 
         let load = self.load.max(self.usual_load);
         let (few, headroom) = (FEW as f64, FULL_LOAD - load);
         let spare = (self.settled + few) * FULL_LOAD / load - few - leases;
         // Joiners may always take the headroom with their first windows. While they want more, the pace quickens
         // for as long as the load allows.
-        let quickening = if self.turned_away > 1.0 { 2.5 * headroom } else { -1.0 };
+        let quickening = if self.turned_away > 1.0 { QUICKENING * headroom } else { -1.0 };
         let wish = self.pace * (1.0 + quickening * seconds(passed));
         self.pace = wish.min(spare / seconds(SETTLING)).max(spare / seconds(JOIN_COST));
         // Few are saved up, unless the machine is nearly idle.
@@ -104,8 +111,9 @@ impl Room {
         }
     }
 
-    pub fn note_turned_away(&mut self) {
-        (self.turned_away, self.turned_away_at) = (self.turned_away + 1.0, self.noted_at);
+    pub fn note_turned_away(&mut self, is_stream: bool) {
+        self.turned_away += if is_stream { CONNECTION_PACKETS } else { 1.0 };
+        self.turned_away_at = self.noted_at;
     }
 
     /// Whether joiners wait for seats.
@@ -115,7 +123,7 @@ impl Room {
 
     /// Whether so many do that they are a burden.
     pub fn has_crowd(&self) -> bool {
-        self.turned_away > 1.0 + self.settled * SLACK / 2.0
+        self.turned_away > FEW as f64 / 2.0 + self.settled * CROWD
     }
 
     /// Whether there is no room for all who would join.
@@ -123,22 +131,17 @@ impl Room {
         self.short_since < NEVER
     }
 
-    /// Whether they are told so: they are many and it has lasted, or their requests are what fills the relay.
+    /// Whether they are told so. That sends them away for seconds, so it takes a crowd whose requests would come on top
+    /// of a full load, or a shortage that has lasted.
     pub fn is_full(&self) -> bool {
-        let is_besieged = self.load > (1.0 + FULL_LOAD) / 2.0 && self.turned_away > self.settled / 4.0;
-        is_besieged
-            || self.has_been_short(if self.outnumber_turnover() { FULL_AFTER } else { 4 * FULL_AFTER })
+        (self.has_crowd() && (self.is_filled || self.has_been_short(FULL_AFTER[0])))
+            || self.has_been_short(FULL_AFTER[1])
     }
 
     /// Whether that is for no trouble that passes: a crowd has filled the relay, or it has outlasted any recovery.
     pub fn is_full_for_good(&self) -> bool {
         (self.is_short() && self.has_crowd() && self.noted_at - self.turned_away_at < SECOND)
-            || self.has_been_short(4 * FULL_AFTER)
-    }
-
-    /// Whether more are turned away than gather during an outage, to take the places of those who have left.
-    fn outnumber_turnover(&self) -> bool {
-        self.turned_away > 1.0 + self.settled * SLACK * 1.5
+            || self.has_been_short(FULL_AFTER[1])
     }
 
     fn has_been_short(&self, span: Nanos) -> bool {
@@ -152,15 +155,17 @@ impl Room {
             .filter(|at| *at > self.noted_at)
     }
 
+    /// Those that gathered in a stall come all at once. Their debt must not outlast the pace by which it was reckoned.
     pub fn note_connections(&mut self, count: f64) {
-        if self.has_crowd() {
+        let may_owe = self.closed_until().is_none_or(|at| at - self.noted_at < SETTLING / 2);
+        if self.has_crowd() && (may_owe || count < 0.0) {
             self.connections.spend(self.allowance(), count, self.noted_at);
         }
     }
 
     /// As many as seats come, and a few for those who resume or should be told.
     fn allowance(&self) -> Allowance {
-        let per_second = self.pace() + FEW as f64 / 2.0 + self.settled * SLACK;
+        let per_second = self.pace() + 1.0 + self.settled * SLACK;
         Allowance { per_second, burst: per_second / 20.0 }
     }
 }

@@ -344,7 +344,7 @@ impl<S: Source> Relay<S> {
         let is_marked = self.frames.len() <= TURN_BYTES
             && lease.marks.may_mark(self.frames.len(), now)
             && lease.marks.is_witness(self.losses, self.stats.leases, now)
-            && self.rate.wants_mark(lease.marks.lot, self.stats.leases, now);
+            && self.rate.wants_mark(&lease.marks, self.stats.leases, now);
         let (packets, bytes) = match &mut lease.route {
             Route::Datagrams(route) => {
                 let datagram_bytes = route.datagram_bytes();

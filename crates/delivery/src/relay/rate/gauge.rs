@@ -38,12 +38,14 @@ pub(super) struct Round {
     pub rates: [f64; 2],
     /// How long it took.
     pub span: Nanos,
+    /// How many of its marks were lost.
+    pub lost: usize,
 }
 
 #[derive(Default)]
 pub(in crate::relay) struct Gauge {
     samples: Vec<Sample>,
-    /// When the last echo came, and when the first after the last silence was marked.
+    /// When the last echo came, and from when marks count after the last silence.
     echoed_at: Nanos,
     resumed_at: Nanos,
     /// The delay of each round's quicker marks, the newest first.
@@ -83,11 +85,15 @@ impl Gauge {
         self.excess
     }
 
-    /// Takes in a sample, which may end a round.
-    pub(super) fn take_in(&mut self, sample: Sample, now: Nanos) -> Option<Round> {
+    /// Takes in a sample, which may end a round. With `many_marks`, echoes come in every epoch.
+    pub(super) fn take_in(&mut self, sample: Sample, many_marks: bool, now: Nanos) -> Option<Round> {
         // A full link still passes something, so a silence is an outage, and what was sent in it says nothing.
         let is_silent = now - self.echoed_at > LATELY;
-        if sample.delay.is_some() {
+        // Nor do marks that a stall has held up, at either end. They come all at once, after a shorter silence.
+        let was_held = sample.delay.is_some_and(|delay| delay > self.queue() + STALL);
+        if many_marks && was_held && now - self.echoed_at > STALL {
+            (self.echoed_at, self.resumed_at) = (now, now);
+        } else if sample.delay.is_some() {
             (self.echoed_at, self.resumed_at) =
                 (now, if is_silent { sample.marked_at } else { self.resumed_at });
         }
@@ -104,13 +110,14 @@ impl Gauge {
         let mean = |kind: usize| {
             self.samples.iter().map(|sample| f64::from(sample.rates[kind])).sum::<f64>() / count as f64
         };
-        let round = Round { rates: [0, 1].map(mean), span };
+        let rates = [0, 1].map(mean);
         let mut delays: Vec<_> = self.samples.iter().filter_map(|sample| sample.delay).collect();
         delays.sort_unstable();
         // Each path has jitter of its own, and only the relay's link delays them all.
         let queue = delays.get(delays.len() / 4).map_or(0, |delay| (*delay).max(0));
         let lost = self.samples.drain(..).filter(|sample| sample.is_lost(queue)).count();
-        let weight = (round.span as f64 / LATELY as f64).clamp(0.25, 1.0);
+        // However long a few marks took, they prove little.
+        let weight = (span as f64 / LATELY as f64).clamp(0.25, 1.0).min(count as f64 / ROUND as f64);
         self.loss += (lost as f64 / count as f64 - self.loss) * weight;
 
         let standing = self.note_queue(queue);
@@ -126,7 +133,7 @@ impl Gauge {
         // Others may keep a queue full, so by itself it stays within what a rate that is all needed tolerates.
         self.excess =
             self.unpassed + (standing as f64 / LATELY as f64).min((BOLD.tolerance + TOLERANCE[1]) / 2.0);
-        Some(round)
+        Some(Round { rates, span, lost })
     }
 
     /// Takes in a round's queue, and returns how much stands. A stalled machine delays every mark as a full link does,

@@ -12,8 +12,9 @@ pub(super) use self::gauge::Sample;
 use self::pacer::Pacer;
 pub(super) use self::steering::Demand;
 use self::steering::Steering;
+use super::marks::Marks;
 use super::{Limits, LinkStats};
-use crate::tuning::{CARRIED_FADE, MARGIN, MARKS_PER_SECOND, ROUND, TRAIN_BYTES};
+use crate::tuning::{CARRIED_FADE, MARGIN, MARKS_PER_SECOND, REFUSALS, ROUND, TRAIN_BYTES};
 
 /// What a link carries for a packet beside its payload.
 const HEADER_BYTES: usize = 50;
@@ -108,9 +109,9 @@ impl Rate {
         self.pacers.iter_mut().zip(before).for_each(|(pacer, before)| pacer.live += pacer.sent[0] - before);
     }
 
-    /// Whether a refusal may go ahead of everything else. Each spares the link several requests, so they get most of the rate.
+    /// Whether a refusal may go ahead of everything else.
     pub fn allows_refusal(&mut self, now: Nanos) -> bool {
-        let per_second = self.pacers[0].per_second * 0.75;
+        let per_second = self.pacers[0].per_second * REFUSALS;
         self.refusals.try_spend(Allowance { per_second, burst: 1.0 + per_second / 10.0 }, 1.0, now)
     }
 
@@ -121,13 +122,15 @@ impl Rate {
         }
     }
 
-    /// Whether to mark a packet for the lease with this `lot`, as one of `leases`.
+    /// Whether to mark a packet for the lease with these `marks`, as one of `leases`.
     #[inline]
-    pub fn wants_mark(&mut self, lot: u32, leases: usize, now: Nanos) -> bool {
-        let has_won = (u64::from(lot) * leases as u64) >> u32::BITS < MARKS_PER_SECOND.into();
+    pub fn wants_mark(&mut self, marks: &Marks, leases: usize, now: Nanos) -> bool {
+        let has_won = (u64::from(marks.lot) * leases as u64) >> u32::BITS < MARKS_PER_SECOND.into();
         let wants = has_won || now - self.marked_at >= SECOND / Nanos::from(MARKS_PER_SECOND);
         if wants {
             self.marked_at = now;
+        }
+        if wants && marks.has_echoed() {
             self.unanswered = (self.unanswered.0 + 1, self.unanswered.1.min(now));
         }
         wants

@@ -9,9 +9,9 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use super::Rate;
 use super::gauge::{Round, Sample};
 use crate::tuning::{
-    BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, DRAIN, EMPTY_QUEUE, FULL_AFTER, FULL_LOAD, GROW_WAIT,
-    GROWTH, LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, SETTLING,
-    TOLERANCE, WARY,
+    BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, DRAIN, EMPTY_QUEUE, FULL_LOAD, GROW_WAIT, GROWTH,
+    LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, SETTLING,
+    SURE_LOSSES, TOLERANCE, WARY,
 };
 
 /// How long a round takes while marks are plenty.
@@ -37,10 +37,8 @@ pub(super) struct Steering {
     limited_at: Nanos,
     /// Since when the link has been clear, and work has waited long for the rate.
     wanting_since: Nanos,
-    /// Whether the last sure sign of a full link came with a queue, and not by loss alone.
-    has_buffer: bool,
-    /// When the feed last came back from a halt.
-    halted_until: Nanos,
+    /// When the last sure sign of a full link came, if that was by loss alone. Such a link gives no warning.
+    dropped_at: Nanos,
     /// Rounds that ended, and those that cut the rate for a loss and for a queue.
     pub rounds: u64,
     pub cuts: [u64; 2],
@@ -54,8 +52,7 @@ impl Steering {
             suspected_at: long_ago,
             limited_at: long_ago,
             wanting_since: NEVER,
-            has_buffer: true,
-            halted_until: long_ago,
+            dropped_at: long_ago,
             rounds: 0,
             cuts: [0; 2],
         }
@@ -78,22 +75,10 @@ impl Rate {
         }
     }
 
-    /// Call when the feed has come back from a halt.
-    pub fn note_halt(&mut self, now: Nanos) {
-        self.steering.halted_until = now;
-    }
-
-    /// Whether every relay is likely to be catching up from one.
-    pub fn is_after_halt(&self, now: Nanos) -> bool {
-        now - self.steering.halted_until < FULL_AFTER / 2
-    }
-
     /// Steers both rates at the end of a round.
     pub fn take_in(&mut self, sample: Sample, demand: Demand, now: Nanos) {
-        // Catch-ups spread the delays so far that the longer would pass for losses on streams.
-        let lost_from = if self.is_after_halt(now) { NEVER } else { sample.lost_from };
-        let sample = Sample { lost_from, ..sample };
-        let Some(round) = self.gauge.take_in(sample, now) else { return };
+        let many_marks = demand.leases >= MARKS_PER_SECOND as usize;
+        let Some(round) = self.gauge.take_in(sample, many_marks, now) else { return };
         let (excess, usage) = (self.gauge.excess(), self.usage(round.rates));
         let Demand { leases, link, .. } = demand;
         let behind = demand.behind as f64 / leases.max(1) as f64;
@@ -106,9 +91,11 @@ impl Rate {
         let is_clear = || {
             (excess < CLEAR || usage > 1.0) && (self.gauge.queue() <= EMPTY_QUEUE || behind >= MANY_BEHIND[1])
         };
+        let has_buffer =
+            now - self.steering.dropped_at > LIMIT_COUNTS || (link > FULL_LOAD / 3.0 && !self.was_limited());
         if excess > tolerance {
             self.cut(round, tolerance, now);
-        } else if (self.steering.has_buffer || (link > FULL_LOAD / 3.0 && !self.was_limited()))
+        } else if has_buffer
             && usage.max(link) < FULL_LOAD
             && excess < CLEAR
             && (demand.behind == 0 || demand.has_joiners)
@@ -166,9 +153,9 @@ impl Rate {
         let gauge = &self.gauge;
         self.steering.cuts[usize::from(gauge.loss() < gauge.excess() / 2.0)] += 1;
         let share = (gauge.excess() - tolerance).min((gauge.unpassed() - tolerance).max(0.0) + DRAIN);
-        let is_certain = gauge.excess() > CONGESTED[0] || gauge.standing() > 0;
+        let is_certain = (gauge.excess() > CONGESTED[0] && round.lost >= SURE_LOSSES) || gauge.standing() > 0;
         if is_certain {
-            self.steering.has_buffer = gauge.queue() > MARGIN / 2;
+            self.steering.dropped_at = if gauge.queue() > MARGIN / 2 { -NEVER } else { now };
         }
         let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
         for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
