@@ -481,10 +481,11 @@ impl Subscriber {
                 true => (PATIENT.longest, count.max(2 * FIRST_STEPS)),
                 false => (PATIENT.pause(2 * search.stream_steps, 0) - JOIN_STEP / 2, 2 * FIRST_STEPS),
             };
+            // Relays that a user has named may stand behind proxies, so they get an extra round by stream, the second.
+            let extra = if self.relays.choice == Choice::InOrder { count } else { 0 };
             silence >= patience
-                || search.steps >= steps * (1 + search.stream_steps)
-                // Relays that a user has named may stand behind proxies, so their second round is by stream.
-                || (self.relays.choice == Choice::InOrder && search.steps >= count && search.stream_steps < count)
+                || search.steps >= steps * (1 + search.stream_steps.saturating_sub(extra))
+                || (search.steps >= count && search.stream_steps < extra)
         };
         if by_stream { Transport::Stream } else { Transport::Datagrams }
     }

@@ -167,3 +167,16 @@ fn a_strangers_datagrams_change_nothing() {
     assert_undisturbed(&world, 50);
     assert_eq!(world.relays[0].stats().repairs, 0);
 }
+
+/// The first stream is tried at once, and meets a relay that lacks the epoch.
+#[test]
+fn the_only_named_relay_is_reached_by_stream_within_seconds_of_losing_its_datagrams() {
+    let mut world = by_datagram(1);
+    world.net.accesses.iter_mut().for_each(|access| access.blocks_datagrams = true);
+    world.conduct(0).cut_off_at = Some(world.now());
+    world.run(2500);
+    world.conduct(0).cut_off_at = None;
+    world.run(15_000);
+    assert_well(&world);
+    assert!(longest_wait(&world) < ms(6000), "{:?}", longest_wait(&world));
+}
