@@ -6,6 +6,7 @@
 mod misses;
 mod overload;
 mod passing;
+mod room;
 mod search;
 mod shaky;
 mod tipping;
