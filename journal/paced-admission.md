@@ -59,7 +59,7 @@ And a home that says that it lacks the epoch gets 0.4 s more, which keeps a jolt
 ## What it cost
 
 At 6562ccc, `tickproof bench workloads/kestrel.toml --subscribers 18000` on an idle machine held 18,000, 18,000 and 17,992, with a wait p99 of 53 to 61 ms. The relay used 0.7 core, and still refused 8 in the third run.
-That is a fault, and it is not traced. [Across machines](two-million.md), runs with this door refused more subscribers than the one before it, and recovered more slowly from a cut.
+That fault has since been [traced and mended](stalls-are-no-load.md), and the two exceptions below replaced. [Across machines](two-million.md), runs with this door refused more subscribers than the one before it, and recovered more slowly from a cut.
 
 ## Debts
 
