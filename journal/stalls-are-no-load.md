@@ -68,3 +68,5 @@ Four runs that had taken up to 24 s did not recover within 40 s: two of a dead s
 - **The new tests miss on other seeds,** 3 runs of 32. In one, on a mixed network by stream, 88 were still refused.
 - **A lasting queue in front of most subscribers still counts as load,** and refuses a crowd after half a second. Echoes would have to say how long the subscriber held the mark. The runs of 160,000 and 200,000 were not repeated.
 - **`tuning.rs` has 74 constants, and had 65.** Some had stood in the code, others are new, and more still stand in `probes.rs` and `room.rs`. The aim of 45 needs a simpler rate.
+- **A real halt of 20 s shows no gain.** With 4,000 on 60 far relays and eight cores of a very busy machine, the old code took 7.6 s, 9.2 s and over 14 s, with 14 to 23 refusals each.
+  The new took 11.5 s with none. A second run failed on 400 `late_signed`, as [starved runs](trouble-table.md) have before; that was not traced.
