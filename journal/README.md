@@ -37,6 +37,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [publishing-exactly-once](publishing-exactly-once.md) | A run is named by its trades, and an ambiguous file is refused |
 | **Feed and relay** | |
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
+| [feed-hedging](feed-hedging.md) | Asking a second upstream in place of moving, BBR's lost pace, and which of the feed's mechanisms earn their place |
 | [body-ahead](body-ahead.md) | Relays rebuild an epoch while the exchange signs it, and what limits rebuilding |
 | [relay-cost](relay-cost.md) | What a subscriber costs against Valkey, and each change's own gain |
 | [fetching-ahead](fetching-ahead.md) | Where a subscriber's microseconds go, and overlapping the waits for memory |

@@ -136,6 +136,8 @@ one of the operator's relays had the epoch on time. They were sending 47 MB/s ea
 
 Two of the three nodes also applied a commit over 60 ms late, mostly by 130, 14 and 21 times in 300 s. That may be much of what makes sites move, and was later [traced to BBR](slow-and-far-members.md#one-lost-packet).
 
+[A later entry](feed-hedging.md) reproduces these misses on one machine, and changes when a relay moves.
+
 ## Earlier results
 
 p50 and p99 in ms. The last fix was then shown only in the simulation (`sites_that_have_crowded_one_machine_go_home_while_they_are_still_behind`, which failed
@@ -173,4 +175,4 @@ The crate was meant to shrink, and grew from 4,328 lines to about 5,660, or from
 Credentials, the code and its datagrams, the breaker, the shares of the line, and the check that history never forks came instead. No module imports itself through others.
 
 Sending bodies ahead and other fixes added about 340. Stating each message's layout and each meter once, and dropping the restart of BBR, took off 123. **It is 5,880 lines, and the aim of 4,300 is missed.**
-I saw no more repeats of any size, so the rest would have to come from dropping mechanisms. None was tried without.
+I saw no more repeats of any size, so the rest would have to come from dropping mechanisms. [Most were then tried without](feed-hedging.md#what-earns-its-place).
