@@ -1,0 +1,47 @@
+# After a cut: what subscribers waste, and rules that are not in the product
+
+**The problem.** [Near cuts](trouble-table.md) of 5 s missed their limits, and [races](two-million.md) moved subscribers for nothing.
+The causes below were traced. **Their fixes are d8f69ca, which is not merged:** it fails three seeded runs. Only the named relay's fix is in the product.
+
+## Where the time goes
+
+These are packet traces of real subscribers, with everything on six cores of a busy machine.
+
+- **Repairs' backoff is not the cause.** By datagram a subscriber hears of the cut's end from its next step or update. Then the processors are full: a swarm's turns were up to 2.5 s apart.
+- **The search adds to that.** Each subscriber drew 1.0 to 1.35 cookies and answered 0.55, each answer asking for a second catch-up. The least is one Want and one train.
+- **By stream,** four connections wait for their handshakes, and open together when the cut ends. Several relays then send the same catch-up.
+
+In d8f69ca the search pauses once when a silence of 2 s ends, and a silence keeps only one connection waiting. Three runs each, alternately, against 3d4a605, without LTO.
+Other work shared the cores during most of them, and `head_ms` p99 was 36 to 166 ms.
+
+| | Before | d8f69ca | Limit |
+|---|---|---|---|
+| 9,000 on 18 relays: until 99% are on time | 4.1 s; over 5; 2.9 | 1.7; 3.9; 2.3 | 1 s, **missed** |
+| Moves | 1,716; 1,745; 1,716 | 113; 79; 73 | |
+| Refused | 0; 0; 247 | 0; 0; 57 | 0 |
+| 7,000 on 14 relays, by stream | 2.7 s; 2.9; over 5 | 1.2; 1.4; 1.3 | 2 s |
+
+## The other causes
+
+| Found | In d8f69ca | Evidence |
+|---|---|---|
+| A race among like relays is a toss of a coin. An empty relay is hardly quicker, so no margin in time can single it out | A rival must gain 30 ms, or say that it has under 60% of an even share. It knows that share from how many race it | Simulated: under 20 of 400 move in a minute, one that is 150 ms late is left, and an empty one gets 62 to 70% |
+| A refused connection gives back two packets of budget, which may have refilled meanwhile: 8 + 2 | The budget is charged with what a timer really sent | By reading. The burst of 10.0 did not recur. An application's own changes to its queries also count as unprompted, and reached 12 in storms |
+| The slowest far failovers had deadlines of 330 to 420 ms: a new home's allowance, or the cap while home says that it is full | By datagram, the first result sets the deadline, and `full` adds 200 ms | Traces. No gain was measured with real processes |
+| One loss on the way to the only live relay costs a round of the list | The relay that ends a silence is asked three more times | Not measured with real processes |
+
+**A named relay without UDP** was reached after 13 s, since its early try by stream doubled the steps before the next. 3d4a605 leaves that try out of the count: under 6 s, simulated.
+
+## Tried, and dropped
+
+| Idea | Outcome, simulated on seeds from 100 |
+|---|---|
+| A stream's first step 40 ms sooner | A failover gained as much, but behind a short queue most runs never recovered |
+| The pause after a halt of the exchange too | No gain: 9.1 to 9.3 s against 8.7 |
+| Deleting 21 special cases in turn | Nine broke a test of one subscriber, and most of the rest made crowds worse when removed in groups. One went. No constant did |
+
+## Why it is not merged
+
+At seed 0 it holds 0.648 of a processor's capacity where 0.65 is required, recovers from a halt in 3.1 s where 3 are allowed, and has 16% late in a slow overload where 10% are.
+Such runs are marginal whatever the code: in three of them, the rules before failed on three to five of six other seeds. About ten variants were run at seed 0, and each failed a different one to six.
+On other seeds, a far cut by stream went from 4.3 to 2.5 s, and a shared machine's from 14.9 to 9.5 s. Storms that cut paths fail on 1 to 2% of other seeds, before and after. The two that were traced had lost UDP during a long search.
