@@ -463,3 +463,58 @@ before it returns, so the stop probably fell between that and the adapter's firs
 (c) The audit waits until `status` has no warning. All nodes were level and missed no file, but each relay rightly warned that its 8 GB disk would fill within 6 hours: the run should have set `--max-disk`.
 The other 12 checks that apply passed, over 66 million trades. The faults were power losses that dropped unsynced writes, two of them of all members at once, partitions, pauses, a slow disk and a narrow link.
 The nodes' own notes confirm 24 restarts after a power loss; the other faults are counted as scheduled. On each honest relay's machine, `watch --cursor` went through four power losses with no gap or repeat.
+
+## A third reading
+
+The manual was halved, and the feed, the relay's admission and backups changed. A model that wrote none of the product compared the promises with the audit again. Two had no check:
+
+| Promise | Check that was added |
+|---|---|
+| Where UDP is blocked, the feed and subscribers go by TCP | Any node can lose its datagrams for a few seconds, amid other faults. And a far relay loses them while its subscribers have no other. They must be on time after 10 s: the manual's 8 s until a stream is tried, and 2 s to catch up |
+| A backup holds every trade acknowledged before it | Every restore had relays that held those trades too. Now relays are cut off, 1,000 trades are acknowledged, and a backup is taken just before all members are wiped |
+
+To see whether the second can fail, its last backup was left out on purpose (seed 102). The audit reported 4,001 violations of "kept" and 4 epochs with two heads.
+
+**The first found a fault.** Subscribers of one named relay were silent for 13 s, while those on TCP never turned stale. Their one early try of a stream probably came while the relay's own feed was changing to TCP, and the next came much later.
+It repeats with no load: drop a relay's UDP for good, and its TCP for 3 s.
+
+| Build | Longest silence of three subscribers that name the relay | Of three that take it from the list |
+|---|---|---|
+| 4232027 | 12.7 to 12.8 s | 4.0 to 4.1 s |
+| 40ca3f1, with the fix of 3d4a605 | 4.0 to 4.1 s | 3.9 to 4.1 s |
+
+The audit's scene depends on timing: seed 103 passed it before the fix, and the final runs played it only twice. So the table is the better evidence.
+
+### Runs of the third reading
+
+Every run is listed, besides seed 102 and one rehearsal of `record`, which passed. All had both libraries. Faults are those that hit, and clients were also killed or paused about six times a second.
+
+| Commit | Where | Seed | Seconds | Trades/s | Faults | Results | Outcome |
+|---|---|---|---|---|---|---|---|
+| 4232027 | 3 cores, upgraded, with the far relay without UDP as the only timed scene | 101 | 120 | 3,000 | 89 | 309,524 | **Failed**: that scene |
+| 8a4d027 | 3 cores, five members | 103 | 200 | 3,000 | 140 | 367,949 | Passed |
+| A draft of delivery that was not kept | 3 cores | 104 | 200 | 3,000 | 167 | 329,750 | Passed |
+| 40ca3f1 | 9 cores, upgraded | 918511 | 450 | 400,000 | 290 | 707,478 | Passed |
+| 40ca3f1 | Shared, upgraded | 280789 | 600 | 3,000 | 391 | 908,982 | Passed |
+| 40ca3f1 | Shared, five members | 873172 | 600 | 3,000 | 352 | 894,037 | Passed |
+| 40ca3f1 | Shared | 271097 | 600 | 10,000 | 426 | 911,195 | Passed |
+| 40ca3f1 | Shared, five members, upgraded | 850259 | 600 | 3,000 | 374 | 876,121 | Passed |
+| 40ca3f1 | Shared | 867311 | 600 | 3,000 | 403 | 863,056 | Passed |
+| 40ca3f1 | **Eight virtual machines** | 954252 | 240 | 200,000 | 25, and the lies | 263,589 | Passed the 13 checks that apply |
+
+No check or limit was changed after a run. The six runs of 40ca3f1 on one machine went side by side, with `--subscribers 12`, and the five "shared" ones saturated the same 15 cores. Of their 2,236 faults, 594 were spells of lying.
+Another 87 hit nothing and are not counted. The bluntest were the last relay after a halt (7 hits of 12), a lagging relay (5 of 8), a drain (7 of 11) and the liar's old list (16 of 26).
+
+| The worst in those six | Seen | Allowed |
+|---|---|---|
+| Age of a result marked fresh | 1,913 ms | 2,000 ms |
+| A stale mark past its time | 422 ms, and 159 ms at 400,000 trades/s | 500 ms |
+| From an acknowledgement until its head was heard | 198 ms | 500 ms |
+| A wait in a timed scene | 1,459 ms | 2,000 ms |
+
+At 400,000 trades/s none of 188 million trades was lost, and the largest window that was checked had 420,781.
+
+The eight machines were three members, three relays (two of them 40 ms away with 0.5% loss each way), the liar and the recorder, at MTU 1,500 with BBR. The servers had two cores each, which is why the rate was halved.
+They met 14 power losses that dropped unsynced writes, 7 partitions, 2 pauses, a slow disk and a narrow link. Three of the power losses took all members, two took all honest relays, and two also wiped a disk.
+The nodes' own notes confirm the 24 restarts; the other faults are counted as scheduled. With `--max-disk` and a short retention, `status` ended with no warning.
+On each honest relay's machine, `watch --cursor` went through three power losses: 8,608 results had no gap or repeat.
