@@ -14,6 +14,12 @@ fn is_caught(mode: Mode) {
     kill_process(pid(&nodes[4]), Signal::STOP).unwrap();
     let mut scene = Scene::start(dir.path(), || watch(dir.path(), &[liar.clone(), honest.clone()], &[]));
     wait_until("the liar has lied", || liar::told(&dir.path().join("relay-0/orders")) > 0);
+    // Lateness and silence are no false statements, so there is nothing to reject.
+    let is_false = ![Mode::Lag, Mode::Stall, Mode::Any].contains(&mode);
+    // Nor is a true update out of its place, which is what some lies are by chance. So wait for one that is false.
+    if is_false {
+        scene.watch.wait_for_event("a lie is caught", |event| event["event"] == "rejected");
+    }
     kill_process(pid(&nodes[4]), Signal::CONT).unwrap();
     scene.watch.wait_for_event("the subscriber leaves the liar", |event| {
         event["event"] == "switched" && event["from"] == *liar && event["to"] == *honest
@@ -23,8 +29,7 @@ fn is_caught(mode: Mode) {
     let events = scene.finish();
     let rejected: Vec<_> = events.iter().filter(|event| event["event"] == "rejected").collect();
     assert!(rejected.iter().all(|event| event["relay"] == *liar), "{events:?}");
-    // Lateness and silence are no false statements, so there is nothing to reject.
-    assert!(!rejected.is_empty() || [Mode::Lag, Mode::Stall, Mode::Any].contains(&mode), "{events:?}");
+    assert!(!rejected.is_empty() || !is_false, "{events:?}");
 }
 
 macro_rules! modes {
