@@ -159,9 +159,16 @@ fn sync_files(dir: &Path) -> io::Result<()> {
 /// against the file at its edge.
 async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>]) -> Result<Copied> {
     let (mut copied, mut expired) = (Copied::default(), BTreeSet::new());
+    // Files that a silent node may have. They are no gap, so nothing before them is taken on a member's word.
+    let mut unsure = BTreeSet::new();
     // They come newest first, so whatever follows an expired one of its kind has expired too.
     'files: for id in view.archive().missing(view) {
         if expired.contains(&id.kind) {
+            continue;
+        }
+        if unsure.contains(&id.prover()) {
+            unsure.insert(id);
+            copied.missing_files += 1;
             continue;
         }
         let mut denials = 0;
@@ -180,6 +187,9 @@ async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>]) -> Result<Copie
                 Ok(None) => denials += 1,
                 Err(_) => {}
             }
+        }
+        if !nodes.iter().all(OrderLink::has_answered) {
+            unsure.insert(id);
         }
         match denials {
             0 => copied.missing_files += 1,

@@ -37,7 +37,7 @@ const FILE_TIME: Duration = Duration::from_secs(100);
 pub(crate) enum Question {
     /// Answered by the encoded list of the files that it holds without their provers.
     Stranded,
-    /// Answered by the file, and refused if it lacks that.
+    /// Answered by the file, or by nothing if it lacks that.
     File(Vec<u8>),
 }
 
@@ -45,7 +45,7 @@ pub(crate) async fn answer(outlet: &Outlet, question: Question) -> Result<Bytes>
     let view = outlet.view().context("starting")?;
     let read = move || match question {
         Question::Stranded => Ok(view.archive().stranded(&view).to_bytes().into()),
-        Question::File(id) => Ok(view.archive().export(FileId::from_bytes(&id)?)?.into()),
+        Question::File(id) => Ok(view.archive().export(FileId::from_bytes(&id)?).unwrap_or_default().into()),
     };
     spawn_blocking(read).await?
 }
@@ -105,8 +105,9 @@ async fn take(view: &Arc<View>, id: FileId, peers: &mut [Peer], holder: usize) -
         return Ok(false);
     }
     // A member that is only catching up has gaps too, and its old files may be of a history that was given up.
+    // One that fails to answer has not said that it lacks the proof, so the next look asks again.
     for peer in peers.iter_mut() {
-        if fetch(peer, id.prover()).await.is_ok() {
+        if !fetch(peer, id.prover()).await?.is_empty() {
             return Ok(false);
         }
     }

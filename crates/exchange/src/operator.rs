@@ -268,6 +268,11 @@ pub(crate) struct OrderLink<'a> {
 }
 
 impl OrderLink<'_> {
+    /// Whether the node answered the last order, if only by a refusal.
+    pub(crate) fn has_answered(&self) -> bool {
+        self.link.is_some()
+    }
+
     pub(crate) async fn ask<T: DeserializeOwned>(&mut self, order: &Order) -> Result<T> {
         let mut link = match self.link.take() {
             Some(link) => link,

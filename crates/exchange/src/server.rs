@@ -39,6 +39,8 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
     let (mut recent, mut outdated) = (VecDeque::new(), BTreeSet::new());
     let mut publishers = BTreeMap::<u64, Arc<()>>::new();
+    // Members that have been replaced count as one more publisher.
+    let replaced = Arc::new(());
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
@@ -59,6 +61,7 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
                 Ok(Ok((_, Ok((identity, link))))) => {
                     let counted = match identity {
                         Identity::Publisher(id) => Some(publishers.entry(id).or_default().clone()),
+                        Identity::Node(id) if shared.ledger.lock().is_retired(id) => Some(replaced.clone()),
                         Identity::Node(_) | Identity::Operator => None,
                     };
                     // The map holds one more.
@@ -93,7 +96,9 @@ async fn serve(shared: Arc<Shared>, identity: Identity, link: Link) {
 
 async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Result<()> {
     let service = timeout(2 * SPARE_LIFE, link.incoming.receive()).await??;
-    link.incoming.allow(MAX_MESSAGE_BYTES);
+    if !shared.ledger.lock().is_retired(from) {
+        link.incoming.allow(MAX_MESSAGE_BYTES);
+    }
     match service {
         Service::Consensus => {
             answer_each(shared, from, link, |message| shared.consensus.answer(from, message)).await
