@@ -8,12 +8,10 @@ mod home;
 mod nonces;
 mod options;
 mod query;
-mod race;
 mod receive;
 mod relays;
 mod search;
 mod send;
-mod silence;
 mod timers;
 mod train;
 
@@ -33,7 +31,6 @@ use self::deadline::Timetable;
 use self::home::Home;
 use self::nonces::Nonces;
 use self::query::Tracked;
-use self::race::Races;
 use self::relays::Relays;
 use self::search::Search;
 use crate::secret;
@@ -52,7 +49,6 @@ pub struct Subscriber {
     contacts: Vec<Contact>,
     home: Home,
     search: Search,
-    races: Races,
     nonces: Nonces,
     /// For packets that nothing prompted.
     budget: TokenBucket,
@@ -88,7 +84,6 @@ impl Subscriber {
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),
-            races: Races::default(),
             nonces: Nonces::default(),
             budget: TokenBucket::default(),
             datagrams,
