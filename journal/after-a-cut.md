@@ -1,7 +1,7 @@
 # After a cut: what subscribers waste, and rules that are not in the product
 
 **The problem.** [Near cuts](trouble-table.md) of 5 s missed their limits, and [races](two-million.md) moved subscribers for nothing.
-The causes below were traced. **Their fixes are d8f69ca, which is not merged:** it fails three seeded runs. Only the named relay's fix is in the product.
+The causes below were traced. **Their fixes are e783830, which was taken back:** it fails three seeded runs. Only the named relay's fix is in the product.
 
 ## Where the time goes
 
@@ -11,10 +11,10 @@ These are packet traces of real subscribers, with everything on six cores of a b
 - **The search adds to that.** Each subscriber drew 1.0 to 1.35 cookies and answered 0.55, each answer asking for a second catch-up. The least is one Want and one train.
 - **By stream,** four connections wait for their handshakes, and open together when the cut ends. Several relays then send the same catch-up.
 
-In d8f69ca the search pauses once when a silence of 2 s ends, and a silence keeps only one connection waiting. Three runs each, alternately, against 3d4a605, without LTO.
+In e783830 the search pauses once when a silence of 2 s ends, and a silence keeps only one connection waiting. Three runs each, alternately, against 3d4a605, without LTO.
 Other work shared the cores during most of them, and `head_ms` p99 was 36 to 166 ms.
 
-| | Before | d8f69ca | Limit |
+| | Before | e783830 | Limit |
 |---|---|---|---|
 | 9,000 on 18 relays: until 99% are on time | 4.1 s; over 5; 2.9 | 1.7; 3.9; 2.3 | 1 s, **missed** |
 | Moves | 1,716; 1,745; 1,716 | 113; 79; 73 | |
@@ -23,7 +23,7 @@ Other work shared the cores during most of them, and `head_ms` p99 was 36 to 166
 
 ## The other causes
 
-| Found | In d8f69ca | Evidence |
+| Found | In e783830 | Evidence |
 |---|---|---|
 | A race among like relays is a toss of a coin. An empty relay is hardly quicker, so no margin in time can single it out | A rival must gain 30 ms, or say that it has under 60% of an even share. It knows that share from how many race it | Simulated: under 20 of 400 move in a minute, one that is 150 ms late is left, and an empty one gets 62 to 70% |
 | A refused connection gives back two packets of budget, which may have refilled meanwhile: 8 + 2 | The budget is charged with what a timer really sent | By reading. The burst of 10.0 did not recur. An application's own changes to its queries also count as unprompted, and reached 12 in storms |
