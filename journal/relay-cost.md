@@ -1,6 +1,6 @@
 # What a subscriber costs a relay
 
-**Problem.** A verified result was to cost 0.3 of what Valkey spends on a bare one with raw frames, 0.6 on sockets and 0.9 by TCP. **All three are missed:** it costs 0.46 to 0.54, 0.75 to 0.95 and 1.5 to 1.6. A second round of work took about a sixth off the first, and little or nothing off the others.
+**Problem.** A verified result was to cost 0.3 of what Valkey spends on a bare one with raw frames, 0.6 on sockets and 0.9 by TCP. **All three are missed:** it costs 0.38 to 0.57, 0.64 to 0.84 and 1.05 to 1.44, after three rounds of work.
 
 ## How it is measured
 
@@ -24,6 +24,21 @@ Microseconds for a subscriber of the standard mix in a second, which is 2.8 upda
 
 So by TCP this rig's kernel alone passes the target. Much of that is taking an interrupt for each acknowledgement, where a card would gather them. Valkey makes as many writes for less.
 I suspect that its audience, which verifies nothing, acknowledges in bursts that share an interrupt. [A later trial](fetching-ahead.md#tcp) counted the interrupts, and did not bear that cause out.
+
+## The third round
+
+With [fetching ahead](fetching-ahead.md), an early form of [the new door](stalls-are-no-load.md), and some changes to the subscriber that were [later taken back](after-a-cut.md). Large runs had 15 cores or more, since
+relays refused a starved swarm. All were held. The host withheld 180, 74 and 5 CPU-seconds in the three rounds. No older build ran beside these, so the difference from the second round is not a measured gain.
+
+| Server | 2,000 subscribers | 18,000 | The difference, over Valkey's | Wait p99 in the worst class, ms |
+|---|---|---|---|---|
+| Raw frames | 0.209, 0.216, 0.203 | 0.479, 0.539, 0.475 | 0.38, 0.57, 0.46 | 56, 63, 65 |
+| Sockets | 0.225, 0.228, 0.225 | 0.822, 0.629, 0.602 | 0.84, 0.71, 0.64 | 77, 57, 56 |
+| TCP | 0.258, 0.268, 0.265 | 1.007, 1.085, 1.017 | 1.05, 1.44, 1.27 | 69, 72, 66 |
+| Valkey | 0.073, 0.087, 0.086 | 0.784, 0.655, 0.678 | | |
+| `desks.toml`, 20,000 | | 1.78, 1.44, 1.41 | | 122, 111, 119 |
+
+The first round's low ratios come from a dear Valkey.
 
 ## The second round: f897395 against 9d94ffa
 

@@ -23,6 +23,11 @@ Longer limits or retries would have hidden real faults too, so each scene was st
 
 One cure was [made in the product and taken out again](exchange-elections.md#keeping-a-leader-that-is-busy-with-a-backlog).
 
+## A liar that had said nothing false
+
+`lies::replay` failed once: its subscriber left the liar for lateness, and rejected nothing. A quarter of replays are true updates out of their place, which are ignored, and the test woke the honest relay after the first lie of any kind.
+It now wakes it after the first rejection. Its assertions are the same.
+
 ## What can still fail under such stops
 
 - The benchmark's tests, since it counts its own pause as a head signed late.

@@ -35,6 +35,21 @@ The released layer's figures are single runs at 7cf2ea5, on a link of 140 Mbit/s
 
 The rate after two rounds of the list was not measured again. At 31aaeb5 it was 0.6 to 0.7 a second.
 
+## Three runs, at 1a81099
+
+After [stalls stopped counting as load](stalls-are-no-load.md), on another machine of 32 cores, whose host withheld 647, 216 and 10 CPU-seconds in the three rounds. The first row ran beside the cuts, on 15 cores.
+No older build ran beside these. Every result was checked, and no promise broke.
+
+| Case | Limit | Runs |
+|---|---|---|
+| `kestrel.toml`, 18,000: held; refused | All; none | **15,798; 45.** 18,000; 0. 18,000; 0 |
+| Near, 30,000 cut off for 5 s | 1 s | **3.4; 2.7; 1.2 s.** Nobody was refused |
+| The same by stream | 2 s | **Not within the run, twice; 2.9 s.** Nobody was refused |
+| A relay with a quarter of 160,000 is killed: longest wait p99 | 400 ms | **5,395; 650; 697 ms** |
+| Held in those; refused | | 0; 35,306. 140,602; 226. 160,000; 0 |
+
+No run of a cut held more than 24,000. So a relay still refuses when its machine is starved, and every limit here but the first is missed even when it is not.
+
 ## The misses
 
 - **160,000 on four relays** do not fit this machine: the swarm alone takes 20 cores, and most runs had late seconds before their fault. 13,000 to 30,000 were refused. One run before admission went by measured load (1805e20)
