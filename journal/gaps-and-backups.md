@@ -48,4 +48,5 @@ A relay that is not running or not listed is still not heard. If it is listed an
 | A revoked publisher's connections could fill a node's 4,096, and so keep members out | A certificate has at most 128, and members and the operator are always let in |
 | A snapshot of 4 million symbols might pass a member's 1 GiB | The limit is 4 GiB. No such snapshot was sent |
 | A second reading found that those two changes left a replaced member with no limit on connections, and messages of 4 GiB | It has a publisher's limits. No test covers this |
-| It also found that a member or a backup took a timeout for a missing proof, and so the file before on one member's word | Only an answer counts. No test covers this, and a member that is down throughout is still not waited for |
+| It also found that a member or a backup took a timeout for a missing proof, and so the file before on one member's word | A timeout while the proof is asked for no longer counts. A refusal still does, and a member that misses the first question of a look is not asked. No test covers this |
+| A backup succeeded if a file had expired at one node while another, which might hold it, was silent | It counts as missing, so the backup fails. No test covers this |

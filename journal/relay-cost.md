@@ -38,7 +38,20 @@ relays refused a starved swarm. All were held. The host withheld 180, 74 and 5 C
 | Valkey | 0.073, 0.087, 0.086 | 0.784, 0.655, 0.678 | | |
 | `desks.toml`, 20,000 | | 1.78, 1.44, 1.41 | | 122, 111, 119 |
 
-The first round's low ratios come from a dear Valkey.
+The first of these had a dear Valkey, which flatters its ratios for raw frames and TCP.
+
+### Against the older builds
+
+`bench kestrel.toml --subscribers 18000 --relays 1 --duration 13s` on loopback, three times in turn on a quiet machine, each build with its own harness. All were held and checked.
+
+| Build | Cores | MiB | Bytes a subscriber-second | Wait p99, ms |
+|---|---|---|---|---|
+| `baseline` | 0.978, 0.891, 0.911 | 547–557 | 3,410 | 58–68 |
+| a221f76 | 0.541, 0.536, 0.564 | 704–714 | 3,000 | 45–46 |
+| 85912b6 | 0.638, 0.667, 0.702 | 1,416–1,440 | 1,710 | 48–52 |
+
+**The relay takes 18 to 24% more CPU than the released one, and twice the memory,** for 43% fewer bytes. It was to cost no more. The kernel's share is about the same, so the excess is the relay's own code.
+[A part](benchmark-swarm.md#the-server-was-paying-to-wake-its-readers) of the fall from `baseline` is the harness.
 
 ## The second round: f897395 against 9d94ffa
 

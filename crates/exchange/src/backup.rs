@@ -191,9 +191,12 @@ async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>]) -> Result<Copie
         if !nodes.iter().all(OrderLink::has_answered) {
             unsure.insert(id);
         }
-        match denials {
-            0 => copied.missing_files += 1,
-            _ => _ = expired.insert(id.kind),
+        // What has expired at one node may still be at a silent one.
+        if denials == 0 || unsure.contains(&id) {
+            copied.missing_files += 1;
+        }
+        if denials > 0 {
+            expired.insert(id.kind);
         }
     }
     Ok(copied)
