@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Head, Keyring, SignedHead};
-use tickproof_feed::wire::MAX_EPOCH_BYTES;
+use tickproof_feed::wire::Signed;
 use tickproof_feed::{MAX_DATA_BYTES, Report, decode, inspect, packed_checkpoint, packed_epochs};
 use tickproof_forest::{Checkpoint, PAGE_EPOCHS, SignedEpoch};
 use tokio::sync::Mutex;
@@ -155,7 +155,7 @@ async fn fetch(shared: &Shared, relay: &str, unpacking: &Arc<Mutex<()>>) -> Resu
     let (view, command) = in_turn(unpacking, move || {
         let mut epochs = Vec::new();
         for packed in packed {
-            let epoch: Arc<SignedEpoch> = Arc::new(decode(&packed, MAX_EPOCH_BYTES)?);
+            let epoch = Arc::new(SignedEpoch::unpack(&packed)?);
             view = view.follow(epoch.clone(), &mut keyring)?;
             let is_other = |own: SignedHead| own.head.epoch == epoch.epoch() && own != epoch.head;
             ensure!(!signed.is_some_and(is_other), "it holds another history");

@@ -18,7 +18,7 @@ use crate::threads::Threads;
 /// The largest body. It leaves room in a frame for a proof that opens all of it.
 pub const MAX_BODY_BYTES: usize = 48 << 20;
 /// Deeper than any body that the exchange builds.
-const MAX_DEPTH: u32 = 160;
+pub(crate) const MAX_DEPTH: u32 = 160;
 /// The most that one thread rehashes at a time.
 const JOB_BYTES: usize = 64 << 10;
 

@@ -7,6 +7,7 @@
 mod batch;
 mod body;
 mod checkpoint;
+mod columns;
 mod cut;
 mod directory;
 mod draft;

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::context::{Context, Done};
 use super::rebuild::Job;
 use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs, report};
-use crate::wire::{Fork, KeyedHead, Lack, MAX_EPOCH_BYTES, Reply, Request};
+use crate::wire::{Fork, KeyedHead, Lack, Reply, Request, Signed};
 
 /// How long a call for epochs may take. Those that it has brought by then count.
 const FETCH_TIME: Duration = Duration::from_secs(10);
@@ -95,7 +95,7 @@ async fn shares_history(context: &Context, from: usize, held: SignedHead) -> Res
     let epoch = held.head.epoch;
     let other: SignedEpoch =
         match context.sources[from].call(&context.node, &Request::Epochs(epoch..epoch.next())).await {
-            Ok(Reply::Epoch(_, packed)) => decode(&packed, MAX_EPOCH_BYTES)?,
+            Ok(Reply::Epoch(_, packed)) => Signed::unpack(&packed)?,
             reply => return Ok(matches!(reply, Ok(Reply::Lacking(Lack::Expired)))),
         };
     if other.epoch() != epoch {

@@ -18,7 +18,7 @@ use super::yielding::Yielding;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
-use crate::wire::{self, Lack, Reply, Request, invalid, pack};
+use crate::wire::{self, Lack, Reply, Request, Signed, invalid, pack};
 
 /// How long a call waits for the caller's earlier ones. After that another source is the better bet.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
@@ -104,7 +104,7 @@ impl Call<'_> {
         let read = move |view: &View| {
             let signed =
                 if epoch < view.end() { view.epoch(epoch).map_err(lack) } else { Err(Lack::Missing) };
-            Ok(Reply::Epoch(epoch.into(), pack(&signed?.to_bytes())))
+            Ok(Reply::Epoch(epoch.into(), signed?.pack()))
         };
         self.give(Bulk::CatchUp, read).await
     }

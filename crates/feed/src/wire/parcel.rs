@@ -1,11 +1,12 @@
 //! An epoch on its way: compressed, and cut into pieces of which any large enough set restores it.
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tickproof_core::Epoch;
-use tickproof_core::codec::{Encoded, Malformed};
+use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_forest::{Body, MAX_BODY_BYTES, SignedBody, SignedEpoch};
 
 use super::codec::{fields, variants};
@@ -18,19 +19,37 @@ pub const MAX_REST_BYTES: usize = 256 << 10;
 pub(super) const MAX_PIECE_BYTES: usize = 1344;
 /// The longest packed epoch that goes in pieces, which is over thirty times the usual. A longer one goes by stream.
 const MAX_CODED_BYTES: usize = 8 << 20;
+const UNREADABLE: Malformed = Malformed("it does not decompress");
 
 /// Compresses what is sent in bulk.
 pub fn pack(bytes: &[u8]) -> Bytes {
-    zstd::bulk::compress(bytes, 1).expect("any bytes compress").into()
+    pack_apart(&[bytes])
+}
+
+/// The same for parts that lie end to end, each with a code of its own.
+fn pack_apart(parts: &[impl AsRef<[u8]>]) -> Bytes {
+    let compress = || {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
+        encoder.set_pledged_src_size(Some(parts.iter().map(|part| part.as_ref().len() as u64).sum()))?;
+        for part in parts {
+            encoder.flush()?;
+            encoder.write_all(part.as_ref())?;
+        }
+        encoder.finish()
+    };
+    compress().expect("any bytes compress").into()
 }
 
 /// Undoes [`pack`], unless that gives more than `limit` bytes.
 pub fn unpack(packed: &[u8], limit: usize) -> Result<Vec<u8>, Malformed> {
-    const UNREADABLE: Malformed = Malformed("it does not decompress");
-    let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().ok_or(UNREADABLE)?;
     let length =
-        usize::try_from(stated).ok().filter(|length| *length <= limit).ok_or(Malformed("too long"))?;
+        Some(unpacked_len(packed)?).filter(|length| *length <= limit).ok_or(Malformed("too long"))?;
     zstd::bulk::decompress(packed, length).map_err(|_| UNREADABLE)
+}
+
+fn unpacked_len(packed: &[u8]) -> Result<usize, Malformed> {
+    let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
+    stated.and_then(|stated| stated.try_into().ok()).ok_or(UNREADABLE)
 }
 
 /// How a packed epoch of some length is cut. Both ends derive it.
@@ -90,20 +109,58 @@ pub struct Piece {
 fields!(Piece: label, length, index, bytes);
 
 /// What the exchange signs, and a [`Parcel`] holds.
-pub trait Signed: Encoded {
+pub trait Signed: Encoded + Clone {
     /// What it is sent as.
     fn label(&self) -> Label;
+
+    /// Its trades.
+    fn body_mut(&mut self) -> &mut Body;
+
+    /// It with an empty body and then that body's [columns](Body::columns), packed. Any other body stays in place.
+    fn pack(&self) -> Bytes {
+        let mut rest = self.clone();
+        let body = std::mem::take(rest.body_mut());
+        // A body that goes ahead comes straight from its trades. An epoch is passed on before it is known to rebuild.
+        let restore = |columns: &[Vec<u8>; _]| {
+            self.label().1 == Portion::Body || Body::from_columns(&columns.concat()).as_ref() == Ok(&body)
+        };
+        match body.columns().filter(restore) {
+            Some(columns) => pack_apart(&Vec::from_iter([rest.to_bytes()].into_iter().chain(columns))),
+            None => pack(&self.to_bytes()),
+        }
+    }
+
+    /// Undoes [`Self::pack`]. Nothing is checked.
+    fn unpack(packed: &[u8]) -> Result<Self, Malformed> {
+        let bytes = unpack(packed, MAX_EPOCH_BYTES)?;
+        let mut reader = Reader::new(&bytes);
+        let mut signed = Self::decode(&mut reader)?;
+        if reader.is_empty() || !signed.body_mut().bytes().is_empty() {
+            reader.finish()?;
+        } else {
+            *signed.body_mut() = Body::from_columns(reader.rest())?;
+        }
+        Ok(signed)
+    }
 }
 
 impl Signed for SignedEpoch {
     fn label(&self) -> Label {
         self.epoch().into()
     }
+
+    fn body_mut(&mut self) -> &mut Body {
+        &mut self.body
+    }
 }
 
 impl Signed for SignedBody {
     fn label(&self) -> Label {
         Label(self.epoch(), Portion::Body)
+    }
+
+    fn body_mut(&mut self) -> &mut Body {
+        &mut self.body
     }
 }
 
@@ -122,10 +179,9 @@ impl<T: Signed> Parcel<T> {
 
     /// Reads a packed one, which is then passed on without being packed again. Nothing is checked.
     pub fn read(packed: Bytes) -> Result<Self, Malformed> {
-        let bytes = unpack(&packed, MAX_EPOCH_BYTES)?;
-        let parcel = Self::new(Arc::new(T::from_bytes(&bytes)?));
+        let parcel = Self::new(Arc::new(T::unpack(&packed)?));
         // Padding would multiply what this node sends its own followers.
-        if packed.len() <= bytes.len() {
+        if packed.len() <= unpacked_len(&packed)? {
             parcel.packed.get_or_init(|| Packed::new(parcel.signed.label(), packed));
         }
         Ok(parcel)
@@ -138,7 +194,7 @@ impl<T: Signed> Parcel<T> {
 
     /// The same as it is sent.
     pub fn packed(&self) -> &Arc<Packed> {
-        self.packed.get_or_init(|| Packed::new(self.signed.label(), pack(&self.signed.to_bytes())))
+        self.packed.get_or_init(|| Packed::new(self.signed.label(), self.signed.pack()))
     }
 }
 

@@ -5,8 +5,11 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tickproof_core::codec::Encoded;
-use tickproof_feed::wire::{Assembly, Channel, Datagram, Parcel, Piece, Receipt, Request, pack, unpack};
-use tickproof_forest::MAX_BODY_BYTES;
+use tickproof_core::{Epoch, Price, Qty, Seq, Side, Submission};
+use tickproof_feed::wire::{
+    Assembly, Channel, Datagram, Parcel, Piece, Receipt, Request, Signed, pack, unpack,
+};
+use tickproof_forest::{Batch, MAX_BODY_BYTES, SignedEpoch};
 
 use crate::world::Exchange;
 
@@ -104,4 +107,29 @@ fn the_longest_body_is_read_with_room_for_the_rest_of_its_epoch() {
     let mut signed = (*Exchange::new().sign(0)).clone();
     signed.body = vec![0; MAX_BODY_BYTES].into();
     assert!(**<Parcel>::read(pack(&signed.to_bytes())).unwrap().signed() == signed);
+}
+
+#[test]
+fn trades_go_in_columns_unless_those_would_restore_another_body() {
+    let (mut exchange, mut batch) = (Exchange::new(), Batch::new(Seq(0)));
+    for index in 0..5000 {
+        let (price, qty) = (Price(index * 7919 % 13), Qty(1 + index as u64 * 104_729 % 50));
+        let trade = Submission {
+            symbol: &format!("S{}", index * index % 61),
+            price,
+            qty,
+            side: Side::ALL[0],
+            reference: "",
+        };
+        batch.push(index as u64, &trade);
+    }
+    let true_body = batch.index(&exchange.feed, Epoch(0));
+    // This byte is in the root's summary.
+    let mut untrue = true_body.bytes().to_vec();
+    untrue[5] ^= 1;
+    for (body, in_columns) in [(true_body, true), (untrue.into(), false)] {
+        let signed = SignedEpoch { body, ..(*exchange.sign(0)).clone() };
+        assert!(SignedEpoch::unpack(&signed.pack()).unwrap() == signed);
+        assert_eq!(signed.pack().len() < pack(&signed.to_bytes()).len() * 2 / 3, in_columns);
+    }
 }

@@ -11,10 +11,9 @@ use anyhow::{Result, ensure};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch, FeedFile, Keyring, Seq, VerifiedHead};
 use tickproof_feed::read_epochs;
-use tickproof_feed::wire::{self, KeyedHead, Receipt, Reply, Request};
+use tickproof_feed::wire::{self, KeyedHead, Receipt, Reply, Request, Signed};
 use tickproof_forest::SignedEpoch;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -209,7 +208,7 @@ async fn read(feed: &FeedFile, address: &str, next: &mut Epoch, notes: &Mutex<No
         let range = from..to.min(Epoch(from.0 + MAX_READ_EPOCHS));
         let whole = read_epochs(&mut socket, range, |_, bytes| packed.push(bytes)).await;
         for packed in packed {
-            let signed = SignedEpoch::from_bytes(&wire::unpack(&packed, wire::MAX_EPOCH_BYTES)?)?;
+            let signed = SignedEpoch::unpack(&packed)?;
             let epoch = signed.check(&mut keyring)?.epoch();
             ensure!(epoch == *next, "it gives another epoch");
             let trades = tokio::task::block_in_place(|| signed.body.trades(&feed.feed, epoch));

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Feed, RootKey, SignedHead};
-use tickproof_feed::wire::{self, Label, Lack, Reply, Welcome, pack, unpack};
+use tickproof_feed::wire::{self, Label, Lack, Reply, Signed, Welcome, pack, unpack};
 use tickproof_forest::{Checkpoint, SignedEpoch};
 use tickproof_ops::Background;
 use tokio::io::AsyncWriteExt;
@@ -190,18 +190,18 @@ fn spoil(reply: Reply, fault: Fault) -> Option<Reply> {
             Reply::Beat(beat)
         }
         (Fault::ForgeRetiredKey, Reply::Epoch(epoch, packed)) => {
-            let mut signed = SignedEpoch::from_bytes(&unpack(&packed, usize::MAX).unwrap()).unwrap();
+            let mut signed = SignedEpoch::unpack(&packed).unwrap();
             (signed.delegation.serial, signed.head.head.serial) = (0, 0);
-            Reply::Epoch(epoch, pack(&signed.to_bytes()))
+            Reply::Epoch(epoch, signed.pack())
         }
         (Fault::Misbuild(feed, epoch), Reply::Beat(mut beat)) => {
             beat.newest.iter_mut().for_each(|newest| misbuild(&feed, epoch, &mut newest.1));
             Reply::Beat(beat)
         }
         (Fault::Misbuild(feed, epoch), Reply::Epoch(label, packed)) => {
-            let mut signed = SignedEpoch::from_bytes(&unpack(&packed, usize::MAX).unwrap()).unwrap();
+            let mut signed = SignedEpoch::unpack(&packed).unwrap();
             misbuild(&feed, epoch, &mut signed.head);
-            Reply::Epoch(label, pack(&signed.to_bytes()))
+            Reply::Epoch(label, signed.pack())
         }
         (Fault::Misbuild(..), Reply::Data(_)) => Reply::Lacking(Lack::Missing),
         (Fault::WrongTime, Reply::Time(mut time)) => {
