@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tickproof_core::codec::Malformed;
 use tickproof_core::merkle::MAX_PATH_STEPS;
-use tickproof_core::{Epoch, MS, Nanos, Rejection, SECOND};
+use tickproof_core::{Delegation, Epoch, MS, Nanos, Rejection, SECOND, SignedHead};
 use tickproof_forest::SignedBody;
 
 use super::upstream::Uplink;
@@ -67,6 +67,18 @@ impl Receiver {
         Ok(())
     }
 
+    /// One that has passed the beat with its delegation is dropped, as if it were lost.
+    pub(super) fn take_head(&mut self, from: usize, signed: SignedHead, now: Nanos) -> Result<(), Fault> {
+        match self.link(from).and_then(|link| link.beat) {
+            Some(beat @ Beat { newest: Some(KeyedHead(delegation, _)), .. })
+                if is_signed_under(&signed, &delegation) =>
+            {
+                self.take_beat(from, Beat { newest: Some(KeyedHead(delegation, signed)), ..beat }, now)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn take_beat(&mut self, from: usize, beat: Beat, now: Nanos) -> Result<(), Fault> {
         let mut end = Epoch(0);
         if let Some(newest) = beat.newest {
@@ -86,13 +98,13 @@ impl Receiver {
             if end > announced {
                 self.announced_at = now;
             }
-            if link.heard && end > link.end {
+            if link.beat.is_some() && end > link.end {
                 link.late = end < announced || now > self.announced_at + link.announce_within();
                 if link.late {
                     upstream.rests_until = upstream.rests_until.max(now + PROBATION);
                 }
             }
-            (link.end, link.depth, link.heard) = (link.end.max(end), beat.depth, true);
+            (link.end, link.beat) = (link.end.max(end), Some(beat));
         }
         self.outputs.push_back(Output::List(from, beat.list_serial));
         Ok(())
@@ -194,10 +206,10 @@ impl Receiver {
     }
 
     fn take_time(&mut self, time: Box<Time>) -> Result<(), Rejection> {
-        let (Time { root, delegation, proof }, head) = (&*time, time.proof.head.head);
+        let Time { root, delegation, proof } = &*time;
         // Subscribers are shown this delegation, so it must be the one that covers the head.
-        if delegation.serial != head.serial || !delegation.covers(head.epoch) {
-            return Err(Rejection::UnknownKey(head.serial));
+        if !is_signed_under(&proof.head, delegation) {
+            return Err(Rejection::UnknownKey(proof.head.head.serial));
         }
         KeyedHead(*delegation, proof.head).verify(&mut self.keyring)?;
         proof.verify(&mut self.keyring, *root)?;
@@ -206,4 +218,8 @@ impl Receiver {
         }
         Ok(())
     }
+}
+
+fn is_signed_under(SignedHead { head, .. }: &SignedHead, delegation: &Delegation) -> bool {
+    delegation.serial == head.serial && delegation.covers(head.epoch)
 }

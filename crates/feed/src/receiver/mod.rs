@@ -158,7 +158,7 @@ impl Receiver {
 
     /// Its hops from the exchange.
     pub fn depth(&self) -> Option<u8> {
-        self.upstreams[self.followed?].link.as_ref()?.depth?.checked_add(1)
+        self.upstreams[self.followed?].link.as_ref()?.beat?.depth?.checked_add(1)
     }
 
     /// Two heads that show why it does not follow some upstream.
@@ -195,6 +195,7 @@ impl Receiver {
             match this.link(from).map_or(Ok(None), |link| link.channel.read_datagram(datagram))? {
                 Some(Datagram::Frame(_, frame)) => this.read(from, &frame, now),
                 Some(Datagram::Piece(piece)) => this.take_piece(from, piece, now),
+                Some(Datagram::Head(head)) => this.take_head(from, head, now),
                 None => Ok(()),
             }
         });

@@ -36,7 +36,7 @@ impl Receiver {
 
     /// The best upstream among those that are `able`.
     fn best(&self, now: Nanos, able: impl Fn(usize, &Upstream) -> bool) -> Option<usize> {
-        let heard = |upstream: &Upstream| upstream.link.as_ref().is_some_and(|link| link.heard);
+        let heard = |upstream: &Upstream| upstream.link.as_ref().is_some_and(|link| link.beat.is_some());
         let able = self
             .preferred()
             .filter(|index| heard(&self.upstreams[*index]) && able(*index, &self.upstreams[*index]));

@@ -8,7 +8,7 @@ use tickproof_core::{Epoch, MS, NEVER, Nanos, SECOND};
 use tickproof_forest::Body;
 use tickproof_protocol::Backoff;
 
-use crate::wire::{Assembly, Channel, Fork, Label, Portion, Request};
+use crate::wire::{Assembly, Beat, Channel, Fork, Label, Portion, Request};
 
 /// How long an upstream may take to announce an epoch that another has: beside the round trip that
 /// asking that one costs, and at most.
@@ -46,9 +46,8 @@ pub(super) struct Uplink {
     pub round_trip: Nanos,
     /// The first epoch that it has not announced. Those before are known to be signed.
     pub end: Epoch,
-    pub depth: Option<u8>,
-    /// Whether a beat has come.
-    pub heard: bool,
+    /// The last that has come.
+    pub beat: Option<Beat>,
     /// Whether its newest epoch was announced late.
     pub late: bool,
     /// Whether its last epoch came in pieces.
@@ -122,14 +121,13 @@ impl Uplink {
     }
 
     pub fn new(key: u64, round_trip: Nanos, now: Nanos) -> Self {
-        let (channel, (end, depth, heard, coded, assemblies, repairs, bodies, rests, outbox)) =
+        let (channel, (end, beat, coded, assemblies, repairs, bodies, rests, outbox)) =
             (Channel::new(key), Default::default());
         Self {
             channel,
             round_trip,
             end,
-            depth,
-            heard,
+            beat,
             late: false,
             coded,
             assemblies,

@@ -19,7 +19,7 @@ use bytes::Bytes;
 pub use line::{Class, Line, even};
 use path::{Path, fewest_pieces_for};
 use tickproof_core::codec::Malformed;
-use tickproof_core::{Epoch, MS, NEVER, Nanos, Nonce, SECOND};
+use tickproof_core::{Delegation, Epoch, MS, NEVER, Nanos, Nonce, SECOND};
 use tickproof_forest::SignedBody;
 use tickproof_protocol::{Allowance, TokenBucket};
 
@@ -44,6 +44,8 @@ const MAX_REPAIRS: u8 = 3;
 const WIDEST_SPREAD: f64 = 0.7;
 /// A link with nothing else to carry carries a beat this long after an epoch was due, or once a second.
 const BEAT_AFTER: Nanos = 50 * MS;
+/// How often a link that carries only heads carries a whole beat, which keeps its stream from falling silent.
+const WHOLE_BEAT_EVERY: Nanos = 950 * MS;
 /// Requests taken by datagram from a follower, which sends about 70 a second.
 const DATAGRAMS: Allowance = Allowance { per_second: 400.0, burst: 100.0 };
 
@@ -106,8 +108,8 @@ pub struct Sender {
 
 struct Recent {
     whole: Parcel,
-    /// For the followers that were sent its body ahead.
-    rest: Option<Arc<Packed>>,
+    /// Its body, if that came ahead, and the rest. They are sent in its place, so that it is never packed again.
+    portions: Option<[Arc<Packed>; 2]>,
 }
 
 struct Recipient {
@@ -124,6 +126,8 @@ struct Recipient {
     /// Whether epochs go in pieces, as the path was last found. If not, its datagrams are probes.
     coded: bool,
     writing: bool,
+    /// When it was last sent a whole beat, and the delegation in that.
+    beaten: Option<(Nanos, Delegation)>,
     /// If it is at home: the bytes that are left of the newest epoch's first copy, and of all that it is owed.
     first: usize,
     owed: usize,
@@ -214,11 +218,12 @@ impl Sender {
         let is_its_body = |ahead: &Parcel<SignedBody>| {
             (ahead.signed().epoch(), &ahead.signed().body) == (signed.epoch(), &signed.body)
         };
-        let rest = self.ahead.take().filter(is_its_body).map(|_| parcel.rest());
-        let last = rest.as_ref().unwrap_or_else(|| parcel.packed());
-        self.copy_bytes = last.bytes.len() + if rest.is_some() { self.copy_bytes } else { 0 };
+        let portions =
+            self.ahead.take().filter(is_its_body).map(|body| [body.packed().clone(), parcel.rest()]);
+        let last = portions.as_ref().map_or_else(|| parcel.packed(), |[_, rest]| rest);
+        self.copy_bytes = last.bytes.len() + if portions.is_some() { self.copy_bytes } else { 0 };
         self.owe(last);
-        self.recent.push_back(Recent { whole: parcel, rest });
+        self.recent.push_back(Recent { whole: parcel, portions });
         let oldest = self.oldest();
         for link in self.links.values_mut() {
             link.transfers.retain(|label, transfer| label.0 >= oldest || transfer.streamed > 0);
@@ -256,11 +261,12 @@ impl Sender {
             transfers: BTreeMap::new(),
             coded: false,
             writing: false,
+            beaten: None,
             first: 0,
             owed: 0,
             turn: 0,
         };
-        link.send(key, Reply::Beat(Box::new(self.beat)).frame(), &mut self.outputs);
+        link.announce(key, self.beat, now, &mut self.outputs);
         self.links.insert(key, link);
     }
 
@@ -288,7 +294,7 @@ impl Sender {
         }
         match link.channel.read_datagram(datagram)? {
             Some(Datagram::Frame(number, frame)) => self.obey(key, number, Request::decode(&frame)?, now),
-            Some(Datagram::Piece(_)) => Err(Malformed("a follower sends no pieces")),
+            Some(_) => Err(Malformed("a follower sends only frames")),
             None => Ok(()),
         }
     }
@@ -353,8 +359,9 @@ impl Sender {
     pub fn poll(&mut self, line: &mut Line, now: Nanos) -> Option<Output> {
         if now >= self.beat_at {
             self.beat_at = now + self.quiet();
-            let frame = Reply::Beat(Box::new(self.beat)).frame();
-            self.links.iter_mut().for_each(|(key, link)| link.send(*key, frame.clone(), &mut self.outputs));
+            self.links
+                .iter_mut()
+                .for_each(|(key, link)| link.announce(*key, self.beat, now, &mut self.outputs));
         }
         if self.outputs.is_empty() {
             self.transmit(line, now);
@@ -411,6 +418,23 @@ impl Sender {
 }
 
 impl Recipient {
+    /// A relay hears each head from every upstream. So one that it does not follow sends only that, and only by datagram.
+    fn announce(&mut self, key: Key, beat: Beat, now: Nanos, outputs: &mut VecDeque<Output>) {
+        let is_known = |newest: &KeyedHead| {
+            self.beaten.is_some_and(|(at, sent)| sent == newest.0 && now < at + WHOLE_BEAT_EVERY)
+        };
+        if let Some(KeyedHead(_, head)) = beat.newest.filter(is_known)
+            && self.coded
+            && self.wanted.is_empty()
+        {
+            let datagram = self.channel.send_head(&head);
+            outputs.push_back(Output::Datagrams(key, datagram.len(), datagram));
+        } else {
+            self.beaten = beat.newest.map(|newest| (now, newest.0));
+            self.send(key, Reply::Beat(Box::new(beat)).frame(), outputs);
+        }
+    }
+
     /// Sends a short frame by both paths. No datagram goes to an address before one has come from there.
     fn send(&mut self, key: Key, frame: Bytes, outputs: &mut VecDeque<Output>) {
         if self.channel.receipt().received == 0 {
@@ -438,9 +462,10 @@ impl Recipient {
         let index = usize::try_from(cursor.0.checked_sub(oldest.0)?).ok()?;
         let has_body = self.transfers.contains_key(&Label(cursor, Portion::Body));
         let packed = match recent.get(index) {
-            Some(Recent { whole, rest }) => {
+            Some(Recent { portions: Some([body, _]), .. }) if !has_body => body,
+            Some(Recent { whole, portions }) => {
                 self.wanted.start = cursor.next();
-                rest.as_ref().filter(|_| has_body).unwrap_or_else(|| whole.packed())
+                portions.as_ref().map_or_else(|| whole.packed(), |[_, rest]| rest)
             }
             None => ahead.filter(|body| !has_body && body.signed().epoch() == cursor)?.packed(),
         };

@@ -1,11 +1,12 @@
 //! A link's two paths as one channel.
 //!
 //! The stream loses nothing but may wait a round trip or more, and datagrams are the reverse. So each short frame
-//! goes by both, and whichever comes first counts. Pieces of epochs go by datagram alone.
+//! goes by both, and whichever comes first counts. Pieces of epochs, and heads that may be lost, go by datagram alone.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use tickproof_core::SignedHead;
 use tickproof_core::codec::{Malformed, Reader};
 
 use super::Field;
@@ -32,6 +33,8 @@ pub enum Datagram {
     Frame(u64, Bytes),
     /// A piece of an epoch.
     Piece(Piece),
+    /// Stands for the link's last beat with this head in it.
+    Head(SignedHead),
 }
 
 /// The key of the link that a datagram claims to belong to.
@@ -89,6 +92,14 @@ impl Channel {
         piece.put(out);
     }
 
+    /// The datagram that carries `head`.
+    pub fn send_head(&mut self, head: &SignedHead) -> Vec<u8> {
+        let mut out = Vec::new();
+        self.start(2, &mut out);
+        head.put(&mut out);
+        out
+    }
+
     fn start(&mut self, kind: u8, out: &mut Vec<u8>) {
         self.datagrams_sent += 1;
         out.extend(self.key.to_le_bytes());
@@ -122,6 +133,7 @@ impl Channel {
                 Ok(new.then_some(Datagram::Frame(number, frame)))
             }
             1 => Ok(Some(Datagram::Piece(Piece::read(reader, datagram)?))),
+            2 => Ok(Some(Datagram::Head(Field::read(reader, datagram)?))),
             _ => Err(Malformed("unknown datagram")),
         }
     }

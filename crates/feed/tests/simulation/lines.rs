@@ -42,6 +42,16 @@ fn a_far_site_waits_for_no_repair_and_costs_little_more_than_one_copy() {
 }
 
 #[test]
+fn an_upstream_that_is_not_followed_costs_a_site_little_more_than_each_head() {
+    let mut world = World::new(1, 2, LINE, 1, FAR);
+    world.run(2 * SECOND);
+    let before = world.machines[1].sent_bytes;
+    world.run(10 * SECOND);
+    let each = (world.machines[1].sent_bytes - before) / 100;
+    assert!((180..240).contains(&each), "{each}");
+}
+
+#[test]
 fn a_burst_is_on_time() {
     for mut world in worlds(FAR) {
         world.run(3 * SECOND);

@@ -198,6 +198,24 @@ fn a_head_that_nobody_signed_announces_nothing() {
 }
 
 #[test]
+fn a_head_alone_is_checked_under_the_last_beats_delegation_and_dropped_under_another() {
+    let mut exchange = history(2);
+    exchange.signer = signer(&exchange.feed, 6);
+    let [first, next, new] = [exchange.epochs[0].clone(), exchange.epochs[1].clone(), exchange.sign(10)];
+    let after = |beaten: bool, head: SignedHead| {
+        let mut relay = Relay::new(&exchange);
+        relay.hears(0, if beaten { beat(&first) } else { Reply::Beat(Box::default()) });
+        relay.receiver.handle_datagram(0, &Channel::new(7).send_head(&head).into(), 0);
+        (relay.poll().receiver.announced().0, relay.left.len())
+    };
+    assert_eq!(
+        [after(true, next.head), after(false, next.head), after(true, new.head)],
+        [(2, 0), (0, 0), (1, 0)]
+    );
+    assert_eq!(after(true, SignedHead { signature: first.head.signature, ..next.head }), (0, 1));
+}
+
+#[test]
 fn an_epoch_in_parts_is_joined_and_endless_parts_are_a_lie() {
     let (exchange, part) = (history(2), Reply::Part(vec![0; MAX_EPOCH_BYTES / 2].into()));
     let (packed, mut relay) = (pack(&exchange.epochs[0].to_bytes()), Relay::new(&exchange));
