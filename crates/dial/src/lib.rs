@@ -1,4 +1,5 @@
-//! Connects to a name by racing its addresses (RFC 8305), so that one which drops packets costs only a moment.
+//! Connects to a name by racing its addresses (RFC 8305), so that one which drops packets costs only a moment,
+//! and suits connections to their lines.
 
 mod tcp;
 
@@ -10,7 +11,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-pub use self::tcp::TcpInfo;
+pub use self::tcp::{Acking, TcpInfo, restart_bbr, set_congestion, suit_far_line};
 
 /// How long an attempt runs before the next joins it: the least that RFC 8305 recommends, since callers give up
 /// on a peer within a few hundred milliseconds.

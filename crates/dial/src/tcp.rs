@@ -1,7 +1,11 @@
-//! What the kernel knows of a connection.
+//! What the kernel knows of a connection, and how it is told to carry one.
 
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 
 /// All zeros on a system that does not say.
@@ -45,5 +49,76 @@ impl TcpInfo {
     #[cfg(not(target_os = "linux"))]
     pub fn of(_: &TcpStream) -> Self {
         Self::default()
+    }
+}
+
+/// Chooses a connection's congestion control. False if the system refuses.
+#[cfg(target_os = "linux")]
+pub fn set_congestion(socket: &TcpStream, name: &str) -> bool {
+    socket2::SockRef::from(socket).set_tcp_congestion(name.as_bytes()).is_ok()
+}
+
+/// Chooses a connection's congestion control. False if the system refuses.
+#[cfg(not(target_os = "linux"))]
+pub fn set_congestion(_: &TcpStream, _: &str) -> bool {
+    false
+}
+
+/// Suits a socket to a long line that loses packets, whatever the system's defaults are. False if it keeps the
+/// system's congestion control, which then may take that loss for a full line.
+pub fn suit_far_line(socket: &TcpStream) -> bool {
+    let _ = socket.set_nodelay(true);
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "no safe library sets TCP_RTO_MIN_US")]
+    {
+        const TCP_RTO_MIN_US: libc::c_int = 45;
+        let (fd, micros): (_, libc::c_int) = (std::os::fd::AsRawFd::as_raw_fd(socket), 25_000);
+        let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+        // SAFETY: the kernel reads `length` bytes of `value`. One older than 6.15 refuses, and keeps its default.
+        unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
+        // What waits in the kernel can no longer be made to yield.
+        let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(64 << 10);
+    }
+    set_congestion(socket, "bbr")
+}
+
+/// Has a connection that uses BBR measure its path afresh. False if it uses something else.
+pub fn restart_bbr(socket: &TcpStream) -> bool {
+    #[cfg(target_os = "linux")]
+    if !socket2::SockRef::from(socket).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        return false;
+    }
+    set_congestion(socket, "reno") && set_congestion(socket, "bbr")
+}
+
+/// Acknowledges whatever it reads at once, for a sender that would take a delayed acknowledgement for a queue.
+pub struct Acking<'a>(pub &'a mut TcpStream);
+
+impl AsyncRead for Acking<'_> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let read = Pin::new(&mut *self.0).poll_read(context, buffer);
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&*self.0).set_tcp_quickack(true);
+        read
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_restart_leaves_a_connection_with_the_congestion_control_that_it_had() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        // A system may lack BBR, but none lacks Reno.
+        for name in ["bbr", "reno"].into_iter().filter(|name| set_congestion(&socket, name)) {
+            assert_eq!(restart_bbr(&socket), name == "bbr");
+            assert!(socket2::SockRef::from(&socket).tcp_congestion().unwrap().starts_with(name.as_bytes()));
+        }
     }
 }

@@ -8,6 +8,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tickproof_core::codec::{Encoded, Malformed};
 use tickproof_core::{Epoch, Feed, MS, NEVER, Nanos, Rejection, SECOND};
+use tickproof_dial::Acking;
 use tickproof_forest::PAGE_EPOCHS;
 use tickproof_protocol::RelayList;
 use tokio::net::TcpStream;
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::pace::now;
-use crate::wire::{self, Acking, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
+use crate::wire::{self, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
 
 /// The longest checkpoint or file: a page of the longest epochs.
 pub const MAX_DATA_BYTES: usize = PAGE_EPOCHS as usize * MAX_EPOCH_BYTES;

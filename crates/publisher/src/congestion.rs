@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use tickproof_dial::TcpInfo;
+use tickproof_dial::{TcpInfo, set_congestion};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -50,7 +50,7 @@ impl Connection {
     fn look(&mut self) {
         let now = Instant::now();
         if self.line.is_too_lossy(TcpInfo::of(&self.socket), now - std::mem::replace(&mut self.looked, now)) {
-            if self.bbr_until.replace(now + BBR_TIME).is_none() && !choose(&self.socket, "bbr") {
+            if self.bbr_until.replace(now + BBR_TIME).is_none() && !set_congestion(&self.socket, "bbr") {
                 static SAID: std::sync::Once = std::sync::Once::new();
                 SAID.call_once(|| {
                     tracing::warn!("a line loses packets, and TCP may not use BBR: run `modprobe tcp_bbr`")
@@ -92,18 +92,7 @@ impl Line {
 }
 
 fn choose_first(socket: &TcpStream, congestion_controls: &[&str]) {
-    congestion_controls.iter().any(|name| choose(socket, name));
-}
-
-/// False if the system refuses.
-#[cfg(target_os = "linux")]
-fn choose(socket: &TcpStream, congestion_control: &str) -> bool {
-    socket2::SockRef::from(socket).set_tcp_congestion(congestion_control.as_bytes()).is_ok()
-}
-
-#[cfg(not(target_os = "linux"))]
-fn choose(_: &TcpStream, _: &str) -> bool {
-    false
+    congestion_controls.iter().any(|name| set_congestion(socket, name));
 }
 
 impl AsyncRead for Connection {

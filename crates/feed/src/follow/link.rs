@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tickproof_core::{MS, Nanos, SECOND, nanos};
+use tickproof_dial::TcpInfo;
 use tickproof_protocol::Backoff;
 use tokio::io::BufReader;
 use tokio::sync::mpsc;
@@ -113,7 +114,7 @@ async fn carry(node: &Node, address: &str, inbox: &Inbox) -> Result<(), CallErro
     let udp = (welcome.port != 0).then(|| Udp::bind(SocketAddr::new(any, 0)).ok().map(Arc::new)).flatten();
     let ((frames, mut queued), route) = (mpsc::channel(MAX_QUEUED_FRAMES), Route { remote, local: None });
     let outbox = Outbox { frames, udp: udp.clone().map(|udp| (udp, route)) };
-    inbox.tell(News::Linked(welcome.key, nanos(wire::round_trip(&socket)), outbox)).await?;
+    inbox.tell(News::Linked(welcome.key, nanos(TcpInfo::of(&socket).round_trip), outbox)).await?;
 
     let (reader, mut writer) = socket.split();
     let receive = async {

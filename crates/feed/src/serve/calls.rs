@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, nanos};
+use tickproof_dial::TcpInfo;
 use tickproof_forest::{Unavailable, View};
 use tickproof_protocol::Allowance;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -145,7 +146,8 @@ impl Call<'_> {
             wire::write_frame(&mut self.socket, chunk).await?;
             self.node.meters.history_bytes.add(chunk.len());
             if bulk == Bulk::File {
-                sleep_until(self.pace.sent(chunk.len(), nanos(wire::round_trip(&self.socket)), now())).await;
+                sleep_until(self.pace.sent(chunk.len(), nanos(TcpInfo::of(&self.socket).round_trip), now()))
+                    .await;
             }
         }
         Ok(())

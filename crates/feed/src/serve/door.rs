@@ -82,7 +82,7 @@ impl Door {
     async fn greet(&self, socket: std::net::TcpStream, peer: SocketAddr, early: Vec<u8>) -> io::Result<()> {
         socket.set_nonblocking(true)?;
         let (mut socket, mut early) = (TcpStream::from_std(socket)?, Cursor::new(early));
-        if !wire::tune(&socket) {
+        if !tickproof_dial::suit_far_line(&socket) {
             self.warnings[0].call_once(|| {
                 tracing::warn!(
                     "TCP may not use BBR, so far relays get history slowly: run `modprobe tcp_bbr`"

@@ -4,19 +4,18 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use tickproof_core::{MS, NEVER, Nanos, Nonce, nanos};
+use tickproof_core::{Nanos, Nonce};
 use tickproof_forest::SignedBody;
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
 
 use super::gate::{Caller, Gate, Share};
+use super::stream::Stream;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Key, Output, Rank, Sender};
@@ -24,10 +23,6 @@ use crate::wire::{self, MAX_REQUEST_BYTES, Parcel, Refusal, Reply, Route, Time, 
 
 /// Frames that wait for a follower's stream: over ten seconds of them. One that takes none for so long is closed.
 const MAX_QUEUED_FRAMES: usize = 1024;
-/// How long a write waits before the stream's pace is looked into.
-const HELD_UP: Duration = Duration::from_millis(20);
-/// How long a path that is measured afresh is given: ten far round trips.
-const REMEASURE_EVERY: Nanos = 400 * MS;
 
 /// The [`Output`]s for a stream.
 enum Queued {
@@ -123,7 +118,7 @@ async fn carry(
     closer: Closer,
 ) -> io::Result<()> {
     let (Closer(key, inputs), ip) = (&closer, socket.peer_addr()?.ip().to_canonical());
-    let ((reader, mut writer), (frames, mut queued)) =
+    let ((reader, writer), (frames, mut queued)) =
         (TcpStream::from_std(socket)?.into_split(), mpsc::channel(MAX_QUEUED_FRAMES));
     let _ =
         inputs.send(Input::Open(*key, Connection { caller, share: share.clone(), frames, ip, route: None }));
@@ -136,25 +131,10 @@ async fn carry(
         }
     };
     let write = async {
-        let mut remeasured_at = -NEVER;
+        let mut stream = Stream::new(writer);
         while let Some(queued) = queued.recv().await {
-            let (Queued::Frame(frame) | Queued::Epoch(frame), began) = (&queued, now());
-            let mut rest = &frame[..];
-            while !rest.is_empty() {
-                match timeout(HELD_UP, writer.write_buf(&mut rest)).await {
-                    Ok(written) => _ = written?,
-                    Err(_) if now() < remeasured_at + REMEASURE_EVERY => {}
-                    Err(_) => {
-                        let needed = node.standing.lock().bytes_per_s;
-                        if wire::remeasure(writer.as_ref(), needed) {
-                            remeasured_at = now();
-                        }
-                    }
-                }
-                if now() > began + nanos(wire::SILENCE) && !rest.is_empty() {
-                    return Err(io::ErrorKind::TimedOut.into());
-                }
-            }
+            let (Queued::Frame(frame) | Queued::Epoch(frame)) = &queued;
+            stream.write(frame, || node.standing.lock().bytes_per_s).await?;
             if let Queued::Epoch(_) = queued {
                 let _ = inputs.send(Input::Written(*key));
             }

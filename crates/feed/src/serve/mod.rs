@@ -5,6 +5,7 @@ mod door;
 mod gate;
 mod links;
 mod room;
+mod stream;
 mod yielding;
 
 pub(crate) use door::Door;

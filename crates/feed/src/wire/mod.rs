@@ -21,7 +21,6 @@ pub use parcel::{
     Assembly, Label, MAX_EPOCH_BYTES, MAX_REST_BYTES, Packed, Parcel, Piece, Portion, Signed, pack, unpack,
 };
 pub use report::{Fork, Report};
-pub(crate) use socket::{Acking, remeasure, round_trip, tune};
 pub use socket::{
     CallError, PREAMBLE, PREFIX, SILENCE, connect, endpoint, invalid, read_frame, read_reply, write_frame,
 };

@@ -1,13 +1,11 @@
 //! Frames on TCP connections, each under a deadline.
 
 use std::io;
-use std::pin::Pin;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_core::Digest;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -53,7 +51,7 @@ pub async fn connect(
 ) -> Result<TcpStream, CallError> {
     let connecting = timeout(CONNECT_TIME, tickproof_dial::connect(endpoint(address)));
     let mut socket = connecting.await.map_err(io::Error::from)??;
-    tune(&socket);
+    tickproof_dial::suit_far_line(&socket);
     let hello = Request::Hello(Hello { feed, node, link, certified: credentials.is_some() });
     write_frame(&mut socket, &[&PREAMBLE[..], &hello.frame()].concat()).await?;
     if let Some(credentials) = credentials {
@@ -65,68 +63,6 @@ pub async fn connect(
         write_frame(&mut socket, &Request::Answer(Box::new(answer)).frame()).await?;
     }
     Ok(socket)
-}
-
-/// Suits a socket to a long line that loses packets, whatever the system's defaults are. False if it keeps the
-/// system's congestion control, which then may take that loss for a full line.
-pub(crate) fn tune(socket: &TcpStream) -> bool {
-    let _ = socket.set_nodelay(true);
-    #[cfg(target_os = "linux")]
-    #[allow(unsafe_code, reason = "no safe library sets TCP_RTO_MIN_US")]
-    {
-        const TCP_RTO_MIN_US: libc::c_int = 45;
-        let (fd, micros): (_, libc::c_int) = (std::os::fd::AsRawFd::as_raw_fd(socket), 25_000);
-        let (value, length) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
-        // SAFETY: the kernel reads `length` bytes of `value`. One older than 6.15 refuses, and keeps its default.
-        unsafe { libc::setsockopt(fd, libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, length) };
-        let socket = socket2::SockRef::from(socket);
-        // What waits in the kernel can no longer be made to yield.
-        let _ = socket.set_tcp_notsent_lowat(64 << 10);
-        socket.set_tcp_congestion(b"bbr").is_ok()
-    }
-    #[cfg(not(target_os = "linux"))]
-    false
-}
-
-/// The kernel's estimate of a connection's round trip, where it gives one.
-pub(crate) fn round_trip(socket: &TcpStream) -> Duration {
-    tickproof_dial::TcpInfo::of(socket).round_trip
-}
-
-/// Has BBR measure a path afresh if its pace is under `bytes_per_s`, and says whether it did. A stream with gaps gives
-/// BBR few samples, so one poor sample can cut its pace to a fiftieth, from which it takes seconds to rise.
-///
-/// BBR starts from the shortest round trip of the last five minutes, so a path that has since grown, or has a long
-/// queue, is left alone.
-pub(crate) fn remeasure(socket: &TcpStream, bytes_per_s: f64) -> bool {
-    #[cfg(target_os = "linux")]
-    if let (info, socket) = (tickproof_dial::TcpInfo::of(socket), socket2::SockRef::from(socket))
-        && (info.bytes_per_s as f64) < bytes_per_s
-        && info.round_trip < 2 * info.shortest_trip
-        && socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
-    {
-        return socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(b"bbr")).is_ok();
-    }
-    #[cfg(not(target_os = "linux"))]
-    let _ = (socket, bytes_per_s);
-    false
-}
-
-/// Acknowledges whatever it reads at once. The sender of a file would take a delayed acknowledgement for a queue,
-/// and the slower it then sent, the longer the delay would be.
-pub(crate) struct Acking<'a>(pub &'a mut TcpStream);
-
-impl AsyncRead for Acking<'_> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let read = Pin::new(&mut *self.0).poll_read(context, buffer);
-        #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&*self.0).set_tcp_quickack(true);
-        read
-    }
 }
 
 /// The next frame, its length included, unless that is over `limit`. Not cancel-safe.
