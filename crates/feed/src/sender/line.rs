@@ -13,9 +13,11 @@ pub fn even(bytes_per_s: f64) -> Allowance {
 
 /// The most that a machine sends if it is not told what its line carries.
 const FASTEST: f64 = 250e6;
-/// What such a line is presumed to carry: this many times what its own sites take, as it must in a burst, and
-/// this many bytes a second at least.
-const PRESUMED: (f64, f64) = (3.0, 48e6);
+/// Such a line is presumed to carry this many times what its own sites take, as it must in a burst.
+const BURST: f64 = 3.0;
+/// It is also presumed to carry this many copies, so that sites that are behind soon catch up, within these bytes a
+/// second: enough to refill a wiped site, and what a small machine can send.
+const LEAST: (f64, [f64; 2]) = (25.0, [24e6, 48e6]);
 /// Of what those sites leave, the share that other live epochs may take. History gets the rest.
 const LESSER_SHARE: f64 = 0.75;
 
@@ -41,7 +43,8 @@ pub enum Class {
 #[derive(Debug)]
 pub struct Line {
     stated: Option<f64>,
-    /// What one copy for each of its own sites takes in a second.
+    /// What one copy takes in a second, and one for each of its own sites.
+    copy: f64,
     owed: f64,
     real: TokenBucket,
     presumed: TokenBucket,
@@ -51,18 +54,19 @@ pub struct Line {
 impl Line {
     /// One that carries this much, if that is known.
     pub fn new(bytes_per_s: Option<u64>) -> Self {
-        let (real, presumed, lesser) = Default::default();
-        Self { stated: bytes_per_s.map(|rate| rate.max(1) as f64), owed: 0.0, real, presumed, lesser }
+        let (copy, owed, real, presumed, lesser) = Default::default();
+        Self { stated: bytes_per_s.map(|rate| rate.max(1) as f64), copy, owed, real, presumed, lesser }
     }
 
-    pub(super) fn owe(&mut self, bytes_per_s: f64) {
-        self.owed = bytes_per_s;
+    pub(super) fn owe(&mut self, sites: usize, bytes_per_s: f64) {
+        (self.copy, self.owed) = (bytes_per_s, sites as f64 * bytes_per_s);
     }
 
     /// The real line's, the presumed one's, and that of the lesser class.
     fn allowances(&self) -> [Allowance; 3] {
         let real = self.stated.unwrap_or(FASTEST);
-        let needed = (PRESUMED.0 * self.owed).clamp(PRESUMED.1, FASTEST);
+        let least = (LEAST.0 * self.copy).clamp(LEAST.1[0], LEAST.1[1]);
+        let needed = (BURST * self.owed).clamp(least, FASTEST);
         let presumed = if self.stated.is_none() && self.owed > 0.0 { needed } else { real };
         [real, presumed, LESSER_SHARE * (presumed - self.owed).max(presumed / 2.0)].map(even)
     }

@@ -381,7 +381,7 @@ impl Sender {
     /// Sends a train of pieces or a frame of an epoch, to the follower whose turn it is.
     fn transmit(&mut self, line: &mut Line, now: Nanos) {
         let homes = self.links.values().filter(|link| link.rank == Rank::Home).count();
-        line.owe(if homes > 0 { homes as f64 * self.bytes_per_s() } else { 0.0 });
+        line.owe(homes, self.bytes_per_s());
         let (mut best, mut wake_at, oldest) = (None, NEVER, self.oldest());
         for (key, link) in &mut self.links {
             let Some(label) = link.due(oldest, &self.recent, self.ahead.as_ref(), now) else { continue };
