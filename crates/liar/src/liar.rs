@@ -245,8 +245,10 @@ impl Tamper for Liar {
                 Reply::Relays(Box::new(list.clone())).encode(replies);
             }
             (Some(Mode::Full), _) => {
-                let (honest, advice) =
-                    (std::mem::take(replies), Advice { resent: false, more: self.seed % 2 == 1, full: true });
+                let (honest, advice) = (
+                    std::mem::take(replies),
+                    Advice { resent: false, more: self.seed % 2 == 1, full: true, sparse: true },
+                );
                 let mut rest = &honest[..];
                 while let Ok(Some((frame, length))) = split_frame(rest, usize::MAX) {
                     match Reply::decode(frame) {

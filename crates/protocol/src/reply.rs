@@ -65,13 +65,16 @@ pub struct Advice {
     pub more: bool,
     /// The relay is at its capacity, so updates may come late without being lost.
     pub full: bool,
+    /// The relay has far fewer subscribers than others, so a racer should move even for no gain in time.
+    pub sparse: bool,
 }
 
 impl Advice {
     /// The kind of a frame of evidence with this advice, for a writer that proves straight into the frame.
     #[inline]
     pub fn kind(self) -> u8 {
-        EVIDENCE | u8::from(self.resent) | u8::from(self.more) << 1 | u8::from(self.full) << 2
+        let Self { resent, more, full, sparse } = self;
+        EVIDENCE | u8::from(resent) | u8::from(more) << 1 | u8::from(full) << 2 | u8::from(sparse) << 3
     }
 }
 
@@ -104,9 +107,9 @@ impl<'a> Reply<'a> {
     pub fn decode(frame: &'a [u8]) -> Result<Self, Malformed> {
         let reader = &mut Reader::new(frame);
         let reply = match reader.byte()? {
-            kind if kind & !7 == EVIDENCE => {
-                let advice = Advice { resent: kind & 1 != 0, more: kind & 2 != 0, full: kind & 4 != 0 };
-                return Ok(Self::Evidence(advice, reader.rest()));
+            kind if kind & !15 == EVIDENCE => {
+                let [resent, more, full, sparse] = [1, 2, 4, 8].map(|bit| kind & bit != 0);
+                return Ok(Self::Evidence(Advice { resent, more, full, sparse }, reader.rest()));
             }
             REFUSED => Self::Refused {
                 id: reader.varint32()?.checked_sub(1),
@@ -132,7 +135,7 @@ mod tests {
     fn replies_round_trip() {
         let refusals = REFUSALS.map(|refusal| Reply::Refused { id: Some(3), refusal, reason: "no" });
         let others = [
-            Reply::Evidence(Advice { resent: true, more: false, full: true }, b"proof"),
+            Reply::Evidence(Advice { resent: true, more: false, full: true, sparse: true }, b"proof"),
             Reply::Evidence(Advice { more: true, ..Advice::default() }, b""),
             Reply::Relays(Box::new(RelayList { serial: 2, relays: vec!["a:1".into()], signature: [1; 64] })),
             Reply::Large(300),

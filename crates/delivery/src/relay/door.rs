@@ -144,7 +144,7 @@ impl<S: Source> Relay<S> {
                 let seat = seat.or_else(|full| self.must_yield(&want, user, false).map(drop).ok_or(full));
                 seat.map(|()| None).map_err(|full| told(&want, full))
             }),
-            (None, Some(_)) => self.take_seat(&want, user, false).map(|()| {
+            (None, Some(_)) => self.take_seat(&want, user, false, now).map(|()| {
                 slot.inspect(|closed| self.remove(*closed));
                 let slot = self.insert(Route::Datagrams(ByDatagram::new(tag, path)), user, round_trip, now);
                 self.by_tag.insert(tag, slot);
@@ -178,7 +178,7 @@ impl<S: Source> Relay<S> {
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
         let outcome = match is_backed_up && self.limits.admission {
             true => self.knock(want.intent, true).and(Err(None)),
-            false => self.take_seat(want, self.leases[slot as usize].user, true),
+            false => self.take_seat(want, self.leases[slot as usize].user, true, now),
         };
         match &outcome {
             Ok(()) => self.open(slot),
@@ -196,7 +196,13 @@ impl<S: Source> Relay<S> {
         self.dismiss(slot, &Reply::Refused { id: None, refusal: *refusal, reason });
     }
 
-    fn take_seat(&mut self, want: &Want<'_>, user: User, is_stream: bool) -> Result<(), TurnedAway> {
+    fn take_seat(
+        &mut self,
+        want: &Want<'_>,
+        user: User,
+        is_stream: bool,
+        now: Nanos,
+    ) -> Result<(), TurnedAway> {
         self.judge(want, is_stream)?;
         if self.census.check_seat(&self.limits, user, is_stream, want.intent).is_err()
             && let Some(slot) = self.must_yield(want, user, is_stream)
@@ -205,6 +211,9 @@ impl<S: Source> Relay<S> {
         }
         self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))?;
         self.room.take_seat(want.intent, is_stream);
+        if want.intent == Intent::Race {
+            self.share.note_racer(now);
+        }
         Ok(())
     }
 

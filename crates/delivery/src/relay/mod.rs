@@ -13,6 +13,7 @@ mod rate;
 mod recent;
 mod requests;
 mod room;
+mod share;
 mod source;
 mod stats;
 mod turn;
@@ -82,6 +83,7 @@ pub struct Relay<S: Source> {
     load: Load,
     probes: Probes,
     room: Room,
+    share: share::Share,
     /// Leases whose mark may have been lost: since when, with the slot and birth of each.
     doubted: VecDeque<(Nanos, u32, u64)>,
     /// Counts the losses of all leases.
@@ -122,6 +124,7 @@ impl<S: Source> Relay<S> {
             load: Load::default(),
             probes: Probes::new(config.feed.epoch_ns.cast_signed()),
             room: Room::new(config.limits.first_seats, now),
+            share: share::Share::default(),
             doubted: VecDeque::new(),
             losses: 0,
             recent: Recent::default(),

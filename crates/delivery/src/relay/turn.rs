@@ -69,7 +69,7 @@ impl<S: Source> Relay<S> {
         {
             self.tell_evidence(
                 asker.slot,
-                Advice { resent: true, more: false, full: self.is_late() },
+                Advice { resent: true, full: self.is_late(), ..Advice::default() },
                 evidence,
             );
             self.file(asker.slot, Queue::Repairs, now);
@@ -184,7 +184,8 @@ impl<S: Source> Relay<S> {
             }
             Route::Stream(_) => false,
         };
-        Advice { resent: std::mem::take(&mut lease.resends), more, full }
+        let sparse = self.share.is_sparse(self.stats.leases);
+        Advice { resent: std::mem::take(&mut lease.resends), more, full, sparse }
     }
 
     /// Starts the turn's frames with what has waited, any newer list of relays, and word of a drain.

@@ -2,7 +2,7 @@
 
 use tickproof_core::{Clock, Epoch, Nanos};
 
-use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE};
+use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE, SHED_WAIT};
 
 /// What home's recent updates have shown. Lateness is kept as local time less exchange time, so that a new bound
 /// does not move it.
@@ -10,9 +10,13 @@ use crate::tuning::{BEHIND, FIRST_PEAK, MARGIN, PEAK_FADE};
 pub(super) struct Deadline {
     /// The greatest recent lateness, and when it last faded.
     peak: Option<(Nanos, Nanos)>,
+    /// The least recent lateness, which rises by a quarter of the way to each later result's.
+    least: Option<Nanos>,
     /// Whether home says that it is full, or that it lacks an epoch, and so is late without having lost anything.
     pub is_full: bool,
     pub lacks_epoch: bool,
+    /// Whether its last evidence came by stream. A false alarm then costs a connection, so it gets more patience.
+    pub is_streamed: bool,
     /// Whether its last result came after the cap.
     pub was_past_cap: bool,
     /// Whether even the newest epoch of its last update did, so that it was late and no catch-up.
@@ -36,11 +40,9 @@ impl Deadline {
         let (end, epoch) = (clock.earliest_end(Epoch(0), now)?, clock.span(1));
         let cap = end + epoch + BEHIND + round_trip;
         let usual = self.peak.map_or(end + first_peak(epoch, round_trip), |(peak, _)| peak) + MARGIN;
-        Some(Timetable {
-            epoch,
-            deadline: if self.is_full || self.lacks_epoch { cap } else { usual.min(cap) },
-            cap,
-        })
+        let usual = usual + if self.is_full { SHED_WAIT } else { 0 };
+        let waits = self.lacks_epoch || (self.is_full && self.is_streamed);
+        Some(Timetable { epoch, deadline: if waits { cap } else { usual.min(cap) }, cap })
     }
 
     /// Takes in that the result for `epoch` has come from home at the first try. One result raises the peak by little,
@@ -51,11 +53,31 @@ impl Deadline {
         else {
             return;
         };
+        let lateness = now - clock.span(epoch.0);
         if now < timetable.cap(epoch) {
-            let (peak, at) = self.peak.unwrap_or((end + first_peak(timetable.epoch, round_trip), now));
-            let (faded, lateness) = (peak - (now - at) / PEAK_FADE, now - clock.span(epoch.0));
+            // The bound may be 200 ms high, and what it allows a new home would take ten seconds to fade.
+            let first = end + first_peak(timetable.epoch, round_trip);
+            let first = if self.is_streamed { first } else { first.min(lateness + 2 * MARGIN) };
+            let (peak, at) = self.peak.unwrap_or((first, now));
+            let faded = peak - (now - at) / PEAK_FADE;
             self.peak = Some((faded.max(lateness.min(peak + MARGIN)), now));
         }
+    }
+
+    /// Takes in that an update of home's has reached `to`, at whichever try.
+    pub fn note_reach(&mut self, clock: &Clock, to: Epoch, now: Nanos) {
+        let lateness = now - clock.span(to.0);
+        self.least = Some(self.least.map_or(lateness, |least| lateness.min(least + (lateness - least) / 4)));
+    }
+
+    /// Whether the last update was late only because it made up for lost ones.
+    pub fn is_catching_up(&self) -> bool {
+        self.was_past_cap && !self.lags
+    }
+
+    /// Whether an update that reaches `to` has come clearly sooner than home's do at their best.
+    pub fn is_beaten(&self, clock: &Clock, to: Epoch, now: Nanos) -> bool {
+        self.least.is_some_and(|least| now - clock.span(to.0) + MARGIN < least)
     }
 }
 

@@ -60,8 +60,12 @@ impl Subscriber {
                 (Outcome::Advanced { results }, Some(place)) => {
                     self.counts.results += results as u64;
 
-                    self.note_service(origin, now);
+                    let is_kept = self.note_service(origin, advice, &place, now);
+                    let advice = Advice { resent: advice.resent || !is_kept, ..advice };
                     self.note_update(origin, advice, &place, first, is_large && results == 1, now);
+                    if !is_kept {
+                        self.dismiss(origin.contact, now);
+                    }
                     effect = Effect::Useful;
                 }
                 (Outcome::Time { made, .. }, _) => {
@@ -85,6 +89,7 @@ impl Subscriber {
         }
         if self.contacts[origin.contact].role == Role::Home {
             (self.home.deadline.is_full, self.home.deadline.lacks_epoch) = (advice.full, false);
+            self.home.deadline.is_streamed = origin.transport == Transport::Stream;
             if advice.more && effect == Effect::Useful && origin.transport == Transport::Datagrams {
                 self.pull(origin.contact, now);
             }
@@ -140,8 +145,9 @@ impl Subscriber {
             && progress.is_some_and(|progress| place.to.0 - place.from.0 <= 2 * progress.step)
     }
 
-    /// Call when an update has verified. The relay that delivers first becomes home.
-    fn note_service(&mut self, origin: Origin, now: Nanos) {
+    /// Call when an update has verified. The relay that delivers first becomes home, unless it is a rival that gains
+    /// too little by it. Returns whether it is still of use.
+    fn note_service(&mut self, origin: Origin, advice: Advice, place: &Place, now: Nanos) -> bool {
         match self.contacts[origin.contact].role {
             Role::Candidate => {
                 let is_declined =
@@ -152,7 +158,16 @@ impl Subscriber {
                     now,
                 );
             }
-            Role::Rival => self.move_to(origin.contact, "another relay is quicker", now),
+            Role::Rival
+                if self.search.is_noticed()
+                    || self.home.deadline.is_beaten(self.verifier.clock(), place.to, now) =>
+            {
+                self.move_to(origin.contact, "another relay is quicker", now)
+            }
+            Role::Rival if advice.sparse => {
+                self.move_to(origin.contact, "another relay is quicker, and has few subscribers", now)
+            }
+            Role::Rival => return false,
             _ => {}
         }
         (self.has_key, self.contacts[origin.contact].active_at) = (true, now);
@@ -160,6 +175,7 @@ impl Subscriber {
             self.contacts[origin.contact].retries = 0;
             self.announce(origin.contact);
         }
+        true
     }
 
     /// Moves a query on. `first` is what its cursor had before.
@@ -182,6 +198,10 @@ impl Subscriber {
         if !was_joining && is_large {
             query.large_until = now + RENEWAL;
         }
+        self.home.deadline.is_streamed = origin.transport == Transport::Stream;
+        if !was_joining && self.contacts[origin.contact].role == Role::Home {
+            self.home.deadline.note_reach(clock, place.to, now);
+        }
         if let Some(due) = due.filter(|_| !was_joining && !advice.resent && !origin.was_repaired) {
             self.home.deadline.note(clock, round_trip, due, now);
             self.home.alarms.note_delay(clock.latest_end(due).map_or(0, |soonest| now - soonest));
@@ -191,11 +211,13 @@ impl Subscriber {
             self.contacts[origin.contact].partial.take_if(|partial| partial.is_due(now));
         }
 
+        let is_truce = self.is_truce(now);
         let (timetable, query) = (self.timetable(now), &mut self.queries[index]);
         self.home.deadline.was_past_cap =
             !was_joining && timetable.zip(due).is_some_and(|(timetable, due)| timetable.cap(due) < now);
         self.home.deadline.lags = self.home.deadline.was_past_cap
             && !advice.more
+            && !is_truce
             && timetable.is_some_and(|timetable| timetable.cap(Epoch(place.to.0.saturating_sub(1))) < now);
         self.home.alarms.note_lag(self.home.deadline.lags, now);
         let is_small =
@@ -245,7 +267,11 @@ impl Subscriber {
                     self.search.holds_until = now + contact.timeout().max(took);
                     self.contacts[origin.contact].retries += 1;
                     self.ask(origin.contact, now);
-                } else if !is_ahead && contact.asked.len() == 1 && !self.keeps_candidates() {
+                } else if !is_ahead
+                    && contact.asked.len() == 1
+                    && (contact.link.is_none() || !self.keeps_candidates())
+                {
+                    // By datagram it has had its one train, and a Bye that is put off would take a step's budget.
                     self.dismiss(origin.contact, now);
                 }
             }

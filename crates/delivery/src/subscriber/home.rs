@@ -11,7 +11,7 @@ use super::deadline::Deadline;
 use super::query::{AtHome, Tracked};
 use super::send::Room;
 use super::timers::Survey;
-use crate::tuning::{CONNECTION_PACKETS, DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL};
+use crate::tuning::{DRAIN_SPREAD, MAX_PULLS, PATIENT, PIECE_TIME, QUERY_TIME, RENEWAL};
 
 /// Beside its contact, what is known of home.
 #[derive(Debug, Default)]
@@ -58,6 +58,11 @@ impl Home {
         }
     }
 
+    /// Has the next repair go at once, since the path has just come back.
+    pub fn hurry_repair(&mut self, now: Nanos) {
+        (self.repairs, self.next_repair) = (0, [now; 2]);
+    }
+
     /// Notes that it lacks what it was asked for. It will send that unasked, so there is nothing to repair for now.
     pub fn note_late(&mut self, now: Nanos) {
         self.deadline.lacks_epoch = true;
@@ -87,8 +92,17 @@ impl Subscriber {
         self.home().is_some_and(|home| self.contacts[home].transport == Transport::Stream)
     }
 
+    /// The most packets that one request to home takes: one on each transport that it has or may need.
+    pub(super) fn packets_for_home(&self, now: Nanos) -> f64 {
+        let mut room = Room::default();
+        let fits =
+            |query: &Tracked| room.take(query) && query.streamed_until.is_none() && now >= query.large_until;
+        let has_link = self.home().is_some_and(|home| self.contacts[home].link.is_some());
+        if !self.datagrams || (!has_link && self.queries.iter().all(fits)) { 1.0 } else { 2.0 }
+    }
+
     /// Gives home each query that it lacks, on the transport that suits it, and takes back those that have ended.
-    pub(super) fn update_home(&mut self, is_prompted: bool, now: Nanos) {
+    pub(super) fn update_home(&mut self, now: Nanos) {
         let Some(home) = self.home() else { return };
         let (transport, timeout) = (self.contacts[home].transport, self.contacts[home].timeout());
         let (mut room, mut streamed, mut counts) = (Room::default(), Vec::new(), [0; 2]);
@@ -118,11 +132,10 @@ impl Subscriber {
         }
         self.home.is_outdated = false;
 
-        let (dropped, mut packets) = (std::mem::take(&mut self.home.dropped), 0.0);
+        let dropped = std::mem::take(&mut self.home.dropped);
         if transport == Transport::Datagrams && counts[Transport::Stream as usize] == 0 {
             self.close_link(home);
         } else if !streamed.is_empty() || !dropped.is_empty() || self.contacts[home].link.is_none() {
-            packets += if self.contacts[home].link.is_none() { CONNECTION_PACKETS } else { 0.0 };
             let mut frames = Vec::new();
             dropped.iter().for_each(|query| Request::Drop(query.0).encode_frame(&mut frames));
             self.write_wants(home, frames, &streamed, now);
@@ -130,11 +143,7 @@ impl Subscriber {
         if counts[Transport::Datagrams as usize] == 0 && self.contacts[home].link.is_some() {
             self.say_bye(home);
         } else if datagrams_changed || self.contacts[home].counter == 0 {
-            packets += 1.0;
             self.send_want(home, None, now);
-        }
-        if !is_prompted {
-            self.spend(packets, now);
         }
     }
 
@@ -171,6 +180,15 @@ impl Subscriber {
         }
     }
 
+    /// Call when another relay has been heard in a truce. That prompts the repair which the end of the silence made due.
+    pub(super) fn follow_silence(&mut self, now: Nanos) {
+        let is_served = self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
+        if let Some(home) = self.home().filter(|_| is_served && now >= self.home.next_repair[1]) {
+            self.counts.repairs += 1;
+            self.repair(home, now);
+        }
+    }
+
     /// Asks for the next train of a catch-up, or for a stream if there have been many.
     pub(super) fn pull(&mut self, home: usize, now: Nanos) {
         self.home.pulls = self.home.pulls.saturating_add(1);
@@ -197,11 +215,9 @@ impl Subscriber {
         let by_datagram = !has_link
             || self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
         if by_datagram {
-            self.spend(1.0, now);
             self.send_want(home, None, now);
         }
         if has_link && (is_due || !by_datagram) {
-            self.spend(1.0, now);
             self.write_wants(home, Vec::new(), &[], now);
         }
         if is_due {
@@ -266,7 +282,7 @@ impl Subscriber {
     pub(super) fn plan_to_leave(&mut self, reason: &str, now: Nanos) {
         if !std::mem::replace(&mut self.home.is_leaving, true) {
             self.left_because = Some(reason.into());
-            self.search.hurry_race(now + self.random.random_range(0..DRAIN_SPREAD));
+            self.races.hurry(now + self.random.random_range(0..DRAIN_SPREAD));
         }
     }
 

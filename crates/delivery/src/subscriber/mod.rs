@@ -8,10 +8,12 @@ mod home;
 mod nonces;
 mod options;
 mod query;
+mod race;
 mod receive;
 mod relays;
 mod search;
 mod send;
+mod silence;
 mod timers;
 mod train;
 
@@ -31,6 +33,7 @@ use self::deadline::Timetable;
 use self::home::Home;
 use self::nonces::Nonces;
 use self::query::Tracked;
+use self::race::Races;
 use self::relays::Relays;
 use self::search::Search;
 use crate::secret;
@@ -49,6 +52,7 @@ pub struct Subscriber {
     contacts: Vec<Contact>,
     home: Home,
     search: Search,
+    races: Races,
     nonces: Nonces,
     /// For packets that nothing prompted.
     budget: TokenBucket,
@@ -84,6 +88,7 @@ impl Subscriber {
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),
+            races: Races::default(),
             nonces: Nonces::default(),
             budget: TokenBucket::default(),
             datagrams,

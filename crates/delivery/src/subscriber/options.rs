@@ -117,6 +117,6 @@ pub struct Counts {
     pub repairs: u64,
     /// Changes of relay.
     pub moves: u64,
-    /// Packets that nothing prompted, where a connection counts as up to four.
+    /// Packets that nothing prompted, where a connection counts when it opens and when it closes.
     pub unprompted: u64,
 }

@@ -12,7 +12,7 @@ use super::contact::{Role, Transport};
 use super::query::AtHome;
 use super::train::Partial;
 use super::{LinkId, Subscriber};
-use crate::tuning::{ANSWER_TIME, LEASE, MARGIN, RENEWAL, UNPROMPTED, WASTE, WASTED_FRAME_BYTES};
+use crate::tuning::{ANSWER_TIME, LEASE, MARGIN, RENEWAL, WASTE, WASTED_FRAME_BYTES};
 
 /// Where frames came from.
 #[derive(Clone, Copy)]
@@ -41,6 +41,7 @@ impl Subscriber {
         let relay = self.contacts[contact].relay.clone();
         self.heard_at = now;
         self.counts.bytes += bytes.len() as u64;
+        self.note_heard(contact, now);
         match datagram {
             Datagram::Cookie { counter, cookie } => self.read_cookie(contact, counter, cookie, now),
             Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => {
@@ -73,6 +74,7 @@ impl Subscriber {
             }
             self.relays.note_connection(&contact.relay, true);
         }
+        self.note_heard(index, now);
         self.read_stream(index, bytes, now);
         self.follow_up(now);
     }
@@ -113,7 +115,6 @@ impl Subscriber {
 
     /// A home that serves other queries by datagram stays home.
     fn end_stream(&mut self, contact: usize, reason: &str, now: Nanos) {
-        self.budget.spend(UNPROMPTED, f64::from(u8::from(self.contacts[contact].link.is_some())), now);
         let has_datagrams =
             self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
         if self.contacts[contact].role == Role::Home && has_datagrams {
@@ -130,7 +131,11 @@ impl Subscriber {
         let Some(since) = contact.cookie_since.take_if(|_| counter >= contact.counter) else { return };
         contact.measure(now - since);
         contact.partial = None;
-        if contact.role == Role::Candidate && !self.note_cookie(now - since, now) {
+        let is_candidate = contact.role == Role::Candidate;
+        if is_candidate && self.puts_off(index, now) {
+            // The path is back, and home's answer is what is wanted.
+            self.follow_silence(now);
+        } else if is_candidate && !self.note_cookie(now - since, now) {
             self.dismiss(index, now);
         } else if self.needs_stream(index, now) {
             self.ask_by_stream(index, now);
@@ -259,6 +264,7 @@ impl Subscriber {
             Reply::Large(id) => self.read_large(origin.contact, QueryId(id), now),
             Reply::Mark(number) => self.tell(origin.contact, origin.transport, &Request::Echo(number)),
             Reply::Bye if origin.transport == Transport::Stream => {
+                self.search.note_turned_away();
                 self.end_stream(origin.contact, "it closed the connection", now)
             }
             Reply::Bye => {}

@@ -1,20 +1,21 @@
-//! Asking other relays: for what is overdue, and now and then in case one is better than home.
+//! Asking other relays for what is overdue.
 
 use std::sync::Arc;
 
 use rand::Rng;
-use tickproof_core::{NEVER, Nanos, QueryId, SECOND};
+use tickproof_core::{FRESH_FOR, NEVER, Nanos, QueryId, SECOND};
 use tickproof_protocol::{Allowance, Backoff, Tag, TokenBucket};
 
 use super::contact::{Contact, Role, Transport};
 use super::query::AtHome;
 use super::send::Room;
+use super::silence::Silence;
 use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
     ANSWER_TIME, CONNECTION_PACKETS, CROWDED, JOIN_STEP, JOINERS_ROUND, LEASE, LONG_SEARCH_RATE, MARGIN,
-    OPENING, PATIENT, PIECE_TIME, PREFERRED, RACE_EVERY, SHORTEST_ROUND, UNPROMPTED,
+    OPENING, PATIENT, PIECE_TIME, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
@@ -23,7 +24,7 @@ const STEP: Nanos = (SECOND as f64 / UNPROMPTED.per_second) as Nanos;
 const REPAIRS: Allowance =
     Allowance { per_second: UNPROMPTED.per_second / 8.0, burst: UNPROMPTED.burst / 2.0 };
 /// The steps of a burst, which pass seven bad relays. After them a joiner turns patient.
-const FIRST_STEPS: u32 = UNPROMPTED.burst as u32;
+pub(super) const FIRST_STEPS: u32 = UNPROMPTED.burst as u32;
 
 #[derive(Debug, Default)]
 pub(super) struct Search {
@@ -37,6 +38,8 @@ pub(super) struct Search {
     /// When the last step was taken, and the last by stream.
     stepped_at: Option<Nanos>,
     streamed_at: Option<Nanos>,
+    /// When the next connection may be opened. Each costs a relay as much as several datagrams.
+    connects_at: Nanos,
     /// Varies the next pause.
     jitter: u32,
     /// Whether the last relay has said no, so that its answer need not be waited for.
@@ -54,18 +57,7 @@ pub(super) struct Search {
     repairs: TokenBucket,
     /// Until when late updates are dropped, so that the cursor stays where a better relay was asked to start.
     pub holds_until: Nanos,
-    race_at: Nanos,
-    /// Successors asked since home was last kept for long.
-    tries: u32,
-    moved_at: Nanos,
-}
-
-/// Why home should be left although it serves.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Wish {
-    Leave,
-    Preferred,
-    Datagrams,
+    pub silence: Silence,
 }
 
 impl Search {
@@ -77,8 +69,21 @@ impl Search {
         self.noticed_at.is_some()
     }
 
+    pub fn noticed_at(&self) -> Option<Nanos> {
+        self.noticed_at
+    }
+
+    pub fn forget_repairs(&mut self) {
+        self.repairs = TokenBucket::default();
+    }
+
     pub fn note_answered(&mut self) {
         self.is_answered = true;
+    }
+
+    /// Notes that a relay has closed a stream where it would have ignored a datagram. That cost it as much as a refusal.
+    pub fn note_turned_away(&mut self) {
+        self.refusal_cost = cost(Transport::Stream) as u8;
     }
 
     /// Notes that a relay of so many `listed` is full. One may lie or have stalled, so it takes several to show a crowd.
@@ -89,10 +94,6 @@ impl Search {
             self.steps as usize >= enough && usize::from(self.full_relays) >= enough.div_ceil(2);
         (self.is_answered, self.refusal_cost) =
             (self.full_relays == 1 && !self.is_crowded, cost(transport) as u8);
-    }
-
-    pub fn hurry_race(&mut self, at: Nanos) {
-        (self.race_at, self.tries) = (at, 0);
     }
 }
 
@@ -142,21 +143,36 @@ impl Subscriber {
             },
             () => Backoff::steady(STEP).pause(0, search.jitter),
         };
-        let packets = self.step_cost(self.next_transport(now), now);
         let farewell = self.least_promising(now).map_or(0.0, |worst| self.contacts[worst].farewell_packets());
-        let opening = packets - closing(self.next_transport(now));
+        let opening = if self.home().is_some() { 1.0 } else { self.packets_for_home(now) };
+        let connects_at =
+            if self.next_transport(now) == Transport::Stream { search.connects_at } else { -NEVER };
+        // A connection runs the purse into debt, so that it is not the first one that waits.
         let paid_at = self
             .budget
             .ready_at(UNPROMPTED, opening + farewell)
-            .max(search.purse.ready_at(self.purse(now), packets));
+            .max(search.purse.ready_at(self.purse(now), 1.0));
         first
             .max(search.stepped_at.map_or(-NEVER, |at| at + pause))
             .max(paid_at)
+            .max(connects_at)
+            .max(if self.is_truce(now) { search.silence.truce_until() } else { -NEVER })
+            .max(
+                self.lead()
+                    .map_or(-NEVER, |lead| self.contacts[lead].active_at + 2 * self.contacts[lead].timeout()),
+            )
             .max(self.alarms_allow_step_at(search.noticed_at, search.stepped_at, now))
     }
 
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
+        if let Some(lead) = self.lead() {
+            let (asked, contact) = (self.overdue(now), &mut self.contacts[lead]);
+            (contact.asked, contact.active_at, contact.lead_tries) = (asked, now, contact.lead_tries - 1);
+            self.search.stepped_at = Some(now);
+            self.spend_purse(1.0, now);
+            return self.ask(lead, now);
+        }
         let (home, transport) = (self.home().map(|home| &self.contacts[home]), self.next_transport(now));
         let is_first = self.announced.is_none() && self.search.steps == 0;
         let relay = match home {
@@ -187,8 +203,11 @@ impl Subscriber {
             (search.stream_steps, search.streamed_at) = (search.stream_steps.saturating_add(1), Some(now));
         }
         let transport = relay.as_ref().map_or(transport, |relay| usable(transport, relay));
-        self.spend_from(true, self.step_cost(transport, now), now);
-        self.budget.spend(UNPROMPTED, -closing(transport), now);
+        let packets = self.step_cost(transport, now);
+        if packets == CONNECTION_PACKETS {
+            self.search.connects_at = now + STEP * packets as Nanos;
+        }
+        self.spend_purse(packets, now);
 
         let Some(relay) = relay else { return };
         let contact = self.add_contact(relay, Role::Candidate, transport, now);
@@ -198,7 +217,7 @@ impl Subscriber {
             self.ask(contact, now);
         } else {
             self.move_to(contact, "", now);
-            self.update_home(true, now);
+            self.update_home(now);
         }
     }
 
@@ -210,7 +229,7 @@ impl Subscriber {
             home.is_some_and(|home| contact.bytes < home.bytes.saturating_sub(contact.home_bytes));
         match &contact.link {
             Some(link) if is_slower && contact.role == Role::Candidate => link.opened_at + PATIENT.first,
-            _ => contact.active_at + OPENING,
+            _ => self.gives_up_at(contact).unwrap_or(contact.active_at + OPENING),
         }
     }
 
@@ -218,28 +237,19 @@ impl Subscriber {
     pub(super) fn spend(&mut self, packets: f64, now: Nanos) {
         // So are those to a home that is always late, and always just in time to end a search before its first step.
         let is_idle = self.home.deadline.was_past_cap && self.search.steps == 0;
-        self.spend_from(is_idle || self.is_long(now), packets, now);
+        if is_idle || self.is_long(now) {
+            self.spend_purse(packets, now);
+        }
     }
 
-    fn spend_from(&mut self, takes_purse: bool, packets: f64, now: Nanos) {
-        self.budget.spend(UNPROMPTED, packets, now);
-        if takes_purse {
-            let purse = self.purse(now);
-            self.search.purse.spend(purse, packets, now);
-        }
-        self.counts.unprompted = self.counts.unprompted.saturating_add_signed(packets as i64);
+    fn spend_purse(&mut self, packets: f64, now: Nanos) {
+        let purse = self.purse(now);
+        self.search.purse.spend(purse, packets, now);
     }
 
     /// From when a repair is paid for. The last of the purse is for steps, and that of the budget for a search's first.
     pub(super) fn repair_paid_at(&self, now: Nanos) -> Nanos {
-        // A relay that has just won may borrow, or a path that loses its trains would be left again and again.
-        let has_just_won =
-            self.home.has_served && now - self.search.moved_at < PATIENT.first && !self.home.deadline.lags;
-        let by_purse = if self.is_long(now) && !has_just_won {
-            self.search.purse.ready_at(self.purse(now), 2.0)
-        } else {
-            now
-        };
+        let by_purse = if self.is_long(now) { self.search.purse.ready_at(self.purse(now), 2.0) } else { now };
         let kept = if self.search.steps == 0 { 2.0 } else { 0.0 };
         self.budget
             .ready_at(UNPROMPTED, 1.0 + kept)
@@ -248,7 +258,6 @@ impl Subscriber {
     }
 
     pub(super) fn spend_on_repair(&mut self, now: Nanos) {
-        self.spend(1.0, now);
         self.counts.repairs += 1;
         if self.search.is_noticed() {
             self.search.repairs.spend(REPAIRS, 1.0, now);
@@ -258,8 +267,8 @@ impl Subscriber {
     /// Call when a connection has failed before it brought anything, and so has cost one packet.
     pub(super) fn refund_connection(&mut self, now: Nanos) {
         if self.search.stream_steps > 0 {
-            self.spend_from(true, 1.0 - self.step_cost(Transport::Stream, now), now);
-            self.budget.spend(UNPROMPTED, closing(Transport::Stream), now);
+            self.spend_purse(1.0 - self.step_cost(Transport::Stream, now), now);
+            self.search.connects_at = now;
         }
     }
 
@@ -268,11 +277,15 @@ impl Subscriber {
     pub(super) fn end_search(&mut self, now: Nanos) {
         self.home.calm();
         // A home that has only been asked may yet fail, and the search then goes on where it was.
-        if self.search.is_noticed() && self.home.has_served {
-            let Search { purse, race_at, tries, moved_at, .. } = self.search;
-            self.search = Search { purse, race_at, tries, moved_at, ..Search::default() };
+        if let Some(noticed_at) = self.search.noticed_at.filter(|_| self.home.has_served) {
+            if now - noticed_at > FRESH_FOR && !self.home.deadline.lags {
+                self.put_off_race(now - noticed_at);
+                // Or a home that fails just after a long outage would be left only at the long search's pace.
+                self.spend_purse(-UNPROMPTED.burst, now);
+            }
+            self.search = Search { purse: self.search.purse, ..Search::default() };
             // Two relays that each serve for a moment must not hide those after them.
-            if now - moved_at > PREFERRED.longest {
+            if self.races.has_settled(now) {
                 self.relays.rewind();
             }
             for contact in 0..self.contacts.len() {
@@ -286,125 +299,6 @@ impl Subscriber {
     /// Whether a candidate that has lost to home is kept for the next result, which it may well bring sooner.
     pub(super) fn keeps_candidates(&self) -> bool {
         self.home.deadline.lags
-    }
-
-    /// Call after a move. Tries of a successor go on backing off unless the last home was kept for long.
-    pub(super) fn plan_race(&mut self, now: Nanos) {
-        if now - std::mem::replace(&mut self.search.moved_at, now) > PREFERRED.longest {
-            self.search.tries = 0;
-        }
-        self.search.race_at = now + self.race_pause();
-    }
-
-    /// When to ask a relay that may be better than home.
-    pub(super) fn race_at(&self, now: Nanos) -> Nanos {
-        if now < self.search.race_at {
-            return self.search.race_at;
-        }
-        let at = match self.wish() {
-            Some(_) => now,
-            // The rival's lease must be in place when the epoch comes, and its answer soon follows.
-            None => self
-                .next_due()
-                .and_then(|(due, _)| self.verifier.clock().earliest_end(due, now))
-                .map_or(now, |end| end - SECOND),
-        };
-        at.max(self.budget.ready_at(UNPROMPTED, CONNECTION_PACKETS))
-    }
-
-    pub(super) fn race(&mut self, now: Nanos) {
-        let Some(home) = self.home().map(|home| &self.contacts[home]) else { return };
-        let (relay, has_link, mut transport) = (home.relay.clone(), home.link.is_some(), home.transport);
-        let wish = self.wish();
-        // A successor may take no datagrams.
-        if wish.is_some() && self.search.tries % 3 == 2 {
-            transport = Transport::Stream;
-        }
-        // A move that takes more than a packet is not worth a race.
-        let mut room = Room::default();
-        let is_light = self
-            .queries
-            .iter()
-            .all(|query| room.take(query) && !query.is_joining && now >= query.large_until);
-        let may_race = self.relays.choice == Choice::Spread
-            && self.relays.prefer.as_ref() != Some(&relay)
-            && is_light
-            && has_link == (transport == Transport::Stream);
-        let other = match wish {
-            Some(Wish::Preferred) => self.relays.prefer.clone(),
-            Some(Wish::Datagrams) => Some(relay.clone()),
-            Some(Wish::Leave) => self.relays.next(transport, Some(&relay), now),
-            None if may_race => self.relays.next(transport, Some(&relay), now),
-            None => None,
-        };
-        if wish == Some(Wish::Datagrams) {
-            transport = Transport::Datagrams;
-        }
-        self.search.tries = if wish.is_some() { self.search.tries.saturating_add(1) } else { 0 };
-        self.search.race_at = now + self.race_pause();
-
-        let is_other = |other: &Arc<str>| *other != relay || wish == Some(Wish::Datagrams);
-        let Some(other) = other.filter(|other| is_other(other) && !self.relays.is_shunned(other, now)) else {
-            return;
-        };
-        let transport = usable(transport, &other);
-        self.spend(cost(transport), now);
-        let contact = self.add_contact(
-            other,
-            if wish.is_some() { Role::Successor } else { Role::Rival },
-            transport,
-            now,
-        );
-        self.contacts[contact].asked =
-            Vec::from_iter(self.next_due().filter(|_| wish.is_none()).map(|(_, query)| query));
-        self.ask(contact, now);
-    }
-
-    /// Why a successor that has answered is taken.
-    pub(super) fn reason_to_succeed(&self) -> &'static str {
-        if self.wish() == Some(Wish::Preferred) {
-            "the preferred relay serves again"
-        } else {
-            "it is to be left"
-        }
-    }
-
-    fn wish(&self) -> Option<Wish> {
-        let home = &self.contacts[self.home()?];
-        if self.home.is_leaving {
-            Some(Wish::Leave)
-        } else if self.relays.prefer.as_ref().is_some_and(|preferred| *preferred != home.relay) {
-            Some(Wish::Preferred)
-        } else {
-            let could = self.datagrams && usable(Transport::Datagrams, &home.relay) != home.transport;
-            could.then_some(Wish::Datagrams)
-        }
-    }
-
-    fn race_pause(&mut self) -> Nanos {
-        // A handshake for TLS or WebSocket costs a relay more than many seconds of service.
-        let handshake = self
-            .home()
-            .map_or(Transport::Datagrams, |home| usable(Transport::Datagrams, &self.contacts[home].relay));
-        let (backoff, tries) = match self.wish() {
-            Some(Wish::Leave) => {
-                (Backoff { first: JOIN_STEP, ..PATIENT }, self.search.tries.saturating_sub(FIRST_STEPS))
-            }
-            Some(_) => (PREFERRED, self.search.tries),
-            None => (Backoff::steady(RACE_EVERY * cost(handshake) as Nanos), 0),
-        };
-        let pause = self.pause(backoff, tries);
-        // A crowd that has joined together must not race together.
-        if self.announced.is_none() && backoff.first >= RACE_EVERY {
-            self.random.random_range(0..pause)
-        } else {
-            pause
-        }
-    }
-
-    /// The query whose result is due first.
-    fn next_due(&self) -> Option<(tickproof_core::Epoch, QueryId)> {
-        self.queries.iter().filter_map(|query| Some((query.due?, query.id))).min()
     }
 
     /// As many of the overdue queries as fit a datagram, the longest overdue first.
@@ -525,14 +419,14 @@ impl Subscriber {
             .map(|(worst, _)| worst)
     }
 
-    /// Drops a contact, although nothing has come from it just now.
-    pub(super) fn forget_contact(&mut self, contact: usize, now: Nanos) {
-        self.budget.spend(UNPROMPTED, self.contacts[contact].farewell_packets(), now);
-        self.drop_contact(contact);
-    }
-
-    fn add_contact(&mut self, relay: Arc<str>, role: Role, transport: Transport, now: Nanos) -> usize {
-        self.least_promising(now).inspect(|worst| self.forget_contact(*worst, now));
+    pub(super) fn add_contact(
+        &mut self,
+        relay: Arc<str>,
+        role: Role,
+        transport: Transport,
+        now: Nanos,
+    ) -> usize {
+        self.least_promising(now).inspect(|worst| self.drop_contact(*worst));
         self.numbers += 1;
         let tag = Tag(u64::from_le_bytes(secret::derive(&self.seed, "tag", self.numbers.into())));
         self.contacts.reserve_exact(1);
@@ -550,16 +444,11 @@ impl Subscriber {
 }
 
 /// What a first request takes of the budgets.
-fn cost(transport: Transport) -> f64 {
+pub(super) fn cost(transport: Transport) -> f64 {
     if transport == Transport::Stream { CONNECTION_PACKETS } else { 1.0 }
 }
 
-/// The part of that which the budget is charged only when the connection closes, or closings would come in bursts.
-fn closing(transport: Transport) -> f64 {
-    if transport == Transport::Stream { 1.0 } else { 0.0 }
-}
-
 /// An address with a scheme takes no datagrams: whoever uses TLS wants nothing in the clear.
-fn usable(transport: Transport, relay: &str) -> Transport {
+pub(super) fn usable(transport: Transport, relay: &str) -> Transport {
     if relay.contains("://") { Transport::Stream } else { transport }
 }

@@ -2,9 +2,9 @@
 
 use tickproof_core::{NEVER, Nanos, SECOND};
 
-use super::Subscriber;
 use super::contact::{Role, Transport};
 use super::query::AtHome;
+use super::{Action, Subscriber};
 use crate::tuning::{ANSWER_TIME, UNPROMPTED};
 
 /// What a timer does. Of those that are due together, the first here goes first.
@@ -58,9 +58,11 @@ impl Subscriber {
             if self.wake_at > now {
                 return;
             }
+            // What the application changes on a stream is its own traffic.
+            let (before, is_free) = (self.actions.len(), timer == Timer::Edit && self.edit_is_free());
             match timer {
                 Timer::Stale => self.verifier.handle_timeout(now),
-                Timer::Edit => self.update_home(false, now),
+                Timer::Edit => self.update_home(now),
                 Timer::Notice => self.search.notice(now),
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),
                 Timer::Repair(home) => {
@@ -70,15 +72,28 @@ impl Subscriber {
                 Timer::Step => self.step(&survey, now),
                 Timer::Renew => self.renew(now),
                 Timer::Race => self.race(now),
-                Timer::Forget(contact) => self.forget_contact(contact, now),
+                Timer::Forget(contact) => self.drop_contact(contact),
+            }
+            if !is_free {
+                self.pay_for_actions(before, timer, now);
             }
         }
+    }
+
+    /// Takes from the budgets what a timer has sent. A connection's first write waits for the handshake, which prompts it.
+    fn pay_for_actions(&mut self, first: usize, timer: Timer, now: Nanos) {
+        let opened = self.actions.range(first..).filter(|action| matches!(action, Action::Connect { .. }));
+        let packets = self.actions.len() - first - opened.count();
+        self.budget.spend(UNPROMPTED, packets as f64, now);
+        self.counts.unprompted += packets as u64;
+        // A step has paid the purse for its own request.
+        self.spend(packets.saturating_sub((timer == Timer::Step).into()) as f64, now);
     }
 
     /// Call after taking in what a relay has sent. What that prompts goes at once.
     pub(super) fn follow_up(&mut self, now: Nanos) {
         if self.home.is_outdated {
-            self.update_home(true, now);
+            self.update_home(now);
         }
         self.review(now);
     }
@@ -91,12 +106,16 @@ impl Subscriber {
     /// Ends what is over, and sets the time to wake for the timer that it returns.
     fn next_timer(&mut self, now: Nanos) -> (Timer, Survey) {
         let mut survey = self.survey(now);
-        self.nonces.review(survey.is_unstarted || self.verifier.clock().is_doubtful(now), now);
+        // A catch-up's heads are old for a good reason.
+        let is_doubtful = self.verifier.clock().is_doubtful(now)
+            && !(self.home.deadline.is_catching_up() && now < self.verifier.clock().expiry());
+        self.nonces.review(survey.is_unstarted || is_doubtful, now);
         survey.overdue_at = survey.overdue_at.min(self.nonces.overdue_at());
         let (home, is_calm) = (self.home(), now < survey.late_at.min(survey.overdue_at));
         if self.queries.is_empty() {
             (0..self.contacts.len()).rev().for_each(|contact| self.drop_contact(contact));
-            (self.search, self.nonces, self.wake_at) = (Default::default(), Default::default(), NEVER);
+            (self.search, self.races, self.nonces) = Default::default();
+            self.wake_at = NEVER;
             return (Timer::Stale, survey);
         } else if is_calm && home.is_some() {
             self.end_search(now);
@@ -105,7 +124,7 @@ impl Subscriber {
         // Timers that are due go in their own order, however long each has been.
         let mut next = (self.verifier.poll_timeout().unwrap_or(NEVER).max(now), Timer::Stale);
         let mut set = |timer: Timer, at: Nanos| next = next.min((at.max(now), timer));
-        let paid_at = self.budget.ready_at(UNPROMPTED, 1.0);
+        let paid_at = self.budget.ready_at(UNPROMPTED, self.packets_for_home(now));
         if home.is_some() {
             set(Timer::Renew, self.home.renew_at.max(paid_at));
         }

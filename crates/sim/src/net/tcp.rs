@@ -217,7 +217,9 @@ impl Net {
             _ if has_moved && at == End::User => {}
             (State::Reset | State::Gone, _) => self.transmit(id, at, Segment::Reset),
             _ if refuses => self.transmit(id, at, Segment::Reset),
-            (State::Opening, Segment::Syn) if self.lines[connection.relay].ignores_connections => {}
+            // A download has a port of its own.
+            (State::Opening, Segment::Syn)
+                if self.lines[connection.relay].ignores_connections && !connection.floods => {}
             (_, Segment::Syn) => self.transmit(id, at, Segment::SynAck),
             (State::Opening, _) => {
                 (connection.states[end], connection.timers[end]) = (State::Open, None);

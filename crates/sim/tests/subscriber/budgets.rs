@@ -127,3 +127,14 @@ fn neither_dead_relays_nor_those_that_admit_and_refuse_keep_joiners_busy() {
         assert!(sent < 60, "{sent} packets");
     }
 }
+
+/// A refusal that comes late must not give back what the budget has made up for since.
+#[test]
+fn connections_that_are_refused_slowly_allow_no_larger_burst() {
+    let mut world = crowd(DATAGRAMS, 40, 100, Choice::Spread);
+    for relay in 0..40 {
+        delay(&mut world, relay, [0, 0, 0, 700][relay % 4]);
+        world.kill(relay);
+    }
+    assert!(packets(&mut world, 60_000) > 60);
+}

@@ -290,3 +290,33 @@ fn a_preferred_relay_is_used_whenever_it_serves_on_time() {
     assert_well(&world);
     assert!(never_stale(&world));
 }
+
+#[test]
+fn races_move_hardly_anybody_among_relays_that_are_alike_and_all_from_one_that_is_late() {
+    let mut world = crowd(DATAGRAMS, 4, 400, Choice::Spread);
+    world.run(60_000);
+    assert!(movers(&world) < 20, "{} moved", movers(&world));
+    for step in 1..=15 {
+        world.conduct(0).lag = ms(10 * step);
+        world.run(200);
+    }
+    world.run(60_000);
+    assert_well(&world);
+    let stayed = world.users.iter().filter(|user| user.relay() == Some(0)).count();
+    assert!(stayed < 5, "{stayed} stayed");
+}
+
+/// By datagram that is home. A stream's home is silent until its kernel tries again, so one new connection stands in.
+#[test]
+fn after_a_cut_one_relay_sends_each_subscriber_what_it_has_missed() {
+    let mut world = crowd(DATAGRAMS, 30, 200, Choice::Spread);
+    let before = admitted(&world);
+    for (is_cut, milliseconds) in [(true, 5500), (false, 2000)] {
+        world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (is_cut, is_cut));
+        world.run(milliseconds);
+    }
+    assert_well(&world);
+    // The others are races, which open a lease too.
+    let (opened, most) = (admitted(&world) - before, if DATAGRAMS { 20 } else { 220 });
+    assert!(opened <= most, "{opened} leases");
+}

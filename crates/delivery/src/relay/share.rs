@@ -1,0 +1,30 @@
+//! Whether this relay has far fewer subscribers than the others. Each subscriber races one relay in every
+//! [`RACE_EVERY`], so as many race this one in that time as an even share has. See `journal/races.md`.
+
+use tickproof_core::Nanos;
+
+use crate::tuning::RACE_EVERY;
+
+/// How long a racer is remembered, on average. A small relay meets a dozen in that time.
+const MEMORY: Nanos = RACE_EVERY / 4;
+/// The part of an even share below which a relay asks for more. Chance seldom takes one that low.
+const SPARSE: f64 = 0.6;
+
+#[derive(Default)]
+pub(super) struct Share {
+    /// As the racers up to `raced_at` show it.
+    even: f64,
+    raced_at: Nanos,
+}
+
+impl Share {
+    pub fn note_racer(&mut self, now: Nanos) {
+        let kept = (-((now - self.raced_at) as f64) / MEMORY as f64).exp();
+        (self.even, self.raced_at) = (self.even * kept + (RACE_EVERY / MEMORY) as f64, now);
+    }
+
+    #[inline]
+    pub fn is_sparse(&self, leases: usize) -> bool {
+        (leases as f64) < SPARSE * self.even
+    }
+}
