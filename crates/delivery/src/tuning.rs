@@ -118,6 +118,8 @@ pub const SETTLING: Nanos = 500 * MS;
 pub const JOIN_COST: Nanos = 2200 * MS;
 /// How fast the pace of seats rises in a second, as a multiple of the headroom. Any faster overshoots before load shows.
 pub const QUICKENING: f64 = 2.5;
+/// The most seats in a second, for each lease, while a crowd waits at a link that has been found full.
+pub const WARY_PACE: f64 = 0.06;
 /// How long the door remembers a load, a probe's delay and a joiner whom it turned away: a few of that joiner's steps.
 pub const DOOR_MEMORY: Nanos = 2 * SECOND;
 /// The requests in that time, for each lease, from which joiners are a crowd. Fewer gather during any outage.

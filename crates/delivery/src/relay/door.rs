@@ -9,7 +9,7 @@ use super::limits::User;
 use super::load::Holdup;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, MANY_BEHIND, MARGIN, OPENING};
+use crate::tuning::{BUSY_WAIT, CONNECTION_PACKETS, MANY_BEHIND, MARGIN, OPENING};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -45,8 +45,7 @@ impl<S: Source> Relay<S> {
             () => Holdup::Spread,
         };
         self.load.note(holdup, wait, self.probes.load(now), now);
-        let is_filled = self.load.is_filled(self.rate.was_limited());
-        self.room.note(self.stats.leases, self.load.share(), is_filled, now);
+        self.room.note(self.stats.leases, &self.load, self.rate.was_limited(), now);
         self.queues.is_strict =
             self.limits.admission && self.room.is_full_for_good() && self.load.is_saturated();
     }
@@ -81,7 +80,8 @@ impl<S: Source> Relay<S> {
         let stranger = || Stranger { since: now, path, datagram: datagram.into() };
         // One that has only changed its address needs no room.
         let has_lease = self.by_tag.get(&tag).is_some_and(|slot| self.leases[*slot as usize].is_open);
-        match if has_lease { Ok(()) } else { self.knock(intent, false) } {
+        let outcome = if has_lease { Ok(()) } else { self.knock(intent) };
+        match outcome.inspect_err(|_| self.room.note_turned_away(intent, 1.0)) {
             Ok(()) if self.door.len() < MAX_STRANGERS => self.door.push_back(stranger()),
             Err(Some(_)) if self.rate.allows_refusal(now) => self.unwanted.push(stranger()),
             _ => self.stats.ignored += 1,
@@ -105,7 +105,7 @@ impl<S: Source> Relay<S> {
     }
 
     /// Fails if the load leaves no room for a stranger with this `intent`.
-    fn knock(&mut self, intent: Intent, is_stream: bool) -> Result<(), TurnedAway> {
+    fn knock(&mut self, intent: Intent) -> Result<(), TurnedAway> {
         if intent == Intent::Join {
             // Two for each seat that comes, and a few more to see when the next may.
             self.probes.hurry(self.stats.leases as f64 / 8.0 + 2.0 * self.room.pace());
@@ -116,8 +116,6 @@ impl<S: Source> Relay<S> {
         let may_resume = intent == Intent::Resume && !self.load.is_saturated() && !self.rate.was_limited();
         if !self.limits.admission || may_resume || self.room.has_seat(intent) {
             return Ok(());
-        } else if intent == Intent::Join {
-            self.room.note_turned_away(is_stream);
         }
         Err((intent == Intent::Join && self.room.is_full()).then(congested))
     }
@@ -139,7 +137,7 @@ impl<S: Source> Relay<S> {
             (Some(_), None) => Ok(None),
             // The subscriber has a new address, and keeps its rank.
             (Some(slot), Some(_)) => Ok(Some(slot)),
-            (None, None) => self.judge(&want, false).and_then(|()| {
+            (None, None) => self.judge(&want).and_then(|()| {
                 let seat = self.census.check_seat(&self.limits, user, false, want.intent);
                 let seat = seat.or_else(|full| self.must_yield(&want, user, false).map(drop).ok_or(full));
                 seat.map(|()| None).map_err(|full| told(&want, full))
@@ -153,7 +151,7 @@ impl<S: Source> Relay<S> {
             }),
         };
         self.packets.clear();
-        match outcome {
+        match outcome.inspect_err(|_| self.room.note_turned_away(want.intent, 1.0)) {
             Ok(Some(slot)) => self.read_datagram_want(slot, path, &want, now),
             Ok(None) => {
                 let cookie = self.cookies.issue(path.remote, tag, now);
@@ -177,9 +175,10 @@ impl<S: Source> Relay<S> {
     pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
         let outcome = match is_backed_up && self.limits.admission {
-            true => self.knock(want.intent, true).and(Err(None)),
+            true => self.knock(want.intent).and(Err(None)),
             false => self.take_seat(want, self.leases[slot as usize].user, true, now),
         };
+        let outcome = outcome.inspect_err(|_| self.room.note_turned_away(want.intent, CONNECTION_PACKETS));
         match &outcome {
             Ok(()) => self.open(slot),
             Err(Some(declined)) => self.refuse_lease(slot, declined),
@@ -203,17 +202,14 @@ impl<S: Source> Relay<S> {
         is_stream: bool,
         now: Nanos,
     ) -> Result<(), TurnedAway> {
-        self.judge(want, is_stream)?;
+        self.judge(want)?;
         if self.census.check_seat(&self.limits, user, is_stream, want.intent).is_err()
             && let Some(slot) = self.must_yield(want, user, is_stream)
         {
             self.refuse_lease(slot, &Declined::busy("this relay is full, and your address holds much of it"));
         }
         self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))?;
-        self.room.take_seat(want.intent, is_stream);
-        if want.intent == Intent::Race {
-            self.share.note_racer(now);
-        }
+        self.room.take_seat(want.intent, is_stream, now);
         Ok(())
     }
 
@@ -236,7 +232,7 @@ impl<S: Source> Relay<S> {
         self.stats.admitted += 1;
     }
 
-    fn judge(&mut self, want: &Want<'_>, is_stream: bool) -> Result<(), TurnedAway> {
+    fn judge(&mut self, want: &Want<'_>) -> Result<(), TurnedAway> {
         let (end, joins) = (self.queues.end(), want.intent == Intent::Join);
         if want.feed != self.feed {
             Err(told(want, Declined::invalid("this relay serves another feed")))
@@ -247,7 +243,7 @@ impl<S: Source> Relay<S> {
         } else if end < want.needs {
             Err(None)
         } else {
-            self.knock(want.intent, is_stream)
+            self.knock(want.intent)
         }
     }
 

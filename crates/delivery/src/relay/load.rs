@@ -54,8 +54,8 @@ impl Load {
             Holdup::Rate => (1.0, BUSY_WAIT),
             Holdup::Spread => (SPREAD_LOAD, BUSY_WAIT),
         };
-        self.catch_ups *= 1.0 - weight(passed / (CATCHING_UP / SETTLING));
-        let weight = weight(2 * passed.min(counted));
+        self.catch_ups *= 1.0 - weight(passed, CATCHING_UP);
+        let weight = weight(passed.min(counted), SETTLING / 2);
         self.own += (busy - self.own) * weight;
         self.processor += (f64::from(u8::from(before == Holdup::Processor)) - self.processor) * weight;
         if now / SECOND != self.noted_at / SECOND {
@@ -94,6 +94,10 @@ impl Load {
         self.waits[0].max(self.waits[1])
     }
 
+    pub fn is_processor_full(&self) -> bool {
+        self.processor > FULL_LOAD
+    }
+
     /// Whether updates hardly ever cease to wait.
     pub fn is_saturated(&self) -> bool {
         self.own > SATURATED
@@ -114,8 +118,8 @@ impl Load {
     }
 }
 
-/// What a span of time counts for in a mean that forgets within [`SETTLING`].
+/// What a span of time counts for in a mean that forgets within `memory`.
 #[inline]
-pub(super) fn weight(span: Nanos) -> f64 {
-    span as f64 / (span + SETTLING) as f64
+pub(super) fn weight(span: Nanos, memory: Nanos) -> f64 {
+    span as f64 / (span + memory) as f64
 }

@@ -83,7 +83,6 @@ pub struct Relay<S: Source> {
     load: Load,
     probes: Probes,
     room: Room,
-    share: share::Share,
     /// Leases whose mark may have been lost: since when, with the slot and birth of each.
     doubted: VecDeque<(Nanos, u32, u64)>,
     /// Counts the losses of all leases.
@@ -124,7 +123,6 @@ impl<S: Source> Relay<S> {
             load: Load::default(),
             probes: Probes::new(config.feed.epoch_ns.cast_signed()),
             room: Room::new(config.limits.first_seats, now),
-            share: share::Share::default(),
             doubted: VecDeque::new(),
             losses: 0,
             recent: Recent::default(),

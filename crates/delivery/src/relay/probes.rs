@@ -10,6 +10,7 @@ use tickproof_core::{Nanos, SECOND};
 use tickproof_protocol::{MAX_DATAGRAM_BYTES, Reply, Train};
 
 use super::lease::Route;
+use super::room::Room;
 use super::{Relay, Source, Wire};
 use crate::tuning::{DOOR_MEMORY, EMPTY_QUEUE, FEW, MARGIN, MARKS_PER_SECOND, ROUND};
 
@@ -57,7 +58,7 @@ impl Probes {
     }
 
     /// Takes in an echo from the lease in `slot`, and says whether it was a probe's.
-    pub fn echo(&mut self, slot: u32, number: u8, has_crowd: bool, now: Nanos) -> bool {
+    pub fn echo(&mut self, slot: u32, number: u8, room: &Room, now: Nanos) -> bool {
         let witness =
             self.witnesses[usize::from(number) % FEW].as_mut().filter(|witness| witness.slot == slot);
         let Some(witness) = witness else { return false };
@@ -69,9 +70,11 @@ impl Probes {
             let delay = (round_trip - baseline).max(0);
             witness.baseline = Some(round_trip.min(baseline + delay.min(self.epoch) / 128));
             if (sent_at - self.epoch_at).rem_euclid(self.epoch) > self.epoch * 4 / 5 {
-                // A crowd may have left the link no idle moment, and brings many more probes.
-                let step = if has_crowd { EMPTY_QUEUE / 8 } else { EMPTY_QUEUE };
-                self.jitter = (self.jitter + (delay - self.jitter).clamp(-step, step)).min(MARGIN);
+                // A crowd brings many more probes. Once it has filled the link there is no idle moment, and the queue
+                // must not pass for jitter.
+                let fall = if room.has_crowd() { EMPTY_QUEUE / 8 } else { EMPTY_QUEUE };
+                let rise = if room.is_besieged() { 0 } else { fall };
+                self.jitter = (self.jitter + (delay - self.jitter).clamp(-fall, rise)).min(MARGIN);
             }
             self.take_in(delay - self.jitter, now);
         }

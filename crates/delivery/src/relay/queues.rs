@@ -154,8 +154,10 @@ impl Queues {
             let due = &mut self.wheel[(epoch % WHEEL_EPOCHS) as usize];
             due.sort_unstable_by_key(|(order, _)| *order);
             let (light, heavy) = due.split_at(due.partition_point(|(order, _)| *order < BULK));
-            let queue = if epoch < behind.0 { Queue::CatchUps } else { Queue::Live };
-            self.lines[queue as usize].extend(light.iter().map(|(_, turn)| (now, *turn)));
+            // Those are as late as one that was shed, so strangers find the relay backed up from the start.
+            let (queue, since) =
+                if epoch < behind.0 { (Queue::CatchUps, now - SHED_WAIT) } else { (Queue::Live, now) };
+            self.lines[queue as usize].extend(light.iter().map(|(_, turn)| (since, *turn)));
             self.bulk.extend(heavy.iter().map(|(order, turn)| Reverse((*order, now, *turn))));
             // The next to be filled takes over the memory, or each list of the wheel would grow to the longest.
             let mut spare = std::mem::take(due);

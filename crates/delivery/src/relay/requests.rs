@@ -277,7 +277,7 @@ impl<S: Source> Relay<S> {
     }
 
     fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
-        if self.probes.echo(slot, number, self.room.has_crowd(), now) {
+        if self.probes.echo(slot, number, &self.room, now) {
             return;
         }
         let lease = &mut self.leases[slot as usize];
@@ -292,6 +292,10 @@ impl<S: Source> Relay<S> {
     }
 
     fn steer(&mut self, sample: Sample, now: Nanos) {
+        // A full processor reads its echoes late or never, and a lower rate would only add to its backlog.
+        if self.load.is_processor_full() {
+            return;
+        }
         let demand = Demand {
             leases: self.stats.leases,
             behind: self.queues.catch_ups(),

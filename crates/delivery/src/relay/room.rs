@@ -3,10 +3,10 @@
 use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::{Allowance, Intent, TokenBucket};
 
-use super::load::weight;
+use super::load::{Load, weight};
+use super::share::Share;
 use crate::tuning::{
-    CONNECTION_PACKETS, CROWD, DOOR_MEMORY, FEW, FULL_AFTER, FULL_LOAD, JOIN_COST, QUICKENING, SETTLING,
-    SLACK,
+    CROWD, DOOR_MEMORY, FEW, FULL_AFTER, FULL_LOAD, JOIN_COST, QUICKENING, SETTLING, SLACK, WARY_PACE,
 };
 
 /// A lower load says nothing of the capacity.
@@ -26,6 +26,8 @@ pub(super) struct Room {
     usual_load: f64,
     /// Whether the processor or the link is full beyond doubt.
     is_filled: bool,
+    /// Whether the link has lately been.
+    was_limited: bool,
     noted_at: Nanos,
     /// Since when there has been no room for all who would join.
     short_since: Nanos,
@@ -34,6 +36,7 @@ pub(super) struct Room {
     turned_away_at: Nanos,
     /// Limits the connections that a crowd may open.
     connections: TokenBucket,
+    pub share: Share,
 }
 
 impl Room {
@@ -46,21 +49,24 @@ impl Room {
             load: 0.0,
             usual_load: 0.0,
             is_filled: false,
+            was_limited: false,
             noted_at: now,
             short_since: NEVER,
             turned_away: 0.0,
             turned_away_at: -NEVER,
             connections: TokenBucket::default(),
+            share: Share::default(),
         }
     }
 
     /// Takes in that there are so many `leases`, and this `load`.
-    pub fn note(&mut self, leases: usize, load: f64, is_filled: bool, now: Nanos) {
+    pub fn note(&mut self, leases: usize, load: &Load, was_limited: bool, now: Nanos) {
         let (passed, leases) = (now - std::mem::replace(&mut self.noted_at, now), leases as f64);
-        let forgotten = weight(passed / (DOOR_MEMORY / SETTLING));
-        (self.load, self.is_filled) = (load.clamp(LEAST_LOAD, 1.0), is_filled);
+        let forgotten = weight(passed, DOOR_MEMORY);
+        self.load = load.share().clamp(LEAST_LOAD, 1.0);
+        (self.is_filled, self.was_limited) = (load.is_filled(was_limited), was_limited);
         self.usual_load += (self.load - self.usual_load) * forgotten;
-        self.settled += (leases - self.settled) * weight(passed);
+        self.settled += (leases - self.settled) * weight(passed, SETTLING);
         self.turned_away *= 1.0 - forgotten;
 
         let load = self.load.max(self.usual_load);
@@ -71,6 +77,9 @@ impl Room {
         let quickening = if self.turned_away > 1.0 { QUICKENING * headroom } else { -1.0 };
         let wish = self.pace * (1.0 + quickening * seconds(passed));
         self.pace = wish.min(spare / seconds(SETTLING)).max(spare / seconds(JOIN_COST));
+        if self.is_besieged() {
+            self.pace = self.pace.min(1.0 + leases * WARY_PACE);
+        }
         // Few are saved up, unless the machine is nearly idle.
         let idle = (headroom / (FULL_LOAD - LEAST_LOAD)).max(0.0);
         let most = 1.0 + (self.pace / 10.0).max(self.first_seats * idle.powi(3));
@@ -103,7 +112,10 @@ impl Room {
         }
     }
 
-    pub fn take_seat(&mut self, intent: Intent, is_stream: bool) {
+    pub fn take_seat(&mut self, intent: Intent, is_stream: bool, now: Nanos) {
+        if intent == Intent::Race {
+            self.share.note_racer(now);
+        }
         self.seats -= f64::from(u8::from(intent == Intent::Join || self.is_full_for_good()));
         // The more of a crowd's connections are resumes, the more are taken.
         if is_stream && intent == Intent::Resume {
@@ -111,9 +123,11 @@ impl Room {
         }
     }
 
-    pub fn note_turned_away(&mut self, is_stream: bool) {
-        self.turned_away += if is_stream { CONNECTION_PACKETS } else { 1.0 };
-        self.turned_away_at = self.noted_at;
+    /// Call for a stranger who gets no lease, with the `packets` that it has cost.
+    pub fn note_turned_away(&mut self, intent: Intent, packets: f64) {
+        if intent == Intent::Join && !self.has_seat(intent) {
+            (self.turned_away, self.turned_away_at) = (self.turned_away + packets, self.noted_at);
+        }
     }
 
     /// Whether joiners wait for seats.
@@ -121,9 +135,15 @@ impl Room {
         self.is_short() && self.turned_away > 1.0
     }
 
-    /// Whether so many do that they are a burden.
+    /// Whether so many do that they are a burden. Each relay meets an even share of the joiners, however few it holds.
     pub fn has_crowd(&self) -> bool {
-        self.turned_away > FEW as f64 / 2.0 + self.settled * CROWD
+        self.turned_away > FEW as f64 / 2.0 + self.settled.max(self.share.even()) * CROWD
+    }
+
+    /// Whether they wait at a link that has been found full. Their requests hide what room it has, and one joiner too
+    /// many sets the late ones searching, which keeps it full for ten seconds.
+    pub fn is_besieged(&self) -> bool {
+        self.was_limited && self.has_crowd()
     }
 
     /// Whether there is no room for all who would join.

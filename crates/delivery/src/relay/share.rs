@@ -23,6 +23,11 @@ impl Share {
         (self.even, self.raced_at) = (self.even * kept + (RACE_EVERY / MEMORY) as f64, now);
     }
 
+    /// The leases that an even share has.
+    pub fn even(&self) -> f64 {
+        self.even
+    }
+
     #[inline]
     pub fn is_sparse(&self, leases: usize) -> bool {
         (leases as f64) < SPARSE * self.even

@@ -184,7 +184,7 @@ impl<S: Source> Relay<S> {
             }
             Route::Stream(_) => false,
         };
-        let sparse = self.share.is_sparse(self.stats.leases);
+        let sparse = self.room.share.is_sparse(self.stats.leases);
         Advice { resent: std::mem::take(&mut lease.resends), more, full, sparse }
     }
 

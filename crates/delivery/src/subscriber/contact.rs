@@ -7,7 +7,7 @@ use tickproof_protocol::{Tag, TokenBucket};
 
 use super::LinkId;
 use super::train::Partial;
-use crate::tuning::{ANSWER_TIME, LONGEST_ROUND_TRIP};
+use crate::tuning::{ANSWER_TIME, LONGEST_ROUND_TRIP, OPENING};
 
 /// How messages travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +129,11 @@ impl Contact {
     /// How long a request may go unanswered.
     pub fn timeout(&self) -> Nanos {
         self.round_trip + ANSWER_TIME
+    }
+
+    /// Whether it has a connection that has brought nothing yet, and still may.
+    pub fn is_dialling(&self, now: Nanos) -> bool {
+        self.link.as_ref().is_some_and(|link| !link.has_spoken && now - link.opened_at < OPENING)
     }
 
     /// What it takes to end its lease and its connection.

@@ -264,7 +264,6 @@ impl Subscriber {
             Reply::Large(id) => self.read_large(origin.contact, QueryId(id), now),
             Reply::Mark(number) => self.tell(origin.contact, origin.transport, &Request::Echo(number)),
             Reply::Bye if origin.transport == Transport::Stream => {
-                self.search.note_turned_away();
                 self.end_stream(origin.contact, "it closed the connection", now)
             }
             Reply::Bye => {}
@@ -324,7 +323,7 @@ impl Subscriber {
             reason: reason.to_owned(),
         });
         if refusal == Refusal::Congested {
-            self.search.note_full(origin.transport, self.relays.count());
+            self.search.note_full(self.relays.count());
         } else {
             self.search.note_answered();
         }

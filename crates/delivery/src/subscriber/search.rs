@@ -47,8 +47,6 @@ pub(super) struct Search {
     /// Relays that have said that their link or processor is full, and whether so many have that all may be.
     full_relays: u8,
     is_crowded: bool,
-    /// The packets that it took to hear so from the last relay asked, or 0.
-    refusal_cost: u8,
     /// Without a home, when to take one.
     pub not_before: Nanos,
     /// Limits a search that goes on and on.
@@ -81,19 +79,13 @@ impl Search {
         self.is_answered = true;
     }
 
-    /// Notes that a relay has closed a stream where it would have ignored a datagram. That cost it as much as a refusal.
-    pub fn note_turned_away(&mut self) {
-        self.refusal_cost = cost(Transport::Stream) as u8;
-    }
-
     /// Notes that a relay of so many `listed` is full. One may lie or have stalled, so it takes several to show a crowd.
-    pub fn note_full(&mut self, transport: Transport, listed: usize) {
+    pub fn note_full(&mut self, listed: usize) {
         self.full_relays = self.full_relays.saturating_add(1);
         let enough = listed.div_ceil(2).min(FIRST_STEPS as usize / 2);
         self.is_crowded =
             self.steps as usize >= enough && usize::from(self.full_relays) >= enough.div_ceil(2);
-        (self.is_answered, self.refusal_cost) =
-            (self.full_relays == 1 && !self.is_crowded, cost(transport) as u8);
+        self.is_answered = self.full_relays == 1 && !self.is_crowded;
     }
 }
 
@@ -127,8 +119,9 @@ impl Subscriber {
             {
                 // Three times the usual variation, or a crowd would return in waves.
                 let middle = CROWDED.pause(search.patient_steps, u32::MAX / 2);
+                let is_costly = search.full_relays > 0 && search.streamed_at == search.stepped_at;
                 (3 * CROWDED.pause(search.patient_steps, search.jitter) - 2 * middle)
-                    * search.refusal_cost.max(1) as Nanos
+                    * if is_costly { CONNECTION_PACKETS as Nanos } else { 1 }
             }
             () if is_patient => PATIENT.pause(search.patient_steps, search.jitter),
             () if search.is_answered => 0,
@@ -193,10 +186,24 @@ impl Subscriber {
             }
         };
 
+        // The kernel is still asking that relay. One may have stalled, but a whole list that lets a joiner wait is crowded.
+        if transport == Transport::Stream
+            && !survey.is_urgent
+            && self
+                .contacts
+                .iter()
+                .any(|contact| Some(&contact.relay) == relay.as_ref() && contact.is_dialling(now))
+        {
+            let search = &mut self.search;
+            (search.stepped_at, search.streamed_at, search.is_answered) = (Some(now), Some(now), false);
+            search.is_crowded |= self.relays.count() > 1;
+            return;
+        }
+
         self.home.alarms.note_step(now);
         let (is_patient, search) = (self.is_patient(survey, now), &mut self.search);
         search.noticed_at.get_or_insert(now);
-        (search.steps, search.refusal_cost) = (search.steps.saturating_add(1), 0);
+        search.steps = search.steps.saturating_add(1);
         search.patient_steps = if is_patient { search.patient_steps.saturating_add(1) } else { 0 };
         (search.stepped_at, search.jitter, search.is_answered) = (Some(now), self.random.random(), false);
         if transport == Transport::Stream {

@@ -118,8 +118,10 @@ impl Rate {
             let rounds = if usage > 1.0 { (round.span as f64 / USUAL_ROUND).clamp(1.0, 4.0) } else { 1.0 };
             self.grow(round, growth * rounds, MARGIN);
         }
+        // A crowd's requests would take all that is given up, and those of the subscribers that this made late.
+        let lowest_share = if demand.has_crowd { 1.0 } else { LOWEST_SHARE };
         for pacer in &mut self.pacers {
-            let lowest = (pacer.unit * LOWEST_RATE * leases as f64).max(LOWEST_SHARE * pacer.carried);
+            let lowest = (pacer.unit * LOWEST_RATE * leases as f64).max(lowest_share * pacer.carried);
             (pacer.per_second, pacer.wanting) = (pacer.per_second.max(lowest).min(pacer.highest), 0);
         }
     }
