@@ -41,6 +41,7 @@ pub(super) struct Upstream {
     pub fork: Option<Fork>,
 }
 
+#[derive(Default)]
 pub(super) struct Uplink {
     pub channel: Channel,
     pub round_trip: Nanos,
@@ -121,24 +122,6 @@ impl Uplink {
     }
 
     pub fn new(key: u64, round_trip: Nanos, now: Nanos) -> Self {
-        let (channel, (end, beat, coded, assemblies, repairs, bodies, rests, outbox)) =
-            (Channel::new(key), Default::default());
-        Self {
-            channel,
-            round_trip,
-            end,
-            beat,
-            late: false,
-            coded,
-            assemblies,
-            repairs,
-            bodies,
-            rests,
-            parts: Vec::new(),
-            asked_until: Epoch(0),
-            piece_at: now,
-            receipt_at: now,
-            outbox,
-        }
+        Self { channel: Channel::new(key), round_trip, piece_at: now, receipt_at: now, ..Self::default() }
     }
 }

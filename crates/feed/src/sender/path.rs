@@ -31,6 +31,7 @@ const BREAKING_SILENCE: Nanos = 500 * MS;
 /// How long it stays open. Trips are forgotten after twice the longest.
 const OPEN_FOR: Backoff = Backoff { first: 5 * SECOND, longest: 60 * SECOND };
 
+#[derive(Default)]
 pub(super) struct Path {
     /// The longest that a working path goes without a datagram.
     quiet: Nanos,
@@ -48,19 +49,8 @@ pub(super) struct Path {
 }
 
 impl Path {
-    pub fn new(now: Nanos, quiet: Nanos) -> Self {
-        let (sampled, bytes_per_s) = (Receipt::default(), PACES[1]);
-        Self {
-            quiet,
-            sampled,
-            through: 0,
-            carried_at: None,
-            loss: 0.0,
-            bytes_per_s,
-            clean: 0,
-            open_until: now,
-            trips: 0,
-        }
+    pub fn new(quiet: Nanos) -> Self {
+        Self { quiet, bytes_per_s: PACES[1], ..Self::default() }
     }
 
     /// Takes a follower's word, which can only harm that follower. Says whether it tripped the breaker.

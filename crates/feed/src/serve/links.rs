@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio::task::coop::consume_budget;
 
 use super::gate::{Caller, Gate, Share};
 use super::stream::Stream;
@@ -174,6 +175,8 @@ impl Driver {
             self.sender.describe(self.node.standing.lock().depth, self.node.roster.serial());
             while let Some(output) = self.poll() {
                 self.carry_out(output);
+                // However much followers ask for, this node must go on receiving.
+                consume_budget().await;
             }
             let bytes_per_s = self.sender.bytes_per_s();
             self.node.standing.lock().bytes_per_s = bytes_per_s;

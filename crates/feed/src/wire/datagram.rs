@@ -43,7 +43,7 @@ pub fn key_of(datagram: &[u8]) -> Option<u64> {
 }
 
 /// One end of a link.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Channel {
     key: u64,
     frames_sent: u64,
@@ -57,8 +57,12 @@ pub struct Channel {
 impl Channel {
     /// For the link with this key.
     pub fn new(key: u64) -> Self {
-        let (ahead, receipt) = Default::default();
-        Self { key, frames_sent: 0, datagrams_sent: 0, frames_read: 0, ahead, receipt }
+        Self { key, ..Self::default() }
+    }
+
+    /// The link's key.
+    pub fn key(&self) -> u64 {
+        self.key
     }
 
     /// How the other end's datagrams have fared.
