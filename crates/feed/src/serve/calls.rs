@@ -4,8 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Epoch, nanos};
+use tickproof_core::{Epoch, Nanos, nanos};
 use tickproof_dial::TcpInfo;
 use tickproof_forest::{Unavailable, View};
 use tickproof_protocol::Allowance;
@@ -27,6 +28,9 @@ const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 const REBUILD_TIME: Duration = Duration::from_millis(200);
 /// What is sent in one turn, which is the most that history delays an epoch by.
 const CHUNK_BYTES: usize = 32 << 10;
+/// Each queue for reading takes this part of one core at most. Low priority is not enough, since a host slows down the
+/// whole of a virtual machine that is full.
+const CORE_DIVISOR: Nanos = 5;
 
 /// What a long reply is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,6 +114,10 @@ impl Call<'_> {
         self.give(Bulk::CatchUp, read).await
     }
 
+    fn is_owed(&self, bulk: Bulk) -> bool {
+        bulk == Bulk::CatchUp && self.rank == Rank::Home
+    }
+
     /// Sends what `read` gives, or why not, and says which.
     async fn give(
         &mut self,
@@ -117,15 +125,18 @@ impl Call<'_> {
         read: impl FnOnce(&View) -> Result<Reply, Lack> + Send + 'static,
     ) -> io::Result<bool> {
         let share = self.share.clone();
-        let is_queued = bulk == Bulk::File && self.class == Class::History;
+        let is_queued = self.class == Class::History && !self.is_owed(bulk);
         let turn = async {
             // Held until the reply is written, since it is in memory for that long.
             let transfer = share.transfers[bulk as usize].acquire().await;
-            (transfer, if is_queued { Some(self.gate.reading.clone().lock_owned().await) } else { None })
+            let queue = if is_queued { self.gate.reading[bulk as usize].clone() } else { Arc::default() };
+            let free_at = queue.lock_owned().await;
+            sleep_until(*free_at).await;
+            (transfer, free_at)
         };
         let (_transfer, frame) = match (timeout(MAX_QUEUE_TIME, turn).await, self.node.view()) {
-            (Ok((transfer, reading)), Some(view)) => {
-                let read = move || (read(&view).map(|reply| reply.frame()), reading).0;
+            (Ok((transfer, mut free_at)), Some(view)) => {
+                let read = move || charged(&mut free_at, || read(&view).map(|reply| reply.frame()));
                 (Some(transfer), spawn_blocking(read).await?)
             }
             (Ok(_), None) => (None, Err(Lack::Missing)),
@@ -157,9 +168,7 @@ impl Call<'_> {
     async fn take_turn(&self, bulk: Bulk, bytes: usize) {
         let (line, per_second) = (&self.node.line, OWED_COPIES * self.node.standing.lock().bytes_per_s);
         let own = Allowance { per_second, burst: per_second / 2.0 };
-        let is_owed = bulk == Bulk::CatchUp
-            && self.rank == Rank::Home
-            && self.share.catch_up.lock().try_spend(own, bytes as f64, now());
+        let is_owed = self.is_owed(bulk) && self.share.catch_up.lock().try_spend(own, bytes as f64, now());
         let class = if is_owed { Class::OwnHistory } else { self.class };
         let _turn = self.gate.turns[usize::from(class == Class::History)].lock().await;
         let free_at = || line.lock().free_at(class);
@@ -170,6 +179,18 @@ impl Call<'_> {
     }
 }
 
+/// Does `work`, and sets from when more may be done. It counts even if its caller has hung up.
+fn charged<T>(free_at: &mut Nanos, work: impl FnOnce() -> T) -> T {
+    let (began, used) = (now(), thread_time());
+    let done = work();
+    *free_at = began + CORE_DIVISOR * (thread_time() - used);
+    done
+}
+
+fn thread_time() -> Nanos {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).map_or(0, nanos)
+}
+
 fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
     Ok(Reply::Data(pack(&bytes)))
 }
@@ -178,5 +199,23 @@ fn lack(unavailable: Unavailable) -> Lack {
     match unavailable {
         Unavailable::Expired => Lack::Expired,
         Unavailable::Missing(_) => Lack::Missing,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tickproof_core::MS;
+
+    use super::*;
+
+    #[test]
+    fn work_is_followed_by_four_times_as_much_rest() {
+        let (mut free_at, began, used) = (0, now(), thread_time());
+        charged(&mut free_at, || {
+            let until = thread_time() + 2 * MS;
+            while thread_time() < until {}
+        });
+        let most = 5 * (thread_time() - used);
+        assert!((began + 10 * MS..=now() + most).contains(&free_at));
     }
 }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tickproof_core::Digest;
+use tickproof_core::{Digest, Nanos};
 use tickproof_protocol::TokenBucket;
 use tokio::sync::Semaphore;
 
@@ -36,8 +36,9 @@ pub(super) struct Gate {
     certified: Mutex<HashMap<String, (u64, Arc<Share>)>>,
     /// The queues in which history takes turns, a chunk at a time: the machine's own side's, and everyone else's.
     pub turns: [tokio::sync::Mutex<()>; 2],
-    /// Held while a file is read and packed for anyone else, which so takes one core at most.
-    pub reading: Arc<tokio::sync::Mutex<()>>,
+    /// The queues in which anyone else's files, and likewise epochs and checkpoints, are read and packed. Each holds
+    /// when the next may be.
+    pub reading: [Arc<tokio::sync::Mutex<Nanos>>; 2],
 }
 
 /// A caller that has said who it is.

@@ -19,21 +19,23 @@ pub const MAX_REST_BYTES: usize = 256 << 10;
 pub(super) const MAX_PIECE_BYTES: usize = 1344;
 /// The longest packed epoch that goes in pieces, which is over thirty times the usual. A longer one goes by stream.
 const MAX_CODED_BYTES: usize = 8 << 20;
+/// zstd's quickest usual level. Level 3 saves 2% more, in twice the time.
+const LEVEL: i32 = 1;
 const UNREADABLE: Malformed = Malformed("it does not decompress");
 
 /// Compresses what is sent in bulk.
 pub fn pack(bytes: &[u8]) -> Bytes {
-    pack_apart(&[bytes])
+    zstd::bulk::compress(bytes, LEVEL).expect("any bytes compress").into()
 }
 
 /// The same for parts that lie end to end, each with a code of its own.
-fn pack_apart(parts: &[impl AsRef<[u8]>]) -> Bytes {
+fn pack_apart(parts: &[Vec<u8>]) -> Bytes {
     let compress = || {
-        let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
-        encoder.set_pledged_src_size(Some(parts.iter().map(|part| part.as_ref().len() as u64).sum()))?;
+        let mut encoder = zstd::Encoder::new(Vec::new(), LEVEL)?;
+        encoder.set_pledged_src_size(Some(parts.iter().map(|part| part.len() as u64).sum()))?;
         for part in parts {
             encoder.flush()?;
-            encoder.write_all(part.as_ref())?;
+            encoder.write_all(part)?;
         }
         encoder.finish()
     };
