@@ -9,6 +9,7 @@ use tickproof_core::Epoch;
 use super::faults::Hit;
 use super::ledger::Ledger;
 use super::recovery::{Punctuality, TICK_NS};
+use super::report::MAX_SHOWN;
 use super::run::{MS, Run, SECOND};
 use super::tally::{Cost, Tally};
 use super::unprompted::Unprompted;
@@ -49,6 +50,13 @@ struct Fate {
     dropped: bool,
 }
 
+impl Fate {
+    fn cause(&self) -> Option<&'static str> {
+        let causes = [(self.refused, "refused"), (self.unserved, "unserved"), (self.dropped, "behind")];
+        causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
+    }
+}
+
 impl Judge<'_> {
     /// Everything but the comparison with the oracle.
     pub fn tally(&self, crowd: &Crowd, visits: &[Visit]) -> Tally {
@@ -67,6 +75,9 @@ impl Judge<'_> {
         let [mut refused, mut unserved, mut dropped, mut joined] = [(); 4].map(|()| HashSet::new());
         for visit in visits {
             let fate = self.visit(visit, &mut tally);
+            if tally.not_held.len() < MAX_SHOWN {
+                tally.not_held.extend(fate.cause().map(|cause| self.story(cause, visit)));
+            }
             joined.insert(visit.seat);
             refused.extend(fate.refused.then_some(visit.seat));
             unserved.extend(fate.unserved.then_some(visit.seat));
@@ -156,6 +167,21 @@ impl Judge<'_> {
         }
         longest_ns.into_iter().flatten().max().inspect(|wait_ns| tally.failover.record(*wait_ns, 1));
         fate
+    }
+
+    /// One line on a subscriber: its stay in seconds of the run, its last relays, and its first query's last waits.
+    fn story(&self, cause: &str, visit: &Visit) -> String {
+        let at = |ns: &u64| format!("{:.1}", (*ns as i64 - self.run.start_ns as i64) as f64 / SECOND as f64);
+        let arrivals = visit.tracks.first().map_or(&[][..], |track| &track.arrivals);
+        format!(
+            "{cause}, group {}, from {} to {} s; relays [{}]; refusals [{}]; waits [{}] ms",
+            visit.group,
+            at(&visit.joined_ns),
+            at(&visit.until_ns),
+            last_few(&visit.stints, |stint| format!("{} at {}", stint.relay, at(&stint.since_ns))),
+            last_few(&visit.refusals_ns, at),
+            last_few(arrivals, |arrival| (arrival.wait_us / 1000).to_string()),
+        )
     }
 
     /// When each fault was hitting this subscriber's relay or the exchange.
@@ -270,6 +296,10 @@ impl Judge<'_> {
     fn step_ns(&self, track: &Track) -> u64 {
         track.step * self.run.feed.feed.epoch_ns
     }
+}
+
+fn last_few<T>(items: &[T], show: impl Fn(&T) -> String) -> String {
+    items[items.len().saturating_sub(MAX_SHOWN)..].iter().map(show).collect::<Vec<_>>().join(", ")
 }
 
 /// The results that a trouble disturbed: from the first that had not arrived when it began, to the first prompt

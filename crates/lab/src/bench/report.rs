@@ -15,7 +15,7 @@ use super::waits::{Quantiles, Waits};
 use crate::workload::{Action, Fault, Target};
 
 /// Complaints and examples shown, which is enough to start looking.
-const MAX_SHOWN: usize = 10;
+pub(super) const MAX_SHOWN: usize = 10;
 
 /// What `bench --json` prints. `docs/benchmarking.md` defines each field.
 #[derive(Clone, Debug, Serialize)]
@@ -63,6 +63,7 @@ pub struct Report {
     pub swarm_rss_mb: u64,
     pub shared: &'static str,
     pub complaints: BTreeMap<String, u64>,
+    pub not_held: Vec<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<String, PeerReport>,
     /// Why the run fails. It passes if there is nothing here.
@@ -196,6 +197,7 @@ impl Report {
             swarm_rss_mb: peak_mb(Role::Swarm),
             shared: "the subscribers of one process check a byte-identical signature once",
             complaints: complaints.into_iter().take(MAX_SHOWN).collect(),
+            not_held: tally.not_held.iter().take(MAX_SHOWN).cloned().collect(),
             peers: BTreeMap::new(),
             failures: Vec::new(),
         };

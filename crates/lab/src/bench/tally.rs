@@ -35,6 +35,8 @@ pub struct Tally {
     pub complaints: BTreeMap<String, u64>,
     /// A few broken promises, in words.
     pub examples: Vec<String>,
+    /// A few subscribers who are not held whatever their class's waits, in words.
+    pub not_held: Vec<String>,
 }
 
 /// The report's counts of results and events.
@@ -120,6 +122,7 @@ impl AddAssign for Tally {
             *self.complaints.entry(complaint).or_default() += count;
         }
         self.examples.extend(other.examples);
+        self.not_held.extend(other.not_held);
     }
 }
 

@@ -57,6 +57,9 @@ impl Display for Report {
         for (complaint, count) in &self.complaints {
             line("complaint", format!("{count} × {complaint}"))?;
         }
+        for story in &self.not_held {
+            line("not held", story.clone())?;
+        }
         for failure in &self.failures {
             line("FAILED", failure.clone())?;
         }
