@@ -153,7 +153,7 @@ impl Judge<'_> {
                     let longest = owed[results.clone()].iter().map(|result| result.wait_ns).max();
                     longest_ns[*fault] = longest_ns[*fault].max(longest);
                     disturbed[results].fill(true);
-                    fate.dropped |= !recovered;
+                    fate.dropped |= !recovered && !self.is_overtaken(trouble_ns, self.step_ns(track));
                 }
                 for (result, _) in owed.iter().zip(disturbed).filter(|(_, disturbed)| !disturbed) {
                     tally.groups[visit.group].waits.record(result.wait_ns, 1);
@@ -198,6 +198,14 @@ impl Judge<'_> {
             }
         }
         troubles
+    }
+
+    /// Whether a fault that hits everyone outlasts this trouble, and began before a subscriber had to have caught up.
+    /// Catching up is then judged from the end of that fault.
+    fn is_overtaken(&self, trouble_ns: &Range<u64>, step_ns: u64) -> bool {
+        let mut everyones = self.hits.iter().filter(|hit| hit.relay.is_none()).map(|hit| &hit.span_ns);
+        everyones
+            .any(|span_ns| trouble_ns.end < span_ns.end && span_ns.start <= caught_up_by(trouble_ns, step_ns))
     }
 
     /// From the first fault that struck this subscriber's relay until it had a sound one or the run ended, less what it
@@ -302,11 +310,16 @@ fn last_few<T>(items: &[T], show: impl Fn(&T) -> String) -> String {
     items[items.len().saturating_sub(MAX_SHOWN)..].iter().map(show).collect::<Vec<_>>().join(", ")
 }
 
+/// One who leaves before this may not have had the time to catch up.
+fn caught_up_by(trouble_ns: &Range<u64>, step_ns: u64) -> u64 {
+    trouble_ns.end.saturating_add(step_ns + FRESH_NS)
+}
+
 /// The results that a trouble disturbed: from the first that had not arrived when it began, to the first prompt
 /// one whose window ended after it. Also whether the subscriber caught up, or left too soon to tell.
 fn episode(owed: &[Owed], trouble_ns: &Range<u64>, step_ns: u64) -> (Range<usize>, bool) {
     let first = owed.iter().position(|result| result.end_ns + result.wait_ns >= trouble_ns.start);
-    let over_before = |result: &Owed| result.end_ns > trouble_ns.end.saturating_add(step_ns + FRESH_NS);
+    let over_before = |result: &Owed| result.end_ns > caught_up_by(trouble_ns, step_ns);
     let Some(first) = first.filter(|first| !over_before(&owed[*first])) else { return (0..0, true) };
     match owed[first..].iter().position(|result| result.end_ns > trouble_ns.end && result.wait_ns <= HELD_NS)
     {

@@ -169,3 +169,26 @@ fn time_without_service_ends_at_a_sound_relay() {
 fn a_subscriber_who_never_catches_up_is_not_held() {
     assert_eq!(report(&hit(0), |visit| fail_over(visit, false)).held, 0);
 }
+
+#[test]
+fn the_report_says_what_happened_to_one_who_is_not_held() {
+    let [story] = &report(&hit(0), |visit| fail_over(visit, false)).not_held[..] else { panic!() };
+    let expected =
+        "behind, group 0, from -1.0 to 10.0 s; relays [0 at -1.0, 1 at 5.5]; refusals []; waits [1000, ";
+    assert!(story.starts_with(expected), "{story}");
+    assert_eq!(report(&hit(0), |visit| fail_over(visit, true)).not_held, [""; 0]);
+}
+
+#[test]
+fn a_fault_that_hits_everyone_puts_off_catching_up_only_until_its_own_end() {
+    let held_beside = |relay, span_ns| {
+        let hits = [&hit(0)[..], &[Hit { fault: 0, relay, span_ns }]].concat();
+        report(&hits, |visit| fail_over(visit, false)).held
+    };
+    // It moves at 15.5 s, has until 17.6 s to catch up, and is late until it leaves at 20 s.
+    assert_eq!(held_beside(None, 15 * SECOND..19 * SECOND), 1, "it moved in the middle of a cut");
+    assert_eq!(held_beside(None, 17 * SECOND..19 * SECOND), 1, "the cut came before it could catch up");
+    assert_eq!(held_beside(None, 18 * SECOND..19 * SECOND), 0, "it should have caught up before the cut");
+    assert_eq!(held_beside(None, 15 * SECOND..17 * SECOND), 0, "it should have caught up after the cut");
+    assert_eq!(held_beside(Some(1), 15 * SECOND..u64::MAX), 0, "a liar is no excuse");
+}
