@@ -45,10 +45,11 @@ async fn follow(file: &FeedFile, address: &str, credentials: Option<&Credentials
     let Reply::Welcome(welcome) = wire::read_reply(&mut socket, usize::MAX).await? else { return Ok(()) };
     let (udp, mut channel) = (UdpSocket::bind("0.0.0.0:0").await?, Channel::new(welcome.key));
     udp.connect((socket.peer_addr()?.ip(), welcome.port)).await?;
-    let mut follows = false;
+    let mut beats = (0..PAGE_EPOCHS).cycle();
     for turn in 1.. {
         let request = match wire::read_reply(&mut socket, usize::MAX).await? {
-            Reply::Beat(beat) if !std::mem::replace(&mut follows, true) => {
+            // One that has fallen too far behind is sent nothing, so it keeps starting anew.
+            Reply::Beat(beat) if beats.next() == Some(0) => {
                 Request::Follow(beat.newest.map_or(Epoch(0), |newest| newest.epoch())..Epoch::MAX)
             }
             Reply::Sent(epoch) => Request::Repair(epoch, u32::MAX),
