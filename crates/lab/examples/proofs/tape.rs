@@ -53,9 +53,20 @@ impl Tape {
     pub fn next_body(&self) -> (Body, Duration) {
         body(&self.market, &self.feed, self.forest.view().end().0)
     }
+
+    /// The next epoch's trades.
+    pub fn next_batch(&self) -> Batch {
+        batch(&self.market, &self.feed, self.forest.view().end().0).0
+    }
 }
 
 fn body(market: &Market, feed: &Feed, epoch: u64) -> (Body, Duration) {
+    let (batch, started) = batch(market, feed, epoch);
+    (batch.index(feed, Epoch(epoch)), started.elapsed())
+}
+
+/// An epoch's trades, and when the market had made them.
+fn batch(market: &Market, feed: &Feed, epoch: u64) -> (Batch, Instant) {
     let (mut fills, mut ends, start_ms) = (Vec::new(), vec![0], (epoch * EPOCH_MS) as i64);
     for ms in start_ms..start_ms + EPOCH_MS as i64 {
         market.slice(ms, &mut fills);
@@ -66,5 +77,5 @@ fn body(market: &Market, feed: &Feed, epoch: u64) -> (Body, Duration) {
         let time_ns = feed.start_ns(Epoch(epoch)) + ms * 1_000_000;
         fills[slice[0]..slice[1]].iter().for_each(|fill| batch.push(time_ns, &market.submission(fill)));
     }
-    (batch.index(feed, Epoch(epoch)), started.elapsed())
+    (batch, started)
 }
