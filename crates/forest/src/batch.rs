@@ -1,25 +1,18 @@
 //! Collects an epoch's trades by symbol.
 
+use std::cmp::Reverse;
+
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use tickproof_core::{Epoch, Feed, Price, Qty, Seq, Side, Submission};
+use tickproof_core::{Epoch, Feed, Seq, Submission};
 
-use crate::index::{self, Context, Shape};
+use crate::index::{self, Context, Item, Shape};
 use crate::{Body, MAX_BODY_BYTES};
 
 /// From this many trades on, an epoch's symbols are indexed on several cores.
 const PARALLEL_TRADES: usize = 20_000;
-
-/// A trade in its symbol's list.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Item {
-    pub time_ns: u64,
-    pub price: Price,
-    pub qty: Qty,
-    /// Its place in the batch.
-    pub index: u32,
-    pub side: Side,
-}
+/// The trades that one core takes at a time, unless one symbol has more.
+const JOB_TRADES: usize = 2000;
 
 /// The sequenced trades of one epoch.
 #[derive(Clone, Debug)]
@@ -75,29 +68,31 @@ impl Batch {
     ///
     /// # Panics
     /// If a trade's time is outside `epoch`, or before that of an earlier trade of its symbol.
-    pub fn index(self, feed: &Feed, epoch: Epoch) -> Body {
-        let parallel = self.len() >= PARALLEL_TRADES;
+    pub fn index(&self, feed: &Feed, epoch: Epoch) -> Body {
         let context = Context {
             times: feed.start_ns(epoch)..feed.end_ns(epoch),
             first: self.first,
             references: &self.references,
             reference_edges: &self.reference_edges,
         };
-        let mut symbols: Vec<(Box<str>, Vec<Item>)> = self.symbols.into_iter().collect();
-        let lay_out = |symbols: &mut [(Box<str>, Vec<Item>)], shape| {
-            let segment =
-                |(name, items): &mut (Box<str>, Vec<Item>)| index::segment(&context, name, items, shape);
-            index::market(if parallel {
-                symbols.par_iter_mut().map(segment).collect()
+        let (symbols, mut trades) =
+            (Vec::from_iter(self.symbols.iter().map(|(name, items)| (&**name, &**items))), 0);
+        let mut jobs = Vec::from_iter(symbols.split_inclusive(|(_, items)| {
+            trades = trades % JOB_TRADES + items.len();
+            trades >= JOB_TRADES
+        }));
+        // The busiest symbols take longest, and end their jobs. They go first, so that no core is left with one at the end.
+        jobs.sort_unstable_by_key(|job| Reverse(job.last().map(|(_, items)| items.len())));
+        let lay_out = |shape| {
+            let segments = |job: &&[_]| index::segments(&context, job, shape);
+            let segments: Vec<_> = if self.len() >= PARALLEL_TRADES {
+                jobs.iter().par_bridge().map(segments).collect()
             } else {
-                symbols.iter_mut().map(segment).collect()
-            })
+                jobs.iter().map(segments).collect()
+            };
+            index::market(segments.iter().flatten())
         };
-        let body = lay_out(&mut symbols, Shape::Selective);
-        if body.len() <= MAX_BODY_BYTES {
-            return body.into();
-        }
-        symbols.iter_mut().for_each(|(_, items)| items.sort_unstable_by_key(|item| item.index));
-        lay_out(&mut symbols, Shape::Plain).into()
+        let body = lay_out(Shape::Selective);
+        if body.len() <= MAX_BODY_BYTES { body } else { lay_out(Shape::Plain) }.into()
     }
 }

@@ -28,6 +28,7 @@ mod state;
 mod store;
 mod threads;
 mod tree;
+mod unit;
 mod view;
 pub mod write;
 

@@ -12,6 +12,7 @@ use tickproof_core::proof::summary::Summary;
 use tickproof_core::{I256, Price};
 
 use super::extremes::{self, Extremes, Fill, Marks};
+use crate::unit::Unit;
 
 /// The most rungs by price, of which publishers could make one for each trade. With more there is no such ladder.
 pub(super) const MAX_PRICE_RUNGS: usize = 1024;
@@ -178,34 +179,6 @@ impl Rungs {
     }
 }
 
-/// A power of ten that divides its multiples by a shift and a multiplication.
-#[derive(Clone, Copy)]
-struct Unit {
-    power: u32,
-    /// Of 5 to that power, modulo 2<sup>128</sup>.
-    inverse: i128,
-}
-
-impl Unit {
-    fn new(power: u8) -> Self {
-        const FIFTH: i128 = (u128::MAX / 5 * 4 + 1).cast_signed();
-        const INVERSES: [i128; 31] = {
-            let (mut inverses, mut power) = ([1i128; 31], 1);
-            while power < inverses.len() {
-                inverses[power] = inverses[power - 1].wrapping_mul(FIFTH);
-                power += 1;
-            }
-            inverses
-        };
-        Self { power: power.into(), inverse: INVERSES[usize::from(power)] }
-    }
-
-    #[inline]
-    fn count(self, multiple: i128) -> i128 {
-        (multiple >> self.power).wrapping_mul(self.inverse)
-    }
-}
-
 /// Writes what [`Coding::read`] reads.
 pub(super) struct Writer {
     coding: Coding,
@@ -216,28 +189,28 @@ pub(super) struct Writer {
 
 impl Writer {
     pub fn new(coding: Coding) -> Self {
-        let (price, qty) = (coding.scale.0 >> 4, coding.scale.0 & 15);
-        let value = Unit::new(if coding.axis == Axis::Qty { qty } else { price });
-        Self { coding, value, volume: Unit::new(qty), turnover: Unit::new(price + qty) }
+        let [price, qty] = Unit::of(coding.scale);
+        let value = if coding.axis == Axis::Qty { qty } else { price };
+        Self { coding, value, volume: qty, turnover: Unit::new(price.power + qty.power) }
     }
 
     /// Appends a rung whose values are at least `floor`, which is a multiple of the unit too.
     #[inline]
     pub fn put(&self, rung: &Rung, floor: u64, out: &mut Vec<u8>) {
         let (Coding { axis, sides, .. }, is_wide) = (self.coding, rung.low < rung.high);
-        put_wide(self.value.count((rung.low - floor).into()) << 1 | i128::from(is_wide), out);
+        put_wide(i128::from(self.value.count(rung.low - floor)) << 1 | i128::from(is_wide), out);
         if is_wide {
-            put_wide(self.value.count((rung.high - rung.low).into()), out);
+            out.put_varint(self.value.count(rung.high - rung.low));
         }
         for (side, _) in rung.sides.iter().zip(sides).filter(|(_, present)| *present) {
             out.put_varint(side.count);
             // One quantity gives the volume, and one price the turnover.
             if side.count > 0 && (is_wide || axis == Axis::Price) {
-                put_wide(self.volume.count(side.volume.cast_signed()), out);
+                put_wide(self.volume.count_wide(side.volume.cast_signed()), out);
             }
             if side.count > 0 && (is_wide || axis == Axis::Qty) {
                 let at_base = side.volume.cast_signed() * i128::from(self.coding.base(rung.low).0);
-                let excess = self.turnover.count(side.turnover - at_base);
+                let excess = self.turnover.count_wide(side.turnover - at_base);
                 match i64::try_from(excess) {
                     Ok(excess) => out.put_signed(excess),
                     Err(_) => out.put_wide_signed(excess.into()),
