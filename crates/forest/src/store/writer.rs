@@ -25,6 +25,11 @@ pub(super) const MAX_UNSYNCED_BYTES: usize = 256 << 20;
 /// A sync that takes this long is worth a warning.
 const SLOW: Duration = Duration::from_secs(3);
 
+/// Writing a busy page takes a core for as long as an epoch lasts, and begins just as the page's last epoch, which is the
+/// slowest, is to be served. It has until the next page ends, so it yields even to a relay's live threads.
+#[cfg(target_os = "linux")]
+const WRITING_NICENESS: i32 = 10;
+
 /// A file and its size.
 type Written = (FileId, usize);
 
@@ -132,6 +137,9 @@ impl Drop for Writer {
 
 impl Shared {
     fn write_all(&self, queue: &Receiver<Job>) {
+        // Elsewhere it would apply to the whole process.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(WRITING_NICENESS);
         for job in queue {
             match job {
                 Job::Write(view) => {
