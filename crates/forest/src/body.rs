@@ -18,17 +18,25 @@ use crate::threads::Threads;
 /// The largest body. It leaves room in a frame for a proof that opens all of it.
 pub const MAX_BODY_BYTES: usize = 48 << 20;
 /// Deeper than any body that the exchange builds.
-pub(crate) const MAX_DEPTH: u32 = 160;
+const MAX_DEPTH: u32 = 160;
 /// The most that one thread rehashes at a time.
 const JOB_BYTES: usize = 64 << 10;
 
+pub(crate) const TOO_DEEP: Malformed = Malformed("a body is too deep");
+pub(crate) const OUT_OF_PLACE: Malformed = Malformed("a node is out of place in a body");
+
 /// An epoch's indexed trades.
 #[derive(Clone, Debug, Default)]
-pub struct Body(Bytes, Arc<OnceLock<Digest>>);
+pub struct Body {
+    bytes: Bytes,
+    digest: Arc<OnceLock<Digest>>,
+    /// Whether this process has hashed its trees from the trades up already, and seen that each node is in its place.
+    is_hashed: bool,
+}
 
 impl PartialEq for Body {
     fn eq(&self, other: &Self) -> bool {
-        self.0 == other.0
+        self.bytes == other.bytes
     }
 }
 
@@ -100,19 +108,24 @@ pub(crate) fn put_sum_header(sum: Node<'_>, child: &Digest, child_len: usize, ou
 
 impl From<Vec<u8>> for Body {
     fn from(bytes: Vec<u8>) -> Self {
-        Self(bytes.into(), Arc::default())
+        Self { bytes: bytes.into(), digest: Arc::default(), is_hashed: false }
     }
 }
 
 impl Body {
+    /// One whose every digest has just been made from its trades, with each node [in its place](Depth::below).
+    pub(crate) fn hashed(bytes: Vec<u8>) -> Self {
+        Self { is_hashed: true, ..bytes.into() }
+    }
+
     /// The bytes.
     pub fn bytes(&self) -> &Bytes {
-        &self.0
+        &self.bytes
     }
 
     /// What a head's details hold of it. It is worked out once for all copies.
     pub fn digest(&self) -> Digest {
-        *self.1.get_or_init(|| Digest::of(Tag::Body, &self.0))
+        *self.digest.get_or_init(|| Digest::of(Tag::Body, &self.bytes))
     }
 
     /// Every trade, in sequence order.
@@ -121,7 +134,8 @@ impl Body {
     /// If the body is neither from a [`crate::Batch`] nor checked against a head.
     pub fn trades(&self, feed: &Feed, epoch: Epoch) -> Vec<Trade> {
         let read = || -> Result<Vec<Trade>, Malformed> {
-            let (mut reader, mut symbol, mut trades) = (Reader::new(&self.0), Symbol::default(), Vec::new());
+            let (mut reader, mut symbol, mut trades) =
+                (Reader::new(&self.bytes), Symbol::default(), Vec::new());
             while !reader.is_empty() {
                 let Node { tag, label } = Node::read(&mut reader)?;
                 match tag {
@@ -142,15 +156,16 @@ impl Body {
         trades
     }
 
-    /// Rehashes every node from the trades up, and returns the market's segment and each symbol's.
+    /// Hashes every node from the trades up, unless that is done, and returns the market's segment and each symbol's.
     pub(crate) fn rebuild(&self, threads: Threads) -> Result<Vec<Segment<'_>>, Malformed> {
-        let mut top = Rebuild::new(&self.0, 0, if threads.are_several() { JOB_BYTES } else { 0 });
-        if !self.0.is_empty() {
+        let mut top =
+            Rebuild::new(self, 0..self.bytes.len(), if threads.are_several() { JOB_BYTES } else { 0 });
+        if !self.bytes.is_empty() {
             top.segment("", Depth::default())?;
         }
         top.reader.finish()?;
         let check = |child: Child| {
-            let mut job = Rebuild::new(&self.0[..child.place.range().end], child.place.offset as usize, 0);
+            let mut job = Rebuild::new(self, child.place.range(), 0);
             job.check(&child).map(|()| job.segments)
         };
         for segments in threads.map(top.jobs, check) {
@@ -169,15 +184,27 @@ struct Child {
 
 /// Where a node is in a body.
 #[derive(Clone, Copy, Default)]
-struct Depth {
+pub(crate) struct Depth {
     nodes: u32,
-    /// Every trade lies under exactly one symbol.
     in_symbol: bool,
+}
+
+impl Depth {
+    /// That of the children of a node that lies here, if it may. Every trade lies under exactly one symbol.
+    #[inline]
+    pub fn below(self, tag: Tag) -> Result<Self, Malformed> {
+        match (tag, self.in_symbol) {
+            _ if self.nodes > MAX_DEPTH => Err(TOO_DEEP),
+            (Tag::Trades, false) | (Tag::Symbol, true) => Err(OUT_OF_PLACE),
+            _ => Ok(Self { nodes: self.nodes + 1, in_symbol: self.in_symbol || tag == Tag::Symbol }),
+        }
+    }
 }
 
 struct Rebuild<'a> {
     len: usize,
     reader: Reader<'a>,
+    is_hashed: bool,
     segments: Vec<Segment<'a>>,
     /// A summary's child of fewer bytes is taken as stated, and left in `jobs` to be checked.
     job_bytes: usize,
@@ -185,9 +212,9 @@ struct Rebuild<'a> {
 }
 
 impl<'a> Rebuild<'a> {
-    fn new(bytes: &'a [u8], start: usize, job_bytes: usize) -> Self {
-        let reader = Reader::new(&bytes[start..]);
-        Self { len: bytes.len(), reader, segments: Vec::new(), job_bytes, jobs: Vec::new() }
+    fn new(body: &'a Body, range: Range<usize>, job_bytes: usize) -> Self {
+        let (len, reader, is_hashed) = (range.end, Reader::new(&body.bytes[range]), body.is_hashed);
+        Self { len, reader, is_hashed, segments: Vec::new(), job_bytes, jobs: Vec::new() }
     }
 
     fn check(&mut self, child: &Child) -> Result<(), Malformed> {
@@ -216,12 +243,11 @@ impl<'a> Rebuild<'a> {
 
     fn subtree(&mut self, depth: Depth) -> Result<Digest, Malformed> {
         let node = Node::read(&mut self.reader)?;
-        let (mut hasher, below) = (node.hasher(), Depth { nodes: depth.nodes + 1, ..depth });
+        let (mut hasher, below) = (node.hasher(), depth.below(node.tag)?);
         match (node.tag, node.label) {
-            _ if depth.nodes > MAX_DEPTH => return Err(Malformed("a body is too deep")),
-            (Tag::Trades, _) if depth.in_symbol => {}
-            (Tag::Symbol, name @ [_, ..]) if !depth.in_symbol => {
-                hasher.put(&self.segment(utf8(name)?, Depth { in_symbol: true, ..below })?.0);
+            (Tag::Trades, _) => {}
+            (Tag::Symbol, name @ [_, ..]) => {
+                hasher.put(&self.segment(utf8(name)?, below)?.0);
             }
             (Tag::List, [children]) => {
                 for _ in 0..*children {
@@ -232,7 +258,9 @@ impl<'a> Rebuild<'a> {
                 let (digest, len) = (Digest::decode(&mut self.reader)?, self.reader.length()?);
                 let child =
                     Child { digest, place: Place { offset: self.offset(), len: len as u32 }, depth: below };
-                if len < self.job_bytes {
+                if self.is_hashed && depth.in_symbol {
+                    self.reader.take(len)?;
+                } else if len < self.job_bytes {
                     self.reader.take(len)?;
                     self.jobs.push(child);
                 } else {
@@ -240,7 +268,7 @@ impl<'a> Rebuild<'a> {
                 }
                 hasher.put(&digest.0);
             }
-            _ => return Err(Malformed("a node is out of place in a body")),
+            _ => return Err(OUT_OF_PLACE),
         }
         Ok(hasher.finish())
     }

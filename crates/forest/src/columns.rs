@@ -6,15 +6,16 @@ use std::ops::Range;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
 use tickproof_core::proof::leaf::{HAS_REFERENCE, LARGE_MOVE};
 use tickproof_core::proof::node::Node;
+use tickproof_core::proof::stats::{Scale, Stats};
 use tickproof_core::proof::summary::Summary;
-use tickproof_core::{Digest, Tag};
+use tickproof_core::{Digest, Price, Qty, Seq, Tag};
 
-use crate::body::{Body, MAX_DEPTH, put_sum_header};
+use crate::body::{Body, Depth, OUT_OF_PLACE, put_sum_header};
+use crate::write::put_trade;
 
 /// The longest body in columns, which is eight times a burst's. It bounds the work that unchecked columns can cause.
 const MAX_BYTES: usize = 8 << 20;
 
-const OUT_OF_PLACE: Malformed = Malformed("a node is out of place in a body");
 const TOO_LARGE: Malformed = Malformed("a body is too large for columns");
 
 /// A body's nodes are taken in order, and each value goes to the column of its kind.
@@ -58,9 +59,9 @@ impl Body {
         }
         let (nodes, headers, places, label) = Default::default();
         let mut restorer = Restorer { columns, nodes, headers, places, label };
-        restorer.subtree(0)?;
+        restorer.subtree(Depth::default(), &mut { Summary::EMPTY })?;
         restorer.columns.iter().chain([&reader]).try_for_each(Reader::finish)?;
-        Ok(restorer.finish().into())
+        Ok(Self::hashed(restorer.finish()))
     }
 }
 
@@ -73,11 +74,7 @@ fn split_node(body: &mut Reader<'_>, columns: &mut [Vec<u8>; COLUMNS]) -> Result
         (Tag::Symbol, name) => columns[Column::Texts as usize].put_blob(name),
         (Tag::Trades, [scale, time_power, trades @ ..]) => {
             shape.extend([scale, time_power]);
-            let (mut split, mut count) = (Split(Reader::new(trades), columns), 0);
-            while !split.0.is_empty() {
-                split.trade(count == 0)?;
-                count += 1;
-            }
+            let count = split_trades(Reader::new(trades), columns)?;
             columns[Column::Shape as usize].put_varint(count);
         }
         _ => return Err(OUT_OF_PLACE),
@@ -85,54 +82,62 @@ fn split_node(body: &mut Reader<'_>, columns: &mut [Vec<u8>; COLUMNS]) -> Result
     Ok(())
 }
 
-/// Moves trades between a leaf and the columns, in one direction.
-trait Mover<'a> {
-    /// Where a value of this column is read, and where it is written.
-    fn ends(&mut self, column: Column) -> (&mut Reader<'a>, &mut Vec<u8>);
-
-    #[inline(always)]
-    fn trade(&mut self, is_first: bool) -> Result<(), Malformed> {
-        let flags = self.byte(Column::Flags)?;
+/// Returns how many they were.
+fn split_trades(mut leaf: Reader<'_>, columns: &mut [Vec<u8>; COLUMNS]) -> Result<u64, Malformed> {
+    let (leaf, mut count) = (&mut leaf, 0);
+    while !leaf.is_empty() {
+        let flags = move_byte(leaf, &mut columns[Column::Flags as usize])?;
         if flags.cast_signed() >> 3 == LARGE_MOVE {
-            self.varint(Column::Leaps)?;
+            move_varint(leaf, &mut columns[Column::Leaps as usize])?;
         }
-        if is_first {
-            self.varint(Column::Leaps)?;
-            self.varint(Column::Leaps)?;
+        if count == 0 {
+            move_varint(leaf, &mut columns[Column::Leaps as usize])?;
+            move_varint(leaf, &mut columns[Column::Leaps as usize])?;
         } else {
-            if self.byte(Column::LowSeqs)? >= 0x80 {
-                self.varint(Column::HighSeqs)?;
+            if move_byte(leaf, &mut columns[Column::LowSeqs as usize])? >= 0x80 {
+                move_varint(leaf, &mut columns[Column::HighSeqs as usize])?;
             }
-            self.varint(Column::Times)?;
+            move_varint(leaf, &mut columns[Column::Times as usize])?;
         }
-        self.varint(Column::Qtys)?;
+        move_varint(leaf, &mut columns[Column::Qtys as usize])?;
         if flags & HAS_REFERENCE != 0 {
-            let (from, to) = self.ends(Column::Texts);
-            to.put_blob(from.blob()?);
+            columns[Column::Texts as usize].put_blob(leaf.blob()?);
         }
-        Ok(())
+        count += 1;
     }
+    Ok(count)
+}
 
-    #[inline(always)]
-    fn byte(&mut self, column: Column) -> Result<u8, Malformed> {
-        let (from, to) = self.ends(column);
-        from.byte().inspect(|byte| to.push(*byte))
-    }
+#[inline(always)]
+fn move_byte(leaf: &mut Reader<'_>, column: &mut Vec<u8>) -> Result<u8, Malformed> {
+    leaf.byte().inspect(|byte| column.push(*byte))
+}
 
-    #[inline(always)]
-    fn varint(&mut self, column: Column) -> Result<(), Malformed> {
-        while self.byte(column)? >= 0x80 {}
-        Ok(())
+#[inline(always)]
+fn move_varint(leaf: &mut Reader<'_>, column: &mut Vec<u8>) -> Result<(), Malformed> {
+    while move_byte(leaf, column)? >= 0x80 {}
+    Ok(())
+}
+
+/// Reads a varint that mostly has one byte.
+#[inline(always)]
+fn read_short(column: &mut Reader<'_>) -> Result<u64, Malformed> {
+    match column.rest() {
+        [..0x80, ..] => column.byte().map(u64::from),
+        _ => column.varint(),
     }
 }
 
-struct Split<'a, 'b>(Reader<'a>, &'b mut [Vec<u8>; COLUMNS]);
-
-impl<'a> Mover<'a> for Split<'a, '_> {
-    #[inline(always)]
-    fn ends(&mut self, column: Column) -> (&mut Reader<'a>, &mut Vec<u8>) {
-        (&mut self.0, &mut self.1[column as usize])
-    }
+/// Reads a step in sequence, with no branch on whether it has a second byte.
+#[inline(always)]
+fn read_seqs(low_seqs: &mut Reader<'_>, high_seqs: &mut Reader<'_>) -> Result<u64, Malformed> {
+    let low = u64::from(low_seqs.byte()?);
+    let high = match high_seqs.rest() {
+        [high @ ..0x80, ..] => high_seqs.take(low as usize >> 7).map(|_| u64::from(*high) * (low >> 7))?,
+        _ if low < 0x80 => 0,
+        _ => high_seqs.varint()?,
+    };
+    Ok(high << 7 | low & 0x7f)
 }
 
 /// A summary goes before the child that it is made from. So headers are gathered apart, and put in at the end.
@@ -146,13 +151,6 @@ struct Restorer<'a> {
     label: Vec<u8>,
 }
 
-impl<'a> Mover<'a> for Restorer<'a> {
-    #[inline(always)]
-    fn ends(&mut self, column: Column) -> (&mut Reader<'a>, &mut Vec<u8>) {
-        (&mut self.columns[column as usize], &mut self.label)
-    }
-}
-
 impl<'a> Restorer<'a> {
     fn shape(&mut self) -> &mut Reader<'a> {
         &mut self.columns[Column::Shape as usize]
@@ -162,50 +160,75 @@ impl<'a> Restorer<'a> {
         self.nodes.len() + self.headers.len()
     }
 
-    fn subtree(&mut self, depth: u32) -> Result<(Digest, Summary), Malformed> {
-        const SUM: u8 = Tag::Sum as u8;
-        const LIST: u8 = Tag::List as u8;
-        const SYMBOL: u8 = Tag::Symbol as u8;
-        const TRADES: u8 = Tag::Trades as u8;
-        match self.shape().byte()? {
-            _ if depth > MAX_DEPTH || self.len() > MAX_BYTES => Err(TOO_LARGE),
-            SUM => {
-                let (start, place) = (self.len(), self.places.len());
+    /// Adds its trades to `above`, which is the nearest summary.
+    fn subtree(&mut self, depth: Depth, above: &mut Summary) -> Result<Digest, Malformed> {
+        let code = self.shape().byte()?;
+        let tag = [Tag::Sum, Tag::List, Tag::Symbol, Tag::Trades].into_iter().find(|tag| *tag as u8 == code);
+        let tag = tag.ok_or(OUT_OF_PLACE)?;
+        let below = depth.below(tag)?;
+        match tag {
+            _ if self.len() > MAX_BYTES => Err(TOO_LARGE),
+            Tag::Sum => {
+                let (start, place, mut summary) = (self.len(), self.places.len(), Summary::EMPTY);
                 self.places.push((self.nodes.len(), 0..0));
-                let (child, summary) = self.subtree(depth + 1)?;
+                let child = self.subtree(below, &mut summary)?;
+                above.merge(&summary);
                 self.label.clear();
                 summary.encode(&mut self.label);
-                let (sum, header) = (Node { tag: Tag::Sum, label: &self.label }, self.headers.len());
+                let (sum, header) = (Node { tag, label: &self.label }, self.headers.len());
                 put_sum_header(sum, &child, self.len() - start, &mut self.headers);
                 self.places[place].1 = header..self.headers.len();
-                Ok((sum.digest(&[child]), summary))
+                Ok(sum.digest(&[child]))
             }
-            LIST => {
-                let list = Node { tag: Tag::List, label: self.shape().take(1)? };
+            Tag::List => {
+                let list = Node { tag, label: self.shape().take(1)? };
                 list.put(&mut self.nodes);
-                let (mut hasher, mut summary) = (list.hasher(), Summary::EMPTY);
+                let mut hasher = list.hasher();
                 for _ in 0..list.label[0] {
-                    let child = self.subtree(depth + 1)?;
-                    hasher.put(&child.0.0);
-                    summary.merge(&child.1);
+                    hasher.put(&self.subtree(below, above)?.0);
                 }
-                Ok((hasher.finish(), summary))
+                Ok(hasher.finish())
             }
-            SYMBOL => {
-                let symbol = Node { tag: Tag::Symbol, label: self.columns[Column::Texts as usize].blob()? };
+            Tag::Symbol => {
+                let symbol = Node { tag, label: self.columns[Column::Texts as usize].blob()? };
                 symbol.put(&mut self.nodes);
-                self.subtree(depth + 1).map(|(child, summary)| (symbol.digest(&[child]), summary))
+                self.subtree(below, above).map(|child| symbol.digest(&[child]))
             }
-            TRADES => {
-                let scales = self.shape().take(2)?;
-                scales.clone_into(&mut self.label);
-                (0..self.shape().varint()?).try_for_each(|index| self.trade(index == 0))?;
-                let leaf = Node { tag: Tag::Trades, label: &self.label };
+            _ => {
+                self.leaf(above)?;
+                let leaf = Node { tag, label: &self.label };
                 leaf.put(&mut self.nodes);
-                Ok((leaf.digest(&[]), Summary::of_leaf(leaf.label)?))
+                Ok(leaf.digest(&[]))
             }
-            _ => Err(OUT_OF_PLACE),
         }
+    }
+
+    /// Makes a leaf's label, and adds its trades to `above`.
+    fn leaf(&mut self, above: &mut Summary) -> Result<(), Malformed> {
+        let (Self { columns, label, .. }, mut seq, mut price) = (self, Seq(0), Price(0));
+        let [shape, texts, all_flags, leaps, low_seqs, high_seqs, times, qtys] = columns;
+        let (scales, count) = (shape.take(2)?, shape.varint()?);
+        let scale = Scale(scales[0]);
+        scales.clone_into(label);
+        above.scale = above.scale.common(scale);
+        for (index, &flags) in all_flags.take(count.try_into().map_err(|_| TOO_LARGE)?)?.iter().enumerate() {
+            let small = flags.cast_signed() >> 3;
+            let change = if small == LARGE_MOVE { leaps.signed()? } else { small.into() };
+            let (seqs, time) = match index {
+                0 => (leaps.varint()?, leaps.varint()?),
+                _ => (read_seqs(low_seqs, high_seqs)?, read_short(times)?),
+            };
+            let qty = read_short(qtys)?;
+            put_trade(flags, change, [seqs, time, qty], label);
+            if flags & HAS_REFERENCE != 0 {
+                label.put_blob(texts.blob()?);
+            }
+            seq.0 = seq.0.wrapping_add(seqs);
+            price.0 = price.0.wrapping_add(change.wrapping_mul(scale.price_unit()));
+            let side = above.sides.get_mut(usize::from(flags & 3)).ok_or(Malformed("unknown side"))?;
+            side.merge(&Stats::of(seq, price, Qty(qty.wrapping_mul(scale.qty_unit()))));
+        }
+        Ok(())
     }
 
     fn finish(self) -> Vec<u8> {
@@ -225,6 +248,7 @@ mod tests {
 
     use super::*;
     use crate::Batch;
+    use crate::body::TOO_DEEP;
 
     /// Trades whose every field takes lengths from the least to the most.
     fn body(trades: u64, symbols: u64) -> Body {
@@ -280,7 +304,7 @@ mod tests {
         assert!(of_shape(&list(&list(&chain(100), 255), 4)).is_ok());
         assert_eq!(
             [chain(1 << 20), list(&list(&chain(100), 255), 16)].map(|it| of_shape(&it)),
-            [Err(TOO_LARGE), Err(TOO_LARGE)]
+            [Err(TOO_DEEP), Err(TOO_LARGE)]
         );
     }
 }

@@ -28,18 +28,25 @@ pub fn put_leaf<'a>(
             time_unit.count(offset_ns.wrapping_sub(last_ns)),
             qty_unit.count(qty.0),
         ];
-        match in_one_word(flags, numbers).filter(|_| small != LARGE_MOVE) {
-            Some((word, bytes)) => {
-                let end = out.len() + bytes;
-                out.extend_from_slice(&word.to_le_bytes());
-                out.truncate(end);
-            }
-            None => put_singly(flags, (small == LARGE_MOVE).then_some(change), numbers, out),
-        }
+        put_trade(flags, change, numbers, out);
         if has_reference != 0 {
             out.put_blob(reference.as_bytes());
         }
         (last_seq, last_ns, last_steps) = (seq.0, offset_ns, steps);
+    }
+}
+
+/// Appends a trade but for its `ref`: its flags, its change of price if they say so, and its three numbers.
+#[inline(always)]
+pub fn put_trade(flags: u8, change: i64, numbers: [u64; 3], out: &mut Vec<u8>) {
+    let is_large = flags.cast_signed() >> 3 == LARGE_MOVE;
+    match in_one_word(flags, numbers).filter(|_| !is_large) {
+        Some((word, bytes)) => {
+            let end = out.len() + bytes;
+            out.extend_from_slice(&word.to_le_bytes());
+            out.truncate(end);
+        }
+        None => put_singly(flags, is_large.then_some(change), numbers, out),
     }
 }
 

@@ -8,7 +8,7 @@ mod totals;
 
 pub(crate) use self::bars::{Columns, put_bar, put_bars, put_prices};
 pub(crate) use self::format1::{put_difference, put_lane_label};
-pub(crate) use self::leaf::put_leaf;
+pub(crate) use self::leaf::{put_leaf, put_trade};
 pub(crate) use self::stats::put_span_label;
 pub(crate) use self::totals::put_change;
 pub use self::totals::put_changes;
