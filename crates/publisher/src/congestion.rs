@@ -28,6 +28,10 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// So much is taken to have passed without a loss, or a new connection's first would be a frequent one.
 const PRESUMED_BYTES: f64 = NEEDED_BYTES_PER_S;
 
+/// A queue that overflows once loses hundreds of packets, and costs CUBIC no more than losing one. So a look's losses
+/// count only up to this many beyond those of the look before the last, which the same overflow cannot have reached.
+const SUDDEN_PACKETS: u32 = 10;
+
 /// Where BBR is the default, a program without privileges may ask only for that and for Reno, which has no pauses either.
 const WITHOUT_PAUSES: [&str; 2] = ["cubic", "reno"];
 
@@ -69,6 +73,8 @@ struct Line {
     lost_packets: f64,
     /// The kernel's count at the last look.
     retransmitted: u32,
+    /// What the last two looks added to that, the later first.
+    losses: [u32; 2],
     /// At the last second's looks. The least counts, since a peer that stalls lengthens them, and has packets sent again
     /// that were never lost.
     round_trips: [Option<Duration>; 4],
@@ -79,7 +85,9 @@ impl Line {
     /// round trip.
     fn is_too_lossy(&mut self, info: TcpInfo, since_last: Duration) -> bool {
         let before = std::mem::replace(&mut self.retransmitted, info.retransmitted);
-        self.lost_packets += f64::from(info.retransmitted.wrapping_sub(before));
+        let (lost, [last, earlier]) = (info.retransmitted.wrapping_sub(before), self.losses);
+        self.lost_packets += f64::from(lost.min(earlier.saturating_add(SUDDEN_PACKETS)));
+        self.losses = [lost, last];
         self.round_trips.rotate_right(1);
         self.round_trips[0] = Some(info.round_trip);
         let round_trip = self.round_trips.into_iter().flatten().min().unwrap_or_default();
@@ -166,6 +174,13 @@ mod tests {
     fn a_rare_loss_or_a_stall_of_a_near_peer_does_not() {
         assert_eq!(first_call((0..1000).map(|look| (4, u32::from(look % 12 == 0)))), None);
         assert_eq!(first_call((1..1000).map(|look| if look % 100 > 96 { (30, 3) } else { (2, 0) })), None);
+    }
+
+    #[test]
+    fn a_queue_that_overflows_once_does_not_but_one_that_goes_on_does() {
+        let after_quiet = |looks: &[(u64, u32)]| first_call([&[(3, 0); 400], looks, &[(3, 0); 400]].concat());
+        assert_eq!([after_quiet(&[(3, 763)]), after_quiet(&[(3, 400); 2])], [None, None]);
+        assert_eq!(after_quiet(&[(3, 400); 3]), Some(402));
     }
 
     #[test]
