@@ -70,7 +70,8 @@ impl Loaded {
         let key = PrivateKeyDer::from_pem_file(key_path)
             .with_context(|| format!("cannot read a private key from {}", key_path.display()))?;
         // P-384 takes twenty times as long, and it is the subscriber that chooses.
-        let mut provider = Arc::unwrap_or_clone(tickproof_publisher::tls::provider());
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
+        let mut provider = rustls::crypto::ring::default_provider();
         provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
         let mut server = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?

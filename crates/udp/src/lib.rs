@@ -8,12 +8,14 @@ mod inbox;
 mod port;
 mod queue;
 mod raw;
+mod sent;
 
 use std::net::{IpAddr, SocketAddr};
 
 pub use inbox::{Inbox, MAX_RECEIVED_BYTES};
-pub use port::{Port, Sent};
+pub use port::Port;
 pub use raw::Interface;
+pub use sent::Sent;
 
 /// The two addresses of a datagram. On an IPv6 port, an IPv4 peer's are both mapped to IPv6.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

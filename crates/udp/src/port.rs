@@ -11,7 +11,7 @@ use socket2::{Domain, Socket, Type};
 use crate::batch::Batch;
 use crate::queue::{Queue, Train};
 use crate::raw::Framer;
-use crate::{Ends, Inbox, Interface};
+use crate::{Ends, Inbox, Interface, Sent};
 
 /// Asked of the kernel for each direction: an epoch's datagrams, or the requests of a mass failover.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
@@ -27,17 +27,6 @@ pub struct Port {
     batch: Batch,
     framer: Option<Framer>,
     sent: Sent,
-}
-
-/// What became of the datagrams that were given to a [`Port`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Sent {
-    /// Those that the kernel took.
-    pub datagrams: u64,
-    /// Of those, the ones that left as raw frames.
-    pub frames: u64,
-    /// Those that it did not take.
-    pub refused: u64,
 }
 
 impl Port {

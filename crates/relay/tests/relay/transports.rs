@@ -79,7 +79,8 @@ fn certificate() -> (Arc<Certificate>, impl Fn(&TestRelay) -> Box<dyn Pipe>) {
     assert!(format!("{:#}", Certificate::load(&chain, &chain).unwrap_err()).contains("private key from"));
     let mut roots = RootCertStore::empty();
     roots.add(made.cert.der().clone()).unwrap();
-    let builder = ClientConfig::builder_with_provider(tickproof_publisher::tls::provider());
+    #[allow(deprecated, reason = "it is the relay's own provider")]
+    let builder = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
     let config = Arc::new(
         builder
             .with_safe_default_protocol_versions()
