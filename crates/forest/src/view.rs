@@ -6,6 +6,7 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Rejection, Signer, TimeProof};
 
 use crate::Tree;
+use crate::market::Memo;
 use crate::moment::Moments;
 use crate::state::{Finished, State};
 use crate::store::PageFile;
@@ -32,6 +33,8 @@ pub struct View {
     pub(crate) recent: [Option<Arc<RecentPage>>; 2],
     /// The last few seconds. There are none before format 2.
     pub(crate) moments: Moments,
+    /// Shared with the views that follow from this one.
+    pub(crate) memo: Arc<Memo>,
     /// The state at the newest page's end.
     page_end: Option<(Arc<State>, Arc<SignedEpoch>)>,
 }
@@ -47,6 +50,7 @@ impl View {
         }
         Self {
             moments,
+            memo: Arc::default(),
             archive,
             state,
             latest,

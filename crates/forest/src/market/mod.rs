@@ -1,5 +1,6 @@
 //! What answers a query with a row for every symbol: a table of totals for each epoch, and tiles of prices.
 
+mod memo;
 mod table;
 mod tiles;
 mod tree;
@@ -16,6 +17,7 @@ use tickproof_core::proof::tile::{Bar, read_bars};
 use tickproof_core::proof::totals::Totals;
 use tickproof_core::{Digest, Epoch, Format, Hasher, Tag, format1};
 
+pub(crate) use self::memo::{Memo, Piece};
 pub(crate) use self::table::Table;
 use self::tiles::{Tile, Tiles, waiting_heights};
 pub(crate) use self::tiles::{tiles_before, tiles_ending};

@@ -36,7 +36,7 @@ const MAX_LANE_RESULTS: u64 = 1024;
 /// With a shorter step, one walk of the trees is smaller.
 const REPLAYED_STEP: u64 = 5;
 
-/// Scratch space and shared proofs. Keep one for each thread.
+/// Scratch space. Keep one for each thread.
 #[derive(Default)]
 pub struct Prover {
     /// The updates of the bundle in the making, and their proofs and leaves end to end.
@@ -49,7 +49,7 @@ pub struct Prover {
     coming: Vec<ahead::Coming>,
     /// Holds what is read from disk.
     buffer: Vec<u8>,
-    tables: table::Memo,
+    tables: table::TablePaths,
 }
 
 /// An update that lacks only its paths through the directory.

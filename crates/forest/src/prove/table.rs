@@ -1,6 +1,5 @@
 //! Proves tables and tiles. Each piece is built once, however many subscribers need it.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,48 +16,27 @@ use tickproof_core::proof::totals::Depth;
 use tickproof_core::{Digest, Format};
 
 use crate::directory::{PathSink, Paths};
-use crate::market::{Item, Table, tiles_before};
+use crate::market::{Item, Piece, Table, tiles_before};
 use crate::write::{put_bars, put_changes};
 use crate::{GENUINE, Unavailable, View};
 
-/// Memory for pieces of proofs: some hundreds for a few thousand symbols.
-const MAX_PIECE_BYTES: usize = 16 << 20;
-/// Memory for tables: some hundreds of a thousand symbols. Each edge in use needs a step's worth.
-const MAX_TABLE_BYTES: usize = 32 << 20;
-
-/// A piece of a proof. It is remembered with the digest of a later epoch's leaf, which tells one history from another.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Piece {
-    /// From the table at one edge, or with `None` from nothing, to that of the leaf.
-    Hop(Option<u64>, Depth),
-    /// The tile of this height that ends at this edge, against the table of the leaf.
-    Tile(u64, u32),
-}
-
+/// The paths from one root of tables to the items that end at each edge.
 #[derive(Default)]
-pub(super) struct Memo {
-    pieces: FxHashMap<(Digest, Piece), Vec<u8>>,
-    piece_bytes: usize,
-    /// By the digests of their leaves.
-    tables: FxHashMap<Digest, Table>,
-    /// The digests in `tables` with their sizes, oldest first.
-    table_order: VecDeque<(Digest, usize)>,
-    table_bytes: usize,
-    /// The paths from one root of tables to the items that end at each edge.
+pub(super) struct TablePaths {
     paths: FxHashMap<(u64, Item), Arc<[Step]>>,
-    paths_root: Option<Digest>,
+    root: Option<Digest>,
 }
 
 /// One update in the making.
 struct Update<'a> {
-    memo: &'a mut Memo,
+    known: &'a mut TablePaths,
     view: &'a View,
     out: &'a mut Vec<u8>,
     /// The path from the root to each leaf that the verifier will have computed, in that order.
     paths: Vec<Arc<[Step]>>,
 }
 
-impl Memo {
+impl TablePaths {
     /// Writes the proof of the window that ends at edge `end`, against the view's head.
     pub fn prove(
         &mut self,
@@ -68,15 +46,12 @@ impl Memo {
         end: u64,
         out: &mut Vec<u8>,
     ) -> Result<(), Unavailable> {
-        if self.piece_bytes > MAX_PIECE_BYTES {
-            (self.pieces, self.piece_bytes) = Default::default();
-        }
         let root = view.moments.newest().map(|newest| newest.tables);
-        if std::mem::replace(&mut self.paths_root, root) != root {
+        if std::mem::replace(&mut self.root, root) != root {
             self.paths.clear();
         }
         let (mut update, [start_depth, depth]) =
-            (Update { memo: self, view, out, paths: Vec::new() }, plan.depths());
+            (Update { known: self, view, out, paths: Vec::new() }, plan.depths());
         let (start, before) =
             (schedule.start_of(end), end.checked_sub(schedule.step).filter(|_| end > schedule.first));
         match before {
@@ -111,46 +86,36 @@ impl Memo {
         paths.finish();
         Ok(())
     }
+}
 
-    /// The table at edge `end`, made from the nearest earlier one at hand.
-    fn table(&mut self, view: &View, end: u64) -> Result<Table, Unavailable> {
-        let (page, count, market) =
-            ((end - 1) / PAGE_EPOCHS, ((end - 1) % PAGE_EPOCHS) as usize + 1, &view.state.market);
-        if end == view.state.end && market.open.era < end {
-            return Ok(market.newest.clone());
-        }
-        let file = (page < view.pages()).then(|| view.page(page)).transpose()?;
-        let (tables, format) = file
-            .as_ref()
-            .map_or((&market.open, Format::Two), |file| (&file.header.tables, file.header.format()));
-        let at_hand = |(index, leaf)| Some((index + 2, self.tables.get(leaf)?.clone()));
-        let (first_entry, mut table) = match tables.leaves[..count].iter().enumerate().rev().find_map(at_hand)
-        {
-            Some(found) => found,
-            None if file.is_none() => (1, market.first.clone()),
-            None if format == Format::Two && tables.base < page => (1, self.table(view, page * PAGE_EPOCHS)?),
-            None => (0, Table::default()),
+/// The table at edge `end`, made from the nearest earlier one at hand.
+fn table(view: &View, end: u64) -> Result<Table, Unavailable> {
+    let (page, count, market) =
+        ((end - 1) / PAGE_EPOCHS, ((end - 1) % PAGE_EPOCHS) as usize + 1, &view.state.market);
+    let file = (page < view.pages()).then(|| view.page(page)).transpose()?;
+    let (tables, format) =
+        file.as_ref().map_or((&market.open, Format::Two), |file| (&file.header.tables, file.header.format()));
+    let at_hand = |(index, leaf)| Some((index + 2, view.memo.tables.get(leaf)?));
+    let nearest = if end == view.state.end && market.open.era < end {
+        Some((count + 1, market.newest.clone()))
+    } else {
+        tables.leaves[..count].iter().enumerate().rev().find_map(at_hand)
+    };
+    let (first_entry, mut found) = match nearest {
+        Some(found) => found,
+        None if file.is_none() => (1, market.first.clone()),
+        None if format == Format::Two && tables.base < page => (1, table(view, page * PAGE_EPOCHS)?),
+        None => (0, Table::default()),
+    };
+    for entry in first_entry..=count {
+        let change = match &file {
+            Some(file) => file.table_change(&view.archive, entry)?,
+            None => market.changes[entry - 1].to_vec(),
         };
-        for entry in first_entry..=count {
-            let change = match &file {
-                Some(file) => file.table_change(&view.archive, entry)?,
-                None => market.changes[entry - 1].to_vec(),
-            };
-            table.apply(&change, format).expect(GENUINE);
-        }
-        if self.tables.insert(tables.leaves[count - 1], table.clone()).is_none() {
-            let bytes = size_of_val(table.rows.as_slice()) + 1024;
-            self.table_order.push_back((tables.leaves[count - 1], bytes));
-            self.table_bytes += bytes;
-            while let Some((oldest, bytes)) =
-                self.table_order.pop_front_if(|_| self.table_bytes > MAX_TABLE_BYTES)
-            {
-                self.tables.remove(&oldest);
-                self.table_bytes -= bytes;
-            }
-        }
-        Ok(table)
+        found.apply(&change, format).expect(GENUINE);
     }
+    view.memo.tables.insert(tables.leaves[count - 1], &found, size_of_val(found.rows.as_slice()));
+    Ok(found)
 }
 
 impl Update<'_> {
@@ -179,20 +144,21 @@ impl Update<'_> {
         &mut self,
         (end, item): (u64, Item),
         (edge, piece): (u64, Piece),
-        build: impl FnOnce(&mut Memo, &mut Vec<u8>) -> Result<(), Unavailable>,
+        build: impl FnOnce(&mut Vec<u8>) -> Result<(), Unavailable>,
     ) -> Result<(), Unavailable> {
         let key = (
             self.view.with_tables(edge, |tables| tables.leaves[((edge - 1) % PAGE_EPOCHS) as usize])?,
             piece,
         );
-        if !self.memo.pieces.contains_key(&key) {
+        if let Some(bytes) = self.view.memo.pieces.get(&key) {
+            self.out.extend_from_slice(&bytes);
+        } else {
             let mut bytes = Vec::new();
-            build(self.memo, &mut bytes)?;
-            self.memo.piece_bytes += bytes.len() + 128;
-            self.memo.pieces.insert(key, bytes);
+            build(&mut bytes)?;
+            self.out.extend_from_slice(&bytes);
+            self.view.memo.pieces.insert(key, &bytes[..].into(), bytes.len());
         }
-        self.out.extend_from_slice(&self.memo.pieces[&key]);
-        let path = match self.memo.paths.entry((end, item)) {
+        let path = match self.known.paths.entry((end, item)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
                 place.insert(self.view.market_path(end, item)?.0.into_iter().rev().collect())
@@ -204,14 +170,14 @@ impl Update<'_> {
 
     fn hop(&mut self, from: Option<u64>, to: u64, depth: Depth) -> Result<(), Unavailable> {
         let view = self.view;
-        self.put((to, Item::Table), (to, Piece::Hop(from, depth)), |memo, out| {
+        self.put((to, Item::Table), (to, Piece::Hop(from, depth)), |out| {
             let (era, is_old) = view.with_tables(to, |tables| (tables.era, tables.items.is_empty()))?;
             let old = from
                 .filter(|from| *from > era)
-                .map(|from| memo.table(view, from))
+                .map(|from| table(view, from))
                 .transpose()?
                 .unwrap_or_default();
-            let (new, depth) = (memo.table(view, to)?, if is_old { Depth::Turnover } else { depth });
+            let (new, depth) = (table(view, to)?, if is_old { Depth::Turnover } else { depth });
             out.put_varint(to - from.unwrap_or(to));
             out.put_varint(if is_old { 0 } else { to - era });
             out.put_varint((new.rows.len() - old.rows.len()) as u64);
@@ -231,15 +197,15 @@ impl Update<'_> {
     /// Writes a tile against the table at edge `end`.
     fn tile(&mut self, epochs: Range<u64>, end: u64) -> Result<(), Unavailable> {
         let (view, height) = (self.view, (epochs.end - epochs.start).ilog2());
-        self.put((epochs.end, Item::Tile(height)), (end, Piece::Tile(epochs.end, height)), |memo, out| {
-            let (bars, table) = (read_tile(memo, view, epochs.end, height)?, memo.table(view, end)?);
+        self.put((epochs.end, Item::Tile(height)), (end, Piece::Tile(epochs.end, height)), |out| {
+            let (bars, table) = (read_tile(view, epochs.end, height)?, table(view, end)?);
             put_bars(&bars, |lane| table.get(lane), out);
             Ok(())
         })
     }
 }
 
-fn read_tile(memo: &mut Memo, view: &View, end: u64, height: u32) -> Result<Vec<Bar>, Unavailable> {
+fn read_tile(view: &View, end: u64, height: u32) -> Result<Vec<Bar>, Unavailable> {
     let (page, index) =
         ((end - 1) / PAGE_EPOCHS, tiles_before(((end - 1) % PAGE_EPOCHS) as usize) + height as usize);
     let stored: Arc<[u8]> = if page < view.pages() {
@@ -247,7 +213,7 @@ fn read_tile(memo: &mut Memo, view: &View, end: u64, height: u32) -> Result<Vec<
     } else {
         view.state.market.tiles[index].clone()
     };
-    let table = memo.table(view, end)?;
+    let table = table(view, end)?;
     Ok(read_bars(&mut Reader::new(&stored), |lane| table.get(lane)).expect(GENUINE))
 }
 
