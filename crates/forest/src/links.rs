@@ -28,7 +28,6 @@ pub(crate) struct Link {
     pub ladder: Option<Box<Hung>>,
     /// The digest of the chain before it.
     pub older: Digest,
-    pub segment: Digest,
     pub place: Place,
     /// Where its first bytes are in [`Links::tops`].
     top: Place,
@@ -39,7 +38,8 @@ pub(crate) struct Link {
 /// A segment's ladder, with all that a proof needs which does not climb it.
 #[derive(Clone, Debug)]
 pub(crate) struct Hung {
-    pub ladder: Arc<Ladder>,
+    /// Links that are read from disk have it only if they are for a proof that may climb it.
+    pub ladder: Option<Arc<Ladder>>,
     pub digests: Ladders,
     /// That of the node which hangs it beside the summary's child.
     pub digest: Digest,
@@ -51,6 +51,12 @@ impl Link {
     pub fn prices(&self) -> Prices {
         let Self { bounds: Bounds { price: (low, high), qty: (_, max_qty) }, open, close, .. } = *self;
         Prices { low, high, open, close, max_qty }
+    }
+
+    /// The digest of its segment, which starts with `top`. Few proofs close a segment whose link they open.
+    pub fn segment_digest(&self, top: &[u8]) -> Digest {
+        let (_, root, child) = closed_root(top).expect(GENUINE);
+        root.digest(self.ladder.as_ref().map(|hung| hung.digest).or(child).as_slice())
     }
 }
 
@@ -82,23 +88,27 @@ impl Links {
             let digests = Ladders::default().with(&ladder);
             let child = digests.digest(child.unwrap_or_default());
             digest = sum.digest(&[child]);
-            Box::new(Hung { ladder, digests, digest: child })
+            Box::new(Hung { ladder: Some(ladder), digests, digest: child })
         });
         self.tops.extend_from_slice(segment.root);
         let (bounds, open, close, place) =
             (stats.bounds(), stats.open.price, stats.close.price, segment.place);
-        self.links.push(Link {
-            bounds,
-            open,
-            close,
-            ladder,
-            older,
-            segment: digest,
-            place,
-            top,
-            root_len: top.len,
-        });
+        self.links.push(Link { bounds, open, close, ladder, older, place, top, root_len: top.len });
         EpochLabel::new(epoch).node(Tag::Link).digest(&[older, digest])
+    }
+
+    /// Frees the last link's ladder, and keeps its digests.
+    pub fn drop_ladder(&mut self) {
+        self.links
+            .last_mut()
+            .and_then(|link| link.ladder.as_mut())
+            .into_iter()
+            .for_each(|hung| hung.ladder = None);
+    }
+
+    /// Frees the room for more.
+    pub fn shrink(&mut self) {
+        self.tops = self.tops.clone();
     }
 
     /// Keeps the bytes that follow the last segment's root too.
@@ -119,7 +129,12 @@ impl Links {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.links.capacity() * size_of::<Link>() + self.tops.capacity()
+        let hung = self.links.iter().filter_map(|link| link.ladder.as_deref());
+        let ladder_bytes =
+            |hung: &Hung| size_of::<Hung>() + hung.ladder.as_ref().map_or(0, |ladder| ladder.memory_bytes());
+        self.links.capacity() * size_of::<Link>()
+            + self.tops.capacity()
+            + hung.map(ladder_bytes).sum::<usize>()
     }
 }
 

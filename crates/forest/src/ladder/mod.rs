@@ -20,6 +20,7 @@ pub(crate) use self::extremes::{Fill, put as put_loose};
 pub(crate) use self::rungs::Rungs;
 pub(crate) use self::tally::{PriceTally, QtyTally, tally_loose};
 pub(crate) use self::tree::Ladder;
+use crate::GENUINE;
 
 /// A segment of more trades than this has a ladder by quantity. A smaller one is a single leaf.
 pub(crate) const SEGMENT_TRADES: u64 = 48;
@@ -143,5 +144,28 @@ impl Of {
         let (start, ladder) = (stored.len(), Ladder::new(rungs, stored));
         stored.close_blob(start);
         ladder
+    }
+}
+
+/// A ladder in its lane's list in a page's file.
+#[derive(Clone, Copy)]
+pub(crate) struct Stored<'a> {
+    /// See [`Of::key`].
+    pub key: u8,
+    pub rungs: &'a [u8],
+}
+
+impl<'a> Stored<'a> {
+    /// Those of a list.
+    pub fn each(list: &'a [u8]) -> impl Iterator<Item = Self> {
+        let mut reader = Reader::new(list);
+        std::iter::from_fn(move || {
+            Some(Self { key: reader.byte().ok()?, rungs: reader.blob().expect(GENUINE) })
+        })
+    }
+
+    pub fn build(self) -> Ladder {
+        let rungs = Rungs::read(Axis::ALL[usize::from(self.key & 1)], self.rungs).expect(GENUINE);
+        Ladder::new(&rungs, &mut Vec::new())
     }
 }

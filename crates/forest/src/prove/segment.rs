@@ -9,7 +9,7 @@ use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
 use crate::body::{Place, Segment, closed_root, summarise};
-use crate::ladder::{Of, SEGMENT_TRADES};
+use crate::ladder::{Of, SEGMENT_TRADES, Stored};
 use crate::links::{Hung, Link, Links, chain_base, offsets};
 use crate::store::{PageFile, PageRecord, TradesFile};
 use crate::{GENUINE, Unavailable, View};
@@ -27,17 +27,19 @@ const LARGE_SEGMENT_BYTES: usize = 1024;
 /// A summary's child: its digest and its length.
 type Child = (Digest, usize);
 
-/// Makes the links of a finished page's chain from the roots of its segments.
+/// Makes the links of a finished page's chain from the roots of its segments, and keeps their ladders if a proof `climbs`.
 pub(super) fn read_links(
     view: &View,
     file: &PageFile,
     lane: u32,
     record: &PageRecord<'_>,
+    climbs: bool,
     buffer: &mut Vec<u8>,
 ) -> Result<Links, Unavailable> {
     let page_start = file.header.page * PAGE_EPOCHS;
     let (mut links, mut chain) =
         (Links::with_capacity(record.mask.count_ones() as usize), chain_base(page_start, record.spine));
+    let mut ladders = None;
     for (offset, place) in offsets(record.mask).zip(record.places()) {
         let epoch = page_start + offset as u64;
         let kept = if place.len as usize >= LARGE_SEGMENT_BYTES { TOP_BYTES } else { 0 };
@@ -47,11 +49,21 @@ pub(super) fn read_links(
         let (root, node, child) = closed_root(bytes).expect(GENUINE);
         let stats = summarise(root).expect(GENUINE).total();
         let segment = Segment { name: "", place, digest: node.digest(child.as_slice()), bytes, root };
-        let ladder = (stats.sums.count > SEGMENT_TRADES)
-            .then(|| file.ladder(&view.archive, lane, Of::Segment(offset as u8)));
-        chain = links.push(chain, epoch, &segment, &stats, ladder.transpose()?.flatten().cloned());
+        let mut ladder = None;
+        if stats.sums.count > SEGMENT_TRADES {
+            let list = match &ladders {
+                Some(list) => list,
+                None => ladders.insert(file.stored_ladders(&view.archive, lane)?),
+            };
+            ladder = Stored::each(list).find(|stored| stored.key == Of::Segment(offset as u8).key());
+        }
+        chain = links.push(chain, epoch, &segment, &stats, ladder.map(|stored| Arc::new(stored.build())));
         links.extend_top(&bytes[root.len()..kept.max(root.len())]);
+        if !climbs {
+            links.drop_ladder();
+        }
     }
+    links.shrink();
     Ok(links)
 }
 
@@ -164,7 +176,8 @@ impl<'a> Source<'a> {
             return Ok(false);
         }
         // A ladder is written against its summary.
-        let climbed = (pass.axis(usable, &link.bounds) == Some(Axis::Qty)).then_some(&**ladder);
+        let climbed = (pass.axis(usable, &link.bounds) == Some(Axis::Qty))
+            .then(|| ladder.as_deref().expect("the links were read for a proof that climbs"));
         let climbed = climbed.filter(|ladder| ladder.settles(&pass.plan.filter));
         if climbed.is_some() {
             sum.put(out)

@@ -6,13 +6,13 @@ use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::proof::node::{EpochLabel, NEAR_LINK, Node, PAGE_EPOCHS, SHORT_RANGE};
 use tickproof_core::proof::pass::{Pass, Use};
-use tickproof_core::query::Overlap;
+use tickproof_core::query::{Filter, Overlap};
 use tickproof_core::{Digest, Tag};
 
 use super::segment::{Source, read_links};
 use crate::body::Place;
 use crate::fetch::fetch;
-use crate::ladder::{Ladder, Of, SPAN_HEIGHT};
+use crate::ladder::{Ladder, SPAN_HEIGHT};
 use crate::links::{EMPTY, Link, Links, Strips, offsets};
 use crate::span::{Peak, Span, last_page, split};
 use crate::store::{PageFile, Record};
@@ -217,7 +217,7 @@ impl<'a> Walk<'a> {
         axis: Option<Axis>,
     ) -> Result<Option<&'f Ladder>, Unavailable> {
         let Some(axis) = axis else { return Ok(None) };
-        Ok(file.ladder(&self.view.archive, self.lane, Of::Span(height, axis))?.map(|ladder| &**ladder))
+        file.ladder(&self.view.archive, self.lane, height, axis)
     }
 
     /// Proves the child of the span of `height` over `epochs`.
@@ -272,9 +272,12 @@ impl<'a> Walk<'a> {
         }
         let stored = match view.recent_page(file.header.page) {
             Some(recent) => Stored::Strips(&recent.finished.strips, recent.finished.places.of(lane)),
-            None => Stored::Links(
-                file.links(&view.archive, lane, || read_links(view, file, lane, &record, self.buffer))?,
-            ),
+            None => {
+                // Only an aggregate climbs a segment's ladder, and only if a bound on quantity cuts that.
+                let climbs = !self.pass.plan.lists_trades && self.pass.plan.filter.qty != Filter::ALL.qty;
+                let read = || read_links(view, file, lane, &record, climbs, self.buffer);
+                Stored::Links(file.links(&view.archive, lane, climbs, read)?)
+            }
         };
         let chain = Chain { stored, page_start: epochs.start, spine: &record.spine };
         self.fetch_chain(&chain, record.mask);
@@ -298,8 +301,9 @@ impl<'a> Walk<'a> {
                 self.view.in_memory(epoch).inspect(|signed| fetch(&signed.body.bytes()[opened.range()]));
             }
         }
-        climbed.iter().for_each(|hung| fetch(&*hung.ladder));
-        climbed.iter().for_each(|hung| hung.ladder.fetch());
+        let ladders = climbed.iter().filter_map(|hung| hung.ladder.as_deref());
+        ladders.clone().for_each(fetch);
+        ladders.for_each(Ladder::fetch);
     }
 
     /// Proves the part of a chain that has the segments in `mask` and the digest `digest`.
@@ -316,9 +320,11 @@ impl<'a> Walk<'a> {
             _ => self.put_epoch(Tag::Link, epoch),
         }
         self.chain(chain, older, epochs.start..epoch, &link.older)?;
-        if !self.closes(&(epoch..epoch + 1), &link.segment) {
+        if self.pass.wants(&(epoch..epoch + 1)) {
             self.segment(epoch, link, links.top(link))?;
             self.check_room(epoch + 1);
+        } else {
+            link.segment_digest(links.top(link)).encode(self.out);
         }
         Ok(())
     }

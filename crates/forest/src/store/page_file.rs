@@ -3,8 +3,8 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use rustc_hash::FxHashMap;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
@@ -18,12 +18,12 @@ use super::loaded::Growing;
 use super::record::Record;
 use super::{Archive, FileId, Kind, damaged};
 use crate::Tree;
+use crate::Unavailable;
 use crate::directory::BLOCK_LANES;
 use crate::fetch::fetch;
-use crate::ladder::{Ladder, Of, Rungs};
+use crate::ladder::{Ladder, Of, Stored};
 use crate::links::Links;
 use crate::market::{Tables, tiles_before, tiles_ending};
-use crate::{GENUINE, Unavailable};
 
 /// One entry for the table at the page's start, and one for each epoch.
 const TABLE_ENTRIES: usize = PAGE_EPOCHS as usize + 1;
@@ -154,7 +154,9 @@ pub(crate) struct PageFile {
 #[derive(Debug, Default)]
 struct Loaded {
     record: OnceLock<Box<[u8]>>,
-    links: OnceLock<Box<Links>>,
+    /// Without their segments' ladders, and with them.
+    links: [OnceLock<Box<Links>>; 2],
+    /// Those of its spans.
     ladders: OnceLock<Box<[StoredLadder]>>,
 }
 
@@ -162,7 +164,7 @@ struct Loaded {
 struct StoredLadder {
     key: u8,
     rungs: Box<[u8]>,
-    built: OnceLock<Arc<Ladder>>,
+    built: OnceLock<Box<Ladder>>,
 }
 
 impl Growing for PageFile {
@@ -312,43 +314,55 @@ impl PageFile {
         Ok(Record::new(bytes, self.header.format()))
     }
 
-    /// One of a lane's ladders, if it has that.
-    pub fn ladder(&self, archive: &Archive, lane: u32, of: Of) -> Result<Option<&Arc<Ladder>>, Unavailable> {
-        if self.header.format() == Format::One {
-            return Ok(None);
+    /// All of a lane's ladders, as [`Stored::each`] reads them.
+    pub fn stored_ladders(&self, archive: &Archive, lane: u32) -> Result<Vec<u8>, Unavailable> {
+        match self.header.format() {
+            Format::One => Ok(Vec::new()),
+            Format::Two => self.read(archive, self.find(lane)?.0 + 1),
         }
-        let (entry, loaded) = self.find(lane)?;
-        let all = self.keep(archive, &loaded.ladders, || {
-            let bytes = self.read(archive, entry + 1)?;
-            let mut reader = Reader::new(&bytes);
-            let next = || {
-                Some(StoredLadder {
-                    key: reader.byte().ok()?,
-                    rungs: reader.blob().expect(GENUINE).into(),
-                    built: OnceLock::new(),
-                })
-            };
-            Ok((2 * bytes.len(), std::iter::from_fn(next).collect()))
-        })?;
-        let Some(stored) = all.iter().find(|stored| stored.key == of.key()) else { return Ok(None) };
-        let build = || {
-            let rungs = Rungs::read(Axis::ALL[usize::from(stored.key & 1)], &stored.rungs).expect(GENUINE);
-            let ladder = Ladder::new(&rungs, &mut Vec::new());
-            Ok((ladder.memory_bytes(), Arc::new(ladder)))
-        };
-        self.keep(archive, &stored.built, build).map(Some)
     }
 
-    /// The links of a lane, which `build` makes from the page's bodies the first time.
+    /// The ladder on `axis` of the lane's span of `height` that ends with this page, if it has that.
+    pub fn ladder(
+        &self,
+        archive: &Archive,
+        lane: u32,
+        height: u8,
+        axis: Axis,
+    ) -> Result<Option<&Ladder>, Unavailable> {
+        let all = self.keep(archive, &self.find(lane)?.1.ladders, || {
+            let bytes = self.stored_ladders(archive, lane)?;
+            let spans = Stored::each(&bytes).filter(|stored| stored.key >= Of::Span(0, Axis::Qty).key());
+            let all: Box<[_]> = spans
+                .map(|Stored { key, rungs }| StoredLadder {
+                    key,
+                    rungs: rungs.into(),
+                    built: OnceLock::new(),
+                })
+                .collect();
+            Ok((size_of_val(&*all) + all.iter().map(|stored| stored.rungs.len()).sum::<usize>(), all))
+        })?;
+        let key = Of::Span(height, axis).key();
+        let Some(stored) = all.iter().find(|stored| stored.key == key) else { return Ok(None) };
+        let build = || {
+            let ladder = Stored { key, rungs: &stored.rungs }.build();
+            Ok((ladder.memory_bytes(), Box::new(ladder)))
+        };
+        Ok(Some(self.keep(archive, &stored.built, build)?))
+    }
+
+    /// The links of a lane, which `build` makes from the page's bodies the first time. A busy lane's ladders take
+    /// several times the memory of its links, so they are kept only for a proof that `climbs`.
     pub fn links(
         &self,
         archive: &Archive,
         lane: u32,
+        climbs: bool,
         build: impl FnOnce() -> Result<Links, Unavailable>,
     ) -> Result<&Links, Unavailable> {
-        Ok(self.keep(archive, &self.find(lane)?.1.links, || {
-            build().map(|links| (links.memory_bytes(), Box::new(links)))
-        })?)
+        let [bare, whole] = &self.find(lane)?.1.links;
+        let cell = if climbs || whole.get().is_some() { whole } else { bare };
+        Ok(self.keep(archive, cell, || build().map(|links| (links.memory_bytes(), Box::new(links))))?)
     }
 
     /// Where an entry is in the file.
