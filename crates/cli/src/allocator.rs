@@ -13,6 +13,15 @@ const MANY_LANES: u32 = 50_000;
 /// mimalloc's value for using huge pages, and splitting one to give a part of it back.
 const SPLIT_HUGE_PAGES: std::ffi::c_long = 1;
 
+/// mimalloc gives back all free memory at four times this interval.
+const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
+
+/// Keeps free memory for a minute. What a page's end frees is needed again at the next, and by default the kernel would
+/// take it back and zero it in between: see `journal/relay-memory.md`.
+pub fn start() {
+    option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
+}
+
 /// Lets huge pages be split once a feed has listed many symbols. Listing scatters what lasts among what is soon freed,
 /// so whole pages would keep two thirds more memory. Until then they stay whole, for their speed: see `journal/packs.md`.
 pub fn suit(view: &View) {

@@ -33,6 +33,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    allocator::start();
     let cli = Cli::parse();
     tickproof_lab::cluster::lifeline::hold();
     exit::report(logging::start(&cli.logging).and_then(|()| cli.command.run()))
