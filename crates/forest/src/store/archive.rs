@@ -315,6 +315,7 @@ impl Archive {
 
     /// Deletes what is past the retention now that `pages` pages are finished.
     pub(crate) fn expire(&self, pages: u64) {
+        self.loaded.age();
         let mut shelf = self.shelf.lock();
         shelf.pages = pages;
         // This page has just left memory, and its write may have failed.
