@@ -214,34 +214,39 @@ impl Sender {
         (self.epoch_ns + BEAT_AFTER).min(SECOND)
     }
 
-    /// Sends a train of pieces or a frame of an epoch, to the follower whose turn it is.
+    /// Sends a train of pieces or a frame of an epoch to each follower of the most urgent kind that is ready, by turns.
+    /// A search for each train would let followers that claim a slow path, and so get short trains, take the thread.
     fn transmit(&mut self, line: &mut Line, now: Nanos) {
         let homes = self.links.values().filter(|link| link.rank == Rank::Home).count();
         line.owe(homes, self.bytes_per_s());
-        let (mut best, mut wake_at, free_at) =
-            (None, NEVER, [Class::First, Class::Owed, Class::Lesser].map(|class| line.free_at(class)));
-        for (key, link) in &mut self.links {
+        let free_at = [Class::First, Class::Owed, Class::Lesser].map(|class| line.free_at(class));
+        let mut ready = Vec::new();
+        self.wake_at = NEVER;
+        for link in self.links.values_mut() {
             let Some((label, pace)) = link.due(&self.recent, self.epoch_ns, now) else { continue };
-            let class = link.class();
-            let ready_at = link.pace.ready_at(pace, 0.0).max(free_at[class as usize]);
-            // First copies go one after another, which brings them sooner on average than side by side.
-            let turn =
-                (class, link.rank == Rank::Stranger, (class != Class::First).then_some(link.turn), *key);
-            if ready_at > now {
-                wake_at = wake_at.min(ready_at);
-            } else if best.is_none_or(|(best, _, _, _)| turn < best) {
-                best = Some((turn, class, label, pace));
+            match link.pace.ready_at(pace, 0.0).max(free_at[link.class() as usize]) {
+                at if at > now => self.wake_at = self.wake_at.min(at),
+                _ => ready.push(((link.class(), link.rank == Rank::Stranger), link, label, pace)),
             }
         }
-        self.wake_at = wake_at;
-        let Some(((.., key), class, label, pace)) = best else { return };
-        let link = self.links.get_mut(&key).expect("it was just seen");
-        let (bytes, streamed) = link.transmit(label, pace, &mut self.outputs);
-        self.stats.streamed += u64::from(streamed);
-        line.spend(class, bytes, now);
-        link.pace.spend(pace, bytes as f64, now);
-        self.turns += 1;
-        (link.first, link.owed) = (link.first.saturating_sub(bytes), link.owed.saturating_sub(bytes));
-        link.turn = self.turns;
+        let Some(kind @ (class, _)) = ready.iter().map(|ready| ready.0).min() else { return };
+        ready.retain(|ready| ready.0 == kind);
+        if class == Class::First {
+            // First copies go one after another, which brings them sooner on average than side by side.
+            ready.truncate(1);
+        }
+        ready.sort_by_key(|(_, link, ..)| link.turn);
+        for (_, link, label, pace) in ready {
+            let (bytes, streamed) = link.transmit(label, pace, &mut self.outputs);
+            self.stats.streamed += u64::from(streamed);
+            line.spend(class, bytes, now);
+            link.pace.spend(pace, bytes as f64, now);
+            (link.first, link.owed) = (link.first.saturating_sub(bytes), link.owed.saturating_sub(bytes));
+            self.turns += 1;
+            link.turn = self.turns;
+            if line.free_at(class) > now {
+                break;
+            }
+        }
     }
 }
