@@ -24,7 +24,9 @@ pub fn start() {
 
 /// Lets huge pages be split once a feed has listed many symbols. Listing scatters what lasts among what is soon freed,
 /// so whole pages would keep two thirds more memory. Until then they stay whole, for their speed: see `journal/packs.md`.
+/// Also keeps [room](crate::headroom) for a burst.
 pub fn suit(view: &View) {
+    crate::headroom::keep_for(view);
     if view.latest().is_some_and(|latest| latest.head.head.lanes > MANY_LANES) {
         option_set(sys::mi_option_allow_thp, SPLIT_HUGE_PAGES);
     }

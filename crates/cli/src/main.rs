@@ -7,6 +7,7 @@ mod allocator;
 mod commands;
 mod connect;
 mod exit;
+mod headroom;
 mod listen;
 mod logging;
 mod once;
