@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Keyring};
-use tickproof_forest::{FileId, Unavailable};
+use tickproof_forest::FileId;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
+use crate::holding::{Holding, own_holding};
 use crate::member::{Member, NodeId};
 use crate::replica::page_end;
 use crate::shared::Shared;
@@ -47,7 +48,7 @@ pub(crate) enum Order {
     CopyLog,
     /// Answered by the signed relay list's serial and file, if there is one.
     CopyRelays,
-    /// An encoded [`FileId`]. Answered by that history file, or by `None` if it has expired.
+    /// An encoded [`FileId`]. Answered by the node's [`Holding`] of that file.
     CopyFile(Vec<u8>),
     /// Answered by the digest of that epoch's signed head, if the node has it.
     CopyHead(Epoch),
@@ -59,7 +60,7 @@ pub(crate) enum Order {
 pub(crate) enum Answer {
     Status(Box<NodeStatus>),
     Log(Bytes),
-    File(Option<Bytes>),
+    File(Holding),
     Relays(Option<(u64, Vec<u8>)>),
     Head(Option<[u8; 32]>),
 }
@@ -175,11 +176,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
             return Ok(Answer::Head(shared.outlet.signed_head(epoch).await.map(|head| head.0)));
         }
         Order::CopyFile(id) => {
-            let (id, view) = (FileId::from_bytes(&id)?, shared.outlet.view().context("starting")?);
-            return match spawn_blocking(move || view.archive().export(id)).await? {
-                Err(Unavailable::Expired) => Ok(Answer::File(None)),
-                exported => Ok(Answer::File(Some(exported?.into()))),
-            };
+            return own_holding(&shared.outlet, FileId::from_bytes(&id)?).await.map(Answer::File);
         }
     }
     Ok(Answer::Status(NodeStatus::of(shared).into()))

@@ -4,6 +4,7 @@
 //! no secret in the clear. What was signed after it is taken back from relays when the restored nodes start (`history`).
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -20,6 +21,7 @@ use crate::admin::Order;
 use crate::command::Command;
 use crate::consensus::{Folder, LogCopy};
 use crate::files::NodeFile;
+use crate::holding::{Holder, Holding, seek};
 use crate::host::RealHost;
 use crate::operator::{Operator, OrderLink};
 use crate::replica::checkpoint_in;
@@ -35,7 +37,7 @@ const KEPT_LOG: &str = "log-until-";
 pub struct Copied {
     /// History files copied this time.
     pub files: u64,
-    /// Those that have not expired, and of which there was no sound copy.
+    /// Those of which there was no sound copy, unless every member said that they have expired.
     pub missing_files: u64,
     /// Where the folder's earlier log was put, since it may hold trades that nothing else there does.
     pub kept_log: Option<PathBuf>,
@@ -101,7 +103,7 @@ impl Operator {
         let tail = earlier.as_ref().map(|log| Tail::of(log, &feed)).transpose()?.flatten();
         let earlier = earlier.map(|log| checkpoint_in(&log.image)).transpose()?.flatten();
 
-        let mut nodes = self.links_to_serving_nodes().await?;
+        let mut nodes = self.links_to_members().await?;
         let log: Bytes = nodes.last_mut().context("there is no leader")?.ask(&Order::CopyLog).await?;
         let copy = LogCopy::from_bytes(&feed.id.0, &log)?;
         let mut is_covered = false;
@@ -155,50 +157,43 @@ fn sync_files(dir: &Path) -> io::Result<()> {
     RealDisk.sync_folder(dir)
 }
 
+impl Holder for OrderLink<'_> {
+    async fn holding(&mut self, id: FileId) -> Result<Holding> {
+        self.ask(&Order::CopyFile(id.to_bytes())).await
+    }
+}
+
 /// Asks the nodes in turn for each file that the archive lacks, and checks it against the view's head, or across a gap
 /// against the file at its edge.
 async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>]) -> Result<Copied> {
     let (mut copied, mut expired) = (Copied::default(), BTreeSet::new());
-    // Files that a silent node may have. They are no gap, so nothing before them is taken on a member's word.
+    // Files that some member may have. They are no gap, so nothing before them is taken on a member's word.
     let mut unsure = BTreeSet::new();
     // They come newest first, so whatever follows an expired one of its kind has expired too.
-    'files: for id in view.archive().missing(view) {
+    for id in view.archive().missing(view) {
         if expired.contains(&id.kind) {
             continue;
         }
         if unsure.contains(&id.prover()) {
             unsure.insert(id);
-            copied.missing_files += 1;
             continue;
         }
-        let mut denials = 0;
-        for node in nodes.iter_mut() {
-            match node.ask::<Option<Bytes>>(&Order::CopyFile(id.to_bytes())).await {
-                Ok(Some(bytes)) => match view.archive().import_from_member(view, id, &bytes) {
-                    Ok(()) => {
-                        copied.files += 1;
-                        continue 'files;
-                    }
-                    Err(ForestError::Io(error)) => {
-                        return Err(error).with_context(|| format!("cannot store {id}"));
-                    }
-                    Err(_) => {}
-                },
-                Ok(None) => denials += 1,
-                Err(_) => {}
+        // A copy that cannot be stored ends the search, and the backup with it.
+        let import = |bytes: Bytes| match view.archive().import_from_member(view, id, &bytes) {
+            Err(ForestError::Io(error)) => Ok(Err(error)),
+            checked => Ok(Ok(checked?)),
+        };
+        match seek(nodes, id, |bytes| ready(import(bytes))).await {
+            Ok(Holding::Has(stored)) => {
+                stored.with_context(|| format!("cannot store {id}"))?;
+                copied.files += 1;
             }
-        }
-        if !nodes.iter().all(OrderLink::has_answered) {
-            unsure.insert(id);
-        }
-        // What has expired at one node may still be at a silent one.
-        if denials == 0 || unsure.contains(&id) {
-            copied.missing_files += 1;
-        }
-        if denials > 0 {
-            expired.insert(id.kind);
+            Ok(Holding::Expired) => _ = expired.insert(id.kind),
+            Ok(Holding::Lacks) => copied.missing_files += 1,
+            Err(_) => _ = unsure.insert(id),
         }
     }
+    copied.missing_files += unsure.len() as u64;
     Ok(copied)
 }
 

@@ -4,7 +4,8 @@
 //! after a restore from a backup older than the relays' history. A member takes the files at a gap's edge from another
 //! member, over their authenticated link. Those prove all earlier ones, which come from the feed as usual.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tickproof_protocol::Backoff;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::holding::{Holder, Holding, own_holding, seek};
 use crate::member::{Member, NodeId};
 use crate::outlet::Outlet;
 use crate::peer::{GREETING_TIME, Peer, Service};
@@ -37,17 +39,34 @@ const FILE_TIME: Duration = Duration::from_secs(100);
 pub(crate) enum Question {
     /// Answered by the encoded list of the files that it holds without their provers.
     Stranded,
-    /// Answered by the file, or by nothing if it lacks that.
+    /// Answered by its [`Holding`] of that file.
     File(Vec<u8>),
 }
 
-pub(crate) async fn answer(outlet: &Outlet, question: Question) -> Result<Bytes> {
-    let view = outlet.view().context("starting")?;
-    let read = move || match question {
-        Question::Stranded => Ok(view.archive().stranded(&view).to_bytes().into()),
-        Question::File(id) => Ok(view.archive().export(FileId::from_bytes(&id)?).unwrap_or_default().into()),
-    };
-    spawn_blocking(read).await?
+/// Sent as the value inside, since the asker knows its type.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(crate) enum Answer {
+    Stranded(Bytes),
+    File(Holding),
+}
+
+pub(crate) async fn answer(outlet: &Outlet, question: Question) -> Result<Answer> {
+    match question {
+        Question::Stranded => {
+            let view = outlet.view().context("starting")?;
+            let list = spawn_blocking(move || view.archive().stranded(&view).to_bytes()).await?;
+            Ok(Answer::Stranded(list.into()))
+        }
+        Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
+    }
+}
+
+impl Holder for Peer {
+    async fn holding(&mut self, id: FileId) -> Result<Holding> {
+        let holding = self.call(&Question::File(id.to_bytes()), FILE_TIME).await;
+        holding.with_context(|| format!("exchange-{}", self.id))
+    }
 }
 
 /// Keeps the node's history complete, from whoever the other members are and the operator's own relays, and failing them
@@ -77,19 +96,13 @@ async fn bridge(Shared { outlet, dialer, .. }: &Shared, others: &BTreeMap<NodeId
             continue;
         };
         looks = looks.saturating_add(1);
-        let peers = others.iter().map(|(id, member)| dialer.peer(*id, member, Service::Gaps));
-        let answers = join_all(peers.map(|mut peer| async {
-            let list: Bytes = peer.call(&Question::Stranded, GREETING_TIME).await.ok()?;
-            Some((peer, Vec::<FileId>::from_bytes(&list).ok()?))
-        }));
-        let (mut peers, lists): (Vec<_>, Vec<_>) = answers.await.into_iter().flatten().unzip();
+        let mut peers =
+            Vec::from_iter(others.iter().map(|(id, member)| dialer.peer(*id, member, Service::Gaps)));
         let mut has_taken = false;
-        for (holder, list) in lists.into_iter().enumerate() {
-            for id in list {
-                match take(&view, id, &mut peers, holder).await {
-                    Ok(taken) => has_taken |= taken,
-                    Err(error) => tracing::warn!(%id, "cannot copy a file from before a gap: {error:#}"),
-                }
+        for id in stranded(&mut peers).await {
+            match take(&view, id, &mut peers).await {
+                Ok(taken) => has_taken |= taken,
+                Err(error) => tracing::warn!(%id, "cannot copy a file from before a gap: {error:#}"),
             }
         }
         if has_taken {
@@ -98,25 +111,29 @@ async fn bridge(Shared { outlet, dialer, .. }: &Shared, others: &BTreeMap<NodeId
     }
 }
 
-/// Stores the `holder`'s copy of a file, unless this node has it, keeps none so old, or can get a proof of it.
-async fn take(view: &Arc<View>, id: FileId, peers: &mut [Peer], holder: usize) -> Result<bool> {
+/// The files that any of the members who answer holds without their provers.
+async fn stranded(peers: &mut [Peer]) -> BTreeSet<FileId> {
+    let lists = peers.iter_mut().map(|peer| peer.call::<Bytes>(&Question::Stranded, GREETING_TIME));
+    join_all(lists).await.into_iter().flatten().flat_map(|list| Vec::from_bytes(&list)).flatten().collect()
+}
+
+/// Stores a member's copy of a file, unless this node has it, keeps none so old, or can get a proof of it.
+async fn take(view: &Arc<View>, id: FileId, peers: &mut [Peer]) -> Result<bool> {
     let archive = view.archive();
     if archive.has(id) || archive.has(id.prover()) || id.page < archive.oldest(id.kind) {
         return Ok(false);
     }
     // A member that is only catching up has gaps too, and its old files may be of a history that was given up.
-    // One that fails to answer has not said that it lacks the proof, so the next look asks again.
-    for peer in peers.iter_mut() {
-        if !fetch(peer, id.prover()).await?.is_empty() {
-            return Ok(false);
-        }
+    if seek(peers, id.prover(), |_| ready(Ok(()))).await? == Holding::Has(()) {
+        return Ok(false);
     }
-    let (bytes, view) = (fetch(&mut peers[holder], id).await?, view.clone());
-    spawn_blocking(move || view.archive().import_from_member(&view, id, &bytes)).await??;
-    tracing::info!(%id, from = peers[holder].id, "copied a file from before a gap, on a member's word");
-    Ok(true)
-}
-
-async fn fetch(peer: &mut Peer, id: FileId) -> Result<Bytes> {
-    peer.call(&Question::File(id.to_bytes()), FILE_TIME).await
+    let import = |bytes: Bytes| {
+        let view = view.clone();
+        async move { Ok(spawn_blocking(move || view.archive().import_from_member(&view, id, &bytes)).await??) }
+    };
+    let is_taken = seek(peers, id, import).await? == Holding::Has(());
+    if is_taken {
+        tracing::info!(%id, "copied a file from before a gap, on a member's word");
+    }
+    Ok(is_taken)
 }

@@ -18,6 +18,7 @@ mod files;
 mod gaps;
 mod halt;
 mod history;
+mod holding;
 mod host;
 mod ingest;
 mod init;

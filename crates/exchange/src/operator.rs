@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tickproof_core::{Epoch, Feed, FeedFile, RootKey};
@@ -29,6 +29,9 @@ const ORDER_TIME: Duration = Duration::from_secs(600);
 
 /// How long a new member may go without fetching a file of history.
 const FETCH_TIME: Duration = Duration::from_secs(120);
+
+/// A member that is to leave, and has not served for this long, has no history to hand over.
+const GONE_TIME: Duration = Duration::from_secs(10);
 
 /// How long the next snapshot may take: a page of the longest epochs, and an election.
 const SETTLE_TIME: Duration = Duration::from_secs(60);
@@ -136,7 +139,7 @@ impl Operator {
         self.file.members.insert(new, member.clone());
         let address = member.address.clone();
         self.tell_leader(&Order::AdmitMember { old, new, member }).await?;
-        self.wait_for_history(new).await?;
+        self.wait_for_history(new, Some(old)).await?;
         self.tell_leader(&Order::ReplaceMember { old, new }).await?;
         self.wait_until_settled(old, &address).await?;
         let left = self.file.members.remove(&old);
@@ -151,7 +154,8 @@ impl Operator {
             {
                 feed.upstreams = members;
             }
-        })
+        })?;
+        self.wait_for_history(new, None).await
     }
 
     /// Repeats `order` to whoever leads, for as long as an election may take.
@@ -171,15 +175,20 @@ impl Operator {
     }
 
     /// Waits until `new` lacks no more files than the most complete member. A snapshot holds no trades, so
-    /// until then the member that is to leave may have the only copy of some.
-    async fn wait_for_history(&self, new: NodeId) -> Result<()> {
-        let (mut fewest, mut progressed) = (u64::MAX, Instant::now());
+    /// until then the member that is to leave may have the only copy of some. If that one is gone the wait ends
+    /// early, since no file crosses a gap while a member is silent.
+    async fn wait_for_history(&self, new: NodeId, leaving: Option<NodeId>) -> Result<()> {
+        let (mut fewest, mut progressed, mut leaver_served) = (u64::MAX, Instant::now(), Instant::now());
         while progressed.elapsed() < FETCH_TIME {
             let statuses = self.status().await.into_iter().filter_map(|(_, status)| status.ok());
             let (own, others): (Vec<_>, Vec<_>) =
                 statuses.filter(|status| status.serving).partition(|status| status.id == new);
             let missing = own.first().map_or(u64::MAX, |status| status.missing_files);
-            if missing <= others.iter().map(|status| status.missing_files).min().unwrap_or(0) {
+            if others.iter().any(|status| Some(status.id) == leaving) {
+                leaver_served = Instant::now();
+            }
+            let is_gone = leaving.is_some() && !own.is_empty() && leaver_served.elapsed() > GONE_TIME;
+            if is_gone || missing <= others.iter().map(|status| status.missing_files).min().unwrap_or(0) {
                 return Ok(());
             }
             if missing < fewest {
@@ -188,8 +197,8 @@ impl Operator {
             sleep(POLL).await;
         }
         bail!(
-            "exchange-{new} is not getting the history, so nothing was replaced; check that it serves, \
-             reaches the other members' feeds and has their retention_s"
+            "exchange-{new} is not getting the history; check that every member serves, and that it reaches their \
+             feeds and has their retention_s, and then repeat this"
         )
     }
 
@@ -245,18 +254,23 @@ impl Operator {
         bail!("the exchange has no leader; `tickproof status` says what each node waits for")
     }
 
-    /// The leader comes last.
-    pub(crate) async fn links_to_serving_nodes(&self) -> Result<Vec<OrderLink<'_>>> {
-        let (leader, _) = self.wait_for_leader().await?;
-        let serves = |(address, status): (_, Result<NodeStatus>)| status.ok()?.serving.then_some(address);
-        let others = self.status().await.into_iter().filter_map(serves).filter(|address| *address != leader);
-        let addresses = others.chain([leader.clone()]);
-        Ok(addresses.map(|address| OrderLink { caller: &self.caller, address, link: None }).collect())
+    /// One for each member that the leader knows of, and the leader's last. Those that do not serve are not asked.
+    pub(crate) async fn links_to_members(&self) -> Result<Vec<OrderLink<'_>>> {
+        let (leader, mut status) = self.wait_for_leader().await?;
+        status.members.remove(&status.id);
+        let others = status.members.values().map(|member| async {
+            let status = self.send(&member.address, &Order::Status, GREETING_TIME).await;
+            OrderLink { is_silent: !status.is_ok_and(|status| status.serving), ..self.link(&member.address) }
+        });
+        Ok(join_all(others).await.into_iter().chain([self.link(&leader)]).collect())
+    }
+
+    fn link(&self, address: &str) -> OrderLink<'_> {
+        OrderLink { caller: &self.caller, address: address.into(), link: None, is_silent: false }
     }
 
     async fn send(&self, address: &str, order: &Order, limit: Duration) -> Result<NodeStatus> {
-        let mut link = OrderLink { caller: &self.caller, address: address.into(), link: None };
-        timeout(limit, link.ask(order)).await.context("no answer in time")?
+        timeout(limit, self.link(address).ask(order)).await.context("no answer in time")?
     }
 }
 
@@ -265,15 +279,14 @@ pub(crate) struct OrderLink<'a> {
     caller: &'a Caller,
     address: String,
     link: Option<Link>,
+    /// Whether the node has failed to answer, after which it is not waited for again.
+    is_silent: bool,
 }
 
 impl OrderLink<'_> {
-    /// Whether the node answered the last order, if only by a refusal.
-    pub(crate) fn has_answered(&self) -> bool {
-        self.link.is_some()
-    }
-
     pub(crate) async fn ask<T: DeserializeOwned>(&mut self, order: &Order) -> Result<T> {
+        ensure!(!self.is_silent, "{} does not serve", self.address);
+        self.is_silent = true;
         let mut link = match self.link.take() {
             Some(link) => link,
             None => {
@@ -285,7 +298,7 @@ impl OrderLink<'_> {
         link.outgoing.send(order).await?;
         let answer = timeout(ORDER_TIME, link.incoming.receive()).await.context("no answer in time")?;
         let answer: Result<T, String> = answer?;
-        self.link = Some(link);
+        (self.link, self.is_silent) = (Some(link), false);
         answer.map_err(|refusal| anyhow!(refusal))
     }
 }

@@ -1,6 +1,6 @@
 //! The node's TLS port: authenticates each caller, and serves it as what it proved to be.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tickproof_publisher::link::{Connection, Link, Outgoing};
 use tickproof_publisher::tls::{Answerer, Identity};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -26,11 +27,11 @@ use crate::{admin, gaps, ingest, nonce_roots};
 /// nothing cannot keep members out.
 const MAX_HANDSHAKES: usize = 512;
 
-/// No publisher is let in beyond this many connections, which is well within a process's open files.
+/// Only members and the operator are let in beyond this many connections, which is well within a process's open files.
 const MAX_CONNECTIONS: usize = 4096;
 
-/// Those of one certificate, revoked or not: as many as it may have streams, and as many again that are turned away.
-const MAX_PUBLISHER_CONNECTIONS: usize = 2 * MAX_LIVE_STREAMS;
+/// Those of any other certificate, revoked or not: a publisher's streams, and as many again that are turned away.
+const MAX_CONNECTIONS_EACH: usize = 2 * MAX_LIVE_STREAMS;
 
 /// A member's connection that is idle for this long is closed.
 const IDLE_TIME: Duration = Duration::from_secs(3600);
@@ -38,9 +39,7 @@ const IDLE_TIME: Duration = Duration::from_secs(3600);
 pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer: Answerer) {
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
     let (mut recent, mut outdated) = (VecDeque::new(), BTreeSet::new());
-    let mut publishers = BTreeMap::<u64, Arc<()>>::new();
-    // Members that have been replaced count as one more publisher.
-    let replaced = Arc::new(());
+    let mut seats = HashMap::<Identity, Arc<Semaphore>>::new();
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
@@ -59,17 +58,10 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
             },
             Some(finished) = handshakes.join_next() => match finished {
                 Ok(Ok((_, Ok((identity, link))))) => {
-                    let counted = match identity {
-                        Identity::Publisher(id) => Some(publishers.entry(id).or_default().clone()),
-                        Identity::Node(id) if shared.ledger.lock().is_retired(id) => Some(replaced.clone()),
-                        Identity::Node(_) | Identity::Operator => None,
-                    };
-                    // The map holds one more.
-                    let is_too_many = |counted: &Arc<()>| {
-                        Arc::strong_count(counted) > MAX_PUBLISHER_CONNECTIONS + 1 || connections.len() >= MAX_CONNECTIONS
-                    };
-                    if !counted.as_ref().is_some_and(is_too_many) {
-                        connections.spawn(serve(shared.clone(), identity, link).map(|()| drop(counted)));
+                    let own = seats.entry(identity).or_insert_with(|| Semaphore::new(MAX_CONNECTIONS_EACH).into());
+                    let seat = own.clone().try_acquire_owned();
+                    if is_trusted(&shared, identity) || (seat.is_ok() && connections.len() < MAX_CONNECTIONS) {
+                        connections.spawn(serve(shared.clone(), identity, link).map(|()| drop(seat)));
                     }
                 }
                 Ok(Ok((from, Err(error)))) if error.kind() == io::ErrorKind::Unsupported => {
@@ -86,6 +78,15 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
     }
 }
 
+/// Whether it is exempt from a publisher's limits, as a member is until it has been replaced.
+fn is_trusted(shared: &Shared, identity: Identity) -> bool {
+    match identity {
+        Identity::Node(id) => !shared.ledger.lock().is_retired(id),
+        Identity::Publisher(_) => false,
+        Identity::Operator => true,
+    }
+}
+
 async fn serve(shared: Arc<Shared>, identity: Identity, link: Link) {
     match identity {
         Identity::Node(id) => drop(serve_member(&shared, id, link).await),
@@ -96,7 +97,7 @@ async fn serve(shared: Arc<Shared>, identity: Identity, link: Link) {
 
 async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Result<()> {
     let service = timeout(2 * SPARE_LIFE, link.incoming.receive()).await??;
-    if !shared.ledger.lock().is_retired(from) {
+    if is_trusted(shared, Identity::Node(from)) {
         link.incoming.allow(MAX_MESSAGE_BYTES);
     }
     match service {

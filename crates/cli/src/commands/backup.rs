@@ -28,7 +28,7 @@ pub async fn run(Args { operator, to }: Args) -> Result<()> {
     }
     ensure!(
         missing_files == 0,
-        "it lacks {missing_files} files that no member could give; repeat this later"
+        "it lacks {missing_files} files that no member could give; repeat this when every member serves"
     );
     Ok(())
 }

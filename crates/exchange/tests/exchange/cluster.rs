@@ -1,6 +1,7 @@
 //! An exchange in this process. Each node has one thread for its tasks, so that it can be paused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
 use tickproof_core::FeedFile;
 use tickproof_exchange::{Node, NodeAddresses, NodeFile, NodeId, NodeStatus, Operator, Options, Topology};
-use tickproof_forest::{FileId, Forest, Retention};
+use tickproof_forest::{Archive, FileId, Forest, Retention};
 use tickproof_publisher::{Ack, Acks, Publisher, PublisherFile, Start};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
@@ -120,15 +121,37 @@ impl Cluster {
         self.node_file(id).data_dir
     }
 
-    /// The history files on a node's disk, with their contents. It may be running.
-    pub fn history(&self, id: NodeId) -> BTreeMap<FileId, Vec<u8>> {
+    /// Reads a copy of a node's archive. The node may be running.
+    fn read_archive<T>(&self, id: NodeId, read: impl FnOnce(&Archive) -> T) -> T {
         let (from, copy) = (self.data_dir(id).join("forest"), TempDir::new().unwrap());
         for entry in fs::read_dir(from).into_iter().flatten().flatten() {
             // A draft may be gone by now.
             fs::copy(entry.path(), copy.path().join(entry.file_name())).ok();
         }
-        let forest = Forest::create(&copy, self.feed_file().feed, Retention::FOR_EVER).unwrap();
-        forest.archive().files().filter_map(|id| Some((id, forest.archive().export(id).ok()?))).collect()
+        read(Forest::create(&copy, self.feed_file().feed, Retention::FOR_EVER).unwrap().archive())
+    }
+
+    /// The history files on a node's disk, with their contents.
+    pub fn history(&self, id: NodeId) -> BTreeMap<FileId, Vec<u8>> {
+        self.read_archive(id, |archive| {
+            archive.files().filter_map(|id| Some((id, archive.export(id).ok()?))).collect()
+        })
+    }
+
+    /// Overwrites one of them with zeros, which the node finds when it next reads that file.
+    pub fn damage(&self, id: NodeId, file: FileId) {
+        // Opening the copy moves its files to new packs, so the original is found by its bytes.
+        let stored = self.read_archive(id, |archive| {
+            let (path, range) = archive.place(file).unwrap();
+            fs::read(path).unwrap()[range.start as usize..range.end as usize].to_vec()
+        });
+        let find = |entry: fs::DirEntry| {
+            let at = fs::read(entry.path()).ok()?.windows(stored.len()).position(|bytes| bytes == stored)?;
+            Some((entry.path(), at as u64))
+        };
+        let (pack, at) =
+            fs::read_dir(self.data_dir(id).join("forest")).unwrap().flatten().find_map(find).unwrap();
+        fs::File::options().write(true).open(pack).unwrap().write_all_at(&vec![0; stored.len()], at).unwrap();
     }
 
     pub fn feed_file(&self) -> FeedFile {

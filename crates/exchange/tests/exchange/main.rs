@@ -6,6 +6,7 @@ mod clocks;
 mod cluster;
 mod disks;
 mod failover;
+mod gaps;
 mod machine;
 mod nonces;
 mod operations;

@@ -1,10 +1,14 @@
 //! A disk is lost during or after a member's replacement.
 
 use std::sync::mpsc::{Receiver, channel};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
+use tickproof_core::Nonce;
 use tickproof_exchange::NodeId;
+use tickproof_publisher::link::{Link, connect_tcp};
+use tickproof_publisher::tls::{Caller, Identity};
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, PATIENCE, QUIET, eventually, fresh_addresses};
 use crate::machine::names;
@@ -152,4 +156,43 @@ fn a_member_cannot_take_the_place_of_another() {
     let replaced = cluster.runtime.block_on(cluster.operator().replace_member(1, 2));
     assert!(replaced.unwrap_err().to_string().contains("would change the number of members"));
     assert_eq!(cluster.status(0).members.len(), 3);
+}
+
+/// Its certificate still passes the handshake, and its machine may have been broken into.
+#[test]
+fn a_replaced_member_has_a_publishers_limits() {
+    /// The number of the service whose requests are lists of nonce roots.
+    const NONCE_ROOTS: u8 = 3;
+    let mut cluster = Cluster::start(1);
+    let mut operator = cluster.operator();
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(1);
+    cluster.runtime.block_on(operator.replace_member(0, 1)).unwrap();
+    cluster.stop(0);
+    let file = fs::read_to_string(cluster.dir.path().join("exchange-0/node.toml")).unwrap();
+    let credentials = file.parse::<toml::Table>().unwrap()["tls"].clone().try_into().unwrap();
+    let caller = Caller::new(&credentials, Identity::Node(0)).unwrap();
+    let call = || async {
+        caller.call(connect_tcp(&cluster.machines[&1].address).await.unwrap(), None).await.unwrap()
+    };
+    let answer_to = |roots: usize| async move {
+        let mut link = call().await;
+        link.outgoing.send(&NONCE_ROOTS).await.ok()?;
+        link.outgoing.send(&vec![Nonce::default(); roots]).await.ok()?;
+        link.incoming.receive::<Result<(), String>>().await.ok()
+    };
+    cluster.runtime.block_on(async {
+        assert_eq!(answer_to(1).await, Some(Err("exchange-0 has been replaced".into())));
+        assert_eq!(answer_to(1 << 15).await, None, "it read a message of 2 MiB");
+
+        let mut links = Vec::<Link>::new();
+        for _ in 0..200 {
+            links.push(call().await);
+        }
+        let is_open =
+            async |link: &mut Link, limit| timeout(limit, link.incoming.receive::<()>()).await.is_err();
+        assert!(!is_open(&mut links[199], PATIENCE / 2).await, "it kept 200 connections");
+        assert!(is_open(&mut links[0], QUIET).await);
+    });
+    cluster.finish(0);
 }

@@ -105,6 +105,12 @@ impl Archive {
         ids
     }
 
+    /// Whether a file is among those.
+    pub fn is_missing(&self, view: &View, id: FileId) -> bool {
+        let is_due = (self.oldest(id.kind)..view.pages()).contains(&id.page);
+        is_due && view.recent_page(id.page).is_none() && !self.has(id)
+    }
+
     /// The files that it holds without their [provers](FileId::prover), which are those before a gap.
     pub fn stranded(&self, view: &View) -> Vec<FileId> {
         let missing = self.missing(view);

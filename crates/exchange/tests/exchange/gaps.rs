@@ -1,0 +1,125 @@
+//! A file is taken on a member's word, or given up as expired, only once every member has said what it holds.
+
+use std::collections::BTreeSet;
+use std::{fs, thread};
+
+use tickproof_exchange::NodeId;
+use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
+
+use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
+
+const FIRST_PAGE: FileId = FileId { kind: Kind::Page, page: 0 };
+const NEW: NodeId = 3;
+
+/// Until the first pages have left every node's memory, and any retention of a second.
+fn wait_for_old_pages(cluster: &Cluster) {
+    eventually("pages end", || {
+        (0..3).all(|id| cluster.status(id).next_epoch > 8 * PAGE_EPOCHS).then_some(())
+    });
+}
+
+/// The last of the three members is dead, and it alone has the proof of the first page.
+fn with_a_proof_at_one_member() -> (Cluster, [NodeId; 3]) {
+    let mut cluster = Cluster::start(3);
+    wait_for_old_pages(&cluster);
+    let roles @ [leader, other, keeper] = cluster.roles();
+    cluster.kill(&[keeper]);
+    [leader, other].into_iter().for_each(|id| cluster.damage(id, FIRST_PAGE.prover()));
+    (cluster, roles)
+}
+
+/// Starts a member that takes calls and makes none, so it stays starting until it is [released](release).
+fn restart_refusing(cluster: &mut Cluster, id: NodeId) {
+    *cluster.machines[&id].muzzle.lock() = Some(Box::new(|| true));
+    cluster.restart(id);
+}
+
+fn release(cluster: &Cluster, id: NodeId) {
+    *cluster.machines[&id].muzzle.lock() = None;
+    cluster.wait_until_all_serve();
+}
+
+fn start_successor(cluster: &mut Cluster) {
+    cluster.runtime.block_on(cluster.operator().prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(NEW);
+}
+
+/// Backs up into one folder. Returns how many files it reports missing, and those that it holds.
+fn back_up(cluster: &Cluster) -> (u64, BTreeSet<FileId>) {
+    let dir = cluster.dir.path().join("backup");
+    let copied = cluster.runtime.block_on(cluster.operator().backup(&dir)).unwrap();
+    let copy = Forest::create(dir.join("forest"), cluster.feed_file().feed, Retention::FOR_EVER).unwrap();
+    (copied.missing_files, copy.archive().files().collect())
+}
+
+#[test]
+fn a_member_takes_no_word_while_another_is_dead_or_refuses() {
+    let (mut cluster, [_, old, keeper]) = with_a_proof_at_one_member();
+    start_successor(&mut cluster);
+    let mut operator = cluster.operator();
+    let replacing = cluster.runtime.spawn(async move { operator.replace_member(old, NEW).await });
+    let edge = FIRST_PAGE.prover().prover();
+    eventually("it reaches the gap", || cluster.history(NEW).remove(&edge));
+    let assert_waits = |cluster: &Cluster, why| {
+        thread::sleep(4 * QUIET);
+        assert!(!cluster.history(NEW).contains_key(&FIRST_PAGE), "it took a word while a member {why}");
+    };
+    assert_waits(&cluster, "was dead");
+    restart_refusing(&mut cluster, keeper);
+    assert_waits(&cluster, "refused");
+
+    release(&cluster, keeper);
+    cluster.runtime.block_on(replacing).unwrap().unwrap();
+    eventually("it has the proof", || cluster.history(NEW).remove(&FIRST_PAGE.prover()));
+    let page = eventually("it has the page", || cluster.history(NEW).remove(&FIRST_PAGE));
+    assert!(page == cluster.history(keeper)[&FIRST_PAGE]);
+}
+
+#[test]
+fn a_dead_member_is_replaced_though_that_leaves_a_gap() {
+    let (mut cluster, [leader, _, keeper]) = with_a_proof_at_one_member();
+    start_successor(&mut cluster);
+    cluster.runtime.block_on(cluster.operator().replace_member(keeper, NEW)).unwrap();
+    assert!(cluster.history(NEW).get(&FIRST_PAGE) == Some(&cluster.history(leader)[&FIRST_PAGE]));
+}
+
+#[test]
+fn a_backup_takes_no_word_while_a_member_is_dead_or_refuses() {
+    let (mut cluster, [.., keeper]) = with_a_proof_at_one_member();
+    assert!(!back_up(&cluster).1.contains(&FIRST_PAGE), "it took a word while a member was dead");
+    restart_refusing(&mut cluster, keeper);
+    assert!(!back_up(&cluster).1.contains(&FIRST_PAGE), "it took a word while a member refused");
+    release(&cluster, keeper);
+    let (missing, files) = back_up(&cluster);
+    assert_eq!((missing, files.contains(&FIRST_PAGE)), (0, true));
+}
+
+/// These members keep a second of history, and any other keeps all.
+fn with_a_retention_at(members: &[NodeId]) -> Cluster {
+    let mut cluster = Cluster::init(3, Vec::new());
+    for id in members {
+        let path = cluster.dir.path().join(format!("exchange-{id}/node.toml"));
+        fs::write(&path, format!("retention_s = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    }
+    (0..3).for_each(|id| cluster.restart(id));
+    wait_for_old_pages(&cluster);
+    cluster
+}
+
+#[test]
+fn a_backup_takes_a_file_for_expired_only_if_every_member_says_so() {
+    let mut cluster = with_a_retention_at(&[0, 1, 2]);
+    let (missing, files) = back_up(&cluster);
+    assert_eq!((missing, files.contains(&FileId { kind: Kind::Trades, page: 0 })), (0, false));
+    cluster.kill(&[2]);
+    assert!(back_up(&cluster).0 > 0, "the dead member might have had them");
+}
+
+#[test]
+fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_one() {
+    let cluster = with_a_retention_at(&[0, 1]);
+    let [older, lost] = [0, 1].map(|page| FileId { kind: Kind::Trades, page });
+    cluster.damage(2, lost);
+    let (missing, files) = back_up(&cluster);
+    assert_eq!((missing, files.contains(&older)), (1, true));
+}
