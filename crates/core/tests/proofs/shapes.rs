@@ -75,7 +75,8 @@ fn a_lanes_names_are_no_longer_than_a_symbol() {
 #[test]
 fn a_table_moves_forward_no_further_than_its_window_and_once_in_an_era() {
     // How far each hop moves, and how far back its era starts.
-    for hops in [&[[101, 101]][..], &[[0, 5], [0, 5]], &[[10, 10], [90, 100]]] {
+    for hops in [&[[101, 101]][..], &[[0, 5], [0, 5]], &[[10, 10], [90, 100]], &[[0, 50], [10, 60], [10, 70]]]
+    {
         let proof = Vec::from_iter(hops.iter().flat_map(|hop| [&hop[..], &[0; 65]].concat()));
         let why =
             rejection("SELECT symbol, count FROM trades GROUP BY symbol WINDOW 10s", Method::Table, &proof);

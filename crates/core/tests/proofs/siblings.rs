@@ -1,9 +1,9 @@
 //! Paths that refer to the siblings of the last ones, on a market where most symbols lie idle.
 
 use rand::prelude::*;
-use tickproof_core::codec::Reader;
+use tickproof_core::codec::{Put, Reader};
 use tickproof_core::evidence::{Anchor, Bundle, Claim, Update};
-use tickproof_core::merkle::{pair, read_paths};
+use tickproof_core::merkle::{MAX_PATH_STEPS, pair, read_paths};
 use tickproof_core::{Digest, Rejection};
 
 use crate::bundles::serve_at_random;
@@ -136,4 +136,33 @@ fn a_million_references_take_little_memory() {
         assert_eq!(client.offer(41, &lie), Err(Rejection::Shape("the paths are too long")))
     });
     assert!(memory.bytes_max < 64 << 10, "{memory:?}");
+}
+
+#[test]
+fn nor_does_reading_them_all() {
+    let [leaf, held] = [1, 2].map(|byte| Digest([byte; 32]));
+    let (paths, mut shown) = ([&[0x80, 0x80, 0x40, 1, 0][..], &[3, 1].repeat((1 << 20) - 1)].concat(), 0);
+    let memory = allocation_counter::measure(|| {
+        read_paths(&mut Reader::new(&paths), &[leaf], &[held], |_| shown += 1).unwrap();
+    });
+    assert_eq!(shown, 1 << 20);
+    assert!(memory.bytes_max < 64 << 10, "{memory:?}");
+}
+
+#[test]
+fn as_many_references_as_one_leaf_may_have_are_read_in_little_memory() {
+    let world = world(1);
+    let [mut client] = settled(&world, ONE);
+    let frame = client.peek(&world.views[41]).unwrap();
+    for (nodes, why) in [
+        (MAX_PATH_STEPS, Rejection::WrongRoot),
+        (MAX_PATH_STEPS + 1, Rejection::Shape("the paths are too long")),
+    ] {
+        let mut proof = update(&frame).proof[..3].to_vec();
+        proof.put_varint(nodes as u64);
+        proof.extend([&[1, 0], &[3, 1].repeat(nodes - 1)[..]].concat());
+        let lie = Update { proof: &proof, ..update(&frame) };
+        let memory = allocation_counter::measure(|| assert_eq!(client.offer(41, &lie), Err(why)));
+        assert!(memory.bytes_max < 64 << 10, "{memory:?}");
+    }
 }

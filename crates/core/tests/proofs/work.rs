@@ -40,6 +40,18 @@ fn nor_are_millions_of_rungs_all_read() {
     assert_eq!(rejection(COUNT, Method::Trees, [above_a_ladder(), rungs].concat()), TOO_MUCH);
 }
 
+/// Both parts of this fork reach from zero to beyond the bound, and it is too short to count for its bytes.
+#[test]
+fn nor_millions_of_forks() {
+    let fork = |part: Vec<u8>, _| [node(Tag::Fork, &[1, 9, 0]), part.repeat(2)].concat();
+    let tree = (0..22).fold(node(Tag::Rungs, &[]), fork);
+    // The ladder starts at 1, and its first fork wraps round to zero.
+    let mut to_zero = Vec::new();
+    to_zero.put_wide((u128::from(u64::MAX) << 1 | 1).into());
+    let top = [node(Tag::Fork, &[&to_zero[..], &[9, 0]].concat()), node(Tag::Rungs, &[])].concat();
+    assert_eq!(rejection(COUNT, Method::Trees, [above_a_ladder(), top, tree].concat()), TOO_MUCH);
+}
+
 #[test]
 fn no_more_lanes_are_read_than_the_head_has() {
     let mut proof = market_lane("0000000");
