@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
@@ -28,7 +28,19 @@ pub fn tickproof(dir: &Path, args: &[&str]) -> Run {
     Run::start(&mut command(dir, args))
 }
 
-/// Killed when dropped.
+/// The process group of every [`Run`]. Its leader kills it once this process has ended, however that came about.
+///
+/// In the test's own group a stopped process would be hung up on, if the shell that began the test ended.
+fn group() -> i32 {
+    static LEADER: LazyLock<Child> = LazyLock::new(|| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", "trap '' HUP; read _; kill -s KILL 0"]).process_group(0);
+        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    });
+    LEADER.id().cast_signed()
+}
+
+/// Killed when dropped, and when the test is.
 pub struct Run {
     child: Child,
     stdout: Arc<Mutex<String>>,
@@ -38,8 +50,7 @@ pub struct Run {
 
 impl Run {
     pub fn start(command: &mut Command) -> Self {
-        // A stopped process is hung up on when its group is orphaned, as the test's is if the shell that began it ends.
-        command.process_group(0);
+        command.process_group(group());
         let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = piped.spawn().unwrap();
         let (stdout, stderr) = (Arc::default(), Arc::default());
