@@ -5,7 +5,7 @@ use std::str::FromStr;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyFloat, PyString};
 use tickproof_core::{NumberError, Side, Submission};
-use tickproof_publisher::{TradeBatch, clean_symbol};
+use tickproof_publisher::{TradeBatch, check_trade, clean_symbol};
 
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
@@ -37,7 +37,7 @@ pub fn push(
         side,
         reference: &reference,
     };
-    trade.check().map(|()| batch.push(&trade)).map_err(|error| error.to_string())
+    check_trade(&trade).map(|()| batch.push(&trade)).map_err(|error| error.to_string())
 }
 
 /// `None` is the empty text.

@@ -1,27 +1,9 @@
 //! The offline root key, and the signing keys that it delegates to.
 
-use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signer as _, SigningKey};
 
 use crate::codec::{Encoded, Malformed, Put, Reader};
-use crate::{Digest, Epoch, Feed, Head, Rejection, SignedHead, SignedNode, Tag};
-
-/// An Ed25519 public key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
-
-impl PublicKey {
-    /// The public half of a 32-byte secret.
-    pub fn of(secret: &[u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(secret).verifying_key().to_bytes())
-    }
-
-    /// Checks a signature, refusing weak keys and malleable encodings.
-    pub fn verify(&self, message: &[u8], signature: &[u8; 64]) -> Result<(), Rejection> {
-        VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(message, &Signature::from_bytes(signature)))
-            .map_err(|_| Rejection::BadSignature)
-    }
-}
+use crate::{Digest, Epoch, Feed, Head, PublicKey, SignedHead, SignedNode, Tag};
 
 /// The root key's grant: `key` may sign the epochs from `first` to `last`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

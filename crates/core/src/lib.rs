@@ -5,7 +5,10 @@
 //! A [`Verifier`] holds them for one subscriber, and adds order and freshness.
 #![forbid(unsafe_code)]
 
+mod advance;
+mod answer;
 pub mod codec;
+mod epoch;
 pub mod evidence;
 mod feed;
 pub mod format1;
@@ -16,34 +19,40 @@ mod keys;
 pub mod merkle;
 mod number;
 pub mod proof;
+mod public_key;
 pub mod query;
 pub mod recording;
 mod rejection;
 mod series;
 mod time_proof;
+mod timetable;
 mod trade;
 mod verifier;
 mod verify;
 mod window;
 
+pub use answer::{Answer, Change, Content, Row, Rows, Value};
+pub use epoch::Epoch;
 pub use ethnum::I256;
-pub use feed::{Epoch, FORMAT_VERSION, Feed, FeedFile, FeedFileError};
+pub use feed::{FORMAT_VERSION, Feed, FeedFile, FeedFileError};
 pub use hash::{Digest, Hasher, Tag};
 pub use head::{Details, Format, Head, SignedHead, SignedNode};
 pub use keyring::{Keyring, SignatureCache, VerifiedHead};
-pub use keys::{Delegation, PublicKey, RootKey, Signer};
+pub use keys::{Delegation, RootKey, Signer};
 pub use number::{Decimal, NumberError, Price, Qty};
 pub use proof::schedule::Cursor;
-pub use query::{Column, Query, QueryError};
+pub use public_key::PublicKey;
+pub use query::{Column, Query, QueryError, QueryId};
 pub use rejection::Rejection;
 pub use series::Series;
 pub use time_proof::{Nonce, TimeProof};
+pub use timetable::Timetable;
 pub use trade::{
     MAX_EPOCH_SYMBOLS, MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Seq, Side, Submission, Symbol,
-    Trade, TradeError,
+    Trade,
 };
 pub use verifier::{
-    Clock, Event, FRESH_FOR, MS, NEVER, Nanos, Outcome, Progress, QueryId, Refusal, SECOND, Start, Stopwatch,
+    Clock, Event, FRESH_FOR, MS, NEVER, Nanos, Outcome, Progress, Refusal, SECOND, Start, Stopwatch,
     Verifier, nanos,
 };
-pub use window::{Answer, Change, Content, Row, Rows, Subscription, Value};
+pub use window::Subscription;

@@ -1,8 +1,7 @@
 //! A query's results by its [`Timetable`], where that is not one step after another for ever.
 
 use crate::evidence::{Anchor, Update};
-use crate::query::Timetable;
-use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription, Symbol};
+use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription, Symbol, Timetable};
 
 /// A subscription, which begins anew where a change of clocks moves its results, and ends after its last.
 #[derive(Debug)]
@@ -16,10 +15,10 @@ impl Series {
     /// Its first result is for `first`, or for the next epoch that the query allows.
     pub fn new(feed: &Feed, query: &Query, first: Epoch) -> Result<Self, QueryError> {
         let timetable = Timetable::new(feed, query)?;
-        let first = timetable.first_from(first).ok_or_else(|| QueryError {
-            message: format!("its one result is from before epoch {first}, where it was to start or resume"),
-            text: query.text.clone(),
-            place: query.window.place.clone(),
+        let first = timetable.first_from(first).ok_or_else(|| {
+            let message =
+                format!("its one result is from before epoch {first}, where it was to start or resume");
+            QueryError::new(&query.text, &query.window.place, message)
         })?;
         let irregular = (!timetable.is_regular()).then(|| Box::new((*feed, query.clone(), timetable)));
         Ok(Self { subscription: Some(Subscription::new(feed, query, first)?), irregular })

@@ -57,32 +57,6 @@ pub struct Submission<'a> {
     pub reference: &'a str,
 }
 
-/// Why a submission cannot become a trade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TradeError {
-    /// The empty name stands for the whole market in proofs.
-    #[error("the symbol is empty")]
-    EmptySymbol,
-    /// See [`MAX_SYMBOL_BYTES`].
-    #[error("the symbol is longer than {MAX_SYMBOL_BYTES} bytes")]
-    LongSymbol,
-    /// See [`MAX_REFERENCE_BYTES`].
-    #[error("the ref is longer than {MAX_REFERENCE_BYTES} bytes")]
-    LongReference,
-}
-
-impl Submission<'_> {
-    /// Checks the limits on one trade.
-    pub fn check(&self) -> Result<(), TradeError> {
-        match (self.symbol.len(), self.reference.len()) {
-            (0, _) => Err(TradeError::EmptySymbol),
-            (symbol, _) if symbol > MAX_SYMBOL_BYTES => Err(TradeError::LongSymbol),
-            (_, reference) if reference > MAX_REFERENCE_BYTES => Err(TradeError::LongReference),
-            _ => Ok(()),
-        }
-    }
-}
-
 /// A sequenced trade.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Trade {

@@ -30,7 +30,7 @@ impl Batch {
         Self { first, symbols: FxHashMap::default(), references: String::new(), reference_edges: vec![0] }
     }
 
-    /// Adds the next trade, which must pass [`Submission::check`]. Time must not go back or leave the epoch.
+    /// Adds the next trade, which must be within the feed's limits. Time must not go back or leave the epoch.
     #[inline]
     pub fn push(&mut self, time_ns: u64, trade: &Submission<'_>) {
         let Submission { symbol, price, qty, side, reference } = *trade;

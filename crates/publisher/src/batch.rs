@@ -3,6 +3,7 @@
 use tickproof_core::codec::{Malformed, Put, Reader};
 use tickproof_core::{Price, Qty, Side, Submission};
 
+use crate::check_trade;
 use crate::protocol::Rows;
 
 /// A batch is full at this size, some thousands of trades. Larger ones save nothing.
@@ -16,7 +17,7 @@ pub struct TradeBatch {
 }
 
 impl TradeBatch {
-    /// Appends a trade. If it fails [`Submission::check`], the exchange refuses the batch and all after it.
+    /// Appends a trade. If it fails [`check_trade`], the exchange refuses the batch and all after it.
     pub fn push(&mut self, trade: &Submission<'_>) {
         self.trades.put_blob(trade.symbol.as_bytes());
         // Varints of billionths are hardly shorter, and slow for every node to decode.
@@ -59,7 +60,7 @@ impl Rows {
     pub fn check(&self) -> Result<(), String> {
         let mut found = 0;
         for trade in self.submissions() {
-            let checked = trade.map_err(|error| error.to_string())?.check();
+            let checked = check_trade(&trade.map_err(|error| error.to_string())?);
             checked.map_err(|error| format!("row {}: {error}", self.first_row.saturating_add(found)))?;
             found += 1;
         }

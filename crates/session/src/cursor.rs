@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
-use tickproof_core::query::Timetable;
-use tickproof_core::{Answer, Content, Digest, Epoch, Feed, Query, QueryError, Start};
+use tickproof_core::{Answer, Content, Digest, Epoch, Feed, Query, QueryError, Start, Timetable};
 
 use crate::meaning::Meaning;
 

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tickproof_core::query::Timetable;
-use tickproof_core::{Epoch, Event, Feed, Query, QueryId, Start};
+use tickproof_core::{Epoch, Event, Feed, Query, QueryId, Start, Timetable};
 use tickproof_delivery::Subscriber;
 
 /// The queries that have yet to have their [`Event::CaughtUp`].

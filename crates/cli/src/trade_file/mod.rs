@@ -18,7 +18,7 @@ use std::str::FromStr;
 use anyhow::Result;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use tickproof_core::{NumberError, Qty, Submission};
-use tickproof_publisher::clean_symbol;
+use tickproof_publisher::{check_trade, clean_symbol};
 
 use self::format::PARTS;
 pub use self::format::{Compression, Format};
@@ -133,7 +133,7 @@ impl Reader {
         let symbol = self.format.symbol.as_deref().map_or_else(|| text(0).map(unpadded), Ok)?;
         let symbol = clean_symbol(symbol).map_err(|error| bad_line(line, error))?;
         let trade = Submission { symbol, price, qty, side, reference };
-        trade.check().map_err(|error| bad_line(line, error))?;
+        check_trade(&trade).map_err(|error| bad_line(line, error))?;
         if u128::from(qty.0) == self.volume && self.rows > 1 && is_total(trade.symbol) {
             return Err(bad_line(line, "this is the total of the rows above, and no trade; remove it"));
         }

@@ -2,7 +2,7 @@
 
 use crate::codec::{Malformed, Reader};
 use crate::proof::stats::{Scale, Sums};
-use crate::proof::totals::Totals;
+use crate::proof::totals::{Depth, Totals};
 use crate::{Digest, Hasher, Price, Tag};
 
 /// The most symbols in a feed of this format.
@@ -16,11 +16,10 @@ pub fn chain_name(chain: &Digest, name: &str) -> Digest {
 /// The digest of the table of all trades before epoch `end`. Symbols are in the order of their lanes.
 pub fn table_digest(end: u64, names: &Digest, table: &[Totals]) -> Digest {
     let mut bytes = Vec::with_capacity(table.len() * 57);
-    for Totals { sums, scale, .. } in table {
-        bytes.push(scale.0);
-        bytes.extend_from_slice(&sums.count.to_le_bytes());
-        bytes.extend_from_slice(&sums.volume.to_le_bytes());
-        bytes.extend_from_slice(&sums.turnover.to_le_bytes());
+    for row in table {
+        for column in [Depth::Volume, Depth::Turnover] {
+            row.column(column, |field| bytes.extend_from_slice(field));
+        }
     }
     Hasher::new(Tag::Table).put(&end.to_le_bytes()).put(&names.0).put(&bytes).finish()
 }

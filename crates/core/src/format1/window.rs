@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 
 use super::ledger::{Ledger, tables_root};
+use crate::advance::Advance;
+use crate::answer::Groups;
 use crate::proof::totals::Totals;
-use crate::window::{Advance, Groups};
 use crate::{Head, Price, Rejection};
 
 #[derive(Clone, Debug, Default)]
@@ -20,10 +21,8 @@ pub(crate) struct TableWindow {
 impl TableWindow {
     /// Returns the rows of the update's one result.
     pub fn apply(&mut self, head: &Head, advance: &Advance<'_>) -> Result<Groups, Rejection> {
-        let Advance { schedule, from, to, .. } = *advance;
-        if to != schedule.next_end(from) {
-            return Err(Rejection::Shape("a table must end at the next result"));
-        }
+        let Advance { schedule, to, .. } = *advance;
+        advance.check_one_result()?;
         let mut reader = advance.reader();
         let root = tables_root(&mut reader, head)?;
         let (end, change) = self.end.advanced(to, root, &mut reader)?;

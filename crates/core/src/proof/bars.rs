@@ -38,12 +38,9 @@ pub fn read_columns(labels: [&[u8]; COLUMNS], mut each: impl FnMut(u64, &Stats))
         }
         stats.sums = Sums::read_amounts(code >> 1, scale, base, sums)?;
         if !prices.is_empty() {
-            let plus = |price: Price, steps: i64| {
-                Price(price.0.wrapping_add(steps.wrapping_mul(scale.price_unit())))
-            };
-            stats.low = plus(stats.low, prices.signed()?);
+            stats.low = stats.low.stepped(prices.signed()?, scale.price_unit());
             for price in [&mut stats.high, &mut stats.open.price, &mut stats.close.price] {
-                *price = plus(stats.low, prices.varint()?.cast_signed());
+                *price = stats.low.stepped(prices.varint()?.cast_signed(), scale.price_unit());
             }
         }
         if !seqs.is_empty() {

@@ -53,7 +53,7 @@ pub fn read_leaf<'a>(label: &'a [u8], mut each: impl FnMut(&Entry<'a>)) -> Resul
         let change = if small == LARGE_MOVE { reader.signed()? } else { small.into() };
         let [seqs, time, qty] = reader.three_varints()?;
         entry = Entry {
-            price: Price(entry.price.0.wrapping_add(change.wrapping_mul(scale.price_unit()))),
+            price: entry.price.stepped(change, scale.price_unit()),
             seq: Seq(entry.seq.0.wrapping_add(seqs)),
             offset_ns: entry.offset_ns.wrapping_add(time.wrapping_mul(time_unit)),
             qty: Qty(qty.wrapping_mul(scale.qty_unit())),

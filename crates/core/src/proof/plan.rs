@@ -81,11 +81,7 @@ impl Plan {
         let reads_seqs =
             reads_ends && !query.grouped && query.symbols.as_ref().is_some_and(|all| all.len() > 1);
         let epochs = |length: &Length, longest: Duration, too_long: &str| {
-            let fail = |message: String| QueryError {
-                message,
-                text: query.text.clone(),
-                place: length.place.clone(),
-            };
+            let fail = |message: String| QueryError::new(&query.text, &length.place, message);
             let nanos = length.duration.as_nanos();
             if length.duration > longest {
                 Err(fail(too_long.to_owned()))

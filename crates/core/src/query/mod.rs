@@ -3,12 +3,12 @@
 mod filter;
 mod lex;
 mod parse;
-mod timetable;
 
 use std::{ops::Range, time::Duration};
 
+use jiff::Timestamp;
+
 pub use filter::{Bounds, Filter, Overlap};
-pub use timetable::Timetable;
 
 use crate::Symbol;
 
@@ -17,6 +17,10 @@ pub const MAX_QUERY_BYTES: usize = 16 * 1024;
 
 /// Its first result has a row for each symbol that has traded in the last day.
 pub const SYMBOLS: &str = "SELECT symbol, count FROM trades GROUP BY symbol WINDOW 1d EVERY 1d";
+
+/// Names a query. A subscriber counts its queries from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct QueryId(pub u32);
 
 /// A parsed query. Get one from `str::parse`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,7 +53,7 @@ pub struct Query {
 impl Query {
     /// Adds `DURING` to a text that has no `WINDOW`. The times are in nanoseconds since 1970.
     pub fn over(text: &str, start_ns: u64, end_ns: u64) -> Result<Self, QueryError> {
-        let [start, end] = [start_ns, end_ns].map(timetable::timestamp);
+        let [start, end] = [start_ns, end_ns].map(timestamp);
         format!("{} DURING '{start}' TO '{end}'", text.trim_end().trim_end_matches(';')).parse()
     }
 
@@ -59,12 +63,16 @@ impl Query {
     }
 }
 
+pub(crate) fn timestamp(time_ns: u64) -> Timestamp {
+    Timestamp::from_nanosecond(time_ns.into()).expect("64 bits of nanoseconds end in 2554")
+}
+
 /// A time of day that results are aligned to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Anchor {
     /// Minutes past midnight.
     pub minutes: u16,
-    /// The name or offset of its time zone, which only a [`Timetable`] checks.
+    /// The name or offset of its time zone, which only a [`Timetable`](crate::Timetable) checks.
     pub zone: String,
     /// Its bytes in the text.
     pub place: Range<usize>,
@@ -135,6 +143,10 @@ pub struct QueryError {
 }
 
 impl QueryError {
+    pub(crate) fn new(text: &str, place: &Range<usize>, message: impl Into<String>) -> Self {
+        Self { message: message.into(), text: text.to_owned(), place: place.clone() }
+    }
+
     /// Part of the text, on one line and harmless to a terminal.
     fn shown(&self, range: Range<usize>) -> String {
         self.text.get(range).unwrap_or_default().replace(char::is_control, " ")

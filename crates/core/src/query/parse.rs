@@ -272,7 +272,7 @@ impl<'a> Parser<'a> {
     }
 
     fn error(&self, place: Range<usize>, message: &str) -> QueryError {
-        QueryError { message: message.to_owned(), text: self.text.to_owned(), place }
+        QueryError::new(self.text, &place, message)
     }
 }
 

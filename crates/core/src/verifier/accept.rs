@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use super::Verifier;
 use super::clock::{Nanos, SECOND};
-use super::event::{Event, QueryId};
+use super::event::Event;
 use crate::evidence::{Anchor, Claim, Update};
-use crate::{Epoch, Format, Rejection, TimeProof};
+use crate::{Epoch, Format, QueryId, Rejection, TimeProof};
 
 /// What came of a claim that was not found to be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use super::stopwatch::SLACK;
 use crate::{Epoch, Feed};
 
 /// A reading of the driver's clock, a span, or exchange time since the genesis.
@@ -22,6 +21,8 @@ pub const SECOND: Nanos = 1000 * MS;
 /// The promise: a fresh result's window ended at most this long ago.
 pub const FRESH_FOR: Nanos = 2 * SECOND;
 
+/// How far a stopwatch lets a clock lag before it catches it up. It keeps the clocks' coarse ticks from adding up.
+pub(super) const SLACK: Nanos = 20 * MS;
 /// How long a nonce's bound holds.
 const BOUND_LASTS: Nanos = 240 * SECOND;
 /// How far two clocks may drift apart in that time: 250 parts in a million, and what a stopwatch may miss.

@@ -2,11 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Answer, Epoch, Rejection, Symbol};
-
-/// Names a query. A subscriber counts its queries from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct QueryId(pub u32);
+use crate::{Answer, Epoch, QueryId, Rejection, Symbol};
 
 /// For the application.
 #[derive(Clone, Debug, PartialEq, Eq)]

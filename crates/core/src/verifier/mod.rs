@@ -12,17 +12,16 @@ use std::sync::Arc;
 
 pub use accept::Outcome;
 pub use clock::{Clock, FRESH_FOR, MS, NEVER, Nanos, SECOND, nanos};
-pub use event::{Event, QueryId, Refusal};
+pub use event::{Event, Refusal};
 pub use queries::Progress;
 pub use stopwatch::Stopwatch;
 
 use self::nonces::Nonces;
 use self::queries::Queries;
 use self::queue::Queue;
-use crate::query::Timetable;
 use crate::recording::Recorder;
 use crate::series::Series;
-use crate::{Epoch, Keyring, Nonce, Query, QueryError};
+use crate::{Epoch, Keyring, Nonce, Query, QueryError, QueryId, Timetable};
 
 /// Where a query's results begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::clock::{Clock, FRESH_FOR, Nanos, SECOND};
-use super::event::QueryId;
 use crate::series::Series;
-use crate::{Cursor, Epoch, Query};
+use crate::{Cursor, Epoch, Query, QueryId};
 
 /// How long a query with a long step may be overdue before it is stale.
 const STALE_PAST_STEP: Nanos = SECOND;

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::event::{Event, QueryId};
+use super::event::Event;
 use crate::Content;
+use crate::QueryId;
 
 /// The weight at which no further update is accepted: a few megabytes. One update may overshoot it.
 const MAX_WEIGHT: usize = 32 * 1024;

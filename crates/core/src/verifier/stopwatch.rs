@@ -2,10 +2,7 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use super::clock::{MS, Nanos};
-
-/// How far a clock may lag before it is caught up. It keeps the clocks' coarse ticks from adding up.
-pub(super) const SLACK: Nanos = 20 * MS;
+use super::clock::{Nanos, SLACK};
 
 /// Between any two readings it advances by the most that any of `N` clocks does, less 20 ms.
 ///

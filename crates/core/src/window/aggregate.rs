@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::Advance;
-use super::answer::Group;
 use super::pieces::{Piece, Pieces, append};
+use crate::advance::Advance;
+use crate::answer::Group;
 use crate::codec::Reader;
 use crate::proof::bars::{COLUMNS, read_columns};
 use crate::proof::leaf::read_leaf;

@@ -3,7 +3,6 @@
 //! Each kind of window first checks a whole update and only then changes, so a rejection leaves no trace.
 
 mod aggregate;
-mod answer;
 mod pieces;
 mod table;
 mod trades;
@@ -11,12 +10,9 @@ mod trades;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub use answer::{Answer, Change, Content, Row, Rows, Value};
-
-pub(crate) use self::answer::Groups;
-use crate::codec::Reader;
+use crate::advance::Advance;
+use crate::answer::{Answer, Content, Groups, Rows};
 use crate::evidence::{Anchor, Method, Update};
-use crate::proof::pass::Pass;
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::verify::{Lanes, Root, Walk, open_lanes};
@@ -47,46 +43,6 @@ enum Window {
     Aggregate(aggregate::AggregateWindow),
     Table(Box<table::TableWindow>),
     Format1Table(Box<format1::TableWindow>),
-}
-
-/// An update whose place has been checked, and whose proof has not.
-#[derive(Clone, Copy)]
-pub(crate) struct Advance<'a> {
-    feed: &'a Feed,
-    plan: &'a Plan,
-    format: Format,
-    pub schedule: Schedule,
-    pub from: u64,
-    pub to: u64,
-    proof: &'a [u8],
-}
-
-impl<'a> Advance<'a> {
-    pub fn reader(&self) -> Reader<'a> {
-        Reader::new(self.proof)
-    }
-
-    fn entering(&self) -> Pass<'a> {
-        Pass::entering(self.plan, self.schedule, self.from, self.to)
-    }
-
-    /// The ends of the windows that this update completes.
-    fn ends(&self) -> impl Iterator<Item = u64> + use<> {
-        self.schedule.ends(self.from, self.to)
-    }
-
-    fn renewal(&self) -> Option<u64> {
-        self.plan.renewal(&self.schedule).filter(|_| self.format == Format::Two)
-    }
-
-    /// The same update as the first and whole window of a subscription, if it ends at the next result.
-    fn renewed(self) -> Result<Self, Rejection> {
-        if self.to != self.schedule.next_end(self.from) {
-            return Err(Rejection::Shape("a whole window must end at the next result"));
-        }
-        let schedule = Schedule { first: self.to, ..self.schedule };
-        Ok(Self { schedule, from: schedule.start_of(self.to), ..self })
-    }
 }
 
 impl Subscription {

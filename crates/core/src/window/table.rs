@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Advance, Groups};
+use crate::advance::Advance;
+use crate::answer::Groups;
 use crate::codec::{Encoded, Reader};
 use crate::proof::table::{SPARE_ROWS, chain_name, column_digest, read_changes, table_digest};
 use crate::proof::tile::{Bar, read_bars, tile_digest, tiling};
@@ -72,9 +73,7 @@ impl TableWindow {
     /// Returns the window after the update, and the rows of its one result.
     pub fn advanced(&self, advance: &Advance<'_>, root: &mut Root<'_>) -> Result<(Self, Groups), Rejection> {
         let Advance { plan, schedule, from, to, .. } = *advance;
-        if to != schedule.next_end(from) {
-            return Err(Rejection::Shape("a table must end at the next result"));
-        }
+        advance.check_one_result()?;
         let (mut next, mut leaves, reader) = (self.clone(), Vec::new(), &mut advance.reader());
         if to > schedule.first && reader.varint()? != schedule.shaping_first(from) {
             // An honest relay need not know at which result another has moved the window from lanes to tables.

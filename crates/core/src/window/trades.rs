@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use super::{Advance, Change};
+use crate::advance::Advance;
 use crate::proof::leaf::read_leaf;
 use crate::verify::{Finding, Found};
-use crate::{Epoch, Rejection, Symbol, Trade};
+use crate::{Change, Epoch, Rejection, Symbol, Trade};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TradeWindow {

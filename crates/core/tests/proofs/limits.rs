@@ -8,12 +8,8 @@ use tickproof_core::format1::LaneLabel;
 use tickproof_core::merkle::{MAX_PATH_STEPS, Path, Step, read_paths};
 use tickproof_core::proof::node::EpochLabel;
 use tickproof_core::proof::stats::{Scale, Sums};
-use tickproof_core::{
-    Cursor, Digest, Epoch, Feed, FeedFile, Head, Keyring, MAX_REFERENCE_BYTES, MAX_SYMBOL_BYTES, Rejection,
-    SignatureCache, Submission, TradeError,
-};
+use tickproof_core::{Cursor, Digest, Epoch, Feed, FeedFile, Head, Keyring, Rejection, SignatureCache};
 
-use crate::history::trades;
 use crate::random::feed;
 use crate::world::signer;
 
@@ -41,6 +37,8 @@ fn a_frame_a_path_and_an_epoch_have_a_limit() {
         let cursor = Cursor { first: Epoch(3), known: epoch, held: true, siblings: 200 };
         assert_eq!(Cursor::from_bytes(&cursor.to_bytes()).ok(), Some(cursor).filter(|_| is_allowed));
     }
+    let bare = Cursor { first: Epoch(3), known: Epoch(4), held: false, siblings: 0 };
+    assert_eq!(Cursor::from_bytes(&bare.to_bytes()), Ok(bare));
     assert!(
         EpochLabel::read(&[1; 6]).is_ok()
             && EpochLabel::read(&[1; 7]).is_err()
@@ -49,16 +47,10 @@ fn a_frame_a_path_and_an_epoch_have_a_limit() {
 }
 
 #[test]
-fn a_trade_has_a_symbol_and_neither_that_nor_its_ref_is_too_long() {
-    let trade = trades(&["0 A 1 1"]).remove(0);
-    let check = |symbol, reference| {
-        Submission { symbol: &"s".repeat(symbol), reference: &"r".repeat(reference), ..trade.submission() }
-            .check()
-    };
-    assert_eq!([check(1, 0), check(MAX_SYMBOL_BYTES, MAX_REFERENCE_BYTES)], [Ok(()), Ok(())]);
-    assert_eq!(check(0, 0), Err(TradeError::EmptySymbol));
-    assert_eq!(check(MAX_SYMBOL_BYTES + 1, 0), Err(TradeError::LongSymbol));
-    assert_eq!(check(1, MAX_REFERENCE_BYTES + 1), Err(TradeError::LongReference));
+fn a_volume_beyond_64_bits_is_written_in_lots() {
+    let (sums, mut out) = (Sums { volume: 1000 << 64, ..Sums::default() }, Vec::new());
+    sums.put_volume(Scale::new(0, 3), &mut out);
+    assert_eq!(Reader::new(&out).wide(), Ok((1u128 << 64).into()));
 }
 
 #[test]

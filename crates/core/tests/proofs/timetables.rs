@@ -1,8 +1,8 @@
 //! Fixed intervals, and results at a time of day.
 
 use jiff::Timestamp;
-use tickproof_core::query::{SYMBOLS, Timetable};
-use tickproof_core::{Column, Content, Epoch, Event, Feed, Outcome, Query, SECOND, Start, Value};
+use tickproof_core::query::SYMBOLS;
+use tickproof_core::{Column, Content, Epoch, Event, Feed, Outcome, Query, SECOND, Start, Timetable, Value};
 use tickproof_session::recording::{Entry, RecordingError};
 
 use crate::random;

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
-use tickproof_core::query::Timetable;
-use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError};
+use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError, Timetable};
 
 use super::RecordingError;
 use crate::meaning::Meaning;

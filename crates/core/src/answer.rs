@@ -29,7 +29,7 @@ pub struct Answer {
 }
 
 impl Answer {
-    pub(super) fn new(feed: &Feed, epoch: Epoch, content: Content) -> Self {
+    pub(crate) fn new(feed: &Feed, epoch: Epoch, content: Content) -> Self {
         Self { epoch, end_ns: feed.end_ns(epoch), content }
     }
 
@@ -108,7 +108,7 @@ pub enum Value<'a> {
 }
 
 impl Rows {
-    pub(super) fn new(columns: Arc<[Column]>, groups: Groups) -> Self {
+    pub(crate) fn new(columns: Arc<[Column]>, groups: Groups) -> Self {
         Self { columns, groups }
     }
 

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
+use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::{self, TimeZone};
-use jiff::{Timestamp, fmt::temporal::DateTimeParser};
 
-use super::{Anchor, Query, QueryError};
 use crate::proof::plan::Plan;
-use crate::{Epoch, Feed};
+use crate::query::{Anchor, timestamp};
+use crate::{Epoch, Feed, Query, QueryError};
 
 const SECOND_NS: u64 = 1_000_000_000;
 const MINUTE_NS: u64 = 60 * SECOND_NS;
@@ -33,11 +33,7 @@ enum Ends {
 impl Timetable {
     /// Fails if a duration or a time does not fit the feed's epochs, or a zone is unknown.
     pub fn new(feed: &Feed, query: &Query) -> Result<Self, QueryError> {
-        let fail = |place: &Range<usize>, message| QueryError {
-            message,
-            text: query.text.clone(),
-            place: place.clone(),
-        };
+        let fail = |place, message| QueryError::new(&query.text, place, message);
         let once = query.interval.as_ref().map(|interval| last_epoch(feed, interval));
         let once = once.transpose().map_err(|message| fail(&query.window.place, message))?;
         let plan = Plan::new(feed, query)?;
@@ -135,8 +131,4 @@ fn next_shown(time_ns: u64, step_ns: u64, zone: &TimeZone, from_ns: u64) -> u64 
         }
         _ => next_ns,
     }
-}
-
-pub(super) fn timestamp(time_ns: u64) -> Timestamp {
-    Timestamp::from_nanosecond(time_ns.into()).expect("64 bits of nanoseconds end in 2554")
 }
