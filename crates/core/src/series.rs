@@ -3,7 +3,8 @@
 use crate::evidence::{Anchor, Update};
 use crate::{Answer, Epoch, Feed, Keyring, Query, QueryError, Rejection, Subscription, Symbol, Timetable};
 
-/// A subscription, which begins anew where a change of clocks moves its results, and ends after its last.
+/// A subscription, which begins anew where a change of clocks moves its results or a renewal would be too long, and ends
+/// after its last.
 #[derive(Debug)]
 pub struct Series {
     /// `None` after the last result.
@@ -49,6 +50,7 @@ impl Series {
         let mut due = Some(subscription.due());
         let mut answers = subscription.accept(keyring, anchor, update)?;
         let never_traded = subscription.take_never_traded();
+        subscription.avoid_long_renewal(anchor.head().map_or(0, |signed| signed.head.lanes));
         if let Some((feed, query, timetable)) = self.irregular.as_deref() {
             let is_due = |answer: &&Answer| {
                 due.take_if(|due| *due == answer.epoch())

@@ -11,8 +11,8 @@ use crate::{Epoch, Format, QueryId, Rejection, TimeProof};
 /// What came of a claim that was not found to be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// An update verified, and moved its query's cursor. A query that has had its last result is gone, and a change of
-    /// clocks gives one that is aligned to a time of day a new [`Cursor::first`](crate::Cursor::first).
+    /// An update verified, and moved its query's cursor. A query that has had its last result is gone, and one that
+    /// [begins anew](crate::Series) has a new [`Cursor::first`](crate::Cursor::first).
     Advanced {
         /// How many results it completed. A piece of a first window completes none.
         results: usize,

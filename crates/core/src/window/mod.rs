@@ -12,13 +12,16 @@ use std::sync::Arc;
 
 use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
-use crate::evidence::{Anchor, Method, Update};
+use crate::evidence::{Anchor, MAX_FRAME_BYTES, Method, Update};
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::verify::{Lanes, Root, Walk, open_lanes};
 use crate::{
     Column, Cursor, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, Symbol, VerifiedHead, format1,
 };
+
+/// The most lanes whose whole window is sure to fit a frame: a busy one takes about 4 kB for an hour, and 6 kB for a day.
+const MAX_RENEWED_LANES: usize = MAX_FRAME_BYTES / (8 << 10);
 
 /// One query's verified state.
 #[derive(Clone, Debug)]
@@ -89,6 +92,18 @@ impl Subscription {
     /// Once, after the first result: the query's symbols that its proof showed never to have traded.
     pub(crate) fn take_never_traded(&mut self) -> Vec<Symbol> {
         std::mem::take(&mut self.never_traded).into()
+    }
+
+    /// A renewal cannot be cut. So if a board of too many `lanes` is due one, this has it begin anew with a first
+    /// window, which comes in pieces.
+    pub(crate) fn avoid_long_renewal(&mut self, lanes: u32) {
+        let is_on_lanes = self.format == Some(Format::Two) && matches!(self.window, Window::Aggregate(_));
+        let is_due = is_on_lanes && self.plan.renewal(&self.schedule) == Some(self.known);
+        if is_due && self.plan.is_board() && lanes as usize > MAX_RENEWED_LANES {
+            self.schedule.first = self.schedule.next_end(self.known);
+            self.known = self.schedule.start_of(self.schedule.first);
+            self.window = Window::Aggregate(Default::default());
+        }
     }
 
     /// Verifies the next update against `head`, and returns the results that it completes, in order.

@@ -2,15 +2,15 @@
 //! renewal of a long window.
 
 use rand::prelude::*;
-use tickproof_core::evidence::Method;
-use tickproof_core::{Epoch, Format, Keyring};
-use tickproof_forest::{Body, Forest, PAGE_EPOCHS, Retention};
+use tickproof_core::evidence::{Anchor, Method};
+use tickproof_core::{Epoch, Format, Keyring, Series};
+use tickproof_forest::{Body, Forest, PAGE_EPOCHS, Prover, Retention, Stream};
 
 use crate::bundles::serve_at_random;
 use crate::history::{EPOCHS, history, trades};
 use crate::properties::Seed;
 use crate::random;
-use crate::world::{World, bundle, take_bundles};
+use crate::world::{World, bundle, take_bundles, update};
 
 const BOARDS: [&str; 4] = [
     "SELECT symbol, count, vwap FROM trades GROUP BY symbol WINDOW 5s EVERY 1s",
@@ -50,6 +50,47 @@ fn a_board_of_prices_moves_to_tables_once_its_window_has_passed_the_upgrade() {
         assert_eq!(methods.iter().filter(|method| **method == Method::Table).count(), 1, "{query}");
         assert_eq!(methods.last(), Some(&Method::Held));
     }
+}
+
+/// Resumes a board of prices over two windows before an upgrade, with every symbol trading in the epochs that `trades_in`
+/// picks. Returns how often its subscription began anew.
+fn restarts_of_a_board(symbols: u64, trades_in: impl Fn(u64) -> bool) -> usize {
+    const QUERY: &str =
+        "SELECT symbol, open, high, low, close FROM trades GROUP BY symbol WINDOW 30s EVERY 30s";
+    let rng = &mut StdRng::seed_from_u64(1);
+    let lines =
+        (0..640).filter(|epoch| trades_in(*epoch)).flat_map(|epoch| (0..symbols).map(move |n| (epoch, n)));
+    let line = |(epoch, n)| {
+        let [price, qty] = [(); 2].map(|()| rng.random_range(1..1_000_000));
+        format!("{epoch} S{n} {price}.25 {qty}")
+    };
+    let world = World::upgraded(random::feed(), &trades(&Vec::from_iter(lines.map(line))), 641, 640);
+    let (view, keyring) = (&world.views[640], &mut world.keyring());
+    let mut series = Series::new(&world.feed, &QUERY.parse().unwrap(), Epoch(28)).unwrap();
+    let (mut answers, mut restarts) = (Vec::new(), 0);
+    while answers.len() < 3 {
+        let (subscription, mut frame) = (series.subscription().unwrap(), Vec::new());
+        let stream = &mut Stream::new(subscription.plan().clone(), subscription.cursor()).unwrap();
+        assert!(Prover::default().advance(view, stream, 0, &mut frame).unwrap());
+        let anchor = Anchor::Head(view.latest().unwrap().head);
+        answers.extend(series.accept(keyring, &anchor, &update(&frame)).unwrap().0);
+        restarts += usize::from(series.subscription().unwrap().cursor().first != stream.cursor().first);
+    }
+    assert!(answers.iter().map(|answer| answer.epoch().0).eq([28, 328, 628]));
+    world.oracle.assert_exact(QUERY, &answers);
+    restarts
+}
+
+#[test]
+fn only_a_board_of_very_many_lanes_begins_anew_in_place_of_a_renewal() {
+    assert_eq!([8191, 8192].map(|symbols| restarts_of_a_board(symbols, |epoch| epoch % 300 == 20)), [0, 1]);
+}
+
+#[test]
+#[ignore = "it takes a minute, and gigabytes"]
+fn a_board_whose_window_would_overflow_a_frame_gets_it_in_pieces() {
+    let is_at_an_edge = |epoch| [10, 19].contains(&(epoch / PAGE_EPOCHS));
+    assert_eq!(restarts_of_a_board(40_000, |epoch| is_at_an_edge(epoch) || epoch % PAGE_EPOCHS == 0), 1);
 }
 
 #[test]
