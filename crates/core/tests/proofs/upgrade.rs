@@ -52,9 +52,9 @@ fn a_board_of_prices_moves_to_tables_once_its_window_has_passed_the_upgrade() {
     }
 }
 
-/// Resumes a board of prices over two windows before an upgrade, with every symbol trading in the epochs that `trades_in`
+/// Resumes a board of prices two windows before epoch 640, with every symbol trading in the epochs that `trades_in`
 /// picks. Returns how often its subscription began anew.
-fn restarts_of_a_board(symbols: u64, trades_in: impl Fn(u64) -> bool) -> usize {
+fn restarts_of_a_board(symbols: u64, upgrade: u64, trades_in: impl Fn(u64) -> bool) -> usize {
     const QUERY: &str =
         "SELECT symbol, open, high, low, close FROM trades GROUP BY symbol WINDOW 30s EVERY 30s";
     let rng = &mut StdRng::seed_from_u64(1);
@@ -64,7 +64,7 @@ fn restarts_of_a_board(symbols: u64, trades_in: impl Fn(u64) -> bool) -> usize {
         let [price, qty] = [(); 2].map(|()| rng.random_range(1..1_000_000));
         format!("{epoch} S{n} {price}.25 {qty}")
     };
-    let world = World::upgraded(random::feed(), &trades(&Vec::from_iter(lines.map(line))), 641, 640);
+    let world = World::upgraded(random::feed(), &trades(&Vec::from_iter(lines.map(line))), 641, upgrade);
     let (view, keyring) = (&world.views[640], &mut world.keyring());
     let mut series = Series::new(&world.feed, &QUERY.parse().unwrap(), Epoch(28)).unwrap();
     let (mut answers, mut restarts) = (Vec::new(), 0);
@@ -83,14 +83,15 @@ fn restarts_of_a_board(symbols: u64, trades_in: impl Fn(u64) -> bool) -> usize {
 
 #[test]
 fn only_a_board_of_very_many_lanes_begins_anew_in_place_of_a_renewal() {
-    assert_eq!([8191, 8192].map(|symbols| restarts_of_a_board(symbols, |epoch| epoch % 300 == 20)), [0, 1]);
+    let restarts = |(symbols, upgrade)| restarts_of_a_board(symbols, upgrade, |epoch| epoch % 300 == 20);
+    assert_eq!([(8191, 640), (8192, 640), (8192, 0)].map(restarts), [0, 1, 0]);
 }
 
 #[test]
 #[ignore = "it takes a minute, and gigabytes"]
 fn a_board_whose_window_would_overflow_a_frame_gets_it_in_pieces() {
     let is_at_an_edge = |epoch| [10, 19].contains(&(epoch / PAGE_EPOCHS));
-    assert_eq!(restarts_of_a_board(40_000, |epoch| is_at_an_edge(epoch) || epoch % PAGE_EPOCHS == 0), 1);
+    assert_eq!(restarts_of_a_board(40_000, 640, |epoch| is_at_an_edge(epoch) || epoch % PAGE_EPOCHS == 0), 1);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use tickproof_core::codec::Put;
 use tickproof_core::evidence::{MAX_FRAME_BYTES, Method, Update};
-use tickproof_core::proof::lane::NAMED;
+use tickproof_core::proof::lane::{NAMED, WALKED};
 use tickproof_core::proof::node::SHORT_LIST;
 use tickproof_core::{Epoch, Rejection, Tag};
 
@@ -32,6 +32,18 @@ fn millions_of_empty_nodes_are_not_all_hashed() {
     let list = |child: Vec<u8>| [node(Tag::List, &[255]), child.repeat(255)].concat();
     let tree = [vec![SHORT_LIST + 2], list(list(list(node(Tag::Empty, &[])))).repeat(2)].concat();
     assert_eq!(rejection(COUNT, Method::Trees, [market_lane(""), tree].concat()), TOO_MUCH);
+}
+
+#[test]
+fn each_lane_allows_more_of_them_up_to_a_limit() {
+    let list = |count: u8, child: Vec<u8>| [node(Tag::List, &[count]), child.repeat(count.into())].concat();
+    for (lanes, millions, is_allowed) in [(1, 3, false), (100, 3, true), (1000, 9, false)] {
+        let names = Vec::from_iter((0..lanes).map(|number| format!("'{number}'")));
+        let query = format!("SELECT * FROM trades WHERE symbol IN ({}) WINDOW 10s", names.join(","));
+        let tree = list(16 * millions, list(250, list(250, node(Tag::Empty, &[]))));
+        let proof = [&[NAMED | WALKED, 1, b'0', 0][..], &[0; 33], &tree].concat();
+        assert_eq!(rejection(&query, Method::Trees, proof) != TOO_MUCH, is_allowed, "{lanes} lanes");
+    }
 }
 
 #[test]
