@@ -23,12 +23,28 @@ A limit that a true proof passes would lock a subscriber out of every relay. The
 ## A board by lanes
 
 A board of prices needs lanes while its window reaches back before an upgrade, whose epoch a subscriber does not know. So any relay may send lanes, and the board then kept a piece for each symbol and step.
-Proving the upgrade's epoch would take a new kind of proof in the trusted crate. The board now renews as a very long window does, keeping only the total of what has entered. An honest relay moves it to tables before it has to renew.
+Proving the upgrade's epoch would take a new kind of proof in the trusted crate. The board now renews as a very long window does, keeping only the total of what has entered. An honest relay moves it to tables before it has to renew,
+unless its first result is from before the upgrade, as that of a resumed board is.
 
 With 50 symbols and 608 steps it holds 0.98 MB, against 9.1 MB. What is left is the first window's spans, which do not grow with the steps.
 
+### A renewal cannot be cut
+
+With every symbol trading in every epoch, a renewal took 2.0 kB a lane for a window of 30 s, and 3.1 to 4.0 kB for an hour. A day would take about 6 kB, which is scaled. Format 1 allowed 50,000 symbols,
+and a real board of 40,000 passed the 64 MiB of a frame. Every relay would send that same frame, so the board would never move again.
+
+| Option | Verdict |
+|---|---|
+| Let a renewal come in pieces | A cursor would go back within one update, in the format and at both ends |
+| The relay refuses | The query ends, though it can be proven |
+| **Above 8,192 lanes the subscriber begins anew, as at a change of clocks** | A first window comes in pieces already. No format changes |
+
+The board of 40,000 is then exact (`upgrade.rs`, with `--ignored`). A relay that has not yet heard of the new cursor may still send its renewal, which is wasted, or rejected if it is too long. That part was not run over a network.
+
 ## Left open
 
-- A query of 400 lanes or more, a board of prices among them, may take four times the first row's time, or about 1.4 s. That is scaled, and not measured.
+- Empty nodes cost a query of one lane 0.43 to 0.45 s, of 100 lanes 0.63 to 0.74 s, and of 400 or more 1.39 to 1.43 s (three runs, a busy machine). True proofs have up to 3.6 million of the 8.4 million
+  nodes allowed, so a tighter limit gains at most half, and risks locking a subscriber out. More would need shorter updates, or each lane's path before its tree, which is a new format.
+- Each piece of a first window opens every lane, at 1.1 to 1.8 kB for a busy one. So a board by lanes of some 37,000 busy symbols or more can still overflow a frame.
 - On a feed of over 16,384 symbols, false eras can still fill a frame with rows.
 - The trusted crate grew by 45 lines.

@@ -13,13 +13,35 @@ restored disks, and were gone once each member had been replaced.
 | Log the last page's digest when history is taken back | It changes the stored log, and helps neither with an existing gap nor with a page that was damaged in the backup |
 | **Take the file at the edge from a member, over TLS** | Members are trusted already, and each built or checked its files. Nothing stored changes |
 
-One file is taken on a member's word, and it proves the rest, which come from the feed as before. A member that is only catching up has gaps too, so the word counts only if no member that answers has
-the file's prover. Relays cannot be given those files, and keep none so old by default.
+One file is taken on a member's word, and it proves the rest, which come from the feed as before. A member that is only catching up has gaps too, so the word counts only if
+[no member has](#one-answer-from-every-member) the file's prover. Relays cannot be given those files, and keep none so old by default.
 
 The filler looked at the newest 4,096 missing files, and a gap of 25 hours has 28,000 pages. It now keeps the set of those that can be checked.
 
 **The open page was lost too.** A backup had it only in its log. Files hold whole pages, so a restore that could not take back the rest of that page dropped up to 3.2 s of trades that the backup had promised.
 A backup now waits for the page's end, unless the feed stands still.
+
+## One answer from every member
+
+Members and backups each inferred from errors that nobody had a file, in two different ways, and each reading found another error that passed for a denial. These were shown in `tests/exchange/gaps.rs` before the change:
+
+| Case | Before |
+|---|---|
+| The one member with a page's proof is dead | A new member, and a backup, took the page on another's word |
+| A member is dead, and the file has expired at the others | The backup succeeded, as it never counted a member that was down at its start |
+| One member keeps all history and has lost a file, which has expired at the others | The backup succeeded **without that member's older trades** |
+
+A member now answers *has*, *expired* or *lacks*, and refuses while it is starting or cannot read the file. One function, `holding::seek`, asks all members. A file has expired only if all say so,
+and silence, a refusal or a spoiled copy leave the question open. A backup takes the list of members from the leader, since its `operator.toml` may be old.
+
+It has two costs. With a retention or a gap, a backup reports missing files while a member is down, though it stores all that it got. And nothing crosses a gap while a member is dead, so the
+wait for its successor's history could never end.
+
+| For a dead member's replacement | Verdict |
+|---|---|
+| Tell the successor whom not to wait for | That is more state, which a restart loses |
+| Replace at once if the old member misses one question | It may only be slow, and hold the one copy |
+| **After 10 s without it, replace first and then wait for the history** | It has nothing to hand over |
 
 ## The earlier log
 
@@ -47,6 +69,4 @@ A relay that is not running or not listed is still not heard. If it is listed an
 | Taking history back unpacked up to 1.8 GB from each relay at once, on a thread that Raft uses | One at a time, on another thread, and a checkpoint is checked before its epochs are asked for |
 | A revoked publisher's connections could fill a node's 4,096, and so keep members out | A certificate has at most 128, and members and the operator are always let in |
 | A snapshot of 4 million symbols might pass a member's 1 GiB | The limit is 4 GiB. No such snapshot was sent |
-| A second reading found that those two changes left a replaced member with no limit on connections, and messages of 4 GiB | It has a publisher's limits. No test covers this |
-| It also found that a member or a backup took a timeout for a missing proof, and so the file before on one member's word | A timeout while the proof is asked for no longer counts. A refusal still does, and a member that misses the first question of a look is not asked. No test covers this |
-| A backup succeeded if a file had expired at one node while another, which might hold it, was silent | It counts as missing, so the backup fails. No test covers this |
+| A second reading found that those two changes left a replaced member with no limit on connections, and messages of 4 GiB | It has a publisher's limits, and connections are counted by identity |

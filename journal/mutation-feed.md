@@ -27,12 +27,13 @@ Three of the second kind make a test hang, and count as caught. No survivor let 
 - A call for epochs took them under any number, and a frame could trickle for ever.
 - Most rules for when an upstream is late could be changed, and the chain need not restart after a checkpoint.
 
+`take_beat` was mutated again after it had changed, and the tests caught 23 of 24.
+
 ## Survivors
 
 | Where | Change | Why no answer changes |
 |---|---|---|
 | `intake.rs`, `REORDERING` | 2 ms becomes 1 | It only tunes when a repair is asked for |
-| `take_beat` | `>` to `>=` before the signature check | More heads are checked, which costs CPU |
 | `take_beat` | `>` to `>=` on the time | A nanosecond |
 | `Roster::offer` | `<` to `<=` | The same comparison was made before the lock. It matters only if two signed lists of one serial race |
 | `try_jump` | `<` to `<=` | A checkpoint of exactly the oldest epoch allowed is passed over, and the next is taken |

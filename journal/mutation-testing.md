@@ -26,3 +26,22 @@ The whole has not been run again since. These remained when last tried:
 
 `Pass::leaving`, `Pass::cut_at`, the count of bytes in `Bundle::read` and the four fields of format 1 had survivors too. With tests of the rules' own figures in `rules.rs`,
 `bundles.rs` and `limits.rs`, and the stored vectors, every mutant of them was applied again and caught. `Columns::clear` no longer exists.
+
+## A second run
+
+It took all of `verify/{work,root,lanes,ladder}.rs`, `window/table.rs` and `proof/plan.rs`, and whatever else had changed since 616e0af: 508 mutants that compile, and 8 of constants. A build for each would have taken
+hours on five cores. So each function was compiled once with all its mutants, as `cargo mutants --list --json` gives them, behind a switch. The quickest tests then caught 458 in five minutes.
+
+| Survivor | Now |
+|---|---|
+| A short fork of a ladder counts as no work | `work.rs`. A frame of them would have been read to its end |
+| Lanes add nothing to the limit on nodes | `work.rs`. Only an ignored test had noticed |
+| The limit on paths moves, or does not grow by the leaf | `siblings.rs` |
+| Several hops within the first era | `shapes.rs`. A later check had come to hide this one from its test |
+| A cursor that holds nothing reads as holding | `limits.rs` |
+| A volume beyond 64 bits is not divided into lots | `limits.rs` |
+| 15 in `codec.rs` that send more integers down the slow path, or turn `\|` to `^` on disjoint bits | Only time, or nothing |
+| `Summary::encode`, `\|` to `^`; `Coding::lengthen`, less reserved; `Climb::part` and `TableWindow::rows`, as above | Nothing, or only time |
+| A board forgets idle symbols at every step but that on which an era ends | Only time and memory. They are in no row either way |
+
+None let a wrong result through.

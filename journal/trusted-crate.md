@@ -38,8 +38,10 @@ relays are kept beside those of any signed list. That costs a try at a relay tha
 
 ## Size
 
-The aim was under 5,000 lines without tests, comments and blanks. **It is missed, at 5,545.** From 5,593, [short forms](short-forms.md) added 210. Reading a recording's file, finding its gaps and comparing
+The aim was under 5,000 lines without tests, comments and blanks. **It is missed, at 5,587.** From 5,593, [short forms](short-forms.md) added 210. Reading a recording's file, finding its gaps and comparing
 queries' meanings moved to `session`, which took away 280. Each recorded result is still made by the verifier.
 
-What no promise rests on and is still there comes to about 250 lines: signing, the checks on a publisher's trade, the writers of frames, and news of relays among the events. Each is a method of a
+What no promise rests on and is still there comes to about 230 lines: signing, the feed file's text, the writers of frames, and news of relays among the events. Each is a method of a
 type that the verifier needs, or is used by most crates. Even without them the aim would take the 260 lines of format 1 too, and those make verified results.
+
+No files of the crate import each other in a circle. They did, through the epoch's number and the public key, the timetable, the stopwatch's slack, the update that each kind of window reads, and a query's number.
