@@ -40,7 +40,7 @@ hours on five cores. So each function was compiled once with all its mutants, as
 | Several hops within the first era | `shapes.rs`. A later check had come to hide this one from its test |
 | A cursor that holds nothing reads as holding | `limits.rs` |
 | A volume beyond 64 bits is not divided into lots | `limits.rs` |
-| 15 in `codec.rs` that send more integers down the slow path, or turn `\|` to `^` on disjoint bits | Only time, or nothing |
+| 16 in `codec.rs` that send more integers down the slow path, grow a buffer, or combine the same bits another way | Only time, or nothing |
 | `Summary::encode`, `\|` to `^`; `Coding::lengthen`, less reserved; `Climb::part` and `TableWindow::rows`, as above | Nothing, or only time |
 | A board forgets idle symbols at every step but that on which an era ends | Only time and memory. They are in no row either way |
 
