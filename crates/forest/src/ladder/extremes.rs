@@ -25,10 +25,16 @@ impl Marks {
     pub const NONE: Self = Self([u128::MAX; 4]);
 
     #[inline(always)]
-    pub fn of(Mark { seq: Seq(seq), price }: Mark) -> Self {
+    pub fn of(Mark { seq, price }: Mark) -> Self {
+        Self::between(seq, seq, price)
+    }
+
+    /// Those of trades at one price.
+    #[inline(always)]
+    pub fn between(Seq(first): Seq, Seq(last): Seq, price: Price) -> Self {
         let (price, pack) =
             (price.0.cast_unsigned() ^ SIGN, |high, low| u128::from(high) << 64 | u128::from(low));
-        Self([pack(seq, price), pack(!seq, price), pack(!price, seq), pack(price, seq)])
+        Self([pack(first, price), pack(!last, price), pack(!price, first), pack(price, first)])
     }
 
     /// One of the four.

@@ -3,6 +3,7 @@
 //! Which summaries have ladders, and their rungs and shape, are part of the format that relays rebuild. A verifier
 //! takes any.
 
+mod alike;
 mod extremes;
 mod rungs;
 mod short;
@@ -16,6 +17,7 @@ use tickproof_core::proof::node::{Node, SHORT_LADDERS};
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
+pub(crate) use self::alike::Groups;
 pub(crate) use self::extremes::{Fill, put as put_loose};
 pub(crate) use self::rungs::Rungs;
 pub(crate) use self::tally::{PriceTally, QtyTally, tally_loose};

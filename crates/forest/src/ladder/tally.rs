@@ -7,6 +7,7 @@ use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Qty, Side};
 
 use super::Both;
+use super::alike::{Alike, SCATTER};
 use super::extremes::{Extremes, Fill, Marks, SIGN};
 use super::rungs::{Amounts, MAX_PRICE_RUNGS, Rung, Rungs, key};
 use crate::GENUINE;
@@ -16,7 +17,6 @@ use crate::fetch::fetch_all;
 const USUAL_RUNGS: usize = 24;
 /// A run of trades remembers 2 to this power of the rungs that it has found, by their keys times this.
 const FOUND_BITS: u32 = 5;
-const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// In place of a side's cell.
 const NO_CELL: u16 = u16::MAX;
 
@@ -28,7 +28,7 @@ pub(crate) trait Cell: Copy {
     /// That of no trades.
     const NONE: Self;
 
-    fn of(trade: &Fill) -> Self;
+    fn of(trades: &Alike) -> Self;
     fn add(&mut self, other: &Self);
     /// Its least and greatest value, and its sums, in the rung with this key.
     fn open(&self, key: u64) -> (u64, u64, Amounts);
@@ -51,10 +51,10 @@ impl Cell for QtyCell {
     const NONE: Self = Self { low: u64::MAX, high: 0, amounts: Amounts::ZERO, marks: Marks::NONE };
 
     #[inline(always)]
-    fn of(&Fill { qty: Qty(qty), mark, .. }: &Fill) -> Self {
-        let amounts =
-            Amounts { count: 1, volume: qty.into(), turnover: i128::from(mark.price.0) * i128::from(qty) };
-        Self { low: qty, high: qty, amounts, marks: Marks::of(mark) }
+    fn of(trades @ &Alike { price, qty: Qty(qty), count, first, last, .. }: &Alike) -> Self {
+        let volume = trades.volume();
+        let amounts = Amounts { count, volume, turnover: volume.cast_signed().wrapping_mul(price.0.into()) };
+        Self { low: qty, high: qty, amounts, marks: Marks::between(first, last, price) }
     }
 
     #[inline(always)]
@@ -87,8 +87,8 @@ impl Cell for PriceCell {
     const NONE: Self = Self { count: 0, volume: 0 };
 
     #[inline(always)]
-    fn of(trade: &Fill) -> Self {
-        Self { count: 1, volume: trade.qty.0.into() }
+    fn of(trades: &Alike) -> Self {
+        Self { count: trades.count, volume: trades.volume() }
     }
 
     #[inline(always)]
@@ -140,34 +140,42 @@ impl<C: Cell> Tally<C> {
         self.cells.clear();
     }
 
-    pub fn add(&mut self, trades: &[Fill]) {
-        // Most trades fall in a rung that one before them has found.
-        let mut found = [Cells { key: 0, sides: [NO_CELL; 3] }; 1 << FOUND_BITS];
-        for trade in trades {
-            let key = key(C::AXIS, C::AXIS.value(trade.mark.price, trade.qty));
-            let rung = &mut found[(key.wrapping_mul(SCATTER) >> (u64::BITS - FOUND_BITS)) as usize];
-            if rung.key != key || rung.sides[trade.side as usize] == NO_CELL {
-                let Some(own) = self.find(key, trade.side) else { continue };
-                *rung = own;
+    pub fn add<T: Copy + Into<Alike>>(&mut self, trades: &[T]) {
+        // Most trades fall in a cell that one before them has found.
+        let mut found = [(0, [NO_CELL; 3]); 1 << FOUND_BITS];
+        for trades in trades.iter().map(|trades| (*trades).into()) {
+            let (key, side) = (key(C::AXIS, C::AXIS.value(trades.price, trades.qty)), trades.side as usize);
+            let (known, sides) = &mut found[(key.wrapping_mul(SCATTER) >> (u64::BITS - FOUND_BITS)) as usize];
+            if *known != key || sides[side] == NO_CELL {
+                let Some(rung) = self.rung(key, 0) else { continue };
+                (*known, *sides) = (key, self.rungs[rung].sides);
+                sides[side] = self.cell(rung, side);
             }
-            self.cells[usize::from(rung.sides[trade.side as usize])].add(&C::of(trade));
+            self.cells[usize::from(sides[side])].add(&C::of(&trades));
         }
     }
 
     pub fn add_all(&mut self, other: &Self) {
+        let mut from = 0;
         for theirs in &other.rungs {
-            for (side, added) in other.sides(theirs) {
-                let Some(rung) = self.find(theirs.key, side) else { continue };
-                self.cells[usize::from(rung.sides[side as usize])].add(added);
-            }
+            let Some(rung) = self.rung(theirs.key, from) else { continue };
+            other.each_side(theirs, |side, added| {
+                let cell = self.cell(rung, side as usize);
+                self.cells[usize::from(cell)].add(added);
+            });
+            from = rung + 1;
         }
     }
 
-    /// The rung with this key, which then has a cell for `side`, unless that makes too many rungs.
+    /// Where the rung with this key is, unless adding it makes too many. Those before `from` have lower keys.
     #[inline]
-    fn find(&mut self, key: u64, side: Side) -> Option<Cells> {
-        let index = self.rungs.partition_point(|rung| rung.key < key);
-        if self.rungs.get(index).is_none_or(|rung| rung.key != key) {
+    fn rung(&mut self, key: u64, from: usize) -> Option<usize> {
+        let is_at = |index: usize| self.rungs.get(index).is_some_and(|rung| rung.key == key);
+        if is_at(from) {
+            return Some(from);
+        }
+        let index = from + self.rungs[from..].partition_point(|rung| rung.key < key);
+        if !is_at(index) {
             match self.rungs.len() {
                 0 => {
                     self.rungs.reserve(USUAL_RUNGS);
@@ -178,30 +186,37 @@ impl<C: Cell> Tally<C> {
             }
             self.rungs.insert(index, Cells { key, sides: [NO_CELL; 3] });
         }
-        let rung = &mut self.rungs[index];
-        if rung.sides[side as usize] == NO_CELL {
-            rung.sides[side as usize] = self.cells.len() as u16;
-            self.cells.push(C::NONE);
-        }
-        Some(*rung)
+        Some(index)
     }
 
+    /// Where the cell of a rung's side is, which is added if need be.
     #[inline]
-    fn sides(&self, rung: &Cells) -> impl Iterator<Item = (Side, &C)> {
-        let cell = |(side, cell)| Some((side, self.cells.get(usize::from(cell))?));
-        Side::ALL.into_iter().zip(rung.sides).filter_map(cell)
+    fn cell(&mut self, rung: usize, side: usize) -> u16 {
+        let cell = &mut self.rungs[rung].sides[side];
+        if *cell == NO_CELL {
+            *cell = self.cells.len() as u16;
+            self.cells.push(C::NONE);
+        }
+        *cell
+    }
+
+    #[inline(always)]
+    fn each_side(&self, rung: &Cells, mut each: impl FnMut(Side, &C)) {
+        for (side, cell) in Side::ALL.iter().zip(&rung.sides) {
+            self.cells.get(usize::from(*cell)).inspect(|cell| each(*side, cell));
+        }
     }
 
     /// The rungs of the trades that `summary` stands for, if those can have a ladder.
     pub fn rungs(&self, summary: &Summary) -> Option<Rungs> {
         let (mut rungs, mut extremes) = (vec![Rung::EMPTY; self.rungs.len()], Extremes::new());
         for (rung, cells) in rungs.iter_mut().zip(&self.rungs).rev() {
-            for (side, cell) in self.sides(cells) {
+            self.each_side(cells, |side, cell| {
                 let (low, high, amounts) = cell.open(cells.key);
                 (rung.low, rung.high, rung.sides[side as usize]) =
                     (rung.low.min(low), rung.high.max(high), amounts);
                 cell.marks().into_iter().for_each(|(qty, marks)| extremes.offer(qty, side, marks));
-            }
+            });
         }
         Rungs::new(C::AXIS, summary, rungs, extremes.finish())
     }
@@ -214,7 +229,7 @@ pub(crate) fn tally_loose(blobs: &[u8]) -> Both {
     while let Ok(label) = reader.blob() {
         let scale = read_leaf(label, |trade| {
             summary.sides[trade.side as usize].merge(&trade.stats());
-            trades.push(trade.into());
+            trades.push(Fill::from(trade));
         });
         summary.scale = summary.scale.common(scale.expect(GENUINE));
     }

@@ -16,7 +16,9 @@ use crate::GENUINE;
 use crate::body::{Segment, read_entries, summarise};
 use crate::directory::BLOCK_LANES;
 use crate::fetch::{fetch, fetch_end};
-use crate::ladder::{Both, Fill, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES, put_loose};
+use crate::ladder::{
+    Both, Fill, Groups, Ladder, Of, PAGE_TRADES, PriceTally, QtyTally, SEGMENT_TRADES, put_loose,
+};
 use crate::threads::Threads;
 use crate::write::Columns;
 
@@ -43,7 +45,7 @@ pub(super) struct Added<'a> {
 /// Tallies of one epoch.
 struct EpochTallies {
     /// The trades of the segment in hand, and their tally.
-    trades: Vec<Fill>,
+    trades: Groups,
     own: QtyTally,
     /// All symbols' segments so far, of which the market's is made so that no trade is read twice: the small ones'
     /// trades, and the others' tally.
@@ -53,7 +55,7 @@ struct EpochTallies {
 
 impl EpochTallies {
     fn new() -> Self {
-        Self { trades: Vec::new(), own: QtyTally::new(), small: Vec::new(), market: QtyTally::new() }
+        Self { trades: Groups::new(), own: QtyTally::new(), small: Vec::new(), market: QtyTally::new() }
     }
 }
 
@@ -109,7 +111,7 @@ impl Gathered {
         let Self { by_qty: Some(by_qty), by_price, .. } = self else { return Ok(None) };
         if stats.sums.count <= SEGMENT_TRADES {
             let start = small.len();
-            read_fills(segment.bytes, small)?;
+            read_entries(segment.bytes, |trade| small.push(trade.into()))?;
             self.untallied.extend_from_slice(&small[start..]);
             if self.untallied.len() >= BATCH_TRADES || offset >= LAST_BATCH_OFFSET {
                 self.tally();
@@ -119,8 +121,7 @@ impl Gathered {
         let own = match by_price {
             Some(by_price) => {
                 own.clear();
-                trades.clear();
-                read_fills(segment.bytes, trades)?;
+                let trades = trades.of(segment.bytes)?;
                 own.add(trades);
                 by_price.add(trades);
                 market.add_all(own);
@@ -183,10 +184,6 @@ impl Gathered {
         };
         (if has_ladders { rungs() } else { Both::default() }, loose)
     }
-}
-
-fn read_fills(segment: &[u8], trades: &mut Vec<Fill>) -> Result<(), Malformed> {
-    read_entries(segment, |trade| trades.push(trade.into()))
 }
 
 /// A block's, by place. It is empty until one of its lanes trades.
