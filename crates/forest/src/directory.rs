@@ -16,8 +16,9 @@ use tickproof_core::{Digest, Format, Tag};
 
 use crate::Tree;
 use crate::fetch::fetch;
-use crate::links::{EMPTY, offsets};
+use crate::integers::offsets;
 use crate::names::Names;
+use crate::span::EMPTY;
 use crate::write::put_lane_label;
 
 const BLOCK_HEIGHT: u32 = 7;

@@ -1,6 +1,6 @@
 //! The links and bars of a page's chains, laid out so that most proofs touch little memory and no body.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use tickproof_core::proof::node::{EpochLabel, Node};
 use tickproof_core::proof::stats::{Scale, Stats};
@@ -11,12 +11,9 @@ use crate::GENUINE;
 use crate::body::{Place, Segment, closed_root};
 use crate::directory::BLOCK_LANES;
 use crate::ladder::{Ladder, Ladders};
-use crate::span::split;
+use crate::span::{EMPTY, split};
 use crate::write::put_bar;
 use tickproof_core::proof::lane::Prices;
-
-/// The digest of no trades.
-pub(crate) static EMPTY: LazyLock<Digest> = LazyLock::new(|| Node::EMPTY.digest(&[]));
 
 /// What a proof needs of one segment unless it opens it.
 #[derive(Clone, Debug)]
@@ -225,10 +222,4 @@ impl Strips {
 /// The digest that both chains of the page from `page_start` on begin with. It leads to the pages before.
 pub(crate) fn chain_base(page_start: u64, spine: Digest) -> Digest {
     split(page_start, spine, *EMPTY)
-}
-
-/// The positions of the bits that are set, lowest first.
-pub(crate) fn offsets(mask: impl Into<u128>) -> impl Iterator<Item = usize> + Clone {
-    let masks = std::iter::successors(Some(mask.into()), |mask| Some(mask & mask.wrapping_sub(1)));
-    masks.take_while(|mask| *mask != 0).map(|mask| mask.trailing_zeros() as usize)
 }

@@ -2,7 +2,7 @@
 //! node never changes once it is made. The spine joins a lane's peaks.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
@@ -11,8 +11,10 @@ use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Tag};
 
 use crate::GENUINE;
-use crate::links::EMPTY;
 use crate::write::put_span_label;
+
+/// The digest of no trades.
+pub(crate) static EMPTY: LazyLock<Digest> = LazyLock::new(|| Node::EMPTY.digest(&[]));
 
 /// A node over whole pages, read in place. It is stored as its label, its child's digest and its own.
 #[derive(Clone, Debug)]

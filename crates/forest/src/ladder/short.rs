@@ -5,7 +5,7 @@ use tickproof_core::codec::{Put, Reader};
 use tickproof_core::proof::ladder::{Axis, Coding, SHORT_COUNTS, SHORT_RUNGS};
 use tickproof_core::proof::node::Node;
 
-use crate::state::gcd;
+use crate::integers::gcd;
 
 /// Appends a node of rungs from `floor` on in its short form, unless they are by price or a number is too large.
 pub(super) fn put_short(coding: &Coding, floor: u64, node: &[u8], out: &mut Vec<u8>) -> Option<()> {

@@ -21,10 +21,9 @@ pub(crate) use self::memo::{Memo, Piece};
 pub(crate) use self::table::Table;
 use self::tiles::{Tile, Tiles, waiting_heights};
 pub(crate) use self::tiles::{tiles_before, tiles_ending};
-pub(crate) use self::tree::Item;
+pub(crate) use self::tree::{Item, leaf};
 use crate::Tree;
 use crate::names::Names;
-use crate::store::Part;
 use crate::threads::Threads;
 use crate::write::put_bars;
 
@@ -157,7 +156,7 @@ impl Market {
             self.open.items.push(digest);
             self.tiles.push(stored);
         }
-        tree::leaf(&self.open.items[start..])
+        leaf(&self.open.items[start..])
     }
 
     /// Starts format 2, and an era, at the page's edge `end`.
@@ -174,12 +173,12 @@ impl Market {
     }
 
     /// Takes its share of the file of `page`, which has all its epochs.
-    pub fn take_part(&mut self, page: u64, format: Format) -> Part {
+    pub fn take_entries(&mut self, page: u64, format: Format) -> Vec<Arc<[u8]>> {
         let holds_first = format == Format::One || self.open.base == page;
         let first =
             if holds_first { self.first.stored_change(&Table::default(), format) } else { Vec::new() };
         let (changes, tiles) = (std::mem::take(&mut self.changes), std::mem::take(&mut self.tiles));
-        Part::entries([&first[..]].into_iter().chain(changes.iter().chain(&tiles).map(|entry| &entry[..])))
+        [first.into()].into_iter().chain(changes).chain(tiles).collect()
     }
 
     /// Then finishes that page, in which `active` lanes traded, and returns its share of the file's header.

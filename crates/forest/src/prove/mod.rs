@@ -4,6 +4,7 @@ mod ahead;
 mod bundle;
 mod held;
 mod lanes;
+mod market;
 mod segment;
 mod steps;
 mod stream;

@@ -9,8 +9,9 @@ use tickproof_core::proof::pass::Pass;
 use tickproof_core::{Digest, Tag};
 
 use crate::body::{Place, Segment, closed_root, summarise};
+use crate::integers::offsets;
 use crate::ladder::{Of, SEGMENT_TRADES, Stored};
-use crate::links::{Hung, Link, Links, chain_base, offsets};
+use crate::links::{Hung, Link, Links, chain_base};
 use crate::store::{PageFile, PageRecord, TradesFile};
 use crate::{GENUINE, Unavailable, View};
 

@@ -14,9 +14,11 @@ use super::gathered::{Added, Gathered, GatheredBlock};
 use super::past::Past;
 use crate::directory::{BLOCK_LANES, Leaf, Leaves};
 use crate::fetch::fetch;
+use crate::integers::gcd;
 use crate::ladder::{Both, Ladders, Of, SPAN_HEIGHT, SPAN_TRADES, tally_loose};
-use crate::links::{EMPTY, Strip, chain_base};
+use crate::links::{Strip, chain_base};
 use crate::market::Traded;
+use crate::span::EMPTY;
 use crate::store::Part;
 use crate::threads::Threads;
 
@@ -206,11 +208,4 @@ impl Ending<'_> {
         records.put_lane(ladders, &merges, self.lane.mask, digests, labels, &places);
         past.with_page(peaks, &blobs, &loose)
     }
-}
-
-pub(crate) fn gcd(mut a: u64, mut b: u64) -> u64 {
-    while b != 0 {
-        (a, b) = (b, a % b);
-    }
-    a
 }

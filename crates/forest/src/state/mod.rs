@@ -14,7 +14,6 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::proof::summary::Summary;
 use tickproof_core::{Digest, Format, Hasher, MAX_SYMBOLS, Rejection, Tag};
 
-pub(crate) use self::block::gcd;
 use self::block::{Block, Lane, Step, pick};
 use self::gathered::{Handover, Scratch};
 pub(crate) use self::past::{Carried, Past};
@@ -186,7 +185,8 @@ impl State {
         };
         let finish_market = || {
             market.append(end, format, &names, traded, threads);
-            ends_page.then(|| market.take_part(end / PAGE_EPOCHS - 1, format))
+            let entries = ends_page.then(|| market.take_entries(end / PAGE_EPOCHS - 1, format))?;
+            Some(Part::entries(entries.iter().map(|entry| &entry[..])))
         };
         let (part, sealed) = threads.join(finish_market, finish_lanes);
         next.market = market;

@@ -2,7 +2,6 @@
 
 mod archive;
 mod blocks;
-mod id;
 mod loaded;
 mod location;
 mod pack;
@@ -14,7 +13,6 @@ mod transfer;
 mod writer;
 
 pub use archive::{Archive, MAX_OPEN_FILES, SCRUB_BYTES};
-pub use id::{FileId, Kind};
 pub use loaded::LOADED_BYTES;
 pub use location::Location;
 pub(crate) use page_file::{PageFile, PageHeader, Part};
@@ -23,6 +21,8 @@ pub use shelf::Retention;
 use tickproof_core::codec::Malformed;
 pub(crate) use trades_file::TradesFile;
 pub(crate) use writer::Writer;
+
+use crate::{FileId, Kind};
 
 /// A checksummed file that does not decode is damaged all the same.
 fn damaged(malformed: Malformed) -> std::io::Error {

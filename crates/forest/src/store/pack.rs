@@ -10,7 +10,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::{fmt, io};
 
-use super::id::{FileId, Kind};
+use super::{FileId, Kind};
 
 /// The pages of one pack: nearly an hour of 100 ms epochs.
 pub(super) const PACK_PAGES: u64 = 1024;

@@ -7,8 +7,8 @@ use std::{fs, io};
 
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
-use super::id::{FileId, Kind};
 use super::pack::{self, PACK_PAGES, PackId, TABLE_BYTES};
+use super::{FileId, Kind};
 use crate::Unavailable;
 
 /// How much history a node keeps.
