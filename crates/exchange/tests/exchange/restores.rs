@@ -1,16 +1,18 @@
 //! Every node is restored from a copy, and only relays know what was signed since.
 
 use std::sync::Arc;
+use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 use tickproof_core::Epoch;
 use tickproof_core::codec::Encoded;
-use tickproof_exchange::DEFAULT_KEY_LIFE;
+use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost};
 use tickproof_feed::wire::Request;
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tickproof_publisher::{Publisher, Start};
 
 use crate::cluster::{Cluster, PATIENCE, copy_folder, eventually, fresh_addresses};
+use crate::machine::names;
 use crate::relay::{Relay, relay_with_checkpoint, stalling_relay, stuck_relay};
 
 const ALL: [u64; 3] = [0, 1, 2];
@@ -180,11 +182,18 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
     all.into_iter().for_each(|id| cluster.restart(id));
     cluster.wait_until_all_serve();
     let (mut stream, [leader, late, c, d, e]) = (cluster.stream("a"), cluster.roles());
+    let (feed, (logging, logged)) = (cluster.feed_file().feed, channel());
+    *cluster.machines[&leader].on_write.lock() = Some(Box::new(move |bytes| {
+        if names(bytes, "COPPER") {
+            logging.send(feed.epoch_at(RealHost.wall_ns()).unwrap().0).ok();
+        }
+    }));
     cluster.join_only(&[]);
     stream.send(5);
     stream.assert_unacknowledged();
     drop(stream);
-    let newest = cluster.status(leader).next_epoch + 3;
+    // After a stall the trades lie in a later epoch. Unless the relay has that one, a restore may rightly keep them.
+    let newest = (cluster.status(leader).next_epoch + 3).max(logged.try_recv().unwrap_or(0));
     cluster.kill(&[leader]);
     all.into_iter().for_each(|id| copy(&cluster, id));
 
