@@ -74,9 +74,11 @@ impl<S: Source> Relay<S> {
         path: Path,
         tag: Tag,
         datagram: &[u8],
-        intent: Intent,
+        want: &Want<'_>,
         now: Nanos,
     ) {
+        self.room.share.note_stranger(want, now);
+        let intent = want.intent;
         let stranger = || Stranger { since: now, path, datagram: datagram.into() };
         // One that has only changed its address needs no room.
         let has_lease = self.by_tag.get(&tag).is_some_and(|slot| self.leases[*slot as usize].is_open);
@@ -142,7 +144,7 @@ impl<S: Source> Relay<S> {
                 let seat = seat.or_else(|full| self.must_yield(&want, user, false).map(drop).ok_or(full));
                 seat.map(|()| None).map_err(|full| told(&want, full))
             }),
-            (None, Some(_)) => self.take_seat(&want, user, false, now).map(|()| {
+            (None, Some(_)) => self.take_seat(&want, user, false).map(|()| {
                 slot.inspect(|closed| self.remove(*closed));
                 let slot = self.insert(Route::Datagrams(ByDatagram::new(tag, path)), user, round_trip, now);
                 self.by_tag.insert(tag, slot);
@@ -173,10 +175,11 @@ impl<S: Source> Relay<S> {
     ///
     /// The connection is paid for, so it does not queue: it is turned away if a datagram's turn would not come.
     pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
+        self.room.share.note_stranger(want, now);
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
         let outcome = match is_backed_up && self.limits.admission {
             true => self.knock(want.intent).and(Err(None)),
-            false => self.take_seat(want, self.leases[slot as usize].user, true, now),
+            false => self.take_seat(want, self.leases[slot as usize].user, true),
         };
         let outcome = outcome.inspect_err(|_| self.room.note_turned_away(want.intent, CONNECTION_PACKETS));
         match &outcome {
@@ -195,13 +198,7 @@ impl<S: Source> Relay<S> {
         self.dismiss(slot, &Reply::Refused { id: None, refusal: *refusal, reason });
     }
 
-    fn take_seat(
-        &mut self,
-        want: &Want<'_>,
-        user: User,
-        is_stream: bool,
-        now: Nanos,
-    ) -> Result<(), TurnedAway> {
+    fn take_seat(&mut self, want: &Want<'_>, user: User, is_stream: bool) -> Result<(), TurnedAway> {
         self.judge(want)?;
         if self.census.check_seat(&self.limits, user, is_stream, want.intent).is_err()
             && let Some(slot) = self.must_yield(want, user, is_stream)
@@ -209,7 +206,7 @@ impl<S: Source> Relay<S> {
             self.refuse_lease(slot, &Declined::busy("this relay is full, and your address holds much of it"));
         }
         self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))?;
-        self.room.take_seat(want.intent, is_stream, now);
+        self.room.take_seat(want.intent, is_stream);
         Ok(())
     }
 

@@ -58,7 +58,7 @@ impl Probes {
     }
 
     /// Takes in an echo from the lease in `slot`, and says whether it was a probe's.
-    pub fn echo(&mut self, slot: u32, number: u8, room: &Room, now: Nanos) -> bool {
+    pub fn echo(&mut self, slot: u32, number: u8, room: &Room, is_dropping: bool, now: Nanos) -> bool {
         let witness =
             self.witnesses[usize::from(number) % FEW].as_mut().filter(|witness| witness.slot == slot);
         let Some(witness) = witness else { return false };
@@ -76,7 +76,7 @@ impl Probes {
                 let rise = if room.is_besieged() { 0 } else { fall };
                 self.jitter = (self.jitter + (delay - self.jitter).clamp(-fall, rise)).min(MARGIN);
             }
-            self.take_in(delay - self.jitter, now);
+            self.take_in(delay - self.jitter, is_dropping, now);
         }
         true
     }
@@ -84,7 +84,9 @@ impl Probes {
     /// A queue that comes with each epoch lasts as long as it is deep. So once most probes meet it, their median says
     /// for how much longer than half an epoch, and no few paths with queues of their own can sway that. Below
     /// that, the share that meet one says it, unless even the deepest tenth are too shallow for that.
-    fn take_in(&mut self, delay: Nanos, now: Nanos) {
+    ///
+    /// On a link that `is_dropping`, a short queue lasts longer than it is deep, so any share over a half counts.
+    fn take_in(&mut self, delay: Nanos, is_dropping: bool, now: Nanos) {
         self.delays.retain(|(at, _)| now - at < DOOR_MEMORY);
         self.delays.truncate(2 * ROUND - 1);
         self.delays.push_front((now, delay));
@@ -92,10 +94,14 @@ impl Probes {
             self.delays.iter().map(|(_, delay)| *delay).filter(|delay| *delay > EMPTY_QUEUE).collect();
         delays.sort_unstable_by_key(|delay| -delay);
         let count = self.delays.len().max(ROUND);
-        self.load = match delays.get(count / 2) {
-            Some(median) => 0.5 + *median as f64 / self.epoch as f64,
-            None => (delays.len() as f64 / count as f64)
-                .min(0.1 + delays.get(count / 10).map_or(0.0, |delay| *delay as f64 / self.epoch as f64)),
+        let depth = |place: usize| delays.get(place).map_or(0.0, |delay| *delay as f64 / self.epoch as f64);
+        let share = |place: usize| place as f64 / count as f64;
+        self.load = match delays.len() > count / 2 {
+            true if is_dropping => {
+                (count / 2..delays.len()).map(|place| share(place) + depth(place)).fold(0.0, f64::max)
+            }
+            true => 0.5 + depth(count / 2),
+            false => share(delays.len()).min(0.1 + depth(count / 10)),
         };
     }
 }

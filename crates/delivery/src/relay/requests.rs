@@ -12,7 +12,7 @@ use super::marks::Marks;
 use super::queues::{Filing, Queue};
 use super::rate::{Demand, Sample};
 use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId};
-use crate::tuning::{ANSWER_TIME, LEASE, MARGIN, OPENING, RENEWAL, UNPROMPTED};
+use crate::tuning::{ANSWER_TIME, CLEAR, LEASE, MARGIN, OPENING, RENEWAL, UNPROMPTED};
 
 /// A query counts once more for each this many bytes of its text, which are mostly symbols.
 const BYTES_PER_WEIGHT: usize = 256;
@@ -32,7 +32,7 @@ impl<S: Source> Relay<S> {
             (Request::Want(want), Some(slot)) if self.is_new(slot, &want) => {
                 self.read_datagram_want(slot, path, &want, now)
             }
-            (Request::Want(want), None) => self.queue_stranger(path, tag, bytes, want.intent, now),
+            (Request::Want(want), None) => self.queue_stranger(path, tag, bytes, &want, now),
             (Request::Echo(number), Some(slot)) => self.read_echo(slot, number, now),
             (Request::Bye, Some(slot)) => {
                 self.close(slot);
@@ -277,7 +277,7 @@ impl<S: Source> Relay<S> {
     }
 
     fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
-        if self.probes.echo(slot, number, &self.room, now) {
+        if self.probes.echo(slot, number, &self.room, self.rate.gauge().loss() > CLEAR, now) {
             return;
         }
         let lease = &mut self.leases[slot as usize];

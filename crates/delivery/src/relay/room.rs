@@ -112,10 +112,7 @@ impl Room {
         }
     }
 
-    pub fn take_seat(&mut self, intent: Intent, is_stream: bool, now: Nanos) {
-        if intent == Intent::Race {
-            self.share.note_racer(now);
-        }
+    pub fn take_seat(&mut self, intent: Intent, is_stream: bool) {
         self.seats -= f64::from(u8::from(intent == Intent::Join || self.is_full_for_good()));
         // The more of a crowd's connections are resumes, the more are taken.
         if is_stream && intent == Intent::Resume {
@@ -152,10 +149,11 @@ impl Room {
     }
 
     /// Whether they are told so. That sends them away for seconds, so it takes a crowd whose requests would come on top
-    /// of a full load, or a shortage that has lasted.
+    /// of a full load, or a shortage that has lasted. A relay that is raced is one of several, so a few joiners will find
+    /// another, and if all are full they soon are a crowd.
     pub fn is_full(&self) -> bool {
         (self.has_crowd() && (self.is_filled || self.has_been_short(FULL_AFTER[0])))
-            || self.has_been_short(FULL_AFTER[1])
+            || (self.has_been_short(FULL_AFTER[1]) && self.share.even() < FEW as f64)
     }
 
     /// Whether that is for no trouble that passes: a crowd has filled the relay, or it has outlasted any recovery.

@@ -1,7 +1,8 @@
 //! Whether this relay has far fewer subscribers than the others. Each subscriber races one relay in every
-//! [`RACE_EVERY`], so as many race this one in that time as an even share has. See `journal/races.md`.
+//! [`RACE_EVERY`], so as many race this one in that time as an even share has. See `journal/after-a-cut.md`.
 
 use tickproof_core::Nanos;
+use tickproof_protocol::{Intent, Want};
 
 use crate::tuning::RACE_EVERY;
 
@@ -18,7 +19,12 @@ pub(super) struct Share {
 }
 
 impl Share {
-    pub fn note_racer(&mut self, now: Nanos) {
+    /// Counts a racer's first Want, whether or not there is room for it. Forged ones gain little: a relay that seems
+    /// sparse must still be the quicker, and keeps out in silence whom it would have refused.
+    pub fn note_stranger(&mut self, want: &Want<'_>, now: Nanos) {
+        if want.intent != Intent::Race || want.cookie.is_some() {
+            return;
+        }
         let kept = (-((now - self.raced_at) as f64) / MEMORY as f64).exp();
         (self.even, self.raced_at) = (self.even * kept + (RACE_EVERY / MEMORY) as f64, now);
     }

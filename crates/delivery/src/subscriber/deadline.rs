@@ -17,8 +17,9 @@ pub(super) struct Deadline {
     pub lacks_epoch: bool,
     /// Whether its last evidence came by stream. A false alarm then costs a connection, so it gets more patience.
     pub is_streamed: bool,
-    /// Whether its last result came after the cap.
+    /// Whether its last result came after the cap, and whether the one before did.
     pub was_past_cap: bool,
+    pub was_past_cap_before: bool,
     /// Whether even the newest epoch of its last update did, so that it was late and no catch-up.
     pub lags: bool,
 }
@@ -70,9 +71,9 @@ impl Deadline {
         self.least = Some(self.least.map_or(lateness, |least| lateness.min(least + (lateness - least) / 4)));
     }
 
-    /// Whether the last update was late only because it made up for lost ones.
-    pub fn is_catching_up(&self) -> bool {
-        self.was_past_cap && !self.lags
+    /// Whether the last update was late for a reason that passes: it made up for lost ones, or was the first.
+    pub fn was_late_once(&self) -> bool {
+        self.was_past_cap && !(self.lags && self.was_past_cap_before)
     }
 
     /// Whether an update that reaches `to` has come clearly sooner than home's do at their best.

@@ -213,6 +213,7 @@ impl Subscriber {
 
         let is_truce = self.is_truce(now);
         let (timetable, query) = (self.timetable(now), &mut self.queries[index]);
+        self.home.deadline.was_past_cap_before = self.home.deadline.was_past_cap;
         self.home.deadline.was_past_cap =
             !was_joining && timetable.zip(due).is_some_and(|(timetable, due)| timetable.cap(due) < now);
         self.home.deadline.lags = self.home.deadline.was_past_cap

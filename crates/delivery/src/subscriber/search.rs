@@ -131,6 +131,7 @@ impl Subscriber {
             }
             // Most searches end in these. A connection too many costs more than a datagram.
             () if matches!(search.steps, 1 | 2) => match self.datagrams_work(now) {
+                true if self.awaits_cookie() => (self.round_trip() + MARGIN).min(STEP * 2 / 3),
                 true => self.activity().1.min(STEP * 2 / 3),
                 false => Backoff::steady(STEP * 2 / 3).pause(0, search.jitter),
             },
@@ -348,6 +349,14 @@ impl Subscriber {
     pub(super) fn is_long(&self, now: Nanos) -> bool {
         (self.search.steps > 0 || self.home.deadline.was_past_cap)
             && self.search.purse.ready_at(self.purse(now), UNPROMPTED.burst) > now
+    }
+
+    /// Whether the last relay asked has not even sent its cookie, which takes half as long as its update, while
+    /// another has yet to be asked.
+    fn awaits_cookie(&self) -> bool {
+        let is_silent =
+            |last: &Contact| last.role == Role::Candidate && last.link.is_none() && !last.has_lease;
+        self.contacts.last().is_some_and(is_silent) && self.search.steps as usize + 1 < self.relays.count()
     }
 
     fn datagrams_work(&self, now: Nanos) -> bool {

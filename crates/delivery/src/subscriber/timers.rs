@@ -106,9 +106,9 @@ impl Subscriber {
     /// Ends what is over, and sets the time to wake for the timer that it returns.
     fn next_timer(&mut self, now: Nanos) -> (Timer, Survey) {
         let mut survey = self.survey(now);
-        // A catch-up's heads are old for a good reason.
+        // One old head is far more likely the feed's doing than the clock's, and then a whole crowd would ask.
         let is_doubtful = self.verifier.clock().is_doubtful(now)
-            && !(self.home.deadline.is_catching_up() && now < self.verifier.clock().expiry());
+            && !(self.home.deadline.was_late_once() && now < self.verifier.clock().expiry());
         self.nonces.review(survey.is_unstarted || is_doubtful, now);
         survey.overdue_at = survey.overdue_at.min(self.nonces.overdue_at());
         let (home, is_calm) = (self.home(), now < survey.late_at.min(survey.overdue_at));

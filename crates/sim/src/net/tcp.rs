@@ -76,6 +76,8 @@ impl Net {
         let connection = self.connections.get_mut(&id).expect("it was just opened");
         connection.floods = true;
         connection.flows[End::Relay as usize].flood();
+        // Without a request, nothing would make up for the loss of the handshake's last packet.
+        connection.flows[End::User as usize].write(b"GET");
         id
     }
 

@@ -70,6 +70,28 @@ fn joiners_come_during_a_burst() {
     });
 }
 
+/// Among relays with room, one is too slow even for the few that it holds. A few join each second, through a cut too.
+#[test]
+fn one_weak_relay_among_many_refuses_nobody() {
+    each(1200, NO_LIMIT, |setup| {
+        let mut crowd = Crowd::settle(Setup { relays: 6, ..setup });
+        let needed = crowd.demand[2] / 6.0;
+        crowd.world.relays[0].processor.cores = needed / 20.0;
+        let first = crowd.join(200, 40_000).start;
+        for (is_cut, joiners, milliseconds) in [(true, 25, 5000), (false, 50, 10_000)] {
+            for _ in 0..joiners {
+                crowd.join(1, 1);
+                let accesses = crowd.world.net.accesses.iter_mut();
+                accesses.for_each(|access| (access.cut_up, access.cut_down) = (is_cut, is_cut));
+                crowd.world.run(milliseconds / joiners - 1);
+            }
+        }
+        crowd.world.run(10_000);
+        assert!(crowd.world.relays[0].stats().ignored > 0, "the weak relay had room");
+        assert_admitted(&crowd.world, first..crowd.world.users.len(), 25_000);
+    });
+}
+
 /// All of them, and then all but a tenth. They come slowly, so the need for a higher rate keeps growing.
 #[test]
 fn subscribers_that_never_echo_leave_the_rate_alone() {

@@ -161,9 +161,11 @@ impl Rate {
         }
         let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
         for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
-            // A rate far above what is sent has never been tried. The epochs' bursts have tried twice their mean.
+            // A rate far above what is sent has never been tried. The epochs' bursts have tried twice their mean,
+            // even if a halt has just left nothing to send.
             let sending = pacer.sent[0] + pacer.sent[1] * last_second;
-            let tried = if is_certain { marked.min(sending + sending.min(pacer.carried)) } else { marked };
+            let tried =
+                if is_certain { marked.min(sending.max(pacer.carried) + pacer.carried) } else { marked };
             pacer.per_second = pacer.per_second.min(tried * (1.0 - share));
         }
     }
