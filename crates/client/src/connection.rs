@@ -8,7 +8,8 @@ use std::task::{Context, Poll, ready};
 use tickproof_delivery::LinkId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::dial::{Dialer, Dialing, Pipe};
+use crate::dial::{Dialer, Dialing};
+use crate::pipe::Pipe;
 
 /// Requests that may wait for a relay to read them: two thousand of the longest query.
 const MAX_UNSENT_BYTES: usize = 32 << 20;

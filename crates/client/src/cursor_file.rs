@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tickproof_core::{Epoch, Feed};
 use tickproof_disk::SoleFile;
 
-use crate::{Cursor, CursorError, Place};
+use tickproof_session::{Cursor, CursorError, Place};
 
 /// How much progress a power cut may undo. Each sync waits for the disk.
 const SYNC_EVERY: Duration = Duration::from_secs(1);

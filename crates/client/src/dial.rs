@@ -8,18 +8,14 @@ use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 
 use tickproof_session::Address;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, NamedGroup, RootCertStore, crypto};
 
+use crate::pipe::Pipe;
 use crate::proxy::{Proxies, Proxy};
 use crate::websocket::WebSocket;
-
-pub(crate) trait Pipe: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Pipe for T {}
 
 pub(crate) type Dialing = Pin<Box<dyn Future<Output = io::Result<Box<dyn Pipe>>> + Send>>;
 

@@ -24,6 +24,7 @@ mod datagrams;
 mod dial;
 mod feed_file;
 mod once;
+mod pipe;
 mod proxy;
 mod record_file;
 mod route;

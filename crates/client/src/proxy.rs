@@ -6,7 +6,7 @@ use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use tickproof_session::Address;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::dial::Pipe;
+use crate::pipe::Pipe;
 
 /// The most that a proxy may say before the tunnel opens.
 const MAX_REPLY_BYTES: usize = 16 * 1024;

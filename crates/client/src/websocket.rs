@@ -11,7 +11,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Bytes, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
-use crate::dial::Pipe;
+use crate::pipe::Pipe;
 
 /// The longest message that a relay takes.
 const MAX_SENT_BYTES: usize = 256 << 10;

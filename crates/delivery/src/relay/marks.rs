@@ -1,13 +1,31 @@
 //! One lease's marked packets, whose echoes show a queue or a loss on the relay's link.
 
 use tickproof_core::{NEVER, Nanos, SECOND};
-
 use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
-use super::rate::Sample;
 use crate::tuning::{CATCHING_UP, EMPTY_QUEUE, MARGIN, RETRANSMISSION, SUSPICION};
 
 const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
+
+/// What became of a mark.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    /// The rates of packets and bytes when it left.
+    pub rates: [f32; 2],
+    /// When it left.
+    pub marked_at: Nanos,
+    /// Its round trip beyond the lease's baseline, unless it was lost.
+    pub delay: Option<Nanos>,
+    /// How much later than the others it must be to count as lost. A stream shows a loss only as a delay.
+    pub lost_from: Nanos,
+}
+
+impl Sample {
+    /// Whether it was lost, while the link's queue added this much.
+    pub fn is_lost(&self, queue: Nanos) -> bool {
+        self.delay.is_none_or(|delay| delay >= queue + self.lost_from)
+    }
+}
 
 pub(super) struct Marks {
     /// The path's round trip without a queue. It falls at once and rises slowly, or it would hide a queue that grows.

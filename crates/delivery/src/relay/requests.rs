@@ -8,9 +8,9 @@ use tickproof_protocol::{
 };
 
 use super::lease::{Route, Served};
-use super::marks::Marks;
+use super::marks::{Marks, Sample};
 use super::queues::{Filing, Queue};
-use super::rate::{Demand, Sample};
+use super::rate::Demand;
 use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId};
 use crate::tuning::{ANSWER_TIME, CLEAR, LEASE, MARGIN, OPENING, RENEWAL, UNPROMPTED};
 

@@ -4,32 +4,13 @@ use std::collections::VecDeque;
 
 use tickproof_core::{Nanos, SECOND};
 
+use crate::relay::marks::Sample;
 use crate::tuning::{BOLD, ROUND, STALL, TOLERANCE};
 
 /// Rounds over which a queue is seen to stand. After more, too little of a stall is excused to matter.
 const ROUNDS: usize = 6;
 /// The time over which loss is averaged and a queue's growth is measured: a few rounds.
 const LATELY: Nanos = SECOND / 2;
-
-/// What became of a mark.
-#[derive(Clone, Copy)]
-pub(in crate::relay) struct Sample {
-    /// The rates of packets and bytes when it left.
-    pub rates: [f32; 2],
-    /// When it left.
-    pub marked_at: Nanos,
-    /// Its round trip beyond the lease's baseline, unless it was lost.
-    pub delay: Option<Nanos>,
-    /// How much later than the others it must be to count as lost. A stream shows a loss only as a delay.
-    pub lost_from: Nanos,
-}
-
-impl Sample {
-    /// Whether it was lost, while the link's queue added this much.
-    pub fn is_lost(&self, queue: Nanos) -> bool {
-        self.delay.is_none_or(|delay| delay >= queue + self.lost_from)
-    }
-}
 
 /// A round that has ended.
 #[derive(Clone, Copy)]

@@ -8,7 +8,6 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::{Allowance, MAX_DATAGRAM_BYTES, TokenBucket};
 
 use self::gauge::Gauge;
-pub(super) use self::gauge::Sample;
 use self::pacer::Pacer;
 pub(super) use self::steering::Demand;
 use self::steering::Steering;

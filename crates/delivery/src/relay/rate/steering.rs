@@ -7,7 +7,8 @@
 use tickproof_core::{NEVER, Nanos, SECOND};
 
 use super::Rate;
-use super::gauge::{Round, Sample};
+use super::gauge::Round;
+use crate::relay::marks::Sample;
 use crate::tuning::{
     BOLD, BUSY_WAIT, CLEAR, CONFIRMATION, CONGESTED, DRAIN, EMPTY_QUEUE, FULL_LOAD, GROW_WAIT, GROWTH,
     LIMIT_COUNTS, LOWEST_RATE, LOWEST_SHARE, MANY_BEHIND, MARGIN, MARKS_PER_SECOND, ROUND, SETTLING,
