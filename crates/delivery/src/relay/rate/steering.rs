@@ -73,6 +73,8 @@ impl Rate {
         let times = (1.0 + leases as f64 / (2 * ROUND) as f64).max(2.0);
         for pacer in self.pacers.iter_mut().filter(|_| leases >= ROUND) {
             pacer.per_second = pacer.per_second.min(pacer.carried.max(pacer.unit * leases as f64) * times);
+            // A cut goes by what has just been sent, and a halt's silence would take it to the floor.
+            pacer.sent[0] = pacer.sent[0].max(pacer.carried);
         }
     }
 
@@ -162,11 +164,9 @@ impl Rate {
         }
         let last_second = 1.0 - ((now - self.second_began) as f64 / SECOND as f64).min(1.0);
         for (pacer, marked) in self.pacers.iter_mut().zip(round.rates) {
-            // A rate far above what is sent has never been tried. The epochs' bursts have tried twice their mean,
-            // even if a halt has just left nothing to send.
+            // A rate far above what is sent has never been tried. The epochs' bursts have tried twice their mean.
             let sending = pacer.sent[0] + pacer.sent[1] * last_second;
-            let tried =
-                if is_certain { marked.min(sending.max(pacer.carried) + pacer.carried) } else { marked };
+            let tried = if is_certain { marked.min(sending + sending.min(pacer.carried)) } else { marked };
             pacer.per_second = pacer.per_second.min(tried * (1.0 - share));
         }
     }
