@@ -164,34 +164,38 @@ pub async fn read_epochs(
     Ok(true)
 }
 
+async fn as_stranger(feed: &Feed, address: &str) -> Result<TcpStream, CallError> {
+    wire::connect(address, (feed.id, 0), false, None).await
+}
+
 /// Asks the exchange node or relay at `address` about itself. Nothing in the answer is checked.
 pub async fn inspect(feed: &Feed, address: &str) -> Result<Report, CallError> {
-    report(&mut wire::connect(address, (feed.id, 0), false, None).await?, &Request::Report).await
+    report(&mut as_stranger(feed, address).await?, &Request::Report).await
 }
 
 /// Hands a signed list to the node at `address`, and returns its report from after that.
 pub async fn offer_relays(feed: &Feed, address: &str, list: &RelayList) -> Result<Report, CallError> {
-    report(&mut wire::connect(address, (feed.id, 0), false, None).await?, &Request::Relays(list.clone()))
+    report(&mut as_stranger(feed, address).await?, &Request::Relays(list.clone()))
         .await
 }
 
 /// The newest checkpoint of the node at `address`, if it has one, still packed.
 pub async fn packed_checkpoint(feed: &Feed, address: &str) -> Result<Option<bytes::Bytes>, CallError> {
-    let socket = &mut wire::connect(address, (feed.id, 0), false, None).await?;
+    let socket = &mut as_stranger(feed, address).await?;
     Ok(if let Reply::Data(packed) = ask(socket, &Request::Checkpoint).await? { Some(packed) } else { None })
 }
 
-/// The epochs of `range` that it holds, up to the first that it lacks, still packed.
+/// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack).
 pub async fn packed_epochs(
     feed: &Feed,
     address: &str,
     range: Range<Epoch>,
 ) -> Result<Vec<bytes::Bytes>, CallError> {
-    let (mut socket, mut epochs) = (wire::connect(address, (feed.id, 0), false, None).await?, Vec::new());
+    let (mut socket, mut epochs) = (as_stranger(feed, address).await?, Vec::new());
     read_epochs(&mut socket, range, |_, packed| epochs.push(packed)).await.map(|_| epochs)
 }
 
-/// Unpacks and reads what a node has sent, if it is no longer than `limit`. Nothing is checked.
+/// Unpacks and reads a checkpoint that a node has sent, if it is no longer than `limit`. Nothing is checked.
 pub fn decode<T: Encoded>(packed: &[u8], limit: usize) -> Result<T, Malformed> {
     T::from_bytes(&unpack(packed, limit)?)
 }

@@ -40,8 +40,6 @@ pub(crate) struct Node {
 #[derive(Default)]
 pub(crate) struct Standing {
     pub depth: Option<u8>,
-    /// What one copy of the feed takes.
-    pub bytes_per_s: f64,
     pub fork: Option<Fork>,
     pub warnings: Vec<String>,
     /// Why it cannot go on, after a signed epoch has not rebuilt.

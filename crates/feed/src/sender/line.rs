@@ -58,6 +58,11 @@ impl Line {
         Self { stated: bytes_per_s.map(|rate| rate.max(1) as f64), copy, owed, real, presumed, lesser }
     }
 
+    /// What one copy of the feed takes, by the newest epoch.
+    pub fn copy_bytes_per_s(&self) -> f64 {
+        self.copy
+    }
+
     pub(super) fn owe(&mut self, sites: usize, bytes_per_s: f64) {
         (self.copy, self.owed) = (bytes_per_s, sites as f64 * bytes_per_s);
     }

@@ -74,11 +74,6 @@ impl Sender {
         self.recent.copy_bytes
     }
 
-    /// What one copy of the feed takes, by the newest epoch.
-    pub fn bytes_per_s(&self) -> f64 {
-        self.copy_bytes() as f64 * 1e9 / self.epoch_ns as f64
-    }
-
     /// How many links follow.
     pub fn followers(&self) -> usize {
         self.links.values().filter(|link| !link.wanted.is_empty()).count()
@@ -218,7 +213,7 @@ impl Sender {
     /// A search for each train would let followers that claim a slow path, and so get short trains, take the thread.
     fn transmit(&mut self, line: &mut Line, now: Nanos) {
         let homes = self.links.values().filter(|link| link.rank == Rank::Home).count();
-        line.owe(homes, self.bytes_per_s());
+        line.owe(homes, self.copy_bytes() as f64 * 1e9 / self.epoch_ns as f64);
         let free_at = [Class::First, Class::Owed, Class::Lesser].map(|class| line.free_at(class));
         let mut ready = Vec::new();
         self.wake_at = NEVER;

@@ -166,7 +166,7 @@ impl Call<'_> {
 
     /// Waits until the line has room for `bytes`, and counts them.
     async fn take_turn(&self, bulk: Bulk, bytes: usize) {
-        let (line, per_second) = (&self.node.line, OWED_COPIES * self.node.standing.lock().bytes_per_s);
+        let (line, per_second) = (&self.node.line, OWED_COPIES * self.node.line.lock().copy_bytes_per_s());
         let own = Allowance { per_second, burst: per_second / 2.0 };
         let is_owed = self.is_owed(bulk) && self.share.catch_up.lock().try_spend(own, bytes as f64, now());
         let class = if is_owed { Class::OwnHistory } else { self.class };

@@ -135,7 +135,7 @@ async fn carry(
         let mut stream = Stream::new(writer);
         while let Some(queued) = queued.recv().await {
             let (Queued::Frame(frame) | Queued::Epoch(frame)) = &queued;
-            stream.write(frame, || node.standing.lock().bytes_per_s).await?;
+            stream.write(frame, || node.line.lock().copy_bytes_per_s()).await?;
             if let Queued::Epoch(_) = queued {
                 let _ = inputs.send(Input::Written(*key));
             }
@@ -178,8 +178,6 @@ impl Driver {
                 // However much followers ask for, this node must go on receiving.
                 consume_budget().await;
             }
-            let bytes_per_s = self.sender.bytes_per_s();
-            self.node.standing.lock().bytes_per_s = bytes_per_s;
             let (meters, stats) = (&self.node.meters, self.sender.stats);
             meters.followers.set(self.sender.followers() as u64);
             meters.connections.set(self.links.len() as u64);

@@ -74,7 +74,7 @@ pub enum Reply {
     Beat(Box<Beat>),
     /// The server has sent all the pieces of an epoch that it will send unless it is asked again.
     Sent(Label),
-    /// An epoch or a portion of one, [packed](super::pack), or on a link what the [`Self::Part`]s since the last have left of it.
+    /// An epoch or a portion of one, [packed](super::Signed::pack), or on a link what the [`Self::Part`]s since the last have left of it.
     Epoch(Label, Bytes),
     /// Answers a nonce root.
     Time(Box<Time>),
