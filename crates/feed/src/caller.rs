@@ -175,8 +175,7 @@ pub async fn inspect(feed: &Feed, address: &str) -> Result<Report, CallError> {
 
 /// Hands a signed list to the node at `address`, and returns its report from after that.
 pub async fn offer_relays(feed: &Feed, address: &str, list: &RelayList) -> Result<Report, CallError> {
-    report(&mut as_stranger(feed, address).await?, &Request::Relays(list.clone()))
-        .await
+    report(&mut as_stranger(feed, address).await?, &Request::Relays(list.clone())).await
 }
 
 /// The newest checkpoint of the node at `address`, if it has one, still packed.

@@ -20,6 +20,9 @@ const BURST: f64 = 3.0;
 const LEAST: (f64, [f64; 2]) = (25.0, [24e6, 48e6]);
 /// Of what those sites leave, the share that other live epochs may take. History gets the rest.
 const LESSER_SHARE: f64 = 0.75;
+/// What a presumed line counts for any sending of those, at least. A system call costs as much as four pieces in it, and
+/// any follower can claim a slow path, which gets them one by one.
+const CALL_BYTES: f64 = 5500.0;
 
 /// What bytes are sent for, from most urgent to least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,12 +70,16 @@ impl Line {
         (self.copy, self.owed) = (bytes_per_s, sites as f64 * bytes_per_s);
     }
 
+    fn is_presumed(&self) -> bool {
+        self.stated.is_none() && self.owed > 0.0
+    }
+
     /// The real line's, the presumed one's, and that of the lesser class.
     fn allowances(&self) -> [Allowance; 3] {
         let real = self.stated.unwrap_or(FASTEST);
         let least = (LEAST.0 * self.copy).clamp(LEAST.1[0], LEAST.1[1]);
         let needed = (BURST * self.owed).clamp(least, FASTEST);
-        let presumed = if self.stated.is_none() && self.owed > 0.0 { needed } else { real };
+        let presumed = if self.is_presumed() { needed } else { real };
         [real, presumed, LESSER_SHARE * (presumed - self.owed).max(presumed / 2.0)].map(even)
     }
 
@@ -94,6 +101,7 @@ impl Line {
     pub fn spend(&mut self, class: Class, bytes: usize, now: Nanos) {
         let ([real, presumed, lesser], bytes) = (self.allowances(), bytes as f64);
         self.real.spend(real, bytes, now);
+        let bytes = if class == Class::Lesser && self.is_presumed() { bytes.max(CALL_BYTES) } else { bytes };
         // A debt that outlasted its epoch would shut out the others for as long as the first class is busy.
         if class != Class::OwnHistory && self.presumed.ready_at(presumed, 0.0) < now + 100 * MS {
             self.presumed.spend(presumed, bytes, now);

@@ -1,7 +1,8 @@
 //! Answers calls for past epochs, files, checkpoints and reports, away from the live feed.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -28,9 +29,11 @@ const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 const REBUILD_TIME: Duration = Duration::from_millis(200);
 /// What is sent in one turn, which is the most that history delays an epoch by.
 const CHUNK_BYTES: usize = 32 << 10;
-/// Each queue for reading takes this part of one core at most. Low priority is not enough, since a host slows down the
-/// whole of a virtual machine that is full.
-const CORE_DIVISOR: Nanos = 5;
+/// The share of the machine's cores that each queue for reading may take. Low priority is not enough, since a host slows
+/// down the whole of a virtual machine that is nearly full. On two cores it packs about 10 MB of files a second.
+const READING_SHARE: f64 = 0.04;
+static READING_CORES: LazyLock<f64> =
+    LazyLock::new(|| READING_SHARE * available_parallelism().map_or(1, usize::from) as f64);
 
 /// What a long reply is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -136,7 +139,8 @@ impl Call<'_> {
         };
         let (_transfer, frame) = match (timeout(MAX_QUEUE_TIME, turn).await, self.node.view()) {
             (Ok((transfer, mut free_at)), Some(view)) => {
-                let read = move || charged(&mut free_at, || read(&view).map(|reply| reply.frame()));
+                let read =
+                    move || charged(&mut free_at, *READING_CORES, || read(&view).map(|reply| reply.frame()));
                 (Some(transfer), spawn_blocking(read).await?)
             }
             (Ok(_), None) => (None, Err(Lack::Missing)),
@@ -179,11 +183,11 @@ impl Call<'_> {
     }
 }
 
-/// Does `work`, and sets from when more may be done. It counts even if its caller has hung up.
-fn charged<T>(free_at: &mut Nanos, work: impl FnOnce() -> T) -> T {
+/// Does `work`, and sets from when more may be done on so many cores. It counts even if its caller has hung up.
+fn charged<T>(free_at: &mut Nanos, cores: f64, work: impl FnOnce() -> T) -> T {
     let (began, used) = (now(), thread_time());
     let done = work();
-    *free_at = began + CORE_DIVISOR * (thread_time() - used);
+    *free_at = began + ((thread_time() - used) as f64 / cores) as Nanos;
     done
 }
 
@@ -209,9 +213,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn work_is_followed_by_four_times_as_much_rest() {
+    fn on_a_fifth_of_a_core_work_is_followed_by_four_times_as_much_rest() {
         let (mut free_at, began, used) = (0, now(), thread_time());
-        charged(&mut free_at, || {
+        charged(&mut free_at, 0.2, || {
             let until = thread_time() + 2 * MS;
             while thread_time() < until {}
         });
