@@ -109,10 +109,12 @@ impl Call<'_> {
         let _ = timeout(REBUILD_TIME, self.node.views.subscribe().wait_for(rebuilt)).await;
         // Even an empty epoch may cost a read from disk.
         self.share.requests.pass(1).await;
+        // What a site is owed is counted in live copies, so it gets columns. For others the processor runs out first.
+        let is_owed = self.is_owed(Bulk::CatchUp);
         let read = move |view: &View| {
             let signed =
-                if epoch < view.end() { view.epoch(epoch).map_err(lack) } else { Err(Lack::Missing) };
-            Ok(Reply::Epoch(epoch.into(), signed?.pack()))
+                if epoch < view.end() { view.epoch(epoch).map_err(lack) } else { Err(Lack::Missing) }?;
+            Ok(Reply::Epoch(epoch.into(), if is_owed { signed.pack() } else { pack(&signed.to_bytes()) }))
         };
         self.give(Bulk::CatchUp, read).await
     }
