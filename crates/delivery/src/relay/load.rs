@@ -94,6 +94,7 @@ impl Load {
         self.waits[0].max(self.waits[1])
     }
 
+    /// Whether they wait for the processor for more of the time than joiners may cause.
     pub fn is_processor_full(&self) -> bool {
         self.processor > FULL_LOAD
     }

@@ -153,7 +153,7 @@ impl Room {
     /// another, and if all are full they soon are a crowd.
     pub fn is_full(&self) -> bool {
         (self.has_crowd() && (self.is_filled || self.has_been_short(FULL_AFTER[0])))
-            || (self.has_been_short(FULL_AFTER[1]) && self.share.even() < FEW as f64)
+            || (self.has_been_short(FULL_AFTER[1]) && !self.share.was_raced())
     }
 
     /// Whether that is for no trouble that passes: a crowd has filled the relay, or it has outlasted any recovery.

@@ -34,6 +34,11 @@ impl Share {
         self.even
     }
 
+    /// Whether anybody has ever raced this relay. Races stop while subscribers are late, so their lack says nothing afterwards.
+    pub fn was_raced(&self) -> bool {
+        self.even > 0.0
+    }
+
     #[inline]
     pub fn is_sparse(&self, leases: usize) -> bool {
         (leases as f64) < SPARSE * self.even
