@@ -11,7 +11,7 @@ use tickproof_publisher::link::{Incoming, Link};
 
 use super::local::{Consensus, MAX_LOG_BYTES};
 use super::messages::Message;
-use super::replication::{Append, Appended};
+use super::replication::{Appended, unpacked};
 use super::types::Snapshot;
 use crate::command::Command;
 use crate::member::{Members, NodeId};
@@ -75,7 +75,7 @@ impl Consensus {
         let requests = stream::unfold(incoming, move |mut incoming: Incoming| {
             let (log, is_welcome) = (log.clone(), is_welcome.clone());
             async move {
-                let request: Append = incoming.receive().await.ok()?;
+                let request = unpacked(&incoming.receive::<Bytes>().await.ok()?)?;
                 let has_room = request.entries.is_empty() || log.bytes() < 2 * MAX_LOG_BYTES;
                 (has_room && is_welcome()).then_some((request, incoming))
             }

@@ -3,15 +3,17 @@
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use serde::{Deserialize, Serialize};
+use tickproof_feed::wire::{pack, unpack};
 use tickproof_publisher::link::Link;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::types::{LogId, Types, Vote, entry_bytes};
-use crate::peer::Peer;
+use crate::peer::{MAX_MESSAGE_BYTES, Peer};
 
 /// How long a small request may take. openraft suggests the heartbeat interval, in which a follower
 /// with a backlog or a slow fsync would never finish one.
@@ -26,6 +28,17 @@ pub(super) fn time_for(bytes: usize) -> Duration {
 }
 
 pub(super) type Append = AppendEntriesRequest<Types>;
+
+/// An [`Append`] as it travels. Rows compress well, and a leader sends each to every follower: plain, a burst's would
+/// take half of a gigabit line, and its queue would overflow when the epoch's body joins them.
+fn packed(request: &Append) -> io::Result<Bytes> {
+    postcard::to_stdvec(request).map(|bytes| pack(&bytes)).map_err(io::Error::other)
+}
+
+/// Undoes [`packed`].
+pub(super) fn unpacked(packed: &[u8]) -> Option<Append> {
+    postcard::from_bytes(&unpack(packed, MAX_MESSAGE_BYTES).ok()?).ok()
+}
 
 /// The answer to an [`Append`].
 #[derive(Serialize, Deserialize)]
@@ -87,7 +100,7 @@ pub(super) async fn stream(
             while let Some(request) = requests.next().await {
                 let first = request.entries.first().map_or(u64::MAX, |entry| entry.log_id.index);
                 sent.send((first, request.entries.iter().map(entry_bytes).sum())).ok();
-                outgoing.send(&request).await?;
+                outgoing.send(&packed(&request)?).await?;
             }
             Ok(())
         };
