@@ -54,7 +54,8 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [paced-admission](paced-admission.md) | Admit by measured headroom, no faster than a joiner's load shows |
 | [stalls-are-no-load](stalls-are-no-load.md) | Only what lasts or recurs refuses a joiner or cuts the rate |
 | [false-alarms](false-alarms.md) | Keep a crowd's search from becoming the trouble: ration idle steps, and put asked relays on trial |
-| [after-a-cut](after-a-cut.md) | What subscribers waste after a cut and in races, and the fixes that are not merged |
+| [after-a-cut](after-a-cut.md) | What subscribers waste after a cut and in races |
+| [delivery-margins](delivery-margins.md) | Why marginal overloads and halts missed, who refused joiners, and what still hides from the rate |
 | [failover-rules](failover-rules.md) | Ask everyone in turn within a budget, and do not guess why a result is late |
 | [local-time](local-time.md) | A result's age is the most that any clock shows |
 | [places-and-waits](places-and-waits.md) | No result is lost on its way to the application |

@@ -1,7 +1,7 @@
-# After a cut: what subscribers waste, and rules that are not in the product
+# After a cut: what subscribers waste
 
 **The problem.** [Near cuts](trouble-table.md) of 5 s missed their limits, and [races](two-million.md) moved subscribers for nothing.
-The causes below were traced. **Their fixes are e783830, which was taken back:** it fails three seeded runs. Only the named relay's fix is in the product.
+The causes below were traced. Their fixes, e783830, were first taken back, since they failed three seeded runs. They came back as d4acbdf, once those runs had [more margin](delivery-margins.md).
 
 ## Where the time goes
 
@@ -40,8 +40,10 @@ Other work shared the cores during most of them, and `head_ms` p99 was 36 to 166
 | The pause after a halt of the exchange too | No gain: 9.1 to 9.3 s against 8.7 |
 | Deleting 21 special cases in turn | Nine broke a test of one subscriber, and most of the rest made crowds worse when removed in groups. One went. No constant did |
 
-## Why it is not merged
+**The pause bends a rule,** that nothing a relay says slows a stale search. It comes once in a search and only after 2 s of silence, and lasts 0.4 s or a third of the silence at most.
 
-At seed 0 it holds 0.648 of a processor's capacity where 0.65 is required, recovers from a halt in 3.1 s where 3 are allowed, and has 16% late in a slow overload where 10% are.
+## Why it was taken back at first
+
+At seed 0 it held 0.648 of a processor's capacity where 0.65 is required, recovered from a halt in 3.1 s where 3 are allowed, and had 16% late in a slow overload where 10% are.
 Such runs are marginal whatever the code: in three of them, the rules before failed on three to five of six other seeds. About ten variants were run at seed 0, and each failed a different one to six.
 On other seeds, a far cut by stream went from 4.3 to 2.5 s, and a shared machine's from 14.9 to 9.5 s. Storms that cut paths fail on 1 to 2% of other seeds, before and after. The two that were traced had lost UDP during a long search.

@@ -44,7 +44,7 @@ Simulated, on seeds 100 and 101, without the searches, the new tests and two slo
 | Twice a link that counts packets: held; late | 71%; 17% | 73%; 11% |
 | Twice a policer | 96%; 13% | **85%; 20%** |
 
-Four runs that had taken up to 24 s did not recover within 40 s: two of a dead site behind a policer, and two one-way cuts. That is not traced. Four known misses of seed 0 are gone.
+Four runs that had taken up to 24 s did not recover within 40 s: two of a dead site behind a policer, and two one-way cuts. The first two are [traced now](delivery-margins.md). Four known misses of seed 0 are gone.
 
 ## Wrong guesses, and what did not help
 
