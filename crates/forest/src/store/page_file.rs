@@ -141,9 +141,11 @@ pub(crate) struct PageFile {
     /// Where the entries start.
     base: usize,
     ends: Vec<u32>,
-    /// Each lane's index in `loaded`, in format 2. In format 1 that is its number.
-    indices: FxHashMap<u32, u32>,
+    /// The first `numbered` are by the lane's number, so that they can be fetched without a search.
     loaded: Vec<Loaded>,
+    numbered: u32,
+    /// Where the later lanes are in `loaded`.
+    indices: FxHashMap<u32, u32>,
     /// The memory that has been added to those.
     loaded_bytes: AtomicUsize,
     /// For a page that has just been finished: all before the entries, and then each part, with where it starts.
@@ -153,6 +155,8 @@ pub(crate) struct PageFile {
 /// What has been read or made so far for one lane.
 #[derive(Debug, Default)]
 struct Loaded {
+    /// That of its record. Only a lane with trades in the page has one.
+    entry: Option<u32>,
     record: OnceLock<Box<[u8]>>,
     /// Without their segments' ladders, and with them.
     links: [OnceLock<Box<Links>>; 2],
@@ -196,17 +200,29 @@ impl PageFile {
     }
 
     fn new(Front { header, lanes, ends }: Front, base: usize) -> Self {
-        let indices: FxHashMap<u32, u32> = lanes.into_iter().flatten().zip(0..).collect();
-        let count = if header.format() == Format::One { ends.len() - TABLE_ENTRIES } else { indices.len() };
-        Self {
-            header,
-            base,
-            ends,
-            indices,
-            loaded: (0..count).map(|_| Loaded::default()).collect(),
-            loaded_bytes: 0.into(),
-            memory: Vec::new(),
+        let entries = header.market_entries() as u32..ends.len() as u32;
+        let listed: Vec<(u32, u32)> = match header.format() {
+            Format::One => {
+                (0..).zip(entries).filter(|(_, at)| ends[*at as usize] > ends[*at as usize - 1]).collect()
+            }
+            Format::Two => lanes.into_iter().flatten().zip(entries.step_by(2)).collect(),
+        };
+        // Lanes that lie idle take no more room than those that trade.
+        let low = listed.iter().map(|(lane, _)| *lane).filter(|lane| (*lane as usize) < 2 * listed.len());
+        let numbered = low.max().map_or(0, |lane| lane + 1);
+        let (mut loaded, mut indices) =
+            (Vec::from_iter((0..numbered).map(|_| Loaded::default())), FxHashMap::default());
+        loaded.reserve_exact(listed.iter().filter(|(lane, _)| *lane >= numbered).count());
+        for (lane, entry) in listed {
+            let new = Loaded { entry: Some(entry), ..Loaded::default() };
+            if lane < numbered {
+                loaded[lane as usize] = new;
+            } else {
+                indices.insert(lane, loaded.len() as u32);
+                loaded.push(new);
+            }
         }
+        Self { header, base, ends, loaded, numbered, indices, loaded_bytes: 0.into(), memory: Vec::new() }
     }
 
     /// The page and the digest that [`Self::build`] gave, from a file's untrusted contents.
@@ -269,34 +285,30 @@ impl PageFile {
         FileId { kind: Kind::Page, page: self.header.page }
     }
 
-    /// The entry of a lane's record, and what is loaded of it. Only a lane with trades in the page has any.
+    #[inline]
+    fn loaded(&self, lane: u32) -> Option<&Loaded> {
+        self.loaded.get(if lane < self.numbered { lane } else { *self.indices.get(&lane)? } as usize)
+    }
+
+    /// The entry of a lane's record, and what is loaded of it.
     #[inline]
     fn find(&self, lane: u32) -> Result<(usize, &Loaded), Unavailable> {
-        let found = match self.header.format() {
-            Format::One => Some((lane as usize, 1)),
-            Format::Two => self.indices.get(&lane).map(|index| (*index as usize, 2)),
-        };
-        let found = found.and_then(|(index, each)| {
-            Some((self.header.market_entries() + each * index, self.loaded.get(index)?))
-        });
-        // Format 2 lists no others, which spares a look at `ends`.
-        found
-            .filter(|(entry, _)| self.header.format() == Format::Two || !self.range(*entry).is_empty())
+        self.loaded(lane)
+            .and_then(|loaded| Some((loaded.entry? as usize, loaded)))
             .ok_or(Unavailable::Missing(self.id()))
     }
 
     /// Fetches what says where a lane's record is.
     #[inline]
     pub fn fetch_lane(&self, lane: u32) {
-        self.find(lane).into_iter().for_each(|(_, loaded)| fetch(loaded));
+        self.loaded(lane).into_iter().for_each(fetch);
     }
 
     /// Fetches the record, if it has been read.
     #[inline]
     pub fn fetch_record(&self, lane: u32) {
-        self.find(lane)
-            .ok()
-            .and_then(|(_, loaded)| loaded.record.get())
+        self.loaded(lane)
+            .and_then(|loaded| loaded.record.get())
             .into_iter()
             .for_each(|bytes| fetch(&**bytes));
     }
