@@ -255,19 +255,19 @@ impl<'a> Walk<'a> {
         epochs: &Range<u64>,
         climbed: Option<&Ladder>,
     ) -> Walked {
-        let (view, lane, ladders, record) = (self.view, self.lane, record.ladders(0), record.page());
+        let (view, lane, ladders, record) = (self.view, self.lane, || record.ladders(0), record.page());
         Node::PAGE.put(self.out);
         if self.pass.plan.uses_bars {
             let opened = self.pass.columns;
             self.out.push(Tag::Column as u8);
             record.columns[..opened].iter().for_each(|label| self.out.put_blob(label));
             record.digests.get(opened).unwrap_or(&EMPTY).encode(self.out);
-            ladders.digest(record.chain).encode(self.out);
+            file.closed_trades(lane, || ladders().digest(record.chain))?.encode(self.out);
             self.check_room(epochs.end);
             return Ok(());
         }
         record.digests[0].encode(self.out);
-        if ladders.prove(climbed, &self.pass, || record.chain, self.out) {
+        if ladders().prove(climbed, &self.pass, || record.chain, self.out) {
             self.check_room(epochs.end);
             return Ok(());
         }

@@ -158,6 +158,8 @@ struct Loaded {
     /// That of its record. Only a lane with trades in the page has one.
     entry: Option<u32>,
     record: OnceLock<Box<[u8]>>,
+    /// See [`PageFile::closed_trades`].
+    closed_trades: OnceLock<Digest>,
     /// Without their segments' ladders, and with them.
     links: [OnceLock<Box<Links>>; 2],
     /// Those of its spans.
@@ -324,6 +326,12 @@ impl PageFile {
         };
         fetch(bytes);
         Ok(Record::new(bytes, self.header.format()))
+    }
+
+    /// The digest over a lane's ladders and chain, which each proof of its bars shows. `hash` makes it the first time.
+    #[inline]
+    pub fn closed_trades(&self, lane: u32, hash: impl FnOnce() -> Digest) -> Result<&Digest, Unavailable> {
+        Ok(self.find(lane)?.1.closed_trades.get_or_init(hash))
     }
 
     /// All of a lane's ladders, as [`Stored::each`] reads them.
