@@ -103,7 +103,7 @@ impl Links {
             .for_each(|hung| hung.ladder = None);
     }
 
-    /// Frees the room for more.
+    /// Frees the room for more. It copies, since the allocator shrinks a block only by half or more.
     pub fn shrink(&mut self) {
         self.tops = self.tops.clone();
     }
