@@ -1,6 +1,6 @@
 //! What a node does for its operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::holding::{Holding, own_holding};
-use crate::member::{Member, NodeId};
+use crate::member::{Member, Members, NodeId};
 use crate::replica::page_end;
 use crate::shared::Shared;
 use crate::vault::WrappedKey;
@@ -94,6 +94,8 @@ pub struct NodeStatus {
     pub key_last_epoch: u64,
     /// The members' addresses by number.
     pub members: BTreeMap<NodeId, Member>,
+    /// Those of them that vote, which a replacement does only once it has the history.
+    pub voters: BTreeSet<NodeId>,
     /// False during a replacement, when a restart may also need an answer from the member that joins or leaves.
     pub settled: bool,
     /// The number for a new member.
@@ -119,7 +121,7 @@ impl NodeStatus {
         let recorded = shared.ledger.lock().recorded;
         let waiting =
             consensus.waiting().or(fork).or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
-        let members = consensus.members().borrow().addresses.clone();
+        let Members { addresses: members, voters, .. } = consensus.members().borrow().clone();
         // Read first: a node that serves has counted its missing files.
         let serving = shared.outlet.is_serving();
         let (next_epoch, missing_files) = (shared.outlet.signed().borrow().0, shared.outlet.missing_files());
@@ -141,6 +143,7 @@ impl NodeStatus {
             unused_key_serial: key_serial.max(shared.shown_serial.load(Ordering::Relaxed)) + 1,
             key_last_epoch: ledger.delegation.map_or(0, |key| key.last.0),
             members,
+            voters,
             settled,
             unused_node_id: ledger.unused_node_id(),
             publishers: ledger.streams.publishers(),

@@ -22,7 +22,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::holding::{Holder, Holding, own_holding, seek};
-use crate::member::{Member, NodeId};
+use crate::member::{Member, Members, NodeId};
 use crate::outlet::Outlet;
 use crate::peer::{GREETING_TIME, Peer, Service};
 use crate::shared::Shared;
@@ -74,10 +74,11 @@ impl Holder for Peer {
 pub(crate) async fn fill(shared: &Shared) {
     let (server, mut members) = (&shared.outlet.server, shared.consensus.members());
     loop {
-        let mut others = members.borrow_and_update().addresses.clone();
+        let Members { addresses: mut others, voters, .. } = members.borrow_and_update().clone();
         others.remove(&shared.id);
         let sources = others.values().map(|member| &member.feed).chain(&shared.upstreams).cloned();
         let (relays_changed, filler) = (server.relays_changed(), server.fill(sources.collect()));
+        others.retain(|id, _| voters.contains(id));
         tokio::select! {
             changed = members.changed() => if changed.is_err() { return },
             () = relays_changed => {}

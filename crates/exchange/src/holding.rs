@@ -1,7 +1,8 @@
 //! What the members hold of a history file: each one's own answer, and what follows from all of them.
 //!
 //! A member or a backup gives up on a file only when every member has said that it has none. Silence, a refusal and a
-//! copy that is no good say nothing of the kind.
+//! copy that is no good say nothing of the kind. Only voters are asked: a replacement has its files from them, and may
+//! have been given up.
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;

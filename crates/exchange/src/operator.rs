@@ -254,10 +254,10 @@ impl Operator {
         bail!("the exchange has no leader; `tickproof status` says what each node waits for")
     }
 
-    /// One for each member that the leader knows of, and the leader's last. Those that do not serve are not asked.
+    /// One for each voter that the leader knows of, and the leader's last. Those that do not serve are not asked.
     pub(crate) async fn links_to_members(&self) -> Result<Vec<OrderLink<'_>>> {
         let (leader, mut status) = self.wait_for_leader().await?;
-        status.members.remove(&status.id);
+        status.members.retain(|id, _| *id != status.id && status.voters.contains(id));
         let others = status.members.values().map(|member| async {
             let status = self.send(&member.address, &Order::Status, GREETING_TIME).await;
             OrderLink { is_silent: !status.is_ok_and(|status| status.serving), ..self.link(&member.address) }

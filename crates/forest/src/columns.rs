@@ -223,6 +223,9 @@ impl<'a> Restorer<'a> {
             if flags & HAS_REFERENCE != 0 {
                 label.put_blob(texts.blob()?);
             }
+            if label.len() > MAX_BYTES {
+                return Err(TOO_LARGE);
+            }
             seq.0 = seq.0.wrapping_add(seqs);
             price.0 = price.0.wrapping_add(change.wrapping_mul(scale.price_unit()));
             let side = above.sides.get_mut(usize::from(flags & 3)).ok_or(Malformed("unknown side"))?;

@@ -116,6 +116,22 @@ fn a_backup_takes_a_file_for_expired_only_if_every_member_says_so() {
 }
 
 #[test]
+fn a_backup_does_not_wait_for_a_successor_that_was_given_up() {
+    let mut cluster = with_a_retention_at(&[0, 1, 2]);
+    start_successor(&mut cluster);
+    let mut operator = cluster.operator();
+    // Its retention is not the members', so it never has what it takes for the whole history.
+    let replacing = cluster.runtime.spawn(async move { operator.replace_member(0, NEW).await });
+    eventually("it is admitted", || {
+        (0..3).all(|id| cluster.status(id).members.contains_key(&NEW)).then_some(())
+    });
+    replacing.abort();
+    cluster.kill(&[NEW]);
+    assert_eq!(back_up(&cluster).0, 0);
+    assert!(cluster.status(0).members.contains_key(&NEW) && !cluster.status(0).voters.contains(&NEW));
+}
+
+#[test]
 fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_one() {
     let cluster = with_a_retention_at(&[0, 1]);
     let [older, lost] = [0, 1].map(|page| FileId { kind: Kind::Trades, page });
