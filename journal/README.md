@@ -44,6 +44,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [relay-priority](relay-priority.md) | The feed outranks subscribers when processors are short |
 | [raw-frames](raw-frames.md) | AF_XDP, and not a packet socket |
 | [history-cache](history-cache.md) | A relay forgets only the oldest pages that proofs have read |
+| [relay-memory](relay-memory.md) | What held a relay's 1.4 GiB, and what still holds 1.0 |
 | [tls-handshakes](tls-handshakes.md) | Handshakes yield to updates |
 | [linger](linger.md) | Two epochs may share a packet, at the operator's choice |
 | [spread-and-pacing](spread-and-pacing.md) | A crowd is spread over epochs, and a burst is paced |

@@ -1,6 +1,6 @@
 # What a subscriber costs a relay
 
-**Problem.** A verified result was to cost 0.3 of what Valkey spends on a bare one with raw frames, 0.6 on sockets and 0.9 by TCP. **All three are missed:** it costs 0.38 to 0.57, 0.64 to 0.84 and 1.05 to 1.44, after three rounds of work.
+**Problem.** A verified result was to cost 0.3 of what Valkey spends on a bare one with raw frames, 0.6 on sockets and 0.9 by TCP. After four rounds of work it costs 0.40 to 0.44, 0.56 to 0.63 and 1.18 to 1.30. **Raw frames and TCP miss that, and sockets met it in two runs of three.**
 
 ## How it is measured
 
@@ -24,6 +24,58 @@ Microseconds for a subscriber of the standard mix in a second, which is 2.8 upda
 
 So by TCP this rig's kernel alone passes the target. Much of that is taking an interrupt for each acknowledgement, where a card would gather them. Valkey makes as many writes for less.
 I suspect that its audience, which verifies nothing, acknowledges in bursts that share an interrupt. [A later trial](fetching-ahead.md#tcp) counted the interrupts, and did not bear that cause out.
+
+## The fourth round
+
+With [less in memory](relay-memory.md), the changes below, and [bodies in columns](leaving-edge.md). Three rounds on a quiet machine, two or three runs side by side. All were held.
+
+| Server | 2,000 subscribers | 18,000 | The difference, over Valkey's | Wait p99 in the worst class, ms |
+|---|---|---|---|---|
+| Raw frames | 0.214, 0.211, 0.218 | 0.466, 0.491, 0.488 | 0.40, 0.44, 0.44 | 56, 57, 55 |
+| Sockets | 0.237, 0.232, 0.227 | 0.608, 0.589, 0.612 | 0.59, 0.56, 0.63 | 55, 55, 54 |
+| TCP | 0.273, 0.285, 0.267 | 1.058, 1.040, 1.066 | 1.25, 1.18, 1.30 | 70, 65, 66 |
+| Valkey | 0.091, 0.078, 0.081 | 0.720, 0.718, 0.696 | | |
+| `desks.toml`, 20,000 | | 1.353, 1.307, 1.378 | | 106, 92, 95 |
+| 100,000 on sockets, one run | | 2.44 | | 146 |
+
+So a core serves 14,500 to 15,300 of `desks.toml`, and 40,900 of the 100,000. Raw frames were not run at 100,000. The third round's build did not run beside these, and this round is
+close to the quietest of those, so **little of the difference is a measured gain.**
+
+| µs for an added subscriber in a second | Kernel, in the process | Interrupts and waking | The relay's own code | Target, with Valkey at 38 to 40 |
+|---|---|---|---|---|
+| Raw frames | 5.4–5.6 | 2.2–3.4 | 8.2–8.9 | 12 |
+| Sockets | 14.6–16.3 | 1.1–1.9 | 5.8–6.4 | 24 |
+| TCP | 31.9–32.9 | 7.4–8.4 | 7.8–8.7 | 35 |
+
+Raw frames would need the relay's own code at 3 to 4 µs. Its profile is flat, and mostly waits for memory: no line has 3% of it. By TCP the target is passed with no code at all.
+
+**TCP's excess is acknowledgements that find a core idle.** In one profile of 5,000 subscribers on a busy machine, the relay's live threads had 7,407 samples and Valkey's thread 7,464. Interrupts on idle cores
+had 7,711 and 2,609. TCP acknowledges as it is read, and I take it that a swarm which verifies reads long after the sender has stopped. `io_uring` could spare the lookup of the file and the call's entry, about 5% of a live thread, and was not built.
+
+### Against the release
+
+On loopback with 18,000 subscribers, side by side, each build with its own harness.
+
+| Build | Cores | Live threads | Feed and rebuilding | MiB |
+|---|---|---|---|---|
+| a221f76 | 0.555, 0.581, 0.555 | 0.497, 0.535, 0.498 | 0.050, 0.054, 0.049 | 704, 709, 702 |
+| Now | 0.619, 0.698, 0.662 | 0.488, 0.555, 0.526 | 0.130, 0.145, 0.141 | 1,039, 1,046, 1,017 |
+
+**The relay still takes 12 to 20% more CPU than the released one, and 45 to 48% more memory.** Serving costs about the same. The excess is following the feed, whatever the crowd: format 2's ladders, and restoring bodies from columns.
+[The memory](relay-memory.md#what-is-left) includes up to 160 MiB that is kept ready for a burst.
+
+### Its changes' own gains
+
+Builds of [the replay](relay-memory.md#the-changes) ran side by side on a busy machine, twice. Each row is against the one above.
+
+| Change | Standard mix | `desks.toml` | Outcome |
+|---|---|---|---|
+| Find a page's low lanes by number, and not by hash (57792ae) | −5%, −2% | −2%, −4% | Kept |
+| Hash what closes a page's trades once (f46b6f2) | +5%, 0% | −3%, −6% | Kept |
+| Fetch leases two batches ahead, and their queries one | +9%, −1% | +2%, +7% | Not committed |
+
+Fat LTO with one codegen unit gave +11% and 0% in one such run, and thin LTO with one unit +5% and +2%. Code that waits for memory gains nothing from it, so it was not tried on a whole relay.
+Threads that share the cache's lock spend about 1% of their own code's time on it, so they were given no caches of their own.
 
 ## The third round
 
