@@ -27,7 +27,7 @@ I suspect that its audience, which verifies nothing, acknowledges in bursts that
 
 ## The fourth round
 
-With [less in memory](relay-memory.md), the changes below, and [bodies in columns](leaving-edge.md). Three rounds on a quiet machine, two or three runs side by side. All were held.
+With [less in memory](relay-memory.md), the changes below, and bodies that the feed sends in columns. Three rounds on a quiet machine, two or three runs side by side. All were held.
 
 | Server | 2,000 subscribers | 18,000 | The difference, over Valkey's | Wait p99 in the worst class, ms |
 |---|---|---|---|---|
