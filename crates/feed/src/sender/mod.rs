@@ -218,8 +218,14 @@ impl Sender {
         let mut ready = Vec::new();
         self.wake_at = NEVER;
         for link in self.links.values_mut() {
+            let free_at = free_at[link.class() as usize];
+            // Most that are searched wait for the line, so their pace need not be worked out.
+            if free_at > now && link.is_sending() {
+                self.wake_at = self.wake_at.min(free_at);
+                continue;
+            }
             let Some((label, pace)) = link.due(&self.recent, self.epoch_ns, now) else { continue };
-            match link.pace.ready_at(pace, 0.0).max(free_at[link.class() as usize]) {
+            match link.pace.ready_at(pace, 0.0).max(free_at) {
                 at if at > now => self.wake_at = self.wake_at.min(at),
                 _ => ready.push(((link.class(), link.rank == Rank::Stranger), link, label, pace)),
             }

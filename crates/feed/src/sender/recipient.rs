@@ -155,6 +155,10 @@ impl Recipient {
         self.wanted = epochs;
     }
 
+    pub fn is_sending(&self) -> bool {
+        !self.sending.is_empty()
+    }
+
     fn has_begun(&self, label: Label) -> bool {
         self.sending.contains_key(&label) || self.ended.contains_key(&label)
     }
