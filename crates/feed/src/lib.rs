@@ -5,7 +5,6 @@
 //! `docs/feed.md` has the protocol.
 
 mod caller;
-mod credentials;
 mod fill;
 mod follow;
 mod limits;
@@ -24,11 +23,11 @@ pub mod wire;
 pub use caller::{
     MAX_DATA_BYTES, decode, inspect, offer_relays, packed_checkpoint, packed_epochs, read_epochs,
 };
-pub use credentials::{Credentials, CredentialsError, Holder};
 pub use fill::Filler;
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;
 pub use nonces::{Busy, Proofs};
 pub use roster::RELAYS_FILE;
 pub use server::Server;
+pub use wire::credentials::{Credentials, CredentialsError, Holder};
 pub use wire::{CallError, Fork, PREFIX, Report};

@@ -10,12 +10,12 @@ use tickproof_forest::View;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 
-use crate::credentials::Credentials;
 use crate::limits::Limits;
 use crate::meters::Meters;
 use crate::nonces::Batcher;
 use crate::roster::Roster;
 use crate::sender::Line;
+use crate::wire::credentials::Credentials;
 use crate::wire::{self, CallError, Fork, KeyedHead, Report};
 
 pub(crate) struct Node {

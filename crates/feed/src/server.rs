@@ -10,7 +10,6 @@ use tickproof_forest::{Body, SignedBody, View};
 use tickproof_ops::{Background, Registry, gauge};
 
 use crate::caller::Source;
-use crate::credentials::Credentials;
 use crate::fill::Filler;
 use crate::limits::Limits;
 use crate::node::Node;
@@ -18,6 +17,7 @@ use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
 use crate::wire::Parcel;
+use crate::wire::credentials::Credentials;
 
 /// The least time between an exchange node's nonce roots.
 const ROOT_GAP: Nanos = 5 * MS;

@@ -23,7 +23,6 @@ use tickproof_ops::{Registry, gauge};
 use tokio::sync::mpsc;
 
 use crate::caller::Source;
-use crate::credentials::Credentials;
 use crate::fill::Filler;
 use crate::limits::Limits;
 use crate::node::{Node, Standing};
@@ -31,6 +30,7 @@ use crate::nonces::{Busy, Proofs};
 use crate::pace::now;
 use crate::receiver::Receiver;
 use crate::server::Server;
+use crate::wire::credentials::Credentials;
 use crate::wire::{KeyedHead, Parcel};
 
 /// A relay is ready while it trails the newest announced epoch by at most this much feed time, and took an

@@ -13,12 +13,12 @@ use tickproof_protocol::TokenBucket;
 use tokio::sync::Semaphore;
 
 use super::room::Room;
-use crate::credentials::{Answer, Certificate, Holder};
 use crate::node::Node;
 use crate::pace::Pace;
 use crate::receiver::home;
 use crate::sender::Rank;
 use crate::wire::MAX_ROOTS;
+use crate::wire::credentials::{Answer, Certificate, Holder};
 
 /// Connections of one relay: a link, its calls, and as many again that it has lost track of.
 const CONNECTIONS: usize = 12;

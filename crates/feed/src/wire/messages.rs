@@ -9,10 +9,10 @@ use tickproof_forest::FileId;
 use tickproof_protocol::RelayList;
 
 use super::codec::{KeyedHead, fields, frame, unframe, variants};
+use super::credentials::Answer;
 use super::datagram::Receipt;
 use super::parcel::Label;
 use super::report::Report;
-use crate::credentials::Answer;
 
 /// The longest request but for a relay list.
 pub const MAX_REQUEST_BYTES: usize = 4096;

@@ -4,6 +4,7 @@
 //! payload. The first frame is a [`Request::Hello`].
 
 mod codec;
+pub(crate) mod credentials;
 mod datagram;
 mod messages;
 mod parcel;
@@ -12,7 +13,7 @@ mod socket;
 mod udp;
 
 pub use codec::KeyedHead;
-pub(crate) use codec::{Field, field, fields, variants};
+pub(crate) use codec::{Field, field};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
 pub use messages::{
     Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request, Time, Welcome,

@@ -9,8 +9,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::credentials::Credentials;
 use super::messages::{Hello, MAX_REQUEST_BYTES, Refusal, Reply, Request};
-use crate::credentials::Credentials;
 
 /// How a feed connection starts, in every version.
 pub const PREFIX: [u8; 3] = *b"TPF";

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::{Digest, Feed, PublicKey, Rejection, RootKey};
 use tickproof_disk::{Readers, RealDisk};
 
-use crate::wire::{Field, fields, variants};
+use super::codec::{Field, fields, variants};
 
 /// The start of each signed message. No tag of the proof format is a letter, so neither can pass for a head.
 const CERTIFICATE: &[u8] = b"tickproof relay certificate 1\0";
