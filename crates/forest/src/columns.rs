@@ -51,7 +51,7 @@ impl Body {
         Some(columns)
     }
 
-    /// Restores a body from all its [columns](Self::columns), end to end. Nothing is checked.
+    /// Restores a body from all its [columns](Self::columns), end to end. Only its shape is checked.
     pub fn from_columns(bytes: &[u8]) -> Result<Self, Malformed> {
         let (mut reader, mut columns) = (Reader::new(bytes), std::array::repeat(Reader::new(&[])));
         for column in &mut columns {
@@ -292,6 +292,19 @@ mod tests {
                 assert!(Body::from_columns(&changed).as_ref() != Ok(&body), "{at} {change}");
             }
         }
+    }
+
+    #[test]
+    fn every_trade_lies_under_one_symbol() {
+        let [sum, symbol, trades] = [Tag::Sum, Tag::Symbol, Tag::Trades].map(|tag| tag as u8);
+        let restore = |shape: &[u8], names: &[u8]| {
+            let mut columns = Vec::new();
+            [shape, names].into_iter().for_each(|column| columns.put_blob(column));
+            Body::from_columns(&[columns, vec![0; COLUMNS - 2]].concat()).err()
+        };
+        assert_eq!(restore(&[symbol, sum, trades, 0, 0, 0], b"\x01A"), None);
+        assert_eq!(restore(&[sum, trades, 0, 0, 0], b""), Some(OUT_OF_PLACE));
+        assert_eq!(restore(&[symbol, sum, symbol, trades, 0, 0, 0], b"\x01A\x01B"), Some(OUT_OF_PLACE));
     }
 
     #[test]
