@@ -39,6 +39,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
 | [feed-hedging](feed-hedging.md) | Asking a second upstream in place of moving, BBR's lost pace, and which of the feed's mechanisms earn their place |
 | [body-ahead](body-ahead.md) | Relays rebuild an epoch while the exchange signs it, and what limits rebuilding |
+| [burst](burst.md) | Each stage of an epoch in a burst, memory that is touched ahead, and room on the leader's line |
 | [relay-cost](relay-cost.md) | What a subscriber costs against Valkey, and each change's own gain |
 | [fetching-ahead](fetching-ahead.md) | Where a subscriber's microseconds go, and overlapping the waits for memory |
 | [relay-priority](relay-priority.md) | The feed outranks subscribers when processors are short |
