@@ -37,7 +37,7 @@ The faults still happen, on idle time. Where memory is cheap to touch, this buys
 
 **One overflow, a minute of BBR.** The leader's interface dropped 763 packets at once in a burst. All six later stalls of its followers fell in the next 60 s, at least 10 s apart on each link, and none in the 39 s after.
 A second run had 818 drops and then four stalls. That fits [the rule that chooses BBR](slow-and-far-members.md#one-lost-packet), which counted each packet as a loss of its own; no socket was inspected.
-A look now counts at most ten more than the look before the last (e020bce). A later run overflowed in three different seconds, and had the stalls again.
+A look now counts at most ten more than the look before the last (e020bce). **That was not enough:** with it, a run that overflowed in three different seconds had the stalls again.
 
 So the leader needs room: it sent 78 MB/s, mostly the same rows to two followers. They now go through `zstd -1` (bfae03a). Three alternating runs of `acks` at 400,000 trades/s, with all on five cores and no limit on the line:
 
