@@ -38,6 +38,7 @@ were measured at the time; [the manual](../docs/performance.md) has the current 
 | **Feed and relay** | |
 | [feed-far](feed-far.md) | An erasure code against TCP and QUIC, direct against a tree, and what 60 far sites showed |
 | [feed-hedging](feed-hedging.md) | Asking a second upstream in place of moving, BBR's lost pace, and which of the feed's mechanisms earn their place |
+| [feed-columns](feed-columns.md) | A body in columns at half the bytes, what egress is made of, and what rivals cost an upstream's processor |
 | [body-ahead](body-ahead.md) | Relays rebuild an epoch while the exchange signs it, and what limits rebuilding |
 | [burst](burst.md) | Each stage of an epoch in a burst, memory that is touched ahead, and room on the leader's line |
 | [relay-cost](relay-cost.md) | What a subscriber costs against Valkey, and each change's own gain |

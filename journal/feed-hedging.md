@@ -47,7 +47,7 @@ Nine sites, in the second loss of UDP on the same connections; p99 until rebuilt
 The rows ran one after another, not alternately. Asking with no restart gave 325 in one shorter run. The first two seconds without UDP are left out, and have epochs up to 940 ms late, against 1,370.
 
 [An earlier restart](feed-far.md#restarting-bbr-a-wrong-fix) kept a stale shortest round trip alive. This one is skipped while the round trip is twice the shortest or more. That guard was not tried on a line
-that lengthens, and no test covers the restart, which needs a real kernel on a far line.
+that lengthens. [A later entry](feed-columns.md#the-restart-of-bbr-measured-alternately) tests its rule, and measures it alternately.
 
 ## What earns its place
 
