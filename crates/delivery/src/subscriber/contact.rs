@@ -60,8 +60,6 @@ pub(super) struct Contact {
     pub active_at: Nanos,
     /// How often it has been asked again for an update that missed the cursor.
     pub retries: u8,
-    /// How often it is yet to be asked again, as the relay that ended a silence.
-    pub lead_tries: u8,
     /// The oldest signing key that was accepted when it was first asked.
     pub key_serial: u32,
     /// When a train of its last failed to verify and was taken for lost, and the counter then.
@@ -109,7 +107,6 @@ impl Contact {
             round_trip,
             active_at: now,
             retries: 0,
-            lead_tries: 0,
             key_serial,
             failed_at: -NEVER,
             failed_under: 0,

@@ -180,7 +180,7 @@ impl Subscriber {
         }
     }
 
-    /// Call when another relay has been heard in a truce. That prompts the repair which the end of the silence made due.
+    /// Call when another relay has been heard after a silence. That prompts the repair which the end of the silence made due.
     pub(super) fn follow_silence(&mut self, now: Nanos) {
         let is_served = self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
         if let Some(home) = self.home().filter(|_| is_served && now >= self.home.next_repair[1]) {

@@ -150,23 +150,11 @@ impl Subscriber {
             .max(search.stepped_at.map_or(-NEVER, |at| at + pause))
             .max(paid_at)
             .max(connects_at)
-            .max(if self.is_truce(now) { search.silence.truce_until() } else { -NEVER })
-            .max(
-                self.lead()
-                    .map_or(-NEVER, |lead| self.contacts[lead].active_at + 2 * self.contacts[lead].timeout()),
-            )
             .max(self.alarms_allow_step_at(search.noticed_at, search.stepped_at, now))
     }
 
     /// Asks the next relay for what is overdue. With no home, that relay becomes it.
     pub(super) fn step(&mut self, survey: &Survey, now: Nanos) {
-        if let Some(lead) = self.lead() {
-            let (asked, contact) = (self.overdue(now), &mut self.contacts[lead]);
-            (contact.asked, contact.active_at, contact.lead_tries) = (asked, now, contact.lead_tries - 1);
-            self.search.stepped_at = Some(now);
-            self.spend_purse(1.0, now);
-            return self.ask(lead, now);
-        }
         let (home, transport) = (self.home().map(|home| &self.contacts[home]), self.next_transport(now));
         let is_first = self.announced.is_none() && self.search.steps == 0;
         let relay = match home {
