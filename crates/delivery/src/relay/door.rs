@@ -82,7 +82,11 @@ impl<S: Source> Relay<S> {
         let stranger = || Stranger { since: now, path, datagram: datagram.into() };
         // One that has only changed its address needs no room.
         let has_lease = self.by_tag.get(&tag).is_some_and(|slot| self.leases[*slot as usize].is_open);
-        let outcome = if has_lease { Ok(()) } else { self.knock(intent) };
+        let outcome = match () {
+            () if has_lease => Ok(()),
+            () if intent != Intent::Join && self.is_recovering() => Err(None),
+            () => self.knock(intent),
+        };
         match outcome.inspect_err(|_| self.room.note_turned_away(intent, 1.0)) {
             Ok(()) if self.door.len() < MAX_STRANGERS => self.door.push_back(stranger()),
             Err(Some(_)) if self.rate.allows_refusal(now) => self.unwanted.push(stranger()),
@@ -99,11 +103,10 @@ impl<S: Source> Relay<S> {
         }
     }
 
-    /// Whether the catch-ups of many of its own leases queue on the link. They go first there too. A stranger's home is
-    /// then most likely sending it the same, and a second copy would only lengthen the queues.
+    /// Whether many of its own leases are catching up, as after a cut. A stranger's home is then most likely sending
+    /// it the same, and a second copy would only lengthen the queues.
     fn is_recovering(&self) -> bool {
-        self.load.catch_ups() > MANY_BEHIND[0] * self.stats.leases as f64
-            && self.rate.gauge().queue() > MARGIN
+        self.limits.admission && self.load.catch_ups() > MANY_BEHIND[0] * self.stats.leases as f64
     }
 
     /// Fails if the load leaves no room for a stranger with this `intent`.
@@ -111,7 +114,8 @@ impl<S: Source> Relay<S> {
         if intent == Intent::Join {
             // Two for each seat that comes, and a few more to see when the next may.
             self.probes.hurry(self.stats.leases as f64 / 8.0 + 2.0 * self.room.pace());
-        } else if self.limits.admission && self.is_recovering() {
+        } else if self.is_recovering() && self.rate.gauge().queue() > MARGIN {
+            // A connection is paid for, so it is turned away only while those catch-ups queue on the link.
             return Err(None);
         }
         // Probes may have met only a queue in front of the subscribers, which is no reason to keep out one who resumes.
