@@ -9,7 +9,7 @@ use super::limits::User;
 use super::load::Holdup;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, CONNECTION_PACKETS, MANY_BEHIND, MARGIN, OPENING};
+use crate::tuning::{BUSY_WAIT, CONNECTION_PACKETS, FEW, MANY_BEHIND, MARGIN, OPENING};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -84,7 +84,7 @@ impl<S: Source> Relay<S> {
         let has_lease = self.by_tag.get(&tag).is_some_and(|slot| self.leases[*slot as usize].is_open);
         let outcome = match () {
             () if has_lease => Ok(()),
-            () if intent != Intent::Join && self.is_recovering() => Err(None),
+            () if intent != Intent::Join && self.is_after_cut() => Err(None),
             () => self.knock(intent),
         };
         match outcome.inspect_err(|_| self.room.note_turned_away(intent, 1.0)) {
@@ -103,10 +103,18 @@ impl<S: Source> Relay<S> {
         }
     }
 
-    /// Whether many of its own leases are catching up, as after a cut. A stranger's home is then most likely sending
-    /// it the same, and a second copy would only lengthen the queues.
+    /// Whether the catch-ups of many of its own leases queue on the link. They go first there too. A stranger's home is
+    /// then most likely sending it the same, and a second copy would only lengthen the queues.
     fn is_recovering(&self) -> bool {
-        self.limits.admission && self.load.catch_ups() > MANY_BEHIND[0] * self.stats.leases as f64
+        self.load.catch_ups() > MANY_BEHIND[0] * self.stats.leases as f64
+            && self.rate.gauge().queue() > MARGIN
+    }
+
+    /// Whether many of its own leases have just come back from a cut. Most strangers have too, and their own homes are
+    /// sending them what they ask for.
+    fn is_after_cut(&self) -> bool {
+        let many = (MANY_BEHIND[0] * self.stats.leases as f64).max(FEW as f64);
+        self.limits.admission && self.load.returns() > many
     }
 
     /// Fails if the load leaves no room for a stranger with this `intent`.
@@ -114,8 +122,7 @@ impl<S: Source> Relay<S> {
         if intent == Intent::Join {
             // Two for each seat that comes, and a few more to see when the next may.
             self.probes.hurry(self.stats.leases as f64 / 8.0 + 2.0 * self.room.pace());
-        } else if self.is_recovering() && self.rate.gauge().queue() > MARGIN {
-            // A connection is paid for, so it is turned away only while those catch-ups queue on the link.
+        } else if self.limits.admission && self.is_recovering() {
             return Err(None);
         }
         // Probes may have met only a queue in front of the subscribers, which is no reason to keep out one who resumes.
