@@ -211,14 +211,13 @@ impl Subscriber {
             self.contacts[origin.contact].partial.take_if(|partial| partial.is_due(now));
         }
 
-        let is_after_silence = self.is_after_silence(now);
         let (timetable, query) = (self.timetable(now), &mut self.queries[index]);
         self.home.deadline.was_past_cap_before = self.home.deadline.was_past_cap;
         self.home.deadline.was_past_cap =
             !was_joining && timetable.zip(due).is_some_and(|(timetable, due)| timetable.cap(due) < now);
         self.home.deadline.lags = self.home.deadline.was_past_cap
             && !advice.more
-            && !is_after_silence
+            && !self.search.silence.has_just_ended(now)
             && timetable.is_some_and(|timetable| timetable.cap(Epoch(place.to.0.saturating_sub(1))) < now);
         self.home.alarms.note_lag(self.home.deadline.lags, now);
         let is_small =

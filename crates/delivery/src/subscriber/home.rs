@@ -58,11 +58,6 @@ impl Home {
         }
     }
 
-    /// Has the next repair go at once, since the path has just come back.
-    pub fn hurry_repair(&mut self, now: Nanos) {
-        (self.repairs, self.next_repair) = (0, [now; 2]);
-    }
-
     /// Notes that it lacks what it was asked for. It will send that unasked, so there is nothing to repair for now.
     pub fn note_late(&mut self, now: Nanos) {
         self.deadline.lacks_epoch = true;
@@ -180,10 +175,10 @@ impl Subscriber {
         }
     }
 
-    /// Call when another relay has been heard after a silence. That prompts the repair which the end of the silence made due.
+    /// Call when a relay has ended a silence. That prompts one repair, which takes nothing from a search's budgets.
     pub(super) fn follow_silence(&mut self, now: Nanos) {
         let is_served = self.queries.iter().any(|query| query.at_home == AtHome::Asked(Transport::Datagrams));
-        if let Some(home) = self.home().filter(|_| is_served && now >= self.home.next_repair[1]) {
+        if let Some(home) = self.home().filter(|_| is_served) {
             self.counts.repairs += 1;
             self.repair(home, now);
         }

@@ -41,7 +41,7 @@ impl Subscriber {
         let relay = self.contacts[contact].relay.clone();
         self.heard_at = now;
         self.counts.bytes += bytes.len() as u64;
-        self.note_heard(now);
+        self.note_heard(contact, now);
         match datagram {
             Datagram::Cookie { counter, cookie } => self.read_cookie(contact, counter, cookie, now),
             Datagram::Fragment(fragment) if !self.read_fragment(contact, &fragment, now) => {
@@ -74,7 +74,7 @@ impl Subscriber {
             }
             self.relays.note_connection(&contact.relay, true);
         }
-        self.note_heard(now);
+        self.note_heard(index, now);
         self.read_stream(index, bytes, now);
         self.follow_up(now);
     }
@@ -131,11 +131,7 @@ impl Subscriber {
         let Some(since) = contact.cookie_since.take_if(|_| counter >= contact.counter) else { return };
         contact.measure(now - since);
         contact.partial = None;
-        let is_candidate = contact.role == Role::Candidate;
-        if is_candidate && self.is_after_silence(now) {
-            self.follow_silence(now);
-        }
-        if is_candidate && !self.note_cookie(now - since, now) {
+        if contact.role == Role::Candidate && !self.note_cookie(now - since, now) {
             self.dismiss(index, now);
         } else if self.needs_stream(index, now) {
             self.ask_by_stream(index, now);

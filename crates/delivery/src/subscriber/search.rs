@@ -71,10 +71,6 @@ impl Search {
         self.noticed_at
     }
 
-    pub fn forget_repairs(&mut self) {
-        self.repairs = TokenBucket::default();
-    }
-
     pub fn note_answered(&mut self) {
         self.is_answered = true;
     }

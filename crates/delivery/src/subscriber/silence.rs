@@ -1,38 +1,45 @@
 //! The end of a silence. When nothing has come from any relay for long, it was most likely the path that failed, and
-//! for a whole crowd. Home is then asked again at once, as it can send each of them one catch-up where a search draws
-//! several. The search goes on regardless, or a relay could slow it by speaking. See `journal/after-a-cut.md`.
+//! for a whole crowd. Home is then asked once more, as it may have a catch-up on the way before a search draws several.
+//! The search keeps its pace and its budget, or a relay could slow it by speaking. See `journal/after-a-cut.md`.
 
 use tickproof_core::{FRESH_FOR, Nanos};
 
 use super::Subscriber;
-use super::contact::Contact;
-use crate::tuning::{MARGIN, OPENING, PATIENT};
+use super::contact::{Contact, Role};
+use crate::tuning::{BEHIND, MARGIN, OPENING, PATIENT};
 
 /// What one search has heard.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Silence {
     heard_at: Nanos,
-    /// Once its first silence has ended, until when home may still be sending what was missed.
-    caught_up_at: Option<Nanos>,
+    /// When its first silence ended, and how long that was.
+    end: Option<(Nanos, Nanos)>,
+    /// Whether home was heard soon after.
+    has_heard_home: bool,
+}
+
+impl Silence {
+    /// Whether home may still be sending what was missed, so that old updates are no sign that it lags. That lasts for
+    /// a tenth of the silence, and a third once home is sending. The longer it was, the more home has to send to each.
+    pub fn has_just_ended(&self, now: Nanos) -> bool {
+        self.end.is_some_and(|(at, length)| {
+            now - at < if self.has_heard_home { length / 3 } else { BEHIND.max(length / 10) }
+        })
+    }
 }
 
 impl Subscriber {
-    /// Call when any relay has sent anything.
+    /// Call when `contact` has sent anything.
     #[inline]
-    pub(super) fn note_heard(&mut self, now: Nanos) {
+    pub(super) fn note_heard(&mut self, contact: usize, now: Nanos) {
         let (length, silence) = (self.silent_for(now).unwrap_or(0), &mut self.search.silence);
         silence.heard_at = now;
-        if length >= FRESH_FOR && silence.caught_up_at.is_none() {
-            // The longer it was, the more home has to send to each of its subscribers.
-            silence.caught_up_at = Some(now + length / 3);
-            self.search.forget_repairs();
-            self.home.hurry_repair(now);
+        if length >= FRESH_FOR && silence.end.is_none() {
+            silence.end = Some((now, length));
+            self.follow_silence(now);
         }
-    }
-
-    /// Whether a silence has ended so lately that old updates from home are no sign that it lags.
-    pub(super) fn is_after_silence(&self, now: Nanos) -> bool {
-        self.search.silence.caught_up_at.is_some_and(|at| now < at)
+        let silence = &mut self.search.silence;
+        silence.has_heard_home |= self.contacts[contact].role == Role::Home && silence.has_just_ended(now);
     }
 
     /// When to give up a connection that has brought nothing. In a silence that is before the kernel tries again, or
@@ -41,7 +48,7 @@ impl Subscriber {
         let opened_at = contact.link.as_ref().filter(|link| !link.has_spoken)?.opened_at;
         let length = self.silent_for(opened_at)?;
         let life = (length / 8).max(PATIENT.first - MARGIN).max(FRESH_FOR - length);
-        Some(opened_at + life.min(OPENING)).filter(|_| self.search.silence.caught_up_at.is_none())
+        Some(opened_at + life.min(OPENING)).filter(|_| self.search.silence.end.is_none())
     }
 
     /// How long a subscriber that was being served has searched without hearing anything. A home that waits for

@@ -1,5 +1,7 @@
 //! Updates by datagram keep every promise, whatever the network does to them.
 
+use std::time::Duration;
+
 use tickproof_delivery::Choice;
 use tickproof_sim::judge::assert_well;
 use tickproof_sim::net::{End, Impairment, Overheard};
@@ -179,4 +181,54 @@ fn the_only_named_relay_is_reached_by_stream_within_seconds_of_losing_its_datagr
     world.run(15_000);
     assert_well(&world);
     assert!(longest_wait(&world) < ms(6000), "{:?}", longest_wait(&world));
+}
+
+/// What has passed between the only subscriber and the relays in so many milliseconds: when, to whom, and which relay.
+fn overhear(world: &mut World, milliseconds: u64) -> Vec<(Duration, End, usize)> {
+    let mut heard = Vec::new();
+    for _ in 0..milliseconds {
+        world.net.tap = Some(Vec::new());
+        world.run(1);
+        let tap = world.net.tap.take().unwrap();
+        heard.extend(tap.iter().map(|datagram| (world.now(), datagram.to, datagram.relay)));
+    }
+    heard
+}
+
+/// Home or the next relay to be asked ends a long silence, with nothing of use. The first honest relay is three steps on.
+#[test]
+fn a_relay_that_ends_a_silence_does_not_slow_the_search() {
+    const RELAYS: usize = 60;
+    let search = |speaker: Option<bool>| {
+        let mut world = started(true, RELAYS);
+        world.join(&[VWAP]);
+        world.run(1500);
+        (0..RELAYS).for_each(|relay| world.net.lines[relay].impairment.loss = 1.0);
+        let asked = overhear(&mut world, 7000);
+        let next = asked.iter().map(|(_, _, relay)| relay + 1).max().unwrap();
+        (next + 3..RELAYS).for_each(|relay| world.net.lines[relay].impairment.loss = 0.0);
+        let start = world.now();
+        if let Some(is_home) = speaker {
+            // It is heard, but is never asked for what was missed, or withholds it.
+            let relay = if is_home { 0 } else { next };
+            world.conduct(relay).withholds = (!is_home).then_some(ANY);
+            world.net.lines[relay].impairment.loss = 0.0;
+            world.net.lines[0].impairment.request_loss = 1.0;
+            let heard = overhear(&mut world, 400);
+            assert!(heard.iter().any(|(_, to, from)| (*to, *from) == (End::User, relay)));
+        }
+        let heard = overhear(&mut world, 6000);
+        assert_well(&world);
+        assert_eq!(world.users[0].relay(), Some(next + 3), "the first honest relay's cookie was taken");
+        let asked_at = heard.iter().find(|(_, _, relay)| *relay == next + 3).unwrap().0;
+        let served_at = world.users[0].results(0).iter().find(|taken| taken.at > start).unwrap().at;
+        assert!(served_at < asked_at + ms(50), "{speaker:?}: asked at {asked_at:?}, served at {served_at:?}");
+        served_at - start
+    };
+    let in_silence = search(None);
+    for is_home in [false, true] {
+        let took = search(Some(is_home));
+        // The pauses between steps vary by chance, and a gap draws repairs.
+        assert!(took <= in_silence + ms(250), "home {is_home}: {took:?} against {in_silence:?}");
+    }
 }

@@ -306,9 +306,9 @@ fn races_move_hardly_anybody_among_relays_that_are_alike_and_all_from_one_that_i
     assert!(stayed < 5, "{stayed} stayed");
 }
 
-/// By datagram that is home. A stream's home is silent until its kernel tries again, so one new connection stands in.
+/// The search goes on when a cut ends, so one other relay may be asked for what was missed. Several must not be.
 #[test]
-fn after_a_cut_one_relay_sends_each_subscriber_what_it_has_missed() {
+fn a_cut_costs_at_most_one_new_lease_a_subscriber() {
     let mut world = crowd(DATAGRAMS, 30, 200, Choice::Spread);
     let before = admitted(&world);
     for (is_cut, milliseconds) in [(true, 5500), (false, 2000)] {
@@ -316,7 +316,7 @@ fn after_a_cut_one_relay_sends_each_subscriber_what_it_has_missed() {
         world.run(milliseconds);
     }
     assert_well(&world);
-    // The others are races, which open a lease too.
-    let (opened, most) = (admitted(&world) - before, if DATAGRAMS { 20 } else { 220 });
-    assert!(opened <= most, "{opened} leases");
+    // Up to 20 are races, which open a lease too.
+    let opened = admitted(&world) - before;
+    assert!(opened <= 220, "{opened} leases");
 }
