@@ -92,15 +92,13 @@ impl<S: Source> Relay<S> {
         };
         let mut lacking: Vec<bool> =
             want.entries.iter().map(|entry| entry.lacking && !has_crossed(entry)).collect();
-        let epochs_lost = |(entry, lacks): (&Entry<'_>, &bool)| {
-            let query = &lease.queries[lease.find(entry.id).ok().filter(|_| *lacks)?];
-            Some(query.stream.cursor().known.0.saturating_sub(entry.cursor.known.0))
+        let was_sent = |entry: &Entry<'_>| {
+            lease
+                .find(entry.id)
+                .is_ok_and(|index| entry.cursor.known < lease.queries[index].stream.cursor().known)
         };
-        let lost = want.entries.iter().zip(&lacking).filter_map(epochs_lost).max().unwrap_or(0);
-        let is_loss = want.holes.is_some() || lost > 0;
-        if lost > self.fresh_epochs {
-            self.load.note_return();
-        }
+        let is_loss = want.holes.is_some()
+            || want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_sent(entry));
 
         let Route::Datagrams(route) = &mut lease.route else { return };
         if route.path != path {
