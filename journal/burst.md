@@ -5,7 +5,7 @@ A follower also applied a commit 120 to 150 ms late about once a minute, which i
 
 ## Where the time goes
 
-`examples/proofs -- stages 1200000 1000` times each stage on one core. An epoch is 120,000 trades, a body of 822 kB, and 246 kB [in columns](feed-far.md). These are typical medians in ms on a busy machine,
+`examples/proofs -- stages 1200000 1000` times each stage on one core. An epoch is 120,000 trades, a body of 822 kB, and 246 kB [in columns](feed-columns.md). These are typical medians in ms on a busy machine,
 whose speed varied by a third between runs. The limit is the share that a profile gave to SHA-256, which the format fixes.
 
 | Stage | Where | Before | After | Limit |

@@ -127,7 +127,7 @@ impl Operator {
     }
 
     /// Waits for the running node `new` to catch up and fetch the history, and gives it the place of `old`,
-    /// which can never return.
+    /// which can never return. If `old` stays down, `new` takes its place first and fetches the history afterwards.
     /// Updates `operator.toml` and `feed.toml`. If interrupted, it can be repeated.
     pub async fn replace_member(&mut self, old: NodeId, new: NodeId) -> Result<()> {
         let member = NodeFile::load(&files::node_dir(&self.dir(), new).join("node.toml"))?.addresses.member();
