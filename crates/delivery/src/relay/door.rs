@@ -9,7 +9,7 @@ use super::limits::User;
 use super::load::Holdup;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, CONNECTION_PACKETS, MANY_BEHIND, MARGIN, OPENING};
+use crate::tuning::{BUSY_WAIT, CONNECTION_PACKETS, FEW, MANY_BEHIND, MARGIN, OPENING};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -82,7 +82,11 @@ impl<S: Source> Relay<S> {
         let stranger = || Stranger { since: now, path, datagram: datagram.into() };
         // One that has only changed its address needs no room.
         let has_lease = self.by_tag.get(&tag).is_some_and(|slot| self.leases[*slot as usize].is_open);
-        let outcome = if has_lease { Ok(()) } else { self.knock(intent) };
+        let outcome = match () {
+            () if has_lease => Ok(()),
+            () if intent != Intent::Join && self.is_after_cut() => Err(None),
+            () => self.knock(intent),
+        };
         match outcome.inspect_err(|_| self.room.note_turned_away(intent, 1.0)) {
             Ok(()) if self.door.len() < MAX_STRANGERS => self.door.push_back(stranger()),
             Err(Some(_)) if self.rate.allows_refusal(now) => self.unwanted.push(stranger()),
@@ -104,6 +108,13 @@ impl<S: Source> Relay<S> {
     fn is_recovering(&self) -> bool {
         self.load.catch_ups() > MANY_BEHIND[0] * self.stats.leases as f64
             && self.rate.gauge().queue() > MARGIN
+    }
+
+    /// Whether many of its own leases have just come back from a cut. Most strangers have too, and their own homes are
+    /// sending them what they ask for.
+    fn is_after_cut(&self) -> bool {
+        let many = (MANY_BEHIND[0] * self.stats.leases as f64).max(FEW as f64);
+        self.limits.admission && self.load.returns() > many
     }
 
     /// Fails if the load leaves no room for a stranger with this `intent`.

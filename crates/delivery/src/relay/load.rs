@@ -40,6 +40,8 @@ pub(super) struct Load {
     backlog: Nanos,
     /// The catch-ups that have left within [`CATCHING_UP`].
     catch_ups: f64,
+    /// The leases that have come back from a cut within [`SETTLING`].
+    returns: f64,
 }
 
 impl Load {
@@ -55,6 +57,7 @@ impl Load {
             Holdup::Spread => (SPREAD_LOAD, BUSY_WAIT),
         };
         self.catch_ups *= 1.0 - weight(passed, CATCHING_UP);
+        self.returns *= 1.0 - weight(passed, SETTLING);
         let weight = weight(passed.min(counted), SETTLING / 2);
         self.own += (busy - self.own) * weight;
         self.processor += (f64::from(u8::from(before == Holdup::Processor)) - self.processor) * weight;
@@ -80,6 +83,14 @@ impl Load {
     /// How many have lately been noted.
     pub fn catch_ups(&self) -> f64 {
         self.catch_ups
+    }
+
+    pub fn note_return(&mut self) {
+        self.returns += 1.0;
+    }
+
+    pub fn returns(&self) -> f64 {
+        self.returns
     }
 
     /// A few first windows may be slow by themselves.

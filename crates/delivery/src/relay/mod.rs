@@ -30,7 +30,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 pub use source::{Asker, Declined, Job, JobId, Path, Place, Source, StreamId, Urgency, Wire};
 pub use stats::{LinkStats, Stats};
-use tickproof_core::{Cursor, Epoch, Feed, MS, Nanos, SECOND};
+use tickproof_core::{Cursor, Epoch, FRESH_FOR, Feed, MS, Nanos, SECOND};
 use tickproof_protocol::{CookieKey, FeedPrefix, Reply, Tag};
 
 use self::door::Stranger;
@@ -65,6 +65,8 @@ pub struct Relay<S: Source> {
     feed: FeedPrefix,
     /// A query is behind once this many epochs have come since the one that it is due in.
     behind_epochs: u64,
+    /// A subscriber that has lost more than this many was cut off.
+    fresh_epochs: u64,
     limits: Limits,
     census: Arc<Census>,
     cookies: CookieKey,
@@ -109,6 +111,7 @@ impl<S: Source> Relay<S> {
         Self {
             feed: FeedPrefix::of(&config.feed),
             behind_epochs: 1 + BEHIND.cast_unsigned().div_ceil(config.feed.epoch_ns),
+            fresh_epochs: FRESH_FOR.cast_unsigned().div_ceil(config.feed.epoch_ns),
             limits: config.limits,
             census: config.census,
             cookies: CookieKey::new(&secret::derive(&config.seed, "cookie", 0)),

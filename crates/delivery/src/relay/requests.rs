@@ -99,6 +99,14 @@ impl<S: Source> Relay<S> {
         };
         let is_loss = want.holes.is_some()
             || want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_sent(entry));
+        // This goes by where the last update started, so that a lost piece of a catch-up is no new return.
+        let was_cut_off = |entry: &Entry<'_>| {
+            let from = lease.find(entry.id).map(|index| lease.queries[index].sent.0);
+            from.is_ok_and(|from| from.0.saturating_sub(entry.cursor.known.0) > self.fresh_epochs)
+        };
+        if want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_cut_off(entry)) {
+            self.load.note_return();
+        }
 
         let Route::Datagrams(route) = &mut lease.route else { return };
         if route.path != path {
