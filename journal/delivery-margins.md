@@ -22,6 +22,7 @@ Each cause below was found by printing the relays' stats twice a simulated secon
 
 ## Old against new
 
+The new side has the search's pause, which [has since gone](after-a-cut.md#no-pause).
 Seeds 300 and 301, which were used for nothing else: 16 cases under every limit that they have, with the tests' sizes and bounds. Old is d3c94c1 and new is 722bd4a.
 
 | Runs that miss | Old | New |
