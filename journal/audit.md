@@ -518,3 +518,48 @@ The eight machines were three members, three relays (two of them 40 ms away with
 They met 14 power losses that dropped unsynced writes, 7 partitions, 2 pauses, a slow disk and a narrow link. Three of the power losses took all members, two took all honest relays, and two also wiped a disk.
 The nodes' own notes confirm the 24 restarts; the other faults are counted as scheduled. With `--max-disk` and a short retention, `status` ended with no warning.
 On each honest relay's machine, `watch --cursor` went through three power losses: 8,608 results had no gap or repeat.
+
+## A fourth reading
+
+The feed's bodies now go in columns, and backups wait for every member's answer. The audit needed no change: it hears only heads, and repeats a backup or a replacement that fails.
+Every run is listed. All had both libraries and `--subscribers 12`, and results include those checked in part.
+
+| Commit | Where | Seed | Seconds | Trades/s | Faults | Results | Outcome |
+|---|---|---|---|---|---|---|---|
+| 2984435 | 6 cores, upgraded, no LTO | 105 | 25 | 3,000 | 30 | 144,432 | Passed |
+| 87e18d4 | 9 cores, upgraded | 568569 | 450 | 400,000 | 304 | 726,944 | Passed |
+| 87e18d4 | Shared, upgraded | 684534 | 570 | 3,000 | 372 | 853,175 | Passed |
+| 87e18d4 | Shared, five members | 642784 | 570 | 3,000 | 376 | 839,940 | Passed |
+| 87e18d4 | Shared | 952481 | 570 | 10,000 | 386 | 820,871 | Passed |
+| 87e18d4 | Shared, five members, upgraded | 393175 | 570 | 3,000 | 370 | 830,870 | Passed |
+| 87e18d4 | Shared | 235571 | 570 | 3,000 | 416 | 905,723 | Passed |
+
+No check or limit was changed, and no run repeated. The six of 87e18d4 went side by side, and the five "shared" ones saturated the same 17 cores. Of their 2,224 faults, 575 were spells of lying.
+Another 94 hit nothing and are not counted. The bluntest were the liar's old list (17 hits of 26), the last relay after a halt (8 of 12), a drain (7 of 10) and a full link (28 of 38).
+All 10 replacements of a member finished. Of 94 attempts at a backup 12 failed, as they may amid faults; their causes were not traced.
+
+| The worst in those six | Seen | Allowed |
+|---|---|---|
+| Age of a result marked fresh | 1,913 ms | 2,000 ms |
+| A stale mark past its time | 263 ms | 500 ms |
+| From an acknowledgement until its head was heard | 221 ms | 500 ms |
+| A wait in a timed scene | 1,427 ms | 2,000 ms |
+| A move from a useless relay | 4,839 ms | 5,000 ms |
+
+At 400,000 trades/s none of 188 million trades was lost, and the largest window that was checked had 428,159.
+This build was not audited on separate machines, so it met no real power loss. Every subscriber was cut off only three times, which says little of [the door's rule after a cut](after-a-cut.md#no-pause).
+
+### Relays that answer and then withhold
+
+Nothing that a relay says should slow a stale subscriber's search. The test of that has one relay speak, and fails on the code with [the pause](after-a-cut.md#no-pause), as it should.
+Several that each return a cookie and then withhold still slow the search, towards half its pace. Each is owed a Bye, which is paid from the steps' budget. This is not fixed.
+
+These are simulated, by datagram, for one subscriber and 60 relays after 3 s of silence. Each cell is the seconds until a result, over seeds 0 to 2.
+
+| Bad relays before the first honest one | They are silent | They return a cookie and withhold | The same, with the Bye taken out |
+|---|---|---|---|
+| 3 | 0.8 to 1.0 | 0.8 to 0.9 | 0.8 to 0.9 |
+| 10 | 2.6 to 2.8 | 3.1 to 3.6 | 2.4 to 2.9 |
+| 20 | 5.4 | 8.3 to 8.8 | 5.1 to 5.5 |
+
+With the pause, 20 such relays took 10.3 to 10.6 s. A home that is heard and withholds adds up to 0.5 s to the passing of 20 silent ones.
