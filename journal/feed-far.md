@@ -138,6 +138,31 @@ Two of the three nodes also applied a commit over 60 ms late, mostly by 130, 14 
 
 [A later entry](feed-hedging.md) reproduces these misses on one machine, and changes when a relay moves.
 
+## The table, with bodies in columns
+
+Three runs of 368d0f2's feed, each a new deployment of 426 s on the same 73 virtual machines: 3 nodes of 6 cores, 9 relays of the operator's with 4, and 60 sites with 2.
+The feed's code has not changed since. Cells are 15 to 30 s. Times are p50 and p99 in ms, and limits include the 20 ms allowed for the hop, agreement and proofs.
+
+| Case | Runs | Limit | |
+|---|---|---|---|
+| Far | 59, 82; 58, 83; 60, 82 | 80, 110 | Met, also without the 20 |
+| Far, 1.2 million trades/s | 102, 149; 97, 141; 100, 168 | p99 150 | **Missed** in one |
+| 120 ms, no loss | 107, 140; 104, 134; 103, 134 | p99 160 | Met |
+| 5% loss | 67, 94; 67, 92; 67, 94 | p99 420 | Met |
+| No UDP | 100, 197; 99, 204; 100, 203 | p99 420 | Met |
+| A feeding machine dies silently: the latest epoch | 209; 216; 198 | 320 | Met |
+| It freezes | 213; 200; 218 | 320 | Met |
+| The 60th site's p99 among rivals | 92; 110; 109, against 85; 100; 81 in a quiet window as long | 10 more | **Missed** in two, one by 0.3 ms |
+| The operator's egress, far, in copies a site | 1.147; 1.149; 1.142 | 1.15 | Met. A copy is half as long as before |
+| Three wiped sites are whole after | All over 94 s; 86, 87, over 94; 90, 92, over 94 | 90 s | **Missed.** Live p99 was 92 to 115 |
+
+- **The far cell was moved after the runs,** from seconds 3 to 25 to seconds 10 to 25. In the second run the nodes were started only at second 2, so the first cell held a cold start, with a p99 of 3.7 s. The first run had 60, 85 in it.
+- **Quiet windows differ by more than the rivals' limit.** One site's p99 is its second or third worst epoch, and two shorter quiet windows of each run had 72 to 167.
+- **History is the price of the rivals' gain.** Since it may take only 8% of an upstream's cores, a wiped site fetches about two files a second, where it was whole after 75 to 83 s.
+  When the rivals began, at second 95, the sites of the first run had 22 to 39 files to go, and got hardly any in the next 25 s. So rivals can hold up another's history, though not its live epochs.
+- **Medians are 3 to 13 ms later than before,** with 6.7 sites to an upstream where there were 5, and each hop restores the body. In the burst the stages ended at: built 25 to 27, offered 38 to 43, at the operator's relay 47 to 51, at the site 84 to 87, rebuilt 97 to 100 (second and third runs).
+- **With upstreams of 2 cores** and 4 sites each, d3c94c1 had 54, 74 far, 92, 154 in the burst and 100, 196 among rivals. [Its successor's figures](feed-columns.md) led to the bound on history.
+
 ## Earlier results
 
 p50 and p99 in ms. The last fix was then shown only in the simulation (`sites_that_have_crowded_one_machine_go_home_while_they_are_still_behind`, which failed
