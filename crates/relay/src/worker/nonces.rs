@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tickproof_core::evidence::Evidence;
-use tickproof_core::{Nanos, Nonce};
+use tickproof_core::{Epoch, Nanos, Nonce};
 use tickproof_delivery::relay::{Asker, Relay, Source};
 use tickproof_feed::{Follower, Proofs};
 use tickproof_proving::Proving;
@@ -23,6 +23,9 @@ pub(super) struct Nonces {
     waiting: Vec<(Asker, Nonce)>,
     /// Proofs of an epoch that the machine may not have yet.
     proven: VecDeque<(Vec<(Asker, Nonce)>, Proofs)>,
+    /// The joiners who have been answered since the machine's newest epoch came, and its end. One epoch's proofs
+    /// may come in many turns.
+    answered: (usize, Epoch),
     workers: usize,
     widest_spread: usize,
 }
@@ -30,7 +33,13 @@ pub(super) struct Nonces {
 impl Nonces {
     pub fn new(config: &Config) -> Self {
         let widest_spread = config.epochs_in(Duration::from_secs(1)).clamp(1, u8::MAX.into()) as usize;
-        Self { waiting: Vec::new(), proven: VecDeque::new(), workers: config.threads, widest_spread }
+        Self {
+            waiting: Vec::new(),
+            proven: VecDeque::new(),
+            answered: (0, Epoch(0)),
+            workers: config.threads,
+            widest_spread,
+        }
     }
 
     pub fn add(&mut self, asker: Asker, nonce: Nonce) {
@@ -59,7 +68,9 @@ impl Nonces {
         let (end, key_serial) = (machine.source().end(), machine.source().key_serial());
         let count = self.proven.iter().take_while(|(_, proofs)| proofs.epoch() < end).count();
         let askers = self.proven.iter().take(count).flat_map(|(askers, _)| askers);
-        let joiners = askers.filter(|(asker, _)| asker.joins()).count() * self.workers;
+        let earlier = if self.answered.1 == end { self.answered.0 } else { 0 };
+        self.answered = (earlier + askers.filter(|(asker, _)| asker.joins()).count(), end);
+        let joiners = self.answered.0 * self.workers;
         let (spread, mut evidence) =
             ((1 + joiners / JOINS_PER_PHASE).min(self.widest_spread) as u8, Vec::new());
         for (mut askers, proofs) in self.proven.drain(..count) {
