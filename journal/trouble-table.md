@@ -50,7 +50,39 @@ No older build ran beside these. Every result was checked, and no promise broke.
 
 No run of a cut held more than 24,000. So a relay still refuses when its machine is starved, and every limit here but the first is missed even when it is not.
 
-## The misses
+## Three runs, at 8a74ac3
+
+Each case had a virtual machine of eight cores, and seeds 701 to 703. Sixty relays fill such a machine at times, as `head_ms` shows. Capacity was not measured again, and is taken as 4,500 for the link of 70 Mbit/s.
+The last column is an earlier form of [the rules after a silence](after-a-cut.md), on other machines. No result was wrong, repeated or falsely fresh.
+
+| Case | Limit | Runs | Verdict | 368d0f2 |
+|---|---|---|---|---|
+| Far, a cut of 5 s | 4.5 s | 2.0; 1.8; 2.1 s | Met in time. The first run was starved, and **failed**: see below | 1.9; 1.8; 1.8 |
+| The same by stream | 6 s | 1.6; 2.1; 1.5 s | Met | 1.6; 2.1; 2.1 |
+| The link at a third | 10 s | 10.3; 9.2; 8.3 s | **Missed** in one. 1, 3 and 1 were refused | 10.0; 11.6; 11.8 |
+| A halt of 3 s | 3 s | 1.9; 1.7; 1.7 s | Met | 1.9; 2.7; 1.8 |
+| A halt of 20 s | 9 s | 7.4; 7.4; 7.7 s | Met | 9.6; 11.0; 9.4 |
+| A relay falls silent: longest wait p99 | 500 ms, nobody stale | 383; 443; 400 ms | Met in time. In the second, **8 turned stale** | 391; 404; 414 |
+| Undisturbed wait p99, in the runs of a returning relay | 150 ms | 138; 130; 135 ms | Met | 197; 155; 142 |
+| One honest relay among liars: p95 / p99 without service | 20 / 30 s | 3.1 / 7.6; 3.2 / 13.4; 2.9 / 6.2 | Met | p99 8.5; 9.7; 13.4 |
+| 59 frozen | 20 / 30 s | 14.7 / 15.9; 14.9 / 19.7; 14.7 / 24.6 | Met. The third run **failed**: see below | p99 17.8; 23.6; 24.5 |
+| The same by stream | 90 s | p99 51 s in each | Met | The same |
+| Half bad: longest wait p99 | 2 s | 0.75; 0.68; 0.72 s | Met | 0.77; 0.74; 0.86 |
+| A joiner's first result, half bad: p99 | 5 s | 1.5; 1.9; 1.7 s | Met | 1.5; 1.4; 1.5 |
+| Unprompted packets: the largest burst; a second, after two rounds | 8; under 1 | 8.03 at most; 0.5 to 0.9, but 1.3 in the last second of the cut | The burst **passes** 8 by a little | 8.11 |
+| A relay returns empty: part of an even share | 40% | 72; 62; 44% | Met | 65; 50; 60 |
+| 10,000 queries lose their relay | None stale | None, twice | The third did not start, as a port was taken | None |
+| Twice a link's capacity within 2 s: held | 65% | 57; 59; 61% | **Missed** | 63; 64; 67 |
+| The same by stream; as browsers | 65% | 51; 47; 59%. 42; 52; 50% | **Missed.** The admitted were on time | 53 to 58; 44 to 57 |
+| The same slowly, by datagram or stream | 65% | None held | **Missed.** About 90% of capacity is served, until most results of one or two seconds come late. That is not traced | The same |
+
+- **The first cut** had heads 350 ms late at p99, refused 710 and counted 414 trades, one epoch's, as `late_signed`. That counts from the benchmark's own sight of a head. No head of the measured span was seen over 468 ms late,
+  so the epoch probably lay in the ramp. Whether the node or the observer was late is not known.
+- **With 59 relays frozen,** a subscriber that loses its packet to the last one in two rounds of the list does not find it within the run's 45 s. Its results then count as skipped: 420 here, and 42 in one run of 368d0f2.
+- **In most runs of a cut, a halt or a narrow link some classes were not held,** probably since late results after the fault's end count as undisturbed once a subscriber has had one on time.
+- The near cuts, the 160,000 and the processor's overload need a larger machine, and were not run again.
+
+## The misses at 406b589
 
 - **160,000 on four relays** do not fit this machine: the swarm alone takes 20 cores, and most runs had late seconds before their fault. 13,000 to 30,000 were refused. One run before admission went by measured load (1805e20)
   had 1,806 refused and a p99 of 2.8 s, so that change probably made this row worse.

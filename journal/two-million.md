@@ -24,6 +24,35 @@ None that was checked gave a wrong, repeated or falsely fresh result.
 | ff3bd84 | 200,000; 60 and 28 | **No pass,** with every fault injected. 199,729 held and 177 refused, wait p99 228 ms. p99 660 ms after the power loss and 584 after the silent cut; on time 11 s after the cut of everyone |
 | 25354a3 | 200,000; 60 and 28 | **No pass,** with the same faults in 135 s. None held, 40 refused and 4 unserved, wait p99 450 ms. p99 978 ms after the power loss and 556 after the silent cut; on time 14 s after the cut of everyone |
 
+## Later runs
+
+These have 65 s of history, exchange nodes of 6 cores, and every result checked. None had a wrong, skipped, repeated or falsely fresh one. Two senders of bare datagrams passed 120,000 a second to one machine with a p99 of 107 ms,
+and 154,000 with 149 to 192. A machine's usual load was at most about 45,000. A machine that was to lose power first dropped all its packets. In the first three the leader only did that.
+Times are p99 in ms for the two lost sites, and seconds until 99% were first on time after the leader's loss and the cut.
+
+| Build | Subscribers; relays and their cores; seconds | Held; refused | Wait p99 | Power loss; silent cut | Leader; cut | Outcome |
+|---|---|---|---|---|---|---|
+| d3c94c1 | 200,000; 60 of 2; 135 | 199,996; 0 | 155 | 582; 543 | 1.2; 2.1 | No pass: four were behind |
+| That with e783830 | 200,000; 24 of 3; 300 | 199,997; 2 | 185 | 586; 560 | 0.9; 4.0 | No pass. Overloaded liars refused two joiners. I also lost the load's report |
+| 685b468 | **800,000;** 96 of 3; 135 | All; 0 | 208 | **638;** 564 | 1.3; 3.7 | No pass. It had [the truce](after-a-cut.md), and lacked [the quicker second step](delivery-margins.md) |
+| 368d0f2 | 200,000; 60 of 2; 300 | All; 0 | 166 | 496; 502 | About 1; 2.1 | Passed, with two seconds at 91% some 46 s after the leader's loss |
+| The same | The same | All; 0 | 162 | 526; 520 | About 2; 2.3 | Passed, with several lone seconds at 97 to 99% |
+| The same | The same | All; 0 | 180 | **1,402;** 503 | About 1; about 5 | **Failed** |
+| 8a74ac3 | 200,000; 60 of 3; 300 | All; 0 | 154 | 501; 476 | 0.4; 1.9 | **Passed** |
+| The same | The same | All; 0 | 139 | 492; 519 | 0.4; 1.9 | **Passed** |
+| The same | The same | All; 0 | 146 | 515; 451 | 0.6; 2.1 | **Passed** |
+
+Before them, a rehearsal of 14,000 was spoilt when my script cut off all three exchange nodes. The last six had seeds 11 to 13 and 21 to 23, and each three shared their machines.
+In the runs of 368d0f2 the report's `recovery_ms` says 11 to 48 s for the leader, and once 42 s for the cut, because it waits for the last late second before the next fault.
+
+- **The failed run** tipped over for two seconds at the burst. The median relay went from 0.9 to 1.6 busy cores, with 0.2 withheld, and opened 980 leases in a second where 150 was usual. Epochs reached sites 330 ms late at p99, though the operator's relays had them after 58.
+  What began it is not known. **The next three differ in both the build and a third core,** so they do not show that this is cured. One change to the relay's advice on spreading joiners came after them.
+- **The judge was wrong about a move during a cut.** It ended the cut's trouble at the move, so one who then left before the cut's end was "behind". The report now [says what happened](../docs/benchmarking.md#the-report) to a few who are not held,
+  which showed that for one subscriber of the second run. The first run's four were probably the same. Later runs have the mended judge, 2be01c3.
+- **A relay overflows its own machine's queue** of 2,000 packets once a second at 9,000 subscribers. That doubles or trebles their loss, and [the rate does not learn it](delivery-margins.md#what-is-missed).
+- **The liars are slow as well,** since forging fills their processors. Lone first results took up to 31 s, and lone waits after the cut up to 17 s. Those tails are not traced.
+- **The whole was not run again.** At the density of the 800,000 it needs 240 relays and 380 machines of subscribers, nearly 2,000 cores, and about 500 core-hours for one run, two fifths of that while the machines start.
+
 ## The collapse of 2 million
 
 Sixty sites had three relays each, on machines of 3 cores, and subscribers' machines had 4. The leader was killed, and did not lose power. Only 92 to 98% were on time in the first seconds. Medians over machines:
@@ -42,7 +71,7 @@ behind, which kept everyone overdue. Subscribers then turned to streams, until r
 
 I sized it wrongly too. Tunnels were 60% busy at 10,000 subscribers, where 9,400 had taken 43% with 12 relays: more peers make smaller batches. The simulation says that they need room for three times the demand.
 
-[False alarms](false-alarms.md) has what the simulation then showed, and what was changed. The run has not been repeated, as it takes about 200 core-hours.
+[False alarms](false-alarms.md) has what the simulation then showed, and what was changed. The run has not been repeated, as it took about 200 core-hours.
 
 ## A tenth, after those changes
 
