@@ -236,13 +236,6 @@ fn a_relay_that_ends_a_silence_does_not_slow_the_search() {
 /// Without the door's help four in five open a lease elsewhere, and may be sent the same catch-up twice.
 #[test]
 fn after_a_cut_relays_of_hundreds_leave_most_catch_ups_to_home() {
-    let mut world = crowd(true, 4, 1200, Choice::Spread);
-    let before = admitted(&world);
-    for (is_cut, milliseconds) in [(true, 5500), (false, 2000)] {
-        world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (is_cut, is_cut));
-        world.run(milliseconds);
-    }
-    assert_well(&world);
-    let opened = admitted(&world) - before;
+    let opened = leases_opened_by_a_cut(crowd(true, 4, 1200, Choice::Spread));
     assert!(opened < 300, "{opened} leases");
 }

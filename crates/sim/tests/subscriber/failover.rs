@@ -309,14 +309,7 @@ fn races_move_hardly_anybody_among_relays_that_are_alike_and_all_from_one_that_i
 /// The search goes on when a cut ends, so one other relay may be asked for what was missed. Several must not be.
 #[test]
 fn a_cut_costs_at_most_one_new_lease_a_subscriber() {
-    let mut world = crowd(DATAGRAMS, 30, 200, Choice::Spread);
-    let before = admitted(&world);
-    for (is_cut, milliseconds) in [(true, 5500), (false, 2000)] {
-        world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (is_cut, is_cut));
-        world.run(milliseconds);
-    }
-    assert_well(&world);
+    let opened = leases_opened_by_a_cut(crowd(DATAGRAMS, 30, 200, Choice::Spread));
     // Up to 20 are races, which open a lease too.
-    let opened = admitted(&world) - before;
     assert!(opened <= 220, "{opened} leases");
 }

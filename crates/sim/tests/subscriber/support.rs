@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tickproof_core::Refusal;
 use tickproof_delivery::Choice;
+use tickproof_sim::judge::assert_well;
 use tickproof_sim::net::{Link, Paths, Unit};
 use tickproof_sim::{Pick, User, World, ms};
 
@@ -95,4 +96,15 @@ pub fn movers(world: &World) -> usize {
 /// The leases that have been opened.
 pub fn admitted(world: &World) -> u64 {
     world.relays.iter().map(|relay| relay.stats().admitted).sum()
+}
+
+/// Cuts everyone off for 5.5 s, checks that all is well 2 s later, and counts the leases that were opened meanwhile.
+pub fn leases_opened_by_a_cut(mut world: World) -> u64 {
+    let before = admitted(&world);
+    for (is_cut, milliseconds) in [(true, 5500), (false, 2000)] {
+        world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (is_cut, is_cut));
+        world.run(milliseconds);
+    }
+    assert_well(&world);
+    admitted(&world) - before
 }
