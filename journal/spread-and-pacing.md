@@ -27,3 +27,8 @@ On a full link the pace now does cap throughput, on purpose: see [full links](fu
 
 **A wrong first rule.** Pacing must not cap throughput, so the first rule never stretched an epoch's updates over more than 25 ms. For 18,000 aligned subscribers
 that is 720,000 a second, and the table shows it to be no pacing at all, in the one case that pacing is for. The limit now applies to the *average* epoch, and a peak may take a whole one.
+
+## Counting joiners across turns
+
+`a_lone_joiner_starts_at_once_and_a_crowd_is_spread` failed once on a busy machine: 400 joiners were spread over 2 epochs, where it wants 3 or more. The relay counted only the joiners whose proofs it answered in one turn,
+and one epoch's proofs can come in several. It now counts all since its newest epoch. The test is unchanged. **That cause is from reading:** the old code passed 144 further runs, so the cure is not shown either.
