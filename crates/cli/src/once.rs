@@ -19,7 +19,7 @@ pub async fn wait<T>(
     reply: impl Future<Output = Result<T, NoReply>>,
     timeout: Option<Duration>,
 ) -> Result<T> {
-    let (stop, timeout) = (signals::stop()?, timeout.unwrap_or(Duration::MAX));
+    let (stop, timeout) = (signals::stop_or_exit()?, timeout.unwrap_or(Duration::MAX));
     tokio::select! {
         reply = reply => reply.map_err(|error| match error {
             NoReply::Query(error) => bad_input(error),

@@ -73,7 +73,7 @@ async fn publish(market: &Market, span_ms: Range<i64>, to: &Path) -> Result<()> 
     let stream = format!("generate-{:016x}", rand::random::<u64>());
     let (publisher, mut acks) = Publisher::open(&PublisherFile::load(to)?, &stream, Start::New).await?;
     let total = (span_ms.end < i64::MAX).then(|| market.count_before(span_ms.end) as u64);
-    let (bar, started, stop) = (progress::acknowledged(0, total), Instant::now(), signals::stop()?);
+    let (bar, started, stop) = (progress::acknowledged(0, total), Instant::now(), signals::stop_or_exit()?);
     let offering = load::offer(market, publisher, started.into(), span_ms);
     let counting = async {
         while let Some(ack) = acks.next().await? {

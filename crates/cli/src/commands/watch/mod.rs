@@ -6,20 +6,16 @@ mod printed;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::pin::pin;
 
 use anyhow::{Context, Result, bail};
 use tickproof_client::{Client, Cursor, Epoch, Event, First, RecordFile, Start, start_of};
-use tokio::sync::oneshot;
 
 use self::bookmark::Bookmark;
 use self::display::Display;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::signals;
-
-/// How long after a signal a write to a full pipe may still hold up the exit.
-const LAST_WRITE: Duration = Duration::from_secs(2);
 
 /// Subscribe to queries and print their verified results
 #[derive(clap::Args)]
@@ -72,21 +68,14 @@ struct Watch {
     ended: usize,
 }
 
-// The one worker waits for signals, even while this thread is stuck in a write.
-#[tokio::main(worker_threads = 1)]
+#[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let (stop, (stopping, mut stopped)) = (signals::stop()?, oneshot::channel());
-    tokio::spawn(async move {
-        stop.await;
-        let _ = stopping.send(());
-        tokio::time::sleep(LAST_WRITE).await;
-        std::process::exit(130);
-    });
+    let mut stopped = pin!(signals::stop_or_exit()?);
     let mut watch = Watch::new(&args)?;
     let interrupted = loop {
         tokio::select! {
             biased;
-            _ = &mut stopped => break true,
+            () = &mut stopped => break true,
             () = watch.display.wants_refresh() => watch.display.refresh()?,
             event = watch.client.next() => match event {
                 Some(event) => watch.deliver(event)?,
