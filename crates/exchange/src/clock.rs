@@ -1,6 +1,7 @@
 //! Exchange time: what a majority of the members' clocks agree on.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -19,8 +20,17 @@ const READ_EVERY: Duration = Duration::from_millis(100);
 /// How long a reading is carried forward on the monotonic clock. It outlasts a stall of a busy machine.
 const READING_LIFE: Duration = Duration::from_secs(2);
 
-/// A reading that took this much longer than its path needs is too vague to vouch for this node's clock.
+/// A reading that took longer is dropped. It leaves a margin above the longest round trip between members.
+const SLOWEST_READING: Duration = Duration::from_millis(300);
+
+/// How long a reading is preferred to later ones that took longer.
+const RECENT: Duration = Duration::from_secs(1);
+
+/// A reading that took longer, with no other beside it, may have met a passing delay. It vouches for no clock.
 const SHARP: Duration = Duration::from_millis(50);
+
+/// This node's wall clock has stepped if it parts from the monotonic one by this much between two readings.
+const STEP_NS: u64 = 5_000_000;
 
 /// What is known of one clock, or of true time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,30 +53,51 @@ struct Reading {
     wall_ns: u64,
     asked: Instant,
     answered: Instant,
-    /// The shortest round trip of the member's earlier readings, or zero.
-    path: Duration,
+    /// This node's wall clock, just before it asked.
+    own_ns: u64,
 }
 
 impl Reading {
-    fn is_sharp(&self) -> bool {
-        self.answered - self.asked <= self.path + SHARP
+    fn took(&self) -> Duration {
+        self.answered - self.asked
+    }
+
+    /// What the member's clock shows at `now`, going by the monotonic clock.
+    fn at(&self, now: Instant) -> RangeInclusive<u64> {
+        let since = |then| self.wall_ns.saturating_add(now.duration_since(then).as_nanos() as u64);
+        since(self.answered)..=since(self.asked)
+    }
+}
+
+/// A member's recent readings that agree with the newest, which comes last.
+#[derive(Default)]
+struct Readings(Vec<Reading>);
+
+impl Readings {
+    fn add(&mut self, newest: Reading) {
+        let shown = newest.at(newest.answered);
+        self.0.retain(|earlier| {
+            let expected = earlier.at(newest.answered);
+            let agrees = expected.start() <= shown.end() && shown.start() <= expected.end();
+            let is_steady = (newest.own_ns as i64 - earlier.own_ns as i64)
+                .abs_diff((newest.asked - earlier.asked).as_nanos() as i64)
+                <= STEP_NS;
+            agrees && is_steady && newest.answered - earlier.answered < RECENT
+        });
+        self.0.push(newest);
     }
 
     /// What the member's clock shows at `now`. If that may well be `own_ns`, it counts as having reached that, so
-    /// that network delay adds nothing to good clocks.
-    fn at(&self, now: Instant, own_ns: u64) -> Time {
-        let since = |then| self.wall_ns.saturating_add(now.duration_since(then).as_nanos() as u64);
-        let (reached_ns, latest_ns) = (since(self.answered), since(self.asked));
-        if self.is_sharp() && (reached_ns..=latest_ns).contains(&own_ns) {
-            Time { reached_ns: own_ns, latest_ns }
-        } else {
-            Time { reached_ns, latest_ns }
-        }
-    }
-
-    /// One slow answer does not displace a recent sharp one.
-    fn outranks(&self, next: &Self) -> bool {
-        self.is_sharp() && !next.is_sharp() && next.answered - self.answered < READING_LIFE / 2
+    /// that network delay does not hold back the end of an epoch.
+    fn at(&self, now: Instant, own_ns: u64) -> Option<Time> {
+        self.0.last().filter(|newest| now - newest.answered < READING_LIFE)?;
+        let best = self.0.iter().rev().min_by_key(|reading| reading.took())?;
+        let shown = best.at(now);
+        let vouches = shown.contains(&own_ns) && (self.0.len() > 1 || best.took() <= SHARP);
+        // The monotonic clock stands still while a machine is paused, and only the wall clock then shows how long.
+        let by_wall_ns = best.wall_ns.saturating_add(own_ns.saturating_sub(best.own_ns));
+        let reached_ns = if vouches { own_ns } else { *shown.start() };
+        Some(Time { reached_ns, latest_ns: by_wall_ns.max(*shown.end()) })
     }
 }
 
@@ -74,7 +105,7 @@ impl Reading {
 pub(crate) struct Clock {
     dialer: Dialer,
     members: watch::Receiver<Members>,
-    readings: Mutex<BTreeMap<NodeId, Reading>>,
+    readings: Mutex<BTreeMap<NodeId, Readings>>,
 }
 
 impl Clock {
@@ -87,10 +118,9 @@ impl Clock {
         let members = self.members.borrow();
         let readings = self.readings.lock();
         let (own_ns, now) = (self.dialer.host.wall_ns(), Instant::now());
-        let clock = |id: &NodeId| match readings.get(id) {
-            _ if *id == self.dialer.id => Some(Time::exactly(own_ns)),
-            Some(reading) if now - reading.answered < READING_LIFE => Some(reading.at(now, own_ns)),
-            _ => None,
+        let clock = |id: &NodeId| match *id == self.dialer.id {
+            true => Some(Time::exactly(own_ns)),
+            false => readings.get(id)?.at(now, own_ns),
         };
         agreed(members.voters.iter().filter_map(clock).collect(), members.beyond_faults())
     }
@@ -101,20 +131,15 @@ impl Clock {
     }
 
     async fn read(&self, mut peer: Peer) {
-        let mut path = None;
         loop {
-            let asked = Instant::now();
+            let (own_ns, asked) = (self.dialer.host.wall_ns(), Instant::now());
             let answer = peer.call(&(), READING_LIFE).await;
             let answered = Instant::now();
             if let Ok(wall_ns) = answer
-                && answered - asked <= TOLERANCE
+                && answered - asked <= SLOWEST_READING
             {
-                let next = Reading { wall_ns, asked, answered, path: path.unwrap_or_default() };
-                path = Some(path.unwrap_or(TOLERANCE).min(answered - asked));
-                let mut readings = self.readings.lock();
-                if !readings.get(&peer.id).is_some_and(|last| last.outranks(&next)) {
-                    readings.insert(peer.id, next);
-                }
+                let reading = Reading { wall_ns, asked, answered, own_ns };
+                self.readings.lock().entry(peer.id).or_default().add(reading);
             }
             tokio::time::sleep(READ_EVERY.saturating_sub(answered - asked)).await;
         }
@@ -172,29 +197,45 @@ mod tests {
         assert_eq!(agreed(vec![NOW, NOW + MS, NOW + 200 * MS], 3), between);
     }
 
+    /// A reading that is asked for `at_ms` after `start`, when this node's clock is right, and answered at its end.
+    fn reading(start: Instant, at_ms: u64, took_ms: u64, ahead_ns: u64) -> Reading {
+        let [asked, answered] = [at_ms, at_ms + took_ms].map(|ms| start + Duration::from_millis(ms));
+        Reading {
+            wall_ns: NOW + (at_ms + took_ms) * MS + ahead_ns,
+            asked,
+            answered,
+            own_ns: NOW + at_ms * MS,
+        }
+    }
+
+    /// What the readings show as the last is answered, in milliseconds ahead of a right clock.
+    fn shown(all: &[Reading], own_ahead_ms: i64) -> [i64; 2] {
+        let (mut readings, last) = (Readings::default(), all[all.len() - 1]);
+        all.iter().for_each(|reading| readings.add(*reading));
+        let right_ns = last.own_ns + last.took().as_nanos() as u64;
+        let time = readings.at(last.answered, right_ns.strict_add_signed(own_ahead_ms * MS as i64)).unwrap();
+        [time.reached_ns, time.latest_ns].map(|ns| (ns as i64 - right_ns as i64) / MS as i64)
+    }
+
     #[test]
     fn a_reading_follows_the_local_clock_only_within_its_round_trip() {
-        let asked = Instant::now();
-        let reading = Reading {
-            wall_ns: NOW,
-            asked,
-            answered: asked + Duration::from_nanos(100),
-            path: Duration::ZERO,
-        };
-        let now = asked + Duration::from_nanos(1000);
-        assert_eq!(reading.at(now, NOW + 950), Time { reached_ns: NOW + 950, latest_ns: NOW + 1000 });
-        for own_ns in [NOW + HOUR, NOW - HOUR] {
-            assert_eq!(reading.at(now, own_ns), Time { reached_ns: NOW + 900, latest_ns: NOW + 1000 });
-        }
+        let one = [reading(Instant::now(), 0, 10, 0)];
+        assert_eq!([5, 11, -1].map(|own_ahead_ms| shown(&one, own_ahead_ms)[0]), [5, 0, 0]);
+        assert_eq!([0, -5000].map(|own_ahead_ms| shown(&one, own_ahead_ms)), [[0, 10]; 2]);
+    }
+
+    #[test]
+    fn a_pause_that_only_the_wall_clock_counts_raises_only_what_a_member_has_not_passed() {
+        assert_eq!(shown(&[reading(Instant::now(), 0, 10, 0)], 4500), [0, 4510]);
     }
 
     #[test]
     fn a_slow_reading_vouches_for_no_fast_clock_and_displaces_no_sharp_one() {
-        let (asked, ms) = (Instant::now(), Duration::from_millis);
-        let slow = Reading { wall_ns: NOW, asked, answered: asked + ms(240), path: ms(1) };
-        assert_eq!(slow.at(slow.answered, NOW + 200 * MS).reached_ns, NOW);
-        let sharp = Reading { answered: asked, ..slow };
-        assert!(sharp.outranks(&slow) && !slow.outranks(&sharp));
-        assert!(!sharp.outranks(&Reading { answered: asked + ms(1100), ..slow }));
+        let start = Instant::now();
+        let (sharp, slow) = (reading(start, 0, 1, 0), reading(start, 100, 240, 0));
+        assert_eq!([shown(&[slow], 200)[0], shown(&[sharp, slow], 200)[0]], [0, 0]);
+        assert_eq!(shown(&[sharp, slow], 0), [0, 1]);
+        assert_eq!(shown(&[sharp, reading(start, 900, 240, 0)], 0), [0, 240], "it is too old");
+        assert_eq!(shown(&[sharp, reading(start, 100, 240, 500 * MS)], 0), [500, 740], "the clock stepped");
     }
 }

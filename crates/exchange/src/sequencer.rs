@@ -112,6 +112,33 @@ struct Draft {
     due_ns: Option<u64>,
 }
 
+/// What has arrived and is not stamped, with when it arrived.
+#[derive(Default)]
+struct Waiting {
+    /// With their writers.
+    rows: VecDeque<(Instant, u64, Rows)>,
+    row_bytes: usize,
+    nonce_roots: VecDeque<(Instant, Nonce)>,
+}
+
+fn held_bytes(rows: &Rows) -> usize {
+    size_of::<Rows>() + rows.trades.len()
+}
+
+/// The time, as it was known just after `read`.
+#[derive(Clone, Copy)]
+struct Moment {
+    read: Instant,
+    time: Time,
+}
+
+impl Moment {
+    /// The latest that true time can have been when something `arrived`.
+    fn latest_ns(self, arrived: Instant) -> u64 {
+        self.time.latest_ns.saturating_sub(self.read.duration_since(arrived).as_nanos() as u64)
+    }
+}
+
 impl Tenure<'_> {
     /// Ends with the reason why this node cannot go on.
     async fn run(shared: &Shared) -> Result<Infallible, String> {
@@ -132,22 +159,23 @@ impl Tenure<'_> {
         let (rows, mut rows_in) = mpsc::channel(QUEUE);
         let (nonce_roots, mut roots_in) = mpsc::channel(QUEUE);
         drop(shared.door.send_replace(Ok(Door { rows, nonce_roots })));
-        let (mut waiting_rows, mut new_roots, mut waiting_roots) = (None, Vec::new(), VecDeque::new());
+        let mut waiting = Waiting::default();
         let mut moved = Instant::now();
         loop {
             if tenure.in_flight.is_empty() {
                 moved = Instant::now();
             }
-            // Read after whatever waits has arrived, so that nothing is stamped before its arrival.
-            let Time { reached_ns: now_ns, latest_ns } = exchange_time(shared, tenure.open.epoch)?;
-            waiting_roots.extend(new_roots.drain(..).map(|root| (latest_ns, root)));
-            let stamp_ns = now_ns.next_multiple_of(TIME_GRID_NS);
+            let now = Moment { read: Instant::now(), time: exchange_time(shared, tenure.open.epoch)? };
+            let now_ns = now.time.reached_ns;
             tenure.close_ended_epochs(now_ns).await;
             let end_ns = tenure.end_ns();
-            if stamp_ns < end_ns && tenure.has_room() {
-                tenure.stamp(stamp_ns, &mut waiting_rows, &mut waiting_roots);
-            }
-            if tenure.draft.bytes >= ENTRY_BYTES || tenure.draft.due_ns.is_some_and(|due| due <= now_ns) {
+            tenure.stamp(now, &mut waiting);
+            // Rows queue here only for their time. If they wait for room, so do the publishers.
+            let takes_rows = waiting.rows.front().is_none_or(|(arrived, ..)| {
+                waiting.row_bytes < IN_FLIGHT_BYTES && now.latest_ns(*arrived) + TIME_GRID_NS > end_ns
+            });
+            let is_full = tenure.draft.bytes >= ENTRY_BYTES;
+            if is_full || tenure.draft.due_ns.is_some_and(|due| due <= now_ns) {
                 tenure.propose_draft().await;
             }
             let wake_ns = tenure.draft.due_ns.map_or(end_ns, |due| due.min(end_ns));
@@ -157,8 +185,15 @@ impl Tenure<'_> {
                     Outcome::Done => (tenure.in_flight_bytes, moved) = (tenure.in_flight_bytes - bytes, Instant::now()),
                     Outcome::Refused(reason) => return Err(reason),
                 },
-                Some(roots) = roots_in.recv(), if waiting_roots.len() < WAITING_ROOTS => new_roots = roots,
-                Some(rows) = rows_in.recv(), if waiting_rows.is_none() => waiting_rows = Some(rows),
+                Some(roots) = roots_in.recv(), if waiting.nonce_roots.len() < WAITING_ROOTS => {
+                    waiting.nonce_roots.extend(roots.into_iter().map(|root| (Instant::now(), root)));
+                }
+                Some((writer, rows)) = rows_in.recv(), if takes_rows => {
+                    waiting.row_bytes += held_bytes(&rows);
+                    waiting.rows.push_back((Instant::now(), writer, rows));
+                }
+                // A full draft has been proposed, and more may fit.
+                () = std::future::ready(()), if is_full => {}
                 () = pause(wake_ns.saturating_sub(now_ns), wake_ns == end_ns) => {
                     if !tenure.in_flight.is_empty() && moved.elapsed() > STUCK_TIME {
                         return Err(STUCK.into());
@@ -195,31 +230,35 @@ impl Tenure<'_> {
         }
     }
 
-    /// Moves into the draft what the open epoch has room for. A nonce root comes with the latest time at which it can
-    /// have arrived. In an epoch that ends before then, it would make old results look fresh.
-    fn stamp(
-        &mut self,
-        time_ns: u64,
-        rows: &mut Option<(u64, Rows)>,
-        nonce_roots: &mut VecDeque<(u64, Nonce)>,
-    ) {
-        let log_has_room = || self.shared.consensus.log_bytes() < MAX_LOG_BYTES;
-        let fits = |(_, rows): &mut (u64, Rows)| {
-            log_has_room() && self.symbols.has_room(rows) && self.open.admit_rows(rows)
-        };
-        if let Some((writer, rows)) = rows.take_if(fits) {
-            self.symbols.add(&rows);
-            self.draft.bytes += rows.trades.len();
-            self.draft.batches.push(Stamped { time_ns, writer, rows });
+    /// Moves into the draft what the open epoch has room for. Nothing goes in an epoch that may have ended before it
+    /// arrived: a trade would be backdated, and a nonce root would make old results look fresh.
+    fn stamp(&mut self, now: Moment, waiting: &mut Waiting) {
+        let (now_ns, end_ns) = (now.time.reached_ns, self.end_ns());
+        let stamp_ns = |arrived| now.latest_ns(arrived).max(now_ns).next_multiple_of(TIME_GRID_NS);
+        if !self.has_room() {
+            return;
         }
-        let end_ns = self.end_ns();
-        while let Some((_, root)) =
-            nonce_roots.pop_front_if(|(latest_ns, _)| *latest_ns < end_ns && self.open.admit_nonce_root())
+        while self.draft.bytes < ENTRY_BYTES
+            && let Some((arrived, writer, rows)) = waiting.rows.pop_front_if(|(arrived, _, rows)| {
+                stamp_ns(*arrived) < end_ns
+                    && self.shared.consensus.log_bytes() < MAX_LOG_BYTES
+                    && self.symbols.has_room(rows)
+                    && self.open.admit_rows(rows)
+            })
+        {
+            self.symbols.add(&rows);
+            waiting.row_bytes -= held_bytes(&rows);
+            self.draft.bytes += rows.trades.len();
+            self.draft.batches.push(Stamped { time_ns: stamp_ns(arrived), writer, rows });
+        }
+        while let Some((_, root)) = waiting
+            .nonce_roots
+            .pop_front_if(|(arrived, _)| stamp_ns(*arrived) < end_ns && self.open.admit_nonce_root())
         {
             self.draft.nonce_roots.push(root);
         }
         if !self.draft.batches.is_empty() || !self.draft.nonce_roots.is_empty() {
-            self.draft.due_ns.get_or_insert((time_ns + 1).next_multiple_of(GATHER_NS));
+            self.draft.due_ns.get_or_insert((now_ns + 1).next_multiple_of(GATHER_NS));
         }
     }
 

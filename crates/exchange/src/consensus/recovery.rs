@@ -30,11 +30,11 @@ fn members(round: &Round) -> Option<&Members> {
     with_history.max_by_key(|standing| standing.last).map(|standing| &standing.members)
 }
 
+/// An entry proves its writer's ballot, even if every record of the votes for it is lost.
 fn highest(round: &Round) -> Floor {
-    Floor {
-        ballot: round.values().map(|standing| standing.ballot).max().flatten(),
-        last: round.values().map(|standing| standing.last).max().flatten(),
-    }
+    let last = round.values().map(|standing| standing.last).max().flatten();
+    let voted = round.values().map(|standing| standing.ballot).max().flatten();
+    Floor { ballot: voted.max(last.map(|last| last.leader_id)), last }
 }
 
 /// Whoever may lead or campaign on the strength of something that this node has forgotten. While a member is being

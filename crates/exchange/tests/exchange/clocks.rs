@@ -41,6 +41,39 @@ fn nor_is_one_when_the_members_are_far_apart() {
     assert_exact_stamps(Cluster::far_apart(Duration::from_millis(60)));
 }
 
+#[test]
+fn nor_after_the_round_trips_rise() {
+    let cluster = Cluster::far_apart(Duration::from_millis(1));
+    cluster.machines.values().for_each(|machine| *machine.answer_delay.lock() = Duration::from_millis(70));
+    assert_exact_stamps(cluster);
+}
+
+#[test]
+fn nor_by_a_leader_whose_own_clock_is_slow() {
+    // The first is within a round trip of the others, so the leader cannot tell that it is wrong.
+    for offset_ns in [-30_000_000, -HOUR_NS] {
+        let cluster = Cluster::far_apart(Duration::from_millis(60));
+        set_clock(&cluster, cluster.roles::<3>()[0], offset_ns);
+        assert_exact_stamps(cluster);
+    }
+}
+
+#[test]
+fn nor_after_a_pause_that_only_the_wall_clocks_count() {
+    let cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    for _ in 0..3 {
+        (0..3).for_each(|id| set_clock(&cluster, id, -500_000_000));
+        // The second is stamped by readings from after the change.
+        (0..2).for_each(|_| _ = stream.publish(1));
+        cluster.wait_for_compaction();
+        (0..3).for_each(|id| set_clock(&cluster, id, 0));
+        let sent_ns = RealHost.wall_ns();
+        assert!(stream.publish(1).time_ns >= sent_ns);
+    }
+    cluster.finish(9);
+}
+
 fn assert_exact_stamps(cluster: Cluster) {
     let mut stream = cluster.stream("a");
     for _ in 0..20 {

@@ -201,6 +201,26 @@ fn an_operator_vouches_for_a_disk() {
 }
 
 #[test]
+fn a_vouch_after_a_damaged_vote_goes_on_above_the_log() {
+    let mut cluster = Cluster::start(1);
+    let mut stream = cluster.stream("a");
+    for _ in 0..2 {
+        cluster.stop(0);
+        cluster.restart(0);
+        stream.publish(5);
+    }
+    let term = cluster.status(0).term;
+    cluster.stop(0);
+    edit(raft_file(&cluster, 0, "vote"), flip_a_middle_bit);
+    cluster.launch(0, true);
+    assert!(eventually("it leads", || Some(cluster.status(0)).filter(|status| status.leading)).term > term);
+    stream.publish(5);
+    cluster.stop(0);
+    cluster.restart(0);
+    cluster.finish(15);
+}
+
+#[test]
 fn a_node_that_stopped_cleanly_returns_although_a_minority_is_dead() {
     fn run<const N: usize>() {
         let mut cluster = Cluster::start(N as u64);

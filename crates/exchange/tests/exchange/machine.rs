@@ -111,8 +111,8 @@ pub type Muzzle = Box<dyn Fn() -> bool + Send>;
 pub struct Machine {
     pub address: String,
     pub clock_offset_ns: AtomicI64,
-    /// How late the answers are on connections that it opens from now on.
-    pub answer_delay: Mutex<Duration>,
+    /// How late the answers are on connections that it opens. One opened while this is zero never delays them.
+    pub answer_delay: Arc<Mutex<Duration>>,
     pub disk: Mutex<Disk>,
     /// After this many more syncs, not counting the log's, they all fail.
     pub fuse: Mutex<Option<usize>>,
@@ -144,7 +144,7 @@ impl Machine {
         Arc::new(Self {
             address: address.into(),
             clock_offset_ns,
-            answer_delay: Mutex::default(),
+            answer_delay: Arc::default(),
             disk,
             fuse,
             trip,
@@ -240,7 +240,7 @@ impl Host for Machine {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
         Box::pin(async move {
             let (near, far, network) = (self.address.clone(), address.into(), self.network.clone());
-            let socket = delay_answers(connect_tcp(address).await?, *self.answer_delay.lock());
+            let socket = delay_answers(connect_tcp(address).await?, self.answer_delay.clone());
             Ok(Box::new(Cable { socket, near, far, network, sending: None }) as Box<dyn Socket>)
         })
     }
@@ -286,8 +286,8 @@ impl tickproof_disk::Disk for Machine {
     }
 }
 
-fn delay_answers(socket: Box<dyn Socket>, delay: Duration) -> Box<dyn Socket> {
-    if delay.is_zero() {
+fn delay_answers(socket: Box<dyn Socket>, delay: Arc<Mutex<Duration>>) -> Box<dyn Socket> {
+    if delay.lock().is_zero() {
         return socket;
     }
     let (near, inner) = tokio::io::duplex(1 << 20);
@@ -297,7 +297,7 @@ fn delay_answers(socket: Box<dyn Socket>, delay: Duration) -> Box<dyn Socket> {
         let read = async move {
             let mut buffer = [0; 4096];
             while let Ok(length @ 1..) = answers.read(&mut buffer).await {
-                line.send((Instant::now() + delay, buffer[..length].to_vec())).ok();
+                line.send((Instant::now() + *delay.lock(), buffer[..length].to_vec())).ok();
             }
         };
         let deliver = async {
