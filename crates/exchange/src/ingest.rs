@@ -2,19 +2,22 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tickproof_publisher::TradeBatch;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
-use tickproof_publisher::protocol::{KEEPALIVE, MAX_BATCH_BYTES, Mode, Open, Reply, Rows};
-use tickproof_publisher::{Fingerprint, TradeBatch};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tickproof_publisher::protocol::{
+    ACKS_GONE, Evidence, Greeting, KEEPALIVE, MAX_BATCH_BYTES, Mode, Open, Reply, Rows, Summary,
+};
 use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::ledger::MAX_LIVE_STREAMS;
 use crate::peer::GREETING_TIME;
 use crate::shared::{Door, Shared};
+
+/// A survey looks for each name among all streams, with the ledger locked.
+const MAX_SURVEYED_NAMES: usize = 16;
 
 /// Why a connection ends.
 enum End {
@@ -27,11 +30,6 @@ impl From<io::Error> for End {
     fn from(_: io::Error) -> Self {
         Self::Dropped
     }
-}
-
-fn take_seat(shared: &Shared, publisher: u64) -> Option<OwnedSemaphorePermit> {
-    let seats = || Arc::new(Semaphore::new(MAX_LIVE_STREAMS));
-    shared.seats.lock().entry(publisher).or_insert_with(seats).clone().try_acquire_owned().ok()
 }
 
 pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
@@ -49,17 +47,27 @@ pub(crate) async fn serve(shared: &Shared, publisher: u64, mut link: Link) {
 }
 
 async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<Infallible, End> {
-    let open: Open = timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
-    let Some(_seat) = take_seat(shared, publisher) else {
-        let reason = format!("this publisher has {MAX_LIVE_STREAMS} connections here already");
+    let Greeting { open, survey } =
+        timeout(GREETING_TIME, link.incoming.receive()).await.map_err(io::Error::from)??;
+    // A running stream has its seat before this node leads, and so before any that has yet to start.
+    let is_running = open.mode == Mode::Reconnect && survey.is_none();
+    let place = if is_running { shared.seats.take(publisher, &open) } else { shared.seats.wait(publisher) };
+    let door = wait_to_lead(shared, &mut link.outgoing, place.is_some()).await?;
+    if let Some(names) = survey {
+        return answer_survey(shared, publisher, open, names, link).await;
+    }
+    let Some(_seat) = shared.seats.take(publisher, &open) else {
+        let reason = format!("this publisher has {MAX_LIVE_STREAMS} streams running already");
         link.outgoing.send(&Reply::Waiting { reason, members: Vec::new() }).await?;
         return Err(End::Dropped);
     };
-    let door = wait_to_lead(shared, &mut link.outgoing).await?;
+    drop(place);
     let invalid = Mutex::new(None);
     let session = async {
-        let (next_row, fingerprint) = open_stream(shared, publisher, &open, link).await?;
-        link.outgoing.send(&Reply::Opened { next_row, fingerprint }).await?;
+        let (Summary { rows, fingerprint, trail }, last_seen_seq) =
+            open_stream(shared, publisher, &open, link).await?;
+        let (next_row, evidence) = (rows + 1, Evidence { trail, last_seen_seq });
+        link.outgoing.send(&Reply::Opened { next_row, fingerprint, evidence }).await?;
         let acknowledger =
             Acknowledger { shared, door: &door, publisher, writer: open.writer, invalid: &invalid };
         tokio::select! {
@@ -73,8 +81,8 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     }
 }
 
-/// Keeps the publisher told why this node takes no trades, until it does.
-async fn wait_to_lead(shared: &Shared, outgoing: &mut Outgoing) -> io::Result<Door> {
+/// Keeps the publisher told why this node takes no trades, until it does. One that may not stay is told once.
+async fn wait_to_lead(shared: &Shared, outgoing: &mut Outgoing, may_stay: bool) -> Result<Door, End> {
     let mut doors = shared.door.subscribe();
     loop {
         let door = doors.borrow_and_update().clone();
@@ -91,17 +99,44 @@ async fn wait_to_lead(shared: &Shared, outgoing: &mut Outgoing) -> io::Result<Do
             .map(|member| member.address.clone())
             .collect();
         outgoing.send(&Reply::Waiting { reason, members }).await?;
+        if !may_stay {
+            return Err(End::Dropped);
+        }
         timeout(4 * KEEPALIVE, doors.changed()).await.ok();
     }
 }
 
-/// Returns the first row that the stream lacks, and the fingerprint of those before. Going through the log makes the answer current.
+async fn answer_survey(
+    shared: &Shared,
+    publisher: u64,
+    open: Open,
+    names: Vec<String>,
+    link: &mut Link,
+) -> Result<Infallible, End> {
+    let survey = if names.len() > MAX_SURVEYED_NAMES {
+        Err("a survey asks for too many names".into())
+    } else {
+        // Logging a reconnection changes nothing, and makes the answer current.
+        let open = Open { stream: String::new(), mode: Mode::Reconnect, ..open };
+        let may_open = shared.ledger.lock().streams.may_open(publisher, &open);
+        if may_open.is_ok() {
+            let command = Command::Open { publisher, open, replaces: None };
+            shared.consensus.commit(command).await.map_err(|_| End::Dropped)?;
+        }
+        shared.ledger.lock().streams.survey(publisher, names)
+    };
+    link.outgoing.send(&Reply::Surveyed(survey)).await?;
+    Err(End::Dropped)
+}
+
+/// Returns the stream's rows, and the sequence number of the last whose acknowledgement the publisher has. Going through
+/// the log makes the answer current.
 async fn open_stream(
     shared: &Shared,
     publisher: u64,
     open: &Open,
     link: &mut Link,
-) -> Result<(u64, Option<Fingerprint>), End> {
+) -> Result<(Summary, Option<u64>), End> {
     shared.ledger.lock().streams.may_open(publisher, open).map_err(End::Refused)?;
     let writer = || shared.ledger.lock().streams.writer_of(publisher, &open.stream);
     // Noted before the publisher shows that it is alive, so it replaces no writer that came after its death.
@@ -116,15 +151,13 @@ async fn open_stream(
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
         return Err(if writer() == replaces { End::Refused(reason) } else { End::Dropped });
     }
-    let (next_row, fingerprint, last_ack) = {
+    let (summary, last_seen_seq, last_epoch) = {
         let ledger = shared.ledger.lock();
         let stream = ledger.streams.get(publisher, open.writer).map_err(End::Refused)?;
         let kept_from = stream.first_kept_row();
         if open.first_unseen_row < kept_from {
             let last = kept_from - 1;
-            return Err(End::Refused(format!(
-                "rows to {last} are published, and their acknowledgements are no longer kept"
-            )));
+            return Err(End::Refused(format!("rows to {last} are published, and {ACKS_GONE}")));
         }
         if open.mode == Mode::Reconnect && open.first_unseen_row > stream.next_row {
             let (first, last) = (stream.next_row, open.first_unseen_row - 1);
@@ -132,13 +165,19 @@ async fn open_stream(
                 "it acknowledged rows {first} to {last} and no longer has them, as after a restore from copies"
             )));
         }
-        (stream.next_row, ledger.streams.fingerprint(open.writer), stream.acks.back().copied())
+        // A snapshot of an earlier version may lack even a stream's last acknowledgement.
+        let last_epoch = stream.acks.back().map_or(ledger.open.epoch.0, |ack| ack.epoch);
+        (
+            ledger.streams.summary(open.writer),
+            stream.seq_of(open.first_unseen_row.saturating_sub(1)),
+            last_epoch,
+        )
     };
-    // A new writer takes the rows before `next_row` as acknowledged, so they must be signed first.
-    if let Some(ack) = last_ack.filter(|_| open.mode == Mode::Resume) {
-        shared.outlet.signed().wait_for(|end| end.0 > ack.epoch).await.ok();
+    // A new writer takes the stream's rows as acknowledged, so they must be signed first.
+    if open.mode == Mode::Resume && summary.rows > 0 {
+        shared.outlet.signed().wait_for(|end| end.0 > last_epoch).await.map_err(|_| End::Dropped)?;
     }
-    Ok((next_row, fingerprint))
+    Ok((summary, last_seen_seq))
 }
 
 /// The first row of a batch that failed its check, and what was wrong.

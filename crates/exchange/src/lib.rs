@@ -32,6 +32,7 @@ mod outlet;
 mod peer;
 mod replica;
 mod sealer;
+mod seats;
 mod sequencer;
 mod server;
 mod shared;

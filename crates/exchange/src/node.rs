@@ -92,7 +92,7 @@ impl Node {
             cold_start: Mutex::new(history::HEARING.into()),
             shown_serial: Default::default(),
             warnings: Mutex::default(),
-            seats: Mutex::default(),
+            seats: Default::default(),
         });
         let metrics =
             addresses.metrics.as_ref().map(|address| metrics::serve(&shared, address)).transpose()?;

@@ -33,6 +33,10 @@ const MAX_CONNECTIONS: usize = 4096;
 /// Those of any other certificate, revoked or not: a publisher's streams, and as many again that are turned away.
 const MAX_CONNECTIONS_EACH: usize = 2 * MAX_LIVE_STREAMS;
 
+/// A connection is closed once its caller has left data unanswered for this long, so that one that has vanished does not
+/// keep its seat for the quarter of an hour that TCP would allow.
+const UNANSWERED_TIME: Duration = Duration::from_secs(20);
+
 /// A member's connection that is idle for this long is closed.
 const IDLE_TIME: Duration = Duration::from_secs(3600);
 
@@ -45,6 +49,7 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
             accepted = listener.accept() => match accepted {
                 Ok((socket, from)) => {
                     let (answerer, socket) = (answerer.clone(), Connection::new(socket));
+                    socket.give_up_after(UNANSWERED_TIME);
                     let handshake = async move { (from, answerer.answer(Box::new(socket)).await) };
                     recent.push_back(handshakes.spawn(timeout(GREETING_TIME, handshake)));
                     if recent.len() > MAX_HANDSHAKES && let Some(oldest) = recent.pop_front() {

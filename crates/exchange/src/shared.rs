@@ -1,13 +1,12 @@
 //! What a node's tasks share.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
 use parking_lot::Mutex;
 use tickproof_core::{Feed, Nonce};
 use tickproof_publisher::protocol::Rows;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 use crate::agreement::Agreement;
 use crate::clock::Clock;
@@ -16,6 +15,7 @@ use crate::ledger::Ledger;
 use crate::member::NodeId;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
+use crate::seats::Seats;
 use crate::vault::Secret;
 
 pub(crate) struct Shared {
@@ -38,8 +38,7 @@ pub(crate) struct Shared {
     pub(crate) shown_serial: AtomicU32,
     /// What will stop the node unless the operator acts.
     pub(crate) warnings: Mutex<Vec<String>>,
-    /// The connections that each publisher may still open.
-    pub(crate) seats: Mutex<BTreeMap<u64, Arc<Semaphore>>>,
+    pub(crate) seats: Seats,
 }
 
 /// The way in to the sequencer. Its channels close when this spell of leading ends; what was sent

@@ -51,6 +51,13 @@ impl Connection {
         Self { socket, looked: Instant::now(), line: Line::default(), bbr_until: None }
     }
 
+    /// Has the connection fail once what it sends goes unanswered for `time`, on a system that can.
+    pub fn give_up_after(&self, time: Duration) {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(time)).ok();
+        let _ = time;
+    }
+
     fn look(&mut self) {
         let now = Instant::now();
         if self.line.is_too_lossy(TcpInfo::of(&self.socket), now - std::mem::replace(&mut self.looked, now)) {

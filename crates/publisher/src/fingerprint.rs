@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The length and CRC-32 of a stream's encoded rows, however they were cut into batches. It guards against a
-/// publisher's own mistakes, and every node updates it for every trade, so it is no cryptographic hash.
+/// The length and CRC-32 of a stream's encoded rows, however they were cut into batches. Streams that began before
+/// there were [`Trail`](crate::Trail)s are compared by it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     bytes: u64,

@@ -27,8 +27,11 @@ pub mod link;
 pub mod protocol;
 mod published;
 mod publisher;
+mod search;
+mod survey;
 mod symbol;
 pub mod tls;
+mod trail;
 
 pub use batch::TradeBatch;
 pub use error::PublishError;
@@ -38,4 +41,6 @@ pub use limits::{TradeError, check_trade};
 pub use protocol::Ack;
 pub use published::{Mismatch, Published};
 pub use publisher::{Acks, Publisher, Start};
+pub use survey::{Lookalike, Lookalikes, survey};
 pub use symbol::{Invisible, clean_symbol};
+pub use trail::Trail;

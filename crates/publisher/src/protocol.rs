@@ -3,13 +3,15 @@
 //! A publisher sends [`Open`] to every node at once. Nodes answer [`Reply::Waiting`] until they lead;
 //! the leader answers [`Reply::Opened`], then takes [`Rows`] and returns [`Reply::Acks`]. Before it gives a
 //! stream a new writer, it has the request repeated: see [`Reply::Repeat`].
+//!
+//! A reader ignores what follows the fields that it knows, so a message grows at its end.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::Fingerprint;
+use crate::{Fingerprint, Trail};
 
 /// Batches that may be sent and not yet taken from [`Acks`](crate::Acks). It bounds a publisher's
 /// memory, and is a second of batches sent every millisecond.
@@ -28,7 +30,25 @@ pub const MAX_BATCH_BYTES: usize = 512 << 10;
 /// A node says something at least this often, so that silence means a frozen or cut-off node.
 pub const KEEPALIVE: Duration = Duration::from_millis(50);
 
+/// How the refusal ends of an [`Open`] that could succeed without asking for earlier acknowledgements.
+pub const ACKS_GONE: &str = "their acknowledgements are no longer kept";
+
+/// Reads the last part of a message, which a peer of an earlier version leaves out.
+fn if_sent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
+}
+
 /// A publisher's first message on a connection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The stream to open.
+    pub open: Open,
+    /// Asks for a [`Survey`] that covers these names, instead. `open` then reconnects a writer that never was.
+    #[serde(deserialize_with = "if_sent")]
+    pub survey: Option<Vec<String>>,
+}
+
+/// A request for a stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Open {
     /// Names the stream among this publisher's streams.
@@ -104,9 +124,54 @@ pub enum Reply {
         next_row: u64,
         /// Of the rows before it, unless the stream is older than fingerprints.
         fingerprint: Option<Fingerprint>,
+        /// What else is known of them.
+        #[serde(deserialize_with = "if_sent")]
+        evidence: Evidence,
     },
     /// The next acknowledgements in order, or none as a sign of life.
     Acks(Vec<Ack>),
     /// Trying again will not help, for this reason.
     Refused(String),
+    /// The answer to [`Greeting::survey`], or why there is none.
+    Surveyed(Result<Survey, String>),
+}
+
+/// What a new writer can hold its own records against.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Evidence {
+    /// Of the stream's rows, unless it is older than trails.
+    pub trail: Option<Trail>,
+    /// The sequence number of the row before [`Open::first_unseen_row`], if that is still kept.
+    pub last_seen_seq: Option<u64>,
+}
+
+/// What the exchange knows of a publisher's streams.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// Those that it remembers.
+    pub streams: Vec<Listed>,
+    /// Those of the names asked for under which rows may have been published, remembered or not.
+    pub used: Vec<String>,
+}
+
+/// One stream of a [`Survey`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    /// Its name.
+    pub name: String,
+    /// The first row whose acknowledgement can be repeated.
+    pub first_kept_row: u64,
+    /// Its rows.
+    pub summary: Summary,
+}
+
+/// What stands for a stream's rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// How many there are.
+    pub rows: u64,
+    /// Unless the stream is older than fingerprints.
+    pub fingerprint: Option<Fingerprint>,
+    /// Unless the stream is older than trails.
+    pub trail: Option<Trail>,
 }

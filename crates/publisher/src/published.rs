@@ -2,7 +2,8 @@
 
 use tickproof_core::Submission;
 
-use crate::{Fingerprint, TradeBatch};
+use crate::protocol::Summary;
+use crate::{Fingerprint, TradeBatch, Trail};
 
 /// Why a source cannot continue a stream. Nothing of it has been published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,26 +26,71 @@ pub enum Mismatch {
     Unknown(u64),
 }
 
+/// A source's first rows, to be compared with streams.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Given {
+    pub(crate) rows: u64,
+    fingerprint: Fingerprint,
+    trail: Trail,
+    /// The rows that those two have yet to take in.
+    batch: TradeBatch,
+}
+
+impl Given {
+    pub(crate) fn push(&mut self, trade: &Submission<'_>) {
+        self.rows += 1;
+        self.batch.push(trade);
+        if self.batch.is_full() {
+            self.take_in();
+        }
+    }
+
+    fn take_in(&mut self) {
+        let rows = std::mem::take(&mut self.batch).into_rows(0);
+        self.fingerprint.add(&rows.trades);
+        self.trail.add(&rows);
+    }
+
+    /// Whether these are the stream's first rows. `None` if it has nothing to compare so many with.
+    pub(crate) fn begin(&mut self, stream: &Summary) -> Option<bool> {
+        let is_whole = self.rows == stream.rows;
+        if !is_whole && !self.rows.is_power_of_two() {
+            return None;
+        }
+        self.take_in();
+        match &stream.trail {
+            Some(trail) => Some(self.trail.may_begin(trail)),
+            None => {
+                stream.fingerprint.filter(|_| is_whole).map(|fingerprint| fingerprint == self.fingerprint)
+            }
+        }
+    }
+}
+
 /// The rows that a stream had when it was opened. A source that starts from its first row goes through
 /// [`skips`](Self::skips), so that only rows that were published are left out.
 #[derive(Clone, Debug, Default)]
 pub struct Published {
-    rows: u64,
-    expected: Option<Fingerprint>,
+    stream: Summary,
+    last_seen_seq: Option<u64>,
     vouched: bool,
-    given: u64,
-    found: Fingerprint,
-    batch: TradeBatch,
+    given: Given,
+    differs: bool,
 }
 
 impl Published {
-    pub(crate) fn new(rows: u64, expected: Option<Fingerprint>) -> Self {
-        Self { rows, expected, ..Self::default() }
+    pub(crate) fn new(stream: Summary, last_seen_seq: Option<u64>) -> Self {
+        Self { stream, last_seen_seq, ..Self::default() }
     }
 
     /// How many there are.
     pub fn rows(&self) -> u64 {
-        self.rows
+        self.stream.rows
+    }
+
+    /// The sequence number of the row before `first_unseen_row`, if the exchange still knows it.
+    pub fn last_seen_seq(&self) -> Option<u64> {
+        self.last_seen_seq
     }
 
     /// Says that the stream is named by a hash of the source's trades, which stands in for a missing fingerprint.
@@ -52,28 +98,102 @@ impl Published {
         self.vouched = true;
     }
 
-    /// Whether the source's next trade is among the published ones. The last of those fails, and so does every
-    /// later call, unless all were the same.
-    pub fn skips(&mut self, trade: &Submission<'_>) -> Result<bool, Mismatch> {
-        let skips = self.given < self.rows;
-        if skips {
-            self.given += 1;
-            self.batch.push(trade);
-            if self.batch.is_full() || self.given == self.rows {
-                self.found.add(&std::mem::take(&mut self.batch).into_rows(0).trades);
-            }
-        }
-        if self.given == self.rows { self.finish().map(|()| skips) } else { Ok(skips) }
+    /// Like [`vouch`](Self::vouch), for a source whose trades were spelt otherwise when they were published.
+    pub fn vouch_respelt(&mut self) {
+        (self.vouched, self.stream.fingerprint, self.stream.trail) = (true, None, None);
     }
 
-    /// Call it at the source's end.
+    /// Whether the source's next trade is among the published ones. They are compared at rows 1, 2, 4, 8… and at the
+    /// last, and only then is it certain. Once they have differed, every call fails.
+    pub fn skips(&mut self, trade: &Submission<'_>) -> Result<bool, Mismatch> {
+        let skips = self.given.rows < self.rows() && !self.differs;
+        if skips {
+            self.given.push(trade);
+            self.differs = self.given.begin(&self.stream) == Some(false);
+        }
+        match self.finish() {
+            Ok(()) | Err(Mismatch::Short { .. }) => Ok(skips),
+            Err(mismatch) => Err(mismatch),
+        }
+    }
+
+    /// Succeeds once all the published rows have been given. Call it at the source's end.
     pub fn finish(&self) -> Result<(), Mismatch> {
-        match self.expected {
-            _ if self.rows == 0 => Ok(()),
-            _ if self.given < self.rows => Err(Mismatch::Short { given: self.given, published: self.rows }),
-            None if !self.vouched => Err(Mismatch::Unknown(self.rows)),
-            Some(expected) if expected != self.found => Err(Mismatch::Different(self.rows)),
+        match (self.given.rows, self.rows()) {
+            (_, 0) => Ok(()),
+            (_, published) if self.differs => Err(Mismatch::Different(published)),
+            (given, published) if given < published => Err(Mismatch::Short { given, published }),
+            (_, published) if self.stream.fingerprint.is_none() && !self.vouched => {
+                Err(Mismatch::Unknown(published))
+            }
             _ => Ok(()),
         }
+    }
+}
+
+impl From<Summary> for Published {
+    fn from(stream: Summary) -> Self {
+        Self::new(stream, None)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use tickproof_core::{Price, Qty, Side};
+
+    use super::*;
+
+    pub(crate) fn trade(reference: &str) -> Submission<'_> {
+        Submission { symbol: "TIN", price: Price(1), qty: Qty(1), side: Side::Buy, reference }
+    }
+
+    pub(crate) fn numbers(count: usize) -> Vec<String> {
+        (1..=count).map(|row| row.to_string()).collect()
+    }
+
+    /// What the exchange keeps of trades with these refs, which came `per_batch` at a time.
+    pub(crate) fn summary(references: &[String], per_batch: usize) -> Summary {
+        let (mut fingerprint, mut trail) = (Fingerprint::default(), Trail::default());
+        for references in references.chunks(per_batch) {
+            let mut batch = TradeBatch::default();
+            references.iter().for_each(|reference| batch.push(&trade(reference)));
+            let rows = batch.into_rows(0);
+            fingerprint.add(&rows.trades);
+            trail.add(&rows);
+        }
+        Summary { rows: references.len() as u64, fingerprint: Some(fingerprint), trail: Some(trail) }
+    }
+
+    /// The row at which the source is refused.
+    fn refused_at(stream: &Summary, source: &[String]) -> Option<usize> {
+        let mut published = Published::from(stream.clone());
+        source.iter().position(|reference| published.skips(&trade(reference)).is_err()).map(|at| at + 1)
+    }
+
+    #[test]
+    fn the_same_rows_pass_however_they_were_batched() {
+        let rows = numbers(20_000);
+        for per_batch in [1, 3, 64, 5000, 20_000] {
+            assert_eq!(refused_at(&summary(&rows[..19_999], per_batch), &rows), None);
+        }
+    }
+
+    #[test]
+    fn another_row_is_refused_by_the_next_power_of_two_or_else_the_last() {
+        let stream = summary(&numbers(100), 7);
+        for row in 1..=100 {
+            let mut source = numbers(100);
+            source[row - 1] += "x";
+            assert_eq!(refused_at(&stream, &source), Some(row.next_power_of_two().min(100)));
+            assert_eq!(refused_at(&Summary { trail: None, ..stream.clone() }, &source), Some(100));
+        }
+    }
+
+    #[test]
+    fn rows_of_equal_length_and_crc_are_told_apart() {
+        let [first, second] = ["plumless", "buckeroo"].map(|twin| ["a", "b", twin].map(String::from));
+        let stream = summary(&first, 3);
+        assert_eq!(stream.fingerprint, summary(&second, 3).fingerprint);
+        assert_eq!(refused_at(&stream, &second), Some(3));
     }
 }

@@ -1,5 +1,6 @@
 //! The replicated state apart from the trades themselves. It is a pure function of the log.
 
+mod revoked;
 mod streams;
 
 use std::collections::BTreeSet;
@@ -84,13 +85,16 @@ pub(crate) struct Ledger {
 impl Ledger {
     /// The fields of version 1, and then those added since.
     pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
-        postcard::to_stdvec(&(self, &self.streams.hints, self.upgraded))
+        postcard::to_stdvec(&(self, &self.streams.hints, self.upgraded, &self.streams.records))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut ledger, added): (Self, _) = postcard::take_from_bytes(bytes)?;
+        let (mut ledger, mut added): (Self, _) = postcard::take_from_bytes(bytes)?;
         if !added.is_empty() {
-            (ledger.streams.hints, ledger.upgraded) = postcard::from_bytes(added)?;
+            ((ledger.streams.hints, ledger.upgraded), added) = postcard::take_from_bytes(added)?;
+        }
+        if !added.is_empty() {
+            ledger.streams.records = postcard::from_bytes(added)?;
         }
         Ok(ledger)
     }
@@ -109,7 +113,7 @@ impl Ledger {
         }
         let time_ns = (*time_ns).max(self.last_time_ns).clamp(feed.start_ns(epoch), feed.end_ns(epoch) - 1);
         stream.record(Ack { first_row, count, first_seq: self.trades + 1, time_ns, epoch: epoch.0 });
-        self.streams.took(*writer, &rows.trades);
+        self.streams.took(*writer, rows, time_ns);
         self.trades += count;
         self.last_time_ns = time_ns;
         Some(time_ns)

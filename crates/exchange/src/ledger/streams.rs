@@ -1,20 +1,31 @@
 //! Publishers and their streams: what makes a retried batch one trade with one acknowledgement.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tickproof_publisher::Fingerprint;
-use tickproof_publisher::protocol::{Ack, KEPT_ACKS, MAX_STREAM_NAME_BYTES, Mode, Open};
+use tickproof_publisher::protocol::{
+    Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, Summary, Survey,
+};
+use tickproof_publisher::{Fingerprint, Trail};
 
-/// Publishers at one time. With the two limits below, it bounds the replicated state.
+use super::revoked::Revoked;
+
+/// Publishers at one time. With the limits below, it bounds the replicated state.
 const MAX_PUBLISHERS: usize = 128;
 
-/// Of a publisher's streams, this many of the most recently used keep their acknowledgements. It is
-/// also how many connections a publisher may have to a node.
+/// Streams that a publisher may run at once.
 pub(crate) const MAX_LIVE_STREAMS: usize = 64;
 
-/// This many keep their row count, so that resuming them repeats nothing.
-const MAX_STREAMS: usize = 1024;
+/// Of a publisher's acknowledgements, this many of the newest are kept: all that its running streams can have, and a
+/// quarter as many again for those that have been interrupted.
+const MAX_ACKS: usize = (MAX_LIVE_STREAMS + MAX_LIVE_STREAMS / 4) * KEPT_ACKS;
+
+/// Of its streams, this many of the most recently used keep their row count, so that resuming them repeats nothing.
+pub(super) const MAX_STREAMS: usize = 1024;
+
+/// This many more keep a checksum of their name. Beyond that, no name can be shown to be new.
+pub(super) const MAX_FORGOTTEN: usize = 1 << 20;
 
 const TAKEN_OVER: &str = "another process has opened this stream since";
 
@@ -49,6 +60,8 @@ pub(crate) struct Streams {
     uses: u64,
     #[serde(skip)]
     pub(super) hints: Hints,
+    #[serde(skip)]
+    pub(super) records: Records,
 }
 
 /// What the leader tells publishers. It decides nothing when the log is applied, since a node that started
@@ -61,6 +74,22 @@ pub(super) struct Hints {
     forgotten: BTreeMap<u64, BTreeSet<u32>>,
     /// The publishers whose streams were forgotten in a restore.
     restored: BTreeSet<u64>,
+}
+
+/// More that the leader tells, and that decides nothing for the same reason. Snapshots got it later than [`Hints`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Records {
+    /// By writer.
+    trails: BTreeMap<u64, Trail>,
+    /// By publisher.
+    last_trades_ns: BTreeMap<u64, u64>,
+    /// By the publisher's name.
+    revoked: BTreeMap<String, Revoked>,
+}
+
+/// What stands for a forgotten stream's name.
+pub(super) fn checksum(name: &str) -> u32 {
+    crc32fast::hash(name.as_bytes())
 }
 
 impl Streams {
@@ -80,10 +109,14 @@ impl Streams {
 
     pub(crate) fn revoke_publisher(&mut self, name: &str) -> Result<(), String> {
         let removed = self.accounts.extract_if(.., |_, account| account.name == name).next();
-        let (id, _) = removed.ok_or_else(|| format!("there is no publisher {name:?}"))?;
+        let (id, account) = removed.ok_or_else(|| format!("there is no publisher {name:?}"))?;
+        let forgotten = self.hints.forgotten.remove(&id).or((!account.forgot_a_stream).then(BTreeSet::new));
+        let streams = self.list(id).collect();
+        self.records.revoked.entry(account.name).or_default().add(streams, forgotten);
         self.by_writer.retain(|_, stream| stream.publisher != id);
         self.hints.fingerprints.retain(|writer, _| self.by_writer.contains_key(writer));
-        self.hints.forgotten.remove(&id);
+        self.records.trails.retain(|writer, _| self.by_writer.contains_key(writer));
+        self.records.last_trades_ns.remove(&id);
         self.hints.restored.remove(&id);
         Ok(())
     }
@@ -96,7 +129,8 @@ impl Streams {
     pub(crate) fn last_trades_ns(&self) -> BTreeMap<String, u64> {
         let last = |id: u64| {
             let own = self.by_writer.values().filter(move |stream| stream.publisher == id);
-            own.filter_map(|stream| Some(stream.acks.back()?.time_ns)).max()
+            let acknowledged = || own.filter_map(|stream| Some(stream.acks.back()?.time_ns)).max();
+            self.records.last_trades_ns.get(&id).copied().or_else(acknowledged)
         };
         self.accounts.iter().filter_map(|(id, account)| Some((account.name.clone(), last(*id)?))).collect()
     }
@@ -104,10 +138,18 @@ impl Streams {
     /// Checks what can be checked before an [`Open`] takes room in the log.
     pub(crate) fn may_open(&self, publisher: u64, open: &Open) -> Result<(), String> {
         self.account(publisher)?;
-        match open.stream.len() {
-            ..=MAX_STREAM_NAME_BYTES => Ok(()),
-            _ => Err("the stream's name is too long".into()),
+        if open.stream.len() > MAX_STREAM_NAME_BYTES {
+            return Err("the stream's name is too long".into());
         }
+        if open.mode == Mode::Resume && self.writer_of(publisher, &open.stream).is_none() {
+            self.revoked_before(publisher).map_or(Ok(()), |revoked| revoked.check(&open.stream))?;
+        }
+        Ok(())
+    }
+
+    /// The streams of those who had this publisher's name.
+    fn revoked_before(&self, publisher: u64) -> Option<&Revoked> {
+        self.records.revoked.get(&self.accounts.get(&publisher)?.name)
     }
 
     fn account(&self, publisher: u64) -> Result<&Account, String> {
@@ -127,6 +169,7 @@ impl Streams {
     /// The feed has trades that these streams do not account for, under any name.
     pub(crate) fn forget_all(&mut self) {
         self.by_writer.clear();
+        self.records.trails.clear();
         self.accounts.values_mut().for_each(|account| account.forgot_a_stream = true);
         self.hints = Hints { restored: self.accounts.keys().copied().collect(), ..Hints::default() };
     }
@@ -138,16 +181,38 @@ impl Streams {
         named.map(|(writer, _)| *writer)
     }
 
-    /// Whether the publisher has forgotten streams, and this name is provably neither one of them nor in use.
-    /// Resuming it is then starting it.
+    /// Whether nothing can have been published under this name. Resuming it is then starting it.
     pub(crate) fn is_unused(&self, publisher: u64, name: &str) -> bool {
-        let forgotten = self.hints.forgotten.get(&publisher);
-        forgotten.is_some_and(|names| !names.contains(&crc32fast::hash(name.as_bytes())))
+        let may_be_forgotten = self.account(publisher).is_ok_and(|account| account.forgot_a_stream)
+            && self.hints.forgotten.get(&publisher).is_none_or(|names| names.contains(&checksum(name)));
+        !may_be_forgotten
             && self.writer_of(publisher, name).is_none()
+            && self.revoked_before(publisher).is_none_or(|revoked| revoked.check(name).is_ok())
     }
 
-    pub(crate) fn fingerprint(&self, writer: u64) -> Option<Fingerprint> {
-        self.hints.fingerprints.get(&writer).copied()
+    /// Of a writer that has a stream.
+    pub(crate) fn summary(&self, writer: u64) -> Summary {
+        Summary {
+            rows: self.by_writer[&writer].next_row - 1,
+            fingerprint: self.hints.fingerprints.get(&writer).copied(),
+            trail: self.records.trails.get(&writer).cloned(),
+        }
+    }
+
+    fn list(&self, publisher: u64) -> impl Iterator<Item = Listed> {
+        let own = self.by_writer.iter().filter(move |(_, stream)| stream.publisher == publisher);
+        own.map(|(writer, stream)| Listed {
+            name: stream.name.clone(),
+            first_kept_row: stream.first_kept_row(),
+            summary: self.summary(*writer),
+        })
+    }
+
+    pub(crate) fn survey(&self, publisher: u64, mut names: Vec<String>) -> Result<Survey, String> {
+        self.account(publisher)?;
+        names.retain(|name| !self.is_unused(publisher, name));
+        let revoked = self.revoked_before(publisher).into_iter().flat_map(|revoked| revoked.streams.clone());
+        Ok(Survey { streams: self.list(publisher).chain(revoked).collect(), used: names })
     }
 
     /// Whether the stream has been quiet for so long that others may soon push it out.
@@ -165,6 +230,7 @@ impl Streams {
             return Err(TAKEN_OVER.into());
         }
         let fingerprint = replaces.and_then(|writer| self.hints.fingerprints.remove(&writer));
+        let trail = replaces.and_then(|writer| self.records.trails.remove(&writer));
         let (next_row, acks) = match (open.mode, replaces.and_then(|writer| self.by_writer.remove(&writer))) {
             (Mode::Resume, Some(earlier)) => (earlier.next_row, earlier.acks),
             (Mode::Resume, None) if self.hints.restored.contains(&publisher) => return Err(RESTORED.into()),
@@ -178,6 +244,8 @@ impl Streams {
         };
         let fingerprint = if next_row == 1 { Some(Fingerprint::default()) } else { fingerprint };
         self.hints.fingerprints.extend(fingerprint.map(|fingerprint| (open.writer, fingerprint)));
+        let trail = if next_row == 1 { Some(Trail::default()) } else { trail };
+        self.records.trails.extend(trail.map(|trail| (open.writer, trail)));
         self.uses += 1;
         let stream = Stream { publisher, name: open.stream, next_row, acks, refusal: None, used: self.uses };
         self.by_writer.insert(open.writer, stream);
@@ -189,22 +257,26 @@ impl Streams {
     fn trim(&mut self, publisher: u64) {
         let mut own: Vec<_> =
             self.by_writer.iter_mut().filter(|(_, stream)| stream.publisher == publisher).collect();
-        own.sort_unstable_by_key(|(_, stream)| std::cmp::Reverse(stream.used));
-        own.iter_mut().skip(MAX_LIVE_STREAMS).for_each(|(_, stream)| stream.acks = VecDeque::new());
+        own.sort_unstable_by_key(|(_, stream)| Reverse(stream.used));
+        drop_oldest_acks(own.iter_mut().map(|(_, stream)| &mut stream.acks).collect());
         let Some((oldest, stream)) = own.get(MAX_STREAMS) else { return };
-        let (oldest, name) = (**oldest, crc32fast::hash(stream.name.as_bytes()));
+        let (oldest, name) = (**oldest, checksum(&stream.name));
         self.by_writer.remove(&oldest);
         self.hints.fingerprints.remove(&oldest);
+        self.records.trails.remove(&oldest);
         let account = self.accounts.get_mut(&publisher).expect("only a publisher opens streams");
         if !std::mem::replace(&mut account.forgot_a_stream, true) {
             self.hints.forgotten.insert(publisher, BTreeSet::new());
         }
         self.hints.forgotten.entry(publisher).and_modify(|names| _ = names.insert(name));
+        self.hints.forgotten.retain(|_, names| names.len() <= MAX_FORGOTTEN);
     }
 
-    /// Notes the encoded rows that the writer's stream has just taken.
-    pub(super) fn took(&mut self, writer: u64, trades: &[u8]) {
-        self.hints.fingerprints.entry(writer).and_modify(|fingerprint| fingerprint.add(trades));
+    /// Notes the rows that the writer's stream has just taken.
+    pub(super) fn took(&mut self, writer: u64, rows: &Rows, time_ns: u64) {
+        self.hints.fingerprints.entry(writer).and_modify(|fingerprint| fingerprint.add(&rows.trades));
+        self.records.trails.entry(writer).and_modify(|trail| trail.add(rows));
+        self.records.last_trades_ns.insert(self.by_writer[&writer].publisher, time_ns);
     }
 
     /// The stream whose next rows these are. Any other batch is a repeat, follows a lost one, or comes
@@ -217,7 +289,27 @@ impl Streams {
     }
 }
 
+/// Leaves [`MAX_ACKS`] in all. Each stream keeps its last, which says when its rows are signed.
+fn drop_oldest_acks(mut streams: Vec<&mut VecDeque<Ack>>) {
+    let surplus = streams.iter().map(|acks| acks.len()).sum::<usize>().saturating_sub(MAX_ACKS);
+    let front = |at: usize, acks: &VecDeque<Ack>| (acks.len() > 1).then(|| Reverse((acks[0].first_seq, at)));
+    let mut fronts =
+        BinaryHeap::from_iter(streams.iter().enumerate().filter_map(|(at, acks)| front(at, acks)));
+    for _ in 0..surplus {
+        let Some(Reverse((_, at))) = fronts.pop() else { break };
+        streams[at].pop_front();
+        fronts.extend(front(at, streams[at]));
+    }
+    streams.into_iter().filter(|acks| acks.len() == 1).for_each(VecDeque::shrink_to_fit);
+}
+
 impl Stream {
+    /// The sequence number of a row whose acknowledgement is kept.
+    pub(crate) fn seq_of(&self, row: u64) -> Option<u64> {
+        let ack = self.acks.get(self.acks.partition_point(|ack| ack.end_row() <= row))?;
+        Some(ack.first_seq + row.checked_sub(ack.first_row)?)
+    }
+
     /// The acknowledgements of the rows before this are no longer kept.
     pub(crate) fn first_kept_row(&self) -> u64 {
         self.acks.front().map_or(self.next_row, |ack| ack.first_row)
@@ -243,7 +335,7 @@ mod tests {
     }
 
     fn publish(streams: &mut Streams, writer: u64, first_row: u64) -> bool {
-        let ack = Ack { first_row, count: 1, first_seq: 0, time_ns: 0, epoch: 0 };
+        let ack = Ack { first_row, count: 1, first_seq: streams.uses, time_ns: 0, epoch: 0 };
         streams.expecting(writer, first_row).map(|stream| stream.record(ack)).is_some()
     }
 
@@ -286,9 +378,41 @@ mod tests {
         assert!((2..5000).all(|row| publish(&mut streams, MAX_STREAMS as u64, row)));
         assert_eq!(streams.by_writer.len(), MAX_STREAMS);
         let acks: usize = streams.by_writer.values().map(|stream| stream.acks.len()).sum();
-        assert_eq!(acks, KEPT_ACKS + MAX_LIVE_STREAMS - 1);
+        assert_eq!(acks, KEPT_ACKS + MAX_STREAMS - 1);
         assert!(open(&mut streams, "0", 5000, Mode::Resume).is_err());
         assert_eq!(open(&mut streams, "1", 5001, Mode::Resume), Ok(2));
         assert_eq!(["0", "1", "new"].map(|name| streams.is_unused(1, name)), [false, false, true]);
+    }
+
+    #[test]
+    fn the_oldest_acknowledgements_go_first_and_never_a_stream_s_last() {
+        let mut streams = with_a_publisher();
+        open(&mut streams, "live", 1000, Mode::New).unwrap();
+        for writer in 0..100 {
+            open(&mut streams, &writer.to_string(), writer, Mode::New).unwrap();
+            assert!((1..=KEPT_ACKS as u64).all(|row| publish(&mut streams, writer, row)));
+        }
+        assert!((1..=5).all(|row| publish(&mut streams, 1000, row)));
+        (2000..2100).for_each(|writer| _ = open(&mut streams, &writer.to_string(), writer, Mode::New));
+        assert_eq!(streams.by_writer.values().map(|stream| stream.acks.len()).sum::<usize>(), MAX_ACKS);
+        assert_eq!([0, 99, 1000].map(|writer| streams.by_writer[&writer].acks.len()), [1, KEPT_ACKS, 5]);
+    }
+
+    /// The leader decides, and other openings may be logged before this one.
+    #[test]
+    fn a_new_name_is_known_to_be_unused_before_any_is_forgotten() {
+        assert!(with_a_publisher().is_unused(1, "new"));
+    }
+
+    #[test]
+    fn forgotten_names_are_bounded_and_none_is_then_taken_for_new() {
+        let mut streams = with_a_publisher();
+        (0..=MAX_STREAMS as u64)
+            .for_each(|writer| _ = open(&mut streams, &writer.to_string(), writer, Mode::New));
+        streams.hints.forgotten.get_mut(&1).unwrap().extend(1..MAX_FORGOTTEN as u32);
+        assert!(streams.is_unused(1, "new"));
+        open(&mut streams, "one more", 5000, Mode::New).unwrap();
+        assert!(streams.hints.forgotten.is_empty());
+        assert_eq!(["0", "new"].map(|name| streams.is_unused(1, name)), [false; 2]);
     }
 }

@@ -19,4 +19,5 @@ mod replacement;
 mod restores;
 mod slow_disks;
 mod slow_nodes;
+mod streams;
 mod witness;

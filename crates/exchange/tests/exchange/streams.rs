@@ -1,0 +1,138 @@
+//! A running stream keeps its acknowledgements and its seat, and a resumed one is never published twice.
+
+use std::time::Duration;
+
+use tickproof_publisher::link::{Link, connect_tcp};
+use tickproof_publisher::protocol::{Mode, Open, Reply};
+use tickproof_publisher::tls::{Caller, Identity};
+use tickproof_publisher::{Publisher, PublisherFile, Start};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use crate::cluster::{Cluster, PATIENCE, eventually, fresh_addresses};
+
+const RESUME: Start = Start::Resume { first_unseen_row: 1 };
+
+/// Opens a stream on a connection that then stays silent, as one whose publisher has vanished does.
+fn open_bare(cluster: &Cluster, stream: u64, writer: u64, mode: Mode) -> Result<Link, String> {
+    let file = cluster.publisher_file();
+    let caller = Caller::new(&file.tls, Identity::Publisher(file.id)).unwrap();
+    let open = Open { stream: stream.to_string(), writer, mode, first_unseen_row: 1 };
+    let attempt = async || {
+        let mut link = caller.call(connect_tcp(&file.nodes[0]).await.ok()?, None).await.ok()?;
+        link.outgoing.send(&open).await.ok()?;
+        loop {
+            match link.incoming.receive().await.ok()? {
+                Reply::Repeat => link.outgoing.send(&open).await.ok()?,
+                Reply::Opened { .. } => return Some(Ok(link)),
+                Reply::Waiting { reason, .. } if reason.contains("64") => return Some(Err(reason)),
+                _ => {}
+            }
+        }
+    };
+    eventually("the node answers", || cluster.runtime.block_on(attempt()))
+}
+
+/// A file that leads through a line which stands still for `stall` once a connection has sent 20 kB.
+fn behind_a_queue(cluster: &Cluster, stall: Duration) -> PublisherFile {
+    let (mut file, proxy) = (cluster.publisher_file(), fresh_addresses().address);
+    let node = std::mem::replace(&mut file.nodes[0], proxy.clone());
+    let listener = cluster.runtime.block_on(TcpListener::bind(proxy)).unwrap();
+    let carry = move |mut near: TcpStream, node: String| async move {
+        let mut far = TcpStream::connect(node).await.ok()?;
+        let (mut up, mut down, mut sent) = ([0; 4096], [0; 4096], 0);
+        loop {
+            tokio::select! {
+                count = near.read(&mut up) => {
+                    let count = count.ok().filter(|count| *count > 0)?;
+                    if sent < 20_000 && sent + count >= 20_000 {
+                        // What a publisher had yet to send is lost once it hangs up.
+                        timeout(stall, near.ready(Interest::ERROR)).await.err()?;
+                    }
+                    sent += count;
+                    far.write_all(&up[..count]).await.ok()?;
+                }
+                count = far.read(&mut down) => {
+                    near.write_all(&down[..count.ok().filter(|count| *count > 0)?]).await.ok()?;
+                }
+            }
+        }
+    };
+    cluster.runtime.spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let _: tokio::task::JoinHandle<Option<()>> = tokio::spawn(carry(near, node.clone()));
+        }
+    });
+    file
+}
+
+#[test]
+fn other_streams_do_not_erase_a_stream_s_acknowledgements() {
+    let cluster = Cluster::start(1);
+    let mut live = cluster.stream("live");
+    let acks = [live.publish(3), live.publish(4)];
+    (0..100).for_each(|number| drop(cluster.stream(&number.to_string())));
+    let mut resumed = cluster.open(&cluster.publisher_file(), "live", RESUME);
+    assert_eq!([resumed.ack(), resumed.ack()], acks);
+}
+
+#[test]
+fn a_running_stream_gets_back_in_while_new_ones_wait_and_are_told_why() {
+    let cluster = Cluster::start(1);
+    let _vanished =
+        Vec::from_iter((0..64).map(|number| open_bare(&cluster, number, number, Mode::New).unwrap()));
+    let impatient = PublisherFile { patience_s: 2, ..cluster.publisher_file() };
+    eventually("a new stream gives up for want of a seat", || {
+        let opened = cluster.runtime.block_on(Publisher::open(&impatient, "new", Start::New));
+        opened.err().filter(|error| error.to_string().contains("64"))
+    });
+    assert_eq!(open_bare(&cluster, 0, 0, Mode::Reconnect).err(), None);
+    assert_eq!(open_bare(&cluster, 1, 100, Mode::Resume).err(), None);
+}
+
+#[test]
+fn a_readmitted_publisher_cannot_resume_its_earlier_streams_at_row_1() {
+    let mut cluster = Cluster::start(1);
+    let admit = |cluster: &Cluster, file: &str| {
+        let path = cluster.dir.path().join(file);
+        cluster.runtime.block_on(cluster.operator().add_publisher("desk", &path)).unwrap();
+        PublisherFile::load(&path).unwrap()
+    };
+    cluster.open(&admit(&cluster, "leaked.toml"), "monday", RESUME).publish(5);
+    cluster.runtime.block_on(cluster.operator().revoke_publisher("desk")).unwrap();
+    cluster.wait_for_compaction();
+    cluster.kill(&[0]);
+    cluster.restart(0);
+    let file = admit(&cluster, "new.toml");
+    let refusal = cluster.runtime.block_on(Publisher::open(&file, "monday", RESUME)).err().unwrap();
+    assert!(refusal.to_string().contains("after the first 5"), "{refusal}");
+    assert_eq!(cluster.open(&file, "tuesday", RESUME).publish(1).first_row, 1);
+    cluster.finish(6);
+}
+
+#[test]
+fn a_publisher_s_last_trade_outlives_its_stream() {
+    let cluster = Cluster::start(1);
+    let time_ns = cluster.stream("engine").publish(1).time_ns;
+    let _restarted = cluster.stream("engine");
+    cluster.wait_until_all_serve();
+    assert_eq!(Vec::from_iter(cluster.status(0).last_trades_ns.into_values()), [time_ns]);
+}
+
+#[test]
+fn a_batch_that_silences_its_own_line_gets_through() {
+    let cluster = Cluster::start(1);
+    let mut stream = cluster.open(&behind_a_queue(&cluster, Duration::from_secs(1)), "a", Start::New);
+    assert_eq!(stream.publish(3000).count, 3000);
+}
+
+#[test]
+fn a_publisher_whose_rows_never_get_through_gives_up() {
+    let cluster = Cluster::start(1);
+    let file = PublisherFile { patience_s: 5, ..behind_a_queue(&cluster, 2 * PATIENCE) };
+    let mut stream = cluster.open(&file, "a", Start::New);
+    stream.send(3000);
+    let error = stream.next(PATIENCE).expect("it gives up").unwrap_err();
+    assert!(error.contains("no exchange node took trades for 5 s"), "{error}");
+}

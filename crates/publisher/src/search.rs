@@ -1,0 +1,136 @@
+//! Finds the node that leads, by calling all of them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::link::{Link, connect_tcp};
+use crate::protocol::{Greeting, Reply};
+use crate::tls::{Caller, Identity};
+use crate::{PublishError, PublisherFile};
+
+/// How long a handshake, or a waiting node's silence, may last. Other nodes are tried meanwhile.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The pause before calling a node again.
+const REDIAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct Search {
+    caller: Caller,
+    patience: Duration,
+    /// Each known node, with the reason that it last gave or was for not taking trades.
+    nodes: BTreeMap<String, String>,
+}
+
+/// A node's last word on a greeting.
+pub(crate) struct Answer {
+    pub(crate) address: String,
+    /// The time that the handshake took.
+    pub(crate) handshake: Duration,
+    pub(crate) link: Link,
+    pub(crate) reply: Reply,
+}
+
+/// How a call to one node is going.
+enum Progress {
+    Waiting { address: String, reason: String, members: Vec<String> },
+    Answered(Box<Answer>),
+}
+
+impl Search {
+    pub(crate) fn new(file: &PublisherFile) -> Result<Self, PublishError> {
+        if file.nodes.is_empty() {
+            return Err(PublishError::Invalid("the publisher file lists no nodes".into()));
+        }
+        let caller = Caller::new(&file.tls, Identity::Publisher(file.id))
+            .map_err(|error| PublishError::Invalid(error.to_string()))?;
+        Ok(Self {
+            caller,
+            patience: Duration::from_secs(file.patience_s.min(u32::MAX.into())),
+            nodes: file.nodes.iter().map(|address| (address.clone(), "no answer".into())).collect(),
+        })
+    }
+
+    /// Records why a node takes no trades.
+    pub(crate) fn note(&mut self, address: &str, reason: String) {
+        self.nodes.insert(address.into(), reason);
+    }
+
+    /// Asks all nodes at once, so that a frozen one delays nothing and a new leader answers the moment
+    /// that it is elected. Patience is counted from `since`.
+    pub(crate) async fn ask(&mut self, greeting: &Greeting, since: Instant) -> Result<Answer, PublishError> {
+        let deadline = since + self.patience;
+        let (report, mut reports) = mpsc::channel(self.nodes.len());
+        let mut calls = JoinSet::new();
+        let mut call = |address: String| {
+            calls.spawn(keep_calling(self.caller.clone(), address, greeting.clone(), report.clone()));
+        };
+        self.nodes.keys().cloned().for_each(&mut call);
+        loop {
+            let progress = tokio::select! {
+                Some(progress) = reports.recv() => progress,
+                () = sleep_until(deadline) => break,
+            };
+            match progress {
+                Progress::Answered(answer) => return Ok(*answer),
+                Progress::Waiting { address, reason, members } => {
+                    self.nodes.insert(address, reason);
+                    for member in members {
+                        self.nodes.entry(member).or_insert_with_key(|member| {
+                            call(member.clone());
+                            "no answer".into()
+                        });
+                    }
+                }
+            }
+        }
+        let reasons: Vec<_> = self.nodes.iter().map(|(address, why)| format!("{address}: {why}")).collect();
+        Err(PublishError::Unavailable { seconds: self.patience.as_secs(), reasons: reasons.join("; ") })
+    }
+}
+
+async fn keep_calling(caller: Caller, address: String, greeting: Greeting, report: mpsc::Sender<Progress>) {
+    loop {
+        let mut gave_reason = false;
+        match call(&caller, &address, &greeting, &report, &mut gave_reason).await {
+            Ok(answer) => return drop(report.send(Progress::Answered(answer.into())).await),
+            // A node that says why and hangs up has told more than the hanging up does.
+            Err(_) if gave_reason => {}
+            Err(error) => {
+                let (address, reason) = (address.clone(), error.to_string());
+                report.send(Progress::Waiting { address, reason, members: Vec::new() }).await.ok();
+            }
+        }
+        sleep(REDIAL).await;
+    }
+}
+
+/// Stays with one node until it has a last word.
+async fn call(
+    caller: &Caller,
+    address: &str,
+    greeting: &Greeting,
+    report: &mpsc::Sender<Progress>,
+    gave_reason: &mut bool,
+) -> io::Result<Answer> {
+    let began = Instant::now();
+    let mut link =
+        timeout(CALL_TIMEOUT, async { caller.call(connect_tcp(address).await?, None).await }).await??;
+    let handshake = began.elapsed();
+    link.outgoing.send(greeting).await?;
+    loop {
+        match timeout(CALL_TIMEOUT, link.incoming.receive()).await?? {
+            Reply::Waiting { reason, members } => {
+                *gave_reason = true;
+                report.send(Progress::Waiting { address: address.into(), reason, members }).await.ok();
+            }
+            Reply::Repeat => link.outgoing.send(&greeting.open).await?,
+            Reply::Acks(_) => {}
+            reply => return Ok(Answer { address: address.into(), handshake, link, reply }),
+        }
+    }
+}
