@@ -39,7 +39,7 @@ fn behind_a_queue(cluster: &Cluster, stall: Duration) -> PublisherFile {
     let (mut file, proxy) = (cluster.publisher_file(), fresh_addresses().address);
     let node = std::mem::replace(&mut file.nodes[0], proxy.clone());
     let listener = cluster.runtime.block_on(TcpListener::bind(proxy)).unwrap();
-    let carry = move |mut near: TcpStream, node: String| async move {
+    async fn carry(mut near: TcpStream, node: String, stall: Duration) -> Option<()> {
         let mut far = TcpStream::connect(node).await.ok()?;
         let (mut up, mut down, mut sent) = ([0; 4096], [0; 4096], 0);
         loop {
@@ -58,10 +58,10 @@ fn behind_a_queue(cluster: &Cluster, stall: Duration) -> PublisherFile {
                 }
             }
         }
-    };
+    }
     cluster.runtime.spawn(async move {
         while let Ok((near, _)) = listener.accept().await {
-            let _: tokio::task::JoinHandle<Option<()>> = tokio::spawn(carry(near, node.clone()));
+            tokio::spawn(carry(near, node.clone(), stall));
         }
     });
     file
