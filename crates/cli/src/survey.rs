@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tickproof_core::Feed;
+use tickproof_core::{Feed, FeedFile};
 use tickproof_feed::{CallError, Report, inspect, offer_relays};
 use tickproof_protocol::RelayList;
 use tokio::sync::Semaphore;
@@ -34,8 +34,12 @@ pub async fn survey(
     reports
 }
 
-/// The newest list in `reports` that the feed's root key signed.
-pub fn newest_list<'a>(feed: &Feed, reports: &'a [Result<Report, CallError>]) -> Option<&'a RelayList> {
+/// The serial and the relays of the newest list in `reports` that the feed's root key signed, or of `file`'s if that is
+/// newer, as after a restore.
+pub fn newest_relays(file: &FeedFile, reports: &[Result<Report, CallError>]) -> (u64, Vec<String>) {
     let lists = reports.iter().flatten().filter_map(|report| report.relays.as_ref());
-    lists.filter(|list| list.verify(feed).is_ok()).max_by_key(|list| list.serial)
+    let signed = lists.filter(|list| list.verify(&file.feed).is_ok()).map(|list| (list.serial, &list.relays));
+    let own = (file.list_serial.unwrap_or(0), &file.relays);
+    let (serial, relays) = signed.fold(own, |newest, list| if list.0 >= newest.0 { list } else { newest });
+    (serial, relays.clone())
 }

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::holding::{Holding, own_holding};
+use crate::inventory::Inventory;
 use crate::member::{Member, Members, NodeId};
 use crate::replica::page_end;
 use crate::shared::Shared;
@@ -52,6 +53,8 @@ pub(crate) enum Order {
     CopyFile(Vec<u8>),
     /// Answered by the digest of that epoch's signed head, if the node has it.
     CopyHead(Epoch),
+    /// Answered by the node's [`Inventory`].
+    Inventory,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -63,6 +66,7 @@ pub(crate) enum Answer {
     File(Holding),
     Relays(Option<(u64, Vec<u8>)>),
     Head(Option<[u8; 32]>),
+    Inventory(Inventory),
 }
 
 /// One node's view of itself and of the exchange.
@@ -178,6 +182,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::CopyHead(epoch) => {
             return Ok(Answer::Head(shared.outlet.signed_head(epoch).await.map(|head| head.0)));
         }
+        Order::Inventory => return Inventory::of(shared).await.map(Answer::Inventory),
         Order::CopyFile(id) => {
             return own_holding(&shared.outlet, FileId::from_bytes(&id)?).await.map(Answer::File);
         }

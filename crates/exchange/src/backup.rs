@@ -1,46 +1,55 @@
-//! A copy of a running exchange, and a node's data made from one.
-//!
-//! A backup is a folder with the history files in `forest`, the committed log in `log`, and the list of relays. It holds
-//! no secret in the clear. What was signed after it is taken back from relays when the restored nodes start (`history`).
+//! Copies a running exchange into a folder, and never at the cost of what the folder already holds.
 
 use std::collections::BTreeSet;
 use std::future::ready;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use tickproof_core::codec::Encoded;
-use tickproof_core::{Digest, Epoch, Feed, Keyring};
-use tickproof_disk::{Disk, Lock, Readers, RealDisk};
+use tickproof_core::{Digest, Epoch, Feed};
+use tickproof_disk::{Disk, RealDisk};
 use tickproof_feed::RELAYS_FILE;
-use tickproof_forest::{FileId, Forest, ForestError, Kind, PAGE_EPOCHS, Retention, SignedEpoch, View};
+use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, SignedEpoch, View};
+use tokio::time::sleep;
 
 use crate::admin::Order;
+use crate::backup_folder::{
+    GONE_FILE, Gone, LOG_FILE, LOST_AND_FOUND, filed_until, lock, open_forest, read_log, store,
+};
 use crate::command::Command;
-use crate::consensus::{Folder, LogCopy};
-use crate::files::NodeFile;
+use crate::consensus::{LogCopy, unwrap};
+use crate::file_set::FileSet;
 use crate::holding::{Holder, Holding, seek};
-use crate::host::RealHost;
-use crate::operator::{Operator, OrderLink};
+use crate::operator::Operator;
+use crate::orders::OrderLink;
 use crate::replica::checkpoint_in;
 use crate::sealer::FOREST_DIR;
-
-const LOG_FILE: &str = "log";
 
 /// Followed by its last epoch, this names an earlier log that was kept.
 const KEPT_LOG: &str = "log-until-";
 
-/// What a backup or a restore has copied.
+/// Where an earlier log is kept that cannot be read.
+const DAMAGED_LOG: &str = "log-damaged";
+
+/// A member that can fetch a file from a relay has tried again within this time.
+const REFILL_TIME: Duration = Duration::from_secs(3);
+
+/// What a backup has copied.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Copied {
     /// History files copied this time.
     pub files: u64,
-    /// Those of which there was no sound copy, unless every member said that they have expired.
-    pub missing_files: u64,
+    /// Those that it lacks although some member may have them.
+    pub missing: FileSet,
+    /// Those that have not expired, and that every member has said it lacks.
+    pub gap: FileSet,
     /// Where the folder's earlier log was put, since it may hold trades that nothing else there does.
     pub kept_log: Option<PathBuf>,
+    /// Why the feed has halted, if a relay holds another history. The backup lacks that one's trades.
+    pub fork: Option<String>,
 }
 
 /// The signed epochs that a backup holds in its log, and in no history file.
@@ -83,34 +92,27 @@ impl Operator {
     /// there is read back, repaired and extended, and stays good if this is interrupted. It loses no trade: a folder
     /// with another history is refused, and a log that the new backup is not shown to cover is kept.
     pub async fn backup(&self, dir: &Path) -> Result<Copied> {
-        let feed = *self.feed();
-        let _lock = lock(dir)?;
-        let is_ours = |name: &str| {
-            [FOREST_DIR, LOG_FILE, RELAYS_FILE].contains(&name.trim_end_matches(".new"))
-                || name.starts_with(KEPT_LOG)
-        };
-        let given_up =
-            || anyhow!("{} holds a history that the exchange has given up; use a new folder", dir.display());
-        for entry in fs::read_dir(dir)? {
-            let name = entry?.file_name();
-            ensure!(
-                name.to_str().is_some_and(is_ours),
-                "{} holds {name:?}, so it is no backup",
-                dir.display()
-            );
-        }
-        let earlier = dir.join(LOG_FILE).exists().then(|| read_log(dir, &feed)).transpose()?;
+        let (feed, _lock) = (*self.feed(), lock(dir)?);
+        check_names(dir)?;
+        let damaged = damaged_log(dir, &feed)?;
+        let has_log = dir.join(LOG_FILE).exists() && damaged.is_none();
+        let earlier = has_log.then(|| read_log(dir, &feed)).transpose()?;
         let tail = earlier.as_ref().map(|log| Tail::of(log, &feed)).transpose()?.flatten();
-        let earlier = earlier.map(|log| checkpoint_in(&log.image)).transpose()?.flatten();
+        let filed = earlier.as_ref().map(filed_until).transpose()?.flatten();
 
-        let mut nodes = self.links_to_members().await?;
-        let log: Bytes = nodes.last_mut().context("there is no leader")?.ask(&Order::CopyLog).await?;
+        let log: Bytes = self.ask_leader(&Order::CopyLog, |_| true).await?;
         let copy = LogCopy::from_bytes(&feed.id.0, &log)?;
-        let mut is_covered = false;
+        let mut copied = Copied { fork: fork_in(&copy), ..Copied::default() };
+        if let Some(reason) =
+            copied.fork.as_ref().filter(|_| earlier.as_ref().is_some_and(|it| fork_in(it).is_none()))
+        {
+            bail!("{} is left as it is, since it may be needed to mend this: {reason}", dir.display());
+        }
+        let (mut nodes, mut is_covered) = (self.links_to_members().await?, false);
         if let Some(tail) = &tail {
             for node in &mut nodes {
                 if let Ok(Some(head)) = node.ask::<Option<[u8; 32]>>(&Order::CopyHead(tail.last)).await {
-                    ensure!(head == tail.head.0, given_up());
+                    ensure!(head == tail.head.0, given_up(dir));
                     // History that is taken back leaps over epochs.
                     is_covered = !copy.commands().any(|command| matches!(command, Command::TakeBack { .. }));
                 }
@@ -120,36 +122,91 @@ impl Operator {
         for node in &mut nodes {
             relays = relays.max(node.ask::<Option<(u64, Vec<u8>)>>(&Order::CopyRelays).await.ok().flatten());
         }
-        let mut copied = Copied::default();
         if let Some(forest) = open_forest(dir, &feed, &copy)? {
-            let view = forest.view();
-            // A file that cannot be read counts as missing from then on.
-            view.archive().files().for_each(|id| drop(view.archive().export(id)));
-            copied = fetch_missing(&view, &mut nodes).await?;
+            let (view, proven_pages) =
+                (forest.view(), filed.map_or(0, |at| at.epoch().next().0 / PAGE_EPOCHS));
+            let held = view.archive().files();
+            let gone = self.complete(&view, nodes, &Gone::read(dir, &feed), &mut copied).await?;
             // An interrupted run may have left files unsynced.
             let synced = view.archive().sync_imported().and_then(|()| sync_files(&dir.join(FOREST_DIR)));
             synced.with_context(|| format!("cannot write in {}", dir.display()))?;
-            // Each page file names the one before, so the earlier backup's newest stands for all of its own.
-            let joint = earlier.map(|at| FileId { kind: Kind::Page, page: at.epoch().0 / PAGE_EPOCHS });
-            if let Some((id, Ok(bytes))) = joint.map(|id| (id, view.archive().export(id)))
-                && let Err(ForestError::Rejected(_)) = view.archive().import(&view, id, &bytes)
-            {
-                return Err(given_up());
-            }
+            // An earlier run has proven its trades against their page files, so those stand for them.
+            let mut doubtful = held.filter(|id| id.kind == Kind::Page || id.page >= proven_pages);
+            ensure!(!doubtful.any(|id| is_contradicted(&view, id)), given_up(dir));
             is_covered &= tail.as_ref().is_some_and(|tail| tail.is_filed(&view));
+            gone.write(dir, &feed)?;
+            copied.missing =
+                FileSet::from_iter(view.archive().missing(&view)).without(&gone.expired).without(&gone.gap);
+            copied.gap = gone.gap;
         }
-        if let Some(tail) = tail.filter(|_| !is_covered) {
-            let kept = copied.kept_log.insert(dir.join(format!("{KEPT_LOG}{}", tail.last)));
-            store(kept, &fs::read(dir.join(LOG_FILE))?)?;
+        let uncovered = tail.filter(|_| !is_covered).map(|tail| format!("{KEPT_LOG}{}", tail.last));
+        if let Some(name) = uncovered.or(damaged) {
+            store(copied.kept_log.insert(dir.join(name)), &fs::read(dir.join(LOG_FILE))?)?;
         }
         relays.map(|(_, relays)| store(&dir.join(RELAYS_FILE), &relays)).transpose()?;
         store(&dir.join(LOG_FILE), &log).map(|()| copied)
     }
+
+    /// Fetches the files that the archive lacks. A member may be starting, or fetching them itself, so they are asked for
+    /// again until that brings nothing new.
+    async fn complete<'a>(
+        &'a self,
+        view: &View,
+        mut nodes: Vec<OrderLink<'a>>,
+        earlier: &Gone,
+        copied: &mut Copied,
+    ) -> Result<Gone> {
+        let mut is_repeat = false;
+        loop {
+            let (files, gone) = fetch_missing(view, &mut nodes, earlier).await?;
+            copied.files += files;
+            let lacking = FileSet::from_iter(view.archive().missing(view));
+            if (is_repeat && files == 0) || lacking.without(&gone.expired).without(&earlier.gap).is_empty() {
+                return Ok(gone);
+            }
+            sleep(REFILL_TIME).await;
+            (nodes, is_repeat) = (self.links_to_members().await?, true);
+        }
+    }
 }
 
-fn store(path: &Path, bytes: &[u8]) -> Result<()> {
-    let stored = tickproof_disk::replace(&RealDisk, path, bytes, Readers::All);
-    stored.map(drop).with_context(|| format!("cannot write {}", path.display()))
+fn given_up(dir: &Path) -> Error {
+    anyhow!("{} holds a history that the exchange has given up; use a new folder", dir.display())
+}
+
+fn check_names(dir: &Path) -> Result<()> {
+    let is_ours = |name: &str| {
+        let names = [FOREST_DIR, LOG_FILE, DAMAGED_LOG, GONE_FILE, RELAYS_FILE, LOST_AND_FOUND];
+        names.contains(&name.trim_end_matches(".new")) || name.starts_with(KEPT_LOG)
+    };
+    for entry in fs::read_dir(dir)? {
+        let name = entry?.file_name();
+        ensure!(name.to_str().is_some_and(is_ours), "{} holds {name:?}, so it is no backup", dir.display());
+    }
+    Ok(())
+}
+
+/// The name under which to keep the folder's log, if that is damaged.
+fn damaged_log(dir: &Path, feed: &Feed) -> Result<Option<String>> {
+    let Ok(bytes) = fs::read(dir.join(LOG_FILE)) else { return Ok(None) };
+    let intact = unwrap::<()>(&feed.id.0, &bytes);
+    let intact = intact.with_context(|| format!("cannot read {}", dir.join(LOG_FILE).display()))?;
+    Ok(intact.is_none().then(|| DAMAGED_LOG.into()))
+}
+
+/// Why the log has halted the feed, unless a new key has ended that. No page ends meanwhile, so no snapshot hides it.
+fn fork_in(log: &LogCopy) -> Option<String> {
+    let mut since_key = log.commands().rev().take_while(|command| !matches!(command, Command::Rotate(_)));
+    since_key.find_map(|command| match command {
+        Command::Fork { reason, .. } => Some(reason.clone()),
+        _ => None,
+    })
+}
+
+/// Whether the view's head proves that a file is not of its history.
+fn is_contradicted(view: &View, id: FileId) -> bool {
+    let checked = view.archive().export(id).map(|bytes| view.archive().check(view, id, &bytes).map(drop));
+    matches!(checked, Ok(Err(ForestError::Rejected(_))))
 }
 
 fn sync_files(dir: &Path) -> io::Result<()> {
@@ -164,89 +221,39 @@ impl Holder for OrderLink<'_> {
 }
 
 /// Asks the nodes in turn for each file that the archive lacks, and checks it against the view's head, or across a gap
-/// against the file at its edge.
-async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>]) -> Result<Copied> {
-    let (mut copied, mut expired) = (Copied::default(), BTreeSet::new());
+/// against the file at its edge. What they all said in an `earlier` run stands while one is silent. Returns how many
+/// files came, and those that are gone.
+async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>], earlier: &Gone) -> Result<(u64, Gone)> {
+    let (mut files, mut gone, mut expired) = (0, Gone::default(), BTreeSet::new());
     // Files that some member may have. They are no gap, so nothing before them is taken on a member's word.
-    let mut unsure = BTreeSet::new();
+    let mut unsure = FileSet::default();
     // They come newest first, so whatever follows an expired one of its kind has expired too.
     for id in view.archive().missing(view) {
-        if expired.contains(&id.kind) {
-            continue;
-        }
-        if unsure.contains(&id.prover()) {
-            unsure.insert(id);
-            continue;
-        }
         // A copy that cannot be stored ends the search, and the backup with it.
         let import = |bytes: Bytes| match view.archive().import_from_member(view, id, &bytes) {
             Err(ForestError::Io(error)) => Ok(Err(error)),
             checked => Ok(Ok(checked?)),
         };
-        match seek(nodes, id, |bytes| ready(import(bytes))).await {
-            Ok(Holding::Has(stored)) => {
+        let holding = if expired.contains(&id.kind) {
+            Some(Holding::Expired)
+        } else if unsure.contains(id.prover()) {
+            None
+        } else {
+            seek(nodes, id, |bytes| ready(import(bytes))).await.ok()
+        };
+        let said = || earlier.expired.contains(id).then_some(Holding::Expired);
+        match holding.or_else(said).or_else(|| earlier.gap.contains(id).then_some(Holding::Lacks)) {
+            Some(Holding::Has(stored)) => {
                 stored.with_context(|| format!("cannot store {id}"))?;
-                copied.files += 1;
+                files += 1;
             }
-            Ok(Holding::Expired) => _ = expired.insert(id.kind),
-            Ok(Holding::Lacks) => copied.missing_files += 1,
-            Err(_) => _ = unsure.insert(id),
+            Some(Holding::Expired) => {
+                expired.insert(id.kind);
+                gone.expired.insert(id);
+            }
+            Some(Holding::Lacks) => gone.gap.insert(id),
+            None => unsure.insert(id),
         }
     }
-    copied.missing_files += unsure.len() as u64;
-    Ok(copied)
-}
-
-/// Makes the node's data folder, which must be empty, from the backup in `from`. That is only read.
-pub async fn restore(node: &NodeFile, from: &Path) -> Result<Copied> {
-    let (feed, dir) = (node.feed.feed, &node.data_dir);
-    let log = read_log(from, &feed)?;
-    let _lock = lock(dir)?;
-    ensure!(
-        fs::read_dir(dir)?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found")),
-        "{} is not empty, and may hold trades that the backup lacks; move it aside first",
-        dir.display()
-    );
-    let (source, mut copied) = (from.join(FOREST_DIR), Copied::default());
-    if source.exists() {
-        tickproof_disk::copy_folder(&source, &dir.join(FOREST_DIR))
-            .with_context(|| format!("cannot copy {}", source.display()))?;
-    }
-    if let Some(forest) = open_forest(dir, &feed, &log)? {
-        for id in forest.archive().files() {
-            *if forest.archive().export(id).is_ok() {
-                &mut copied.files
-            } else {
-                &mut copied.missing_files
-            } += 1;
-        }
-    }
-    let relays = from.join(RELAYS_FILE);
-    if relays.exists() {
-        let list = fs::read(&relays).with_context(|| format!("cannot read {}", relays.display()))?;
-        store(&dir.join(RELAYS_FILE), &list)?;
-    }
-    log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
-    Ok(copied)
-}
-
-fn lock(dir: &Path) -> Result<Lock> {
-    fs::create_dir_all(dir)
-        .and_then(|()| RealDisk.sync_folder(&dir.join("..")))
-        .and_then(|()| Lock::folder(dir))
-        .with_context(|| format!("cannot use {}", dir.display()))
-}
-
-fn read_log(dir: &Path, feed: &Feed) -> Result<LogCopy> {
-    let path = dir.join(LOG_FILE);
-    let log =
-        fs::read(&path).map_err(|error| anyhow!(error)).and_then(|it| LogCopy::from_bytes(&feed.id.0, &it));
-    log.with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// The forest under `dir` as of the log's snapshot, unless no page has ended by then.
-fn open_forest(dir: &Path, feed: &Feed, log: &LogCopy) -> Result<Option<Forest>> {
-    let open =
-        |at| Forest::restore(dir.join(FOREST_DIR), Retention::FOR_EVER, &at, &mut Keyring::new(*feed, 0));
-    Ok(checkpoint_in(&log.image)?.map(open).transpose()?)
+    Ok((files, gone))
 }

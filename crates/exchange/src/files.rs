@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tickproof_core::{Feed, FeedFile, RootKey};
@@ -53,8 +53,14 @@ impl NodeFile {
     /// Reads the file.
     pub fn load(path: &Path) -> Result<Self> {
         let mut file: Self = read_toml(path)?;
+        check_retention(file.retention_s).with_context(|| path.display().to_string())?;
         file.data_dir = path.with_file_name("").join(&file.data_dir);
         Ok(file)
+    }
+
+    /// The feed that the node signs.
+    pub fn feed(&self) -> &Feed {
+        &self.feed.feed
     }
 
     /// The feed's upstreams that are no exchange nodes.
@@ -69,6 +75,12 @@ impl NodeFile {
         // Summaries outlast trades as they do on a relay, whose 24-hour windows are filled from here.
         Retention { trades_epochs, pages_epochs: trades_epochs.saturating_mul(20) }
     }
+}
+
+/// Zero is easily meant as no limit, and would delete everything.
+pub(crate) fn check_retention(retention_s: Option<u64>) -> Result<()> {
+    ensure!(retention_s != Some(0), "retention_s must be positive; leave it out to keep every trade");
+    Ok(())
 }
 
 /// Where one node's files were written.

@@ -81,6 +81,7 @@ impl Node {
             id,
             feed,
             vault_key: file.vault_key.clone(),
+            retention_s: file.retention_s,
             clock: Clock::new(dialer.clone(), consensus.members()),
             agreement: Agreement::new(id, consensus.members()).into(),
             dialer,

@@ -22,6 +22,7 @@ pub(crate) struct Shared {
     pub(crate) id: NodeId,
     pub(crate) feed: Feed,
     pub(crate) vault_key: Secret,
+    pub(crate) retention_s: Option<u64>,
     pub(crate) dialer: Dialer,
     pub(crate) consensus: Consensus,
     pub(crate) clock: Clock,

@@ -59,10 +59,7 @@ impl Topology {
             "epoch_ms must divide 1000 and be at least {}",
             EPOCH_MS.start()
         );
-        ensure!(
-            self.retention_s != Some(0),
-            "retention_s must be positive; leave it out to keep every trade"
-        );
+        files::check_retention(self.retention_s)?;
         ensure!(
             (1..=MAX_NODES).contains(&self.exchange.len()),
             "list 1 to {MAX_NODES} [[exchange]] nodes; 3 or 5 are usual"

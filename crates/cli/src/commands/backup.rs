@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tickproof_exchange::{Copied, Operator};
 
 /// Copy a running exchange's trades and state into a folder. Repeating it copies only what is new
@@ -18,7 +18,8 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { operator, to }: Args) -> Result<()> {
-    let Copied { files, missing_files, kept_log } = Operator::load(operator)?.backup(&to).await?;
+    let operator = Operator::load(operator)?;
+    let Copied { files, missing, gap, kept_log, fork } = operator.backup(&to).await?;
     outln!("{} has the exchange's log, and {files} more history files", to.display())?;
     if let Some(kept) = kept_log {
         outln!(
@@ -26,9 +27,16 @@ pub async fn run(Args { operator, to }: Args) -> Result<()> {
             kept.display()
         )?;
     }
+    if !gap.is_empty() {
+        errln!("warning: the exchange's history has a gap: no member has {}", gap.describe(operator.feed()));
+    }
+    if let Some(reason) = fork {
+        bail!("it lacks the trades of another history: {reason}");
+    }
     ensure!(
-        missing_files == 0,
-        "it lacks {missing_files} files that no member could give; repeat this when every member serves"
+        missing.is_empty(),
+        "it lacks {} that no member could give; repeat this when every member serves",
+        missing.describe(operator.feed())
     );
     Ok(())
 }

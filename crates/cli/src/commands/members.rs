@@ -38,6 +38,9 @@ enum Action {
         /// The node that joins, such as exchange-3
         #[arg(value_parser = node_id)]
         new: NodeId,
+        /// The old member's disk is lost: do not wait for it, and give up any history that only it held
+        #[arg(long)]
+        lost: bool,
     },
 }
 
@@ -57,9 +60,15 @@ pub async fn run(args: Args) -> Result<()> {
             )?;
             outln!("then run `tickproof members replace OLD {}` here", node.name)?;
         }
-        Action::Replace { operator, old, new } => {
-            Operator::load(operator)?.replace_member(old, new).await?;
+        Action::Replace { operator, old, new, lost } => {
+            let mut operator = Operator::load(operator)?;
+            if lost {
+                operator.replace_lost_member(old, new).await?;
+            } else {
+                operator.replace_member(old, new).await?;
+            }
             outln!("exchange-{new} has replaced exchange-{old}; feed.toml lists the new upstreams")?;
+            outln!("stop exchange-{old} if it still runs")?;
         }
     }
     Ok(())

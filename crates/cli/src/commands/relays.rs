@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use tickproof_core::FeedFile;
 use tickproof_exchange::{Operator, check_address};
 use tickproof_feed::wire::endpoint;
 use tickproof_feed::{CallError, Holder, Report};
 use tickproof_protocol::RelayList;
 
 use crate::exit::BadInput;
-use crate::survey::{newest_list, survey};
+use crate::survey::{newest_relays, survey};
 
 /// Change the signed list of relays, which running relays and subscribers pick up
 #[derive(clap::Args)]
@@ -90,7 +91,7 @@ pub async fn run(args: Args) -> Result<()> {
 fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
     let (operator, address) = (Operator::load(operator)?, endpoint(&relay));
     check_address(address).map_err(|error| BadInput(error.to_string()))?;
-    if !own && !operator.feed_file()?.relays.iter().any(|listed| endpoint(listed) == address) {
+    if !own && place(&operator.feed_file()?.relays, &relay).is_none() {
         bail!(BadInput(format!("{relay:?} is not on the list; use `tickproof relays add --out`")));
     }
     operator.issue_credentials(address, if own { Holder::Operator } else { Holder::Company }, &out)?;
@@ -98,32 +99,44 @@ fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
 }
 
 async fn apply(change: &Change, adding: bool) -> Result<()> {
-    let operator = Operator::load(&change.operator)?;
-    let (feed, file) = (*operator.feed(), operator.feed_file()?);
+    let (operator, mut count) = (Operator::load(&change.operator)?, 0);
+    let feed = *operator.feed();
+    let revise = async |file: &mut FeedFile| {
+        // Each change is read from and written to a majority, so that none is lost to the next.
+        let reports = survey(feed, &file.upstreams, None).await;
+        need_majority(&file.upstreams, &reports, None, "nothing was changed")?;
+        let (current, mut relays) = newest_relays(file, &reports);
+        for relay in &change.relays {
+            // An interrupted removal has reached the upstreams, and not the file.
+            if adding || place(&relays, relay).is_some() || place(&file.relays, relay).is_none() {
+                edit(&mut relays, relay, adding).map_err(BadInput)?;
+            }
+        }
+        // Taking the time keeps serials apart even after a change that only a minority got.
+        let serial = jiff::Timestamp::now().as_millisecond().unsigned_abs().max(current + 1);
+        let list = RelayList::sign(&feed, &operator.root_key(), serial, relays.clone());
 
-    // Each change is read from and written to a majority, so that none is lost to the next.
-    let reports = survey(feed, &file.upstreams, None).await;
-    need_majority(&file.upstreams, &reports, 0, "nothing was changed")?;
-    let current = newest_list(&feed, &reports);
-    let mut relays = current.map_or(&file.relays, |list| &list.relays).clone();
-    for relay in &change.relays {
-        edit(&mut relays, relay, adding).map_err(BadInput)?;
-    }
-    // Taking the time keeps serials apart even after a change that only a minority got.
-    let now_ms = jiff::Timestamp::now().as_millisecond().unsigned_abs();
-    let serial = now_ms.max(current.map_or(0, |list| list.serial) + 1);
-    let list = RelayList::sign(&feed, &operator.root_key(), serial, relays.clone());
-
-    let reports = survey(feed, &file.upstreams, Some(list)).await;
-    need_majority(&file.upstreams, &reports, serial, "the change may not hold; run the command again")?;
-    let count = relays.len();
-    operator.edit_feed_file(|file| (file.relays, file.list_serial) = (relays, Some(serial)))?;
+        let reports = survey(feed, &file.upstreams, Some(list.clone())).await;
+        need_majority(
+            &file.upstreams,
+            &reports,
+            Some(&list),
+            "the change may not hold; run the command again",
+        )?;
+        count = relays.len();
+        (file.relays, file.list_serial) = (relays, Some(serial));
+        Ok(())
+    };
+    operator.revise_feed_file(revise).await?;
     Ok(outln!("the list now has {count} relay{}, and so has feed.toml", if count == 1 { "" } else { "s" })?)
 }
 
+fn place(relays: &[String], relay: &str) -> Option<usize> {
+    relays.iter().position(|listed| endpoint(listed) == endpoint(relay))
+}
+
 fn edit(relays: &mut Vec<String>, relay: &str, adding: bool) -> Result<(), String> {
-    let place = relays.iter().position(|listed| endpoint(listed) == endpoint(relay));
-    match (adding, place) {
+    match (adding, place(relays, relay)) {
         (false, None) => return Err(format!("{relay:?} is not on the list")),
         (false, Some(_)) if relays.len() == 1 => {
             return Err(format!("{relay:?} is the last relay; add another first"));
@@ -142,14 +155,14 @@ fn edit(relays: &mut Vec<String>, relay: &str, adding: bool) -> Result<(), Strin
     Ok(())
 }
 
-/// Fails unless most nodes answered, and hold a list of `serial` or later.
+/// Fails unless most nodes answered, and hold `list` if there is one.
 fn need_majority(
     nodes: &[String],
     reports: &[Result<Report, CallError>],
-    serial: u64,
+    list: Option<&RelayList>,
     or_else: &str,
 ) -> Result<()> {
-    let holds = |report: &&Report| report.relays.as_ref().map_or(0, |list| list.serial) >= serial;
+    let holds = |report: &&Report| list.is_none() || report.relays.as_ref() == list;
     let answered = reports.iter().flatten().filter(holds).count();
     for (node, report) in nodes.iter().zip(reports) {
         report.as_ref().err().inspect(|error| errln!("warning: {node}: {error}"));

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use tickproof_exchange::{Copied, NodeFile};
+use anyhow::{Result, ensure};
+use tickproof_exchange::{NodeFile, Restored};
 
 use crate::exit::bad_input;
 
@@ -21,11 +21,18 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
-    let Copied { files, missing_files, .. } = tickproof_exchange::restore(&node, &from).await?;
+    let Restored { files, missing, gap } = tickproof_exchange::restore(&node, &from).await?;
     outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
-    if missing_files > 0 {
-        errln!("warning: {missing_files} more are damaged; the node will ask members and relays for them");
+    if !gap.is_empty() {
+        errln!("warning: the exchange lacked {} when the backup was made", gap.describe(node.feed()));
     }
+    ensure!(
+        missing.is_empty(),
+        "the backup is not whole: it lacks {}. Erase {} and restore from a whole copy. If there is none, start the \
+         node as it is, and it asks the members and relays for them",
+        missing.describe(node.feed()),
+        node.data_dir.display()
+    );
     outln!("Start the nodes while the relays run: they hold what was signed after the backup.")?;
     Ok(())
 }

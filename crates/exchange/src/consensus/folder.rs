@@ -20,7 +20,7 @@ const FORMAT: &[u8; 8] = b"tpraft01";
 const DAMAGED: &str = "damaged";
 
 /// A value as a file holds it: after the format and the feed, and before a checksum.
-pub(super) fn wrap(feed_id: &[u8], value: &impl Serialize) -> Result<Vec<u8>> {
+pub(crate) fn wrap(feed_id: &[u8], value: &impl Serialize) -> Result<Vec<u8>> {
     // A snapshot can be 100 MB, which a vector that grew would hold three times over.
     let mut bytes = [FORMAT, feed_id].concat();
     bytes.reserve_exact(postcard::serialize_with_flavor(value, Size::default())? + size_of::<u32>());
@@ -30,7 +30,7 @@ pub(super) fn wrap(feed_id: &[u8], value: &impl Serialize) -> Result<Vec<u8>> {
 }
 
 /// `None` if the bytes are damaged. Intact ones of another version or feed are an error, since they are somebody's data.
-pub(super) fn unwrap<T: DeserializeOwned>(feed_id: &[u8], bytes: &[u8]) -> Result<Option<T>> {
+pub(crate) fn unwrap<T: DeserializeOwned>(feed_id: &[u8], bytes: &[u8]) -> Result<Option<T>> {
     let intact = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
     let Some((body, _)) = intact.filter(|(body, _)| body.len() > FORMAT.len()) else { return Ok(None) };
     let body = body.strip_prefix(FORMAT).context("it has a format that this version cannot read")?;

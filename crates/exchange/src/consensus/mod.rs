@@ -19,6 +19,6 @@ mod timing;
 mod types;
 
 pub(crate) use self::copy::LogCopy;
-pub(crate) use self::folder::Folder;
+pub(crate) use self::folder::{Folder, unwrap, wrap};
 pub(crate) use self::local::{Consensus, MAX_LOG_BYTES, NOT_LEADING, Term};
 pub(crate) use self::membership::UNFINISHED;

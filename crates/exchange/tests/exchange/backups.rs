@@ -18,7 +18,7 @@ fn restore(cluster: &mut Cluster, from: &Path) -> u64 {
     for id in ALL {
         cluster.wipe(id);
         let restored = cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), from));
-        missing = restored.unwrap().missing_files;
+        missing = restored.unwrap().missing.len();
     }
     ALL.into_iter().for_each(|id| cluster.restart(id));
     missing
@@ -113,7 +113,8 @@ fn a_backup_that_succeeds_has_no_damaged_file() {
             std::fs::write(entry.path(), bytes).unwrap();
         }
     }
-    assert_eq!(cluster.runtime.block_on(operator.backup(&backup)).unwrap().missing_files, 0);
+    let copied = cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    assert_eq!(copied.missing.len() + copied.gap.len(), 0);
     cluster.kill(&ALL);
     assert_eq!(restore(&mut cluster, &backup), 0, "files that the restore could not read");
 }

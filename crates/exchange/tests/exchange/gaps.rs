@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::{fs, thread};
 
-use tickproof_exchange::NodeId;
+use tickproof_exchange::{FileSet, NodeId};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 
 use crate::cluster::{Cluster, QUIET, eventually, fresh_addresses};
@@ -49,7 +49,7 @@ fn back_up(cluster: &Cluster) -> (u64, BTreeSet<FileId>) {
     let dir = cluster.dir.path().join("backup");
     let copied = cluster.runtime.block_on(cluster.operator().backup(&dir)).unwrap();
     let copy = Forest::create(dir.join("forest"), cluster.feed_file().feed, Retention::FOR_EVER).unwrap();
-    (copied.missing_files, copy.archive().files().collect())
+    (copied.missing.len() + copied.gap.len(), copy.archive().files().collect())
 }
 
 #[test]
@@ -76,10 +76,13 @@ fn a_member_takes_no_word_while_another_is_dead_or_refuses() {
 }
 
 #[test]
-fn a_dead_member_is_replaced_though_that_leaves_a_gap() {
+fn a_dead_member_that_may_hold_the_only_copy_of_a_file_is_replaced_only_if_it_is_declared_lost() {
     let (mut cluster, [leader, _, keeper]) = with_a_proof_at_one_member();
     start_successor(&mut cluster);
-    cluster.runtime.block_on(cluster.operator().replace_member(keeper, NEW)).unwrap();
+    let refusal = cluster.runtime.block_on(cluster.operator().replace_member(keeper, NEW)).unwrap_err();
+    assert!(refusal.to_string().contains("may hold the only copy of 1 history file"), "{refusal}");
+    assert!(cluster.status(leader).voters.contains(&keeper));
+    cluster.runtime.block_on(cluster.operator().replace_lost_member(keeper, NEW)).unwrap();
     assert!(cluster.history(NEW).get(&FIRST_PAGE) == Some(&cluster.history(leader)[&FIRST_PAGE]));
 }
 
@@ -112,20 +115,29 @@ fn a_backup_takes_a_file_for_expired_only_if_every_member_says_so() {
     let (missing, files) = back_up(&cluster);
     assert_eq!((missing, files.contains(&FileId { kind: Kind::Trades, page: 0 })), (0, false));
     cluster.kill(&[2]);
+    let again =
+        cluster.runtime.block_on(cluster.operator().backup(&cluster.dir.path().join("backup"))).unwrap();
+    let first = FileSet::from_iter([FileId { kind: Kind::Trades, page: 0 }]);
+    assert!(again.missing.within(&first).is_empty(), "the dead member has said that it expired");
+    fs::remove_dir_all(cluster.dir.path().join("backup")).unwrap();
     assert!(back_up(&cluster).0 > 0, "the dead member might have had them");
 }
 
 #[test]
 fn a_backup_does_not_wait_for_a_successor_that_was_given_up() {
     let mut cluster = with_a_retention_at(&[0, 1, 2]);
+    // It signs nothing, so it never serves.
+    let signing = cluster.signing.entry(NEW).or_default().clone();
+    let stalled = signing.write();
     start_successor(&mut cluster);
     let mut operator = cluster.operator();
-    // Its retention is not the members', so it never has what it takes for the whole history.
     let replacing = cluster.runtime.spawn(async move { operator.replace_member(0, NEW).await });
     eventually("it is admitted", || {
         (0..3).all(|id| cluster.status(id).members.contains_key(&NEW)).then_some(())
     });
     replacing.abort();
+    cluster.runtime.block_on(replacing).unwrap_err();
+    drop(stalled);
     cluster.kill(&[NEW]);
     assert_eq!(back_up(&cluster).0, 0);
     assert!(cluster.status(0).members.contains_key(&NEW) && !cluster.status(0).voters.contains(&NEW));

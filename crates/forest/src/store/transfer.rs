@@ -1,5 +1,6 @@
 //! Takes history files from other nodes.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use tickproof_core::{Keyring, Rejection};
@@ -10,10 +11,15 @@ use crate::{ForestError, PAGE_EPOCHS, SignedEpoch, Unavailable, View};
 impl Archive {
     /// Stores a file from anybody if the view's head proves it, which takes the file's [prover](FileId::prover).
     pub fn import(&self, view: &View, id: FileId, bytes: &[u8]) -> Result<(), ForestError> {
+        Ok(self.write_imported(id, &self.check(view, id, bytes)?)?)
+    }
+
+    /// What that would store.
+    pub fn check<'a>(&self, view: &View, id: FileId, bytes: &'a [u8]) -> Result<Cow<'a, [u8]>, ForestError> {
         if id.page >= view.pages() {
             return Err(Unavailable::Missing(id).into());
         }
-        let contents = match id.kind {
+        Ok(match id.kind {
             Kind::Page => {
                 let is_newest = id.page + 1 == view.pages();
                 let digest =
@@ -21,7 +27,7 @@ impl Archive {
                 if PageFile::digest(bytes) != Ok((id.page, digest)) {
                     return Err(Rejection::WrongRoot.into());
                 }
-                bytes
+                bytes.into()
             }
             Kind::Trades => {
                 let (page, epochs) = (view.page(id.page)?, self.signed_epochs(id.page, bytes)?);
@@ -29,10 +35,9 @@ impl Archive {
                     return Err(Rejection::WrongRoot.into());
                 }
                 // Only what was checked is stored.
-                &TradesFile::build(&epochs)
+                TradesFile::build(&epochs).into()
             }
-        };
-        Ok(self.write_imported(id, contents)?)
+        })
     }
 
     /// The same for a file that an authenticated member of the exchange has sent. Where its prover is missing, the

@@ -1,6 +1,7 @@
 //! What the tests share. They wait for events, not for times, and assert nothing about speed.
 
 mod ledger;
+mod operate;
 mod preload;
 mod run;
 mod scene;
@@ -14,6 +15,7 @@ use tickproof_exchange::Topology;
 use tickproof_lab::cluster::{Cluster, Node, Spec};
 
 pub use self::ledger::{Ledger, QUERIES, results};
+pub use self::operate::MEMBERS;
 pub use self::preload::preload;
 pub use self::run::{PROGRAM, Run, command, tickproof};
 pub use self::scene::Scene;

@@ -1,5 +1,7 @@
 //! `tickproof status`
 
+mod members;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,11 +10,12 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tickproof_core::{Delegation, Epoch, FeedFile, Keyring, SignedHead};
-use tickproof_exchange::{NodeStatus, Operator};
+use tickproof_exchange::Operator;
 use tickproof_feed::{CallError, Fork, Report};
 
+use self::members::{Member, Members};
 use crate::show::harmless;
-use crate::survey::{MAX_CALLS, newest_list, survey};
+use crate::survey::{MAX_CALLS, newest_relays, survey};
 use crate::trial::{Failure, try_relay};
 
 /// A node that trails by more than this, or a feed that is older, cannot give fresh results.
@@ -53,6 +56,8 @@ struct Status {
     key_days_left: Option<f64>,
     nodes: Vec<Node>,
     members: Vec<Member>,
+    /// The history that no member has. Nothing brings it back, so it is no warning.
+    gap: Option<String>,
     warnings: Vec<String>,
     /// Whether the feed itself is late, so that no relay is to blame.
     #[serde(skip)]
@@ -74,15 +79,6 @@ struct Node {
     head: Option<SignedHead>,
 }
 
-#[derive(Serialize)]
-struct Member {
-    address: String,
-    name: Option<String>,
-    leading: bool,
-    trades: Option<u64>,
-    problem: Option<String>,
-}
-
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let operator = args.operator.map(Operator::load).transpose()?;
@@ -90,24 +86,27 @@ pub async fn run(args: Args) -> Result<()> {
         (Some(operator), _) => operator.feed_file()?,
         (None, path) => tickproof_client::load_feed(path.expect("the parser requires one of the two"))?,
     };
-    let members = async { if let Some(operator) = &operator { operator.status().await } else { Vec::new() } };
+    let members = async {
+        match &operator {
+            Some(operator) => Members::ask(operator, args.warn_silence).await,
+            None => Members::default(),
+        }
+    };
     let (members, first) = tokio::join!(members, survey(file.feed, &file.upstreams, None));
-    let relays = newest_list(&file.feed, &first).map_or(&file.relays, |list| &list.relays);
+    let (_, relays) = newest_relays(&file, &first);
 
     // All are asked at one moment, so that their epochs compare.
     let (addresses, now_ns) =
-        ([&file.upstreams[..], relays].concat(), jiff::Timestamp::now().as_nanosecond());
+        ([&file.upstreams[..], &relays].concat(), jiff::Timestamp::now().as_nanosecond());
     let reports = survey(file.feed, &addresses, None).await;
     let node = |(index, (address, report))| {
         Node::new(if index < file.upstreams.len() { "exchange" } else { "relay" }, address, report, &file)
     };
-    let newest = members.iter().filter_map(|(_, it)| it.as_ref().ok()).max_by_key(|member| member.trades);
-    let last_trades_ns = newest.map(|member| member.last_trades_ns.clone()).unwrap_or_default();
-    let silent = silent_publishers(&last_trades_ns, u64::try_from(now_ns)?, args.warn_silence);
     let mut status = Status {
-        warnings: silent,
+        warnings: members.warnings,
+        gap: members.gap,
         nodes: addresses.into_iter().zip(reports).enumerate().map(node).collect(),
-        members: members.into_iter().map(Member::new).collect(),
+        members: members.rows,
         ..Status::default()
     };
     status.judge(&file, u64::try_from(now_ns)?, DAY * args.warn_days);
@@ -128,16 +127,6 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-/// A publisher that has died looks like a quiet market to everyone else.
-fn silent_publishers(last_trades_ns: &BTreeMap<String, u64>, now_ns: u64, after_minutes: u32) -> Vec<String> {
-    let warning = |(name, last_ns): (&String, &u64)| {
-        let minutes = Duration::from_nanos(now_ns.saturating_sub(*last_ns)).as_secs() / 60;
-        (after_minutes > 0 && minutes >= after_minutes.into())
-            .then(|| format!("publisher {name} has made no trade for {minutes} minutes"))
-    };
-    last_trades_ns.iter().filter_map(warning).collect()
-}
-
 impl Node {
     fn new(role: &'static str, address: String, report: Result<Report, CallError>, file: &FeedFile) -> Self {
         let mut node = Self { role, address, ..Self::default() };
@@ -156,24 +145,6 @@ impl Node {
         (self.key, self.head) = (Some(delegation), Some(signed));
         let problems = report.fork.iter().map(ToString::to_string).chain(report.warnings);
         problems.reduce(|all, next| format!("{all}; {next}")).map_or(Ok(()), Err)
-    }
-}
-
-impl Member {
-    fn new((address, status): (String, Result<NodeStatus>)) -> Self {
-        let known = status.as_ref().ok();
-        Self {
-            address,
-            name: known.map(|status| format!("exchange-{}", status.id)),
-            leading: known.is_some_and(|status| status.leading),
-            trades: known.map(|status| status.trades),
-            problem: match status {
-                Ok(status) => {
-                    status.waiting.into_iter().chain(status.warnings).reduce(|a, b| format!("{a}; {b}"))
-                }
-                Err(error) => Some(format!("no answer: {error:#}")),
-            },
-        }
     }
 }
 
@@ -260,10 +231,11 @@ impl Status {
                     member.address.clone(),
                     cell(role),
                     cell(member.trades),
+                    cell(member.missing_files),
                     state(&member.problem),
                 ]
             });
-            table(["MEMBER", "ADDRESS", "ROLE", "TRADES", "STATE"], rows)?;
+            table(["MEMBER", "ADDRESS", "ROLE", "TRADES", "MISSING FILES", "STATE"], rows)?;
             outln!("")?;
         }
         let rows = self.nodes.iter().map(|node| {
@@ -280,6 +252,7 @@ impl Status {
             ]
         });
         table(["NODE", "ADDRESS", "EPOCH", "DEPTH", "FOLLOWERS", "MISSING FILES", "STATE"], rows)?;
+        self.gap.iter().try_for_each(|gap| outln!("the history has a gap: no member has {gap}"))?;
         Ok(self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))?)
     }
 }
@@ -294,13 +267,4 @@ fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; 
         outln!("{}", line.trim_end())?;
     }
     Ok(())
-}
-
-#[test]
-fn a_publisher_is_named_once_it_has_been_silent_for_long() {
-    let minute_ns = 60_000_000_000;
-    let last_trades_ns = [("metals".into(), 9 * minute_ns), ("softs".into(), 11 * minute_ns)].into();
-    let silent = |after_minutes| silent_publishers(&last_trades_ns, 20 * minute_ns, after_minutes);
-    assert_eq!(silent(10), ["publisher metals has made no trade for 11 minutes"]);
-    assert!(silent(0).is_empty());
 }

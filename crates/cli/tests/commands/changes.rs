@@ -1,0 +1,147 @@
+//! Changes of members and relays that are interrupted, repeated or made at once, and what `status` says of them.
+
+use std::fs::{self, File};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::Value;
+use tickproof_core::FeedFile;
+use tickproof_exchange::{Operator, Topology};
+use tickproof_lab::cluster::{Node, Ports};
+
+use crate::support::{MEMBERS, Network, wait_until};
+
+fn feed_file(network: &Network) -> FeedFile {
+    fs::read_to_string(network.feed_path()).unwrap().parse().unwrap()
+}
+
+/// Holds up every command at the point where it would change the operator's files.
+fn lock_folder(network: &Network) -> File {
+    let folder = File::open(network.dir()).unwrap();
+    folder.lock().map(|()| folder).unwrap()
+}
+
+fn wait_for_warning(network: &Network, part: &str) -> Value {
+    let mut report = Value::Null;
+    wait_until(&format!("status says {part:?}"), || {
+        report = network.report();
+        report["warnings"].to_string().contains(part)
+    });
+    report
+}
+
+#[test]
+fn a_new_member_keeps_as_much_history_as_the_old_one() {
+    let (network, ports) = (Network::brisk(0), &mut Ports::new(None));
+    // The members' retention was lifted since `init`.
+    let operator = network.dir().join("operator.toml");
+    fs::write(&operator, format!("retention_s = 1\n{}", fs::read_to_string(&operator).unwrap())).unwrap();
+    let _short = network.start_successor(3, ports, |config| {
+        assert!(!config.contains("retention_s"));
+        format!("retention_s = 1\n{config}")
+    });
+    let refused = network.operate(&["members", "replace", "0", "3"]).ends_with(1).stderr();
+    assert!(refused.contains("keeps less history than exchange-0"), "{refused}");
+}
+
+#[test]
+fn a_member_refuses_a_retention_of_zero() {
+    let network = Network::start(0);
+    network.kill(Node::Exchange(0)).unwrap();
+    let config = network.dir().join("exchange-0/node.toml");
+    fs::write(&config, format!("retention_s = 0\n{}", fs::read_to_string(&config).unwrap())).unwrap();
+    network.run(&["exchange", "--config", "exchange-0/node.toml"]).refuses("retention_s must be positive");
+}
+
+/// Nobody reaches the members' feeds, so no history can be fetched.
+#[test]
+fn status_names_a_member_that_lacks_history_and_a_replacement_that_was_given_up() {
+    let ports = &mut Ports::new(None);
+    let hide_feeds = |topology: &mut Topology| {
+        topology.exchange.iter_mut().for_each(|node| node.feed_listen = Some(ports.take().unwrap()))
+    };
+    let network = Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), hide_feeds);
+    network.pass_pages(8);
+    network.wipe(Node::Exchange(2)).and_then(|()| network.restart(Node::Exchange(2))).unwrap();
+    let report = wait_for_warning(&network, "it has yet to fetch");
+    let missing = |member: usize| report["members"][member]["missing_files"].as_u64();
+    assert!(missing(0) == Some(0) && missing(2) > Some(0) && report["gap"].is_null(), "{report}");
+
+    let successor = network.start_successor(3, ports, |config| config);
+    let replacing = network.operate(&["members", "replace", "0", "3"]);
+    wait_for_warning(&network, "exchange-3 has yet to take a member's place");
+    drop((replacing, successor));
+    wait_for_warning(&network, "exchange-3 has yet to take a member's place");
+}
+
+#[test]
+fn two_replacements_that_overlap_both_reach_the_files() {
+    let (network, ports) = (Network::brisk(0), &mut Ports::new(None));
+    let _successors = [3, 4].map(|number| network.start_successor(number, ports, |config| config));
+    let lock = lock_folder(&network);
+    let first = network.operate(&["members", "replace", "0", "3"]);
+    wait_for_warning(&network, "the members are exchange-1, exchange-2, exchange-3,");
+    let second = network.operate(&["members", "replace", "1", "4"]);
+    wait_for_warning(&network, "the members are exchange-2, exchange-3, exchange-4,");
+    drop(lock);
+    [first, second].into_iter().for_each(|run| drop(run.succeeds()));
+
+    let operator = Operator::load(network.dir().join("operator.toml")).unwrap();
+    assert!(operator.members().keys().eq(&[2, 3, 4]));
+    assert!(operator.members().values().map(|member| &member.feed).eq(&feed_file(&network).upstreams));
+    wait_until("all is well", || network.report()["warnings"].as_array().unwrap().is_empty());
+}
+
+/// As after a restore from before a replacement.
+#[test]
+fn commands_find_a_leader_that_the_operators_file_lacks() {
+    let (network, mut ports) = (Network::brisk(0), Ports::new(None));
+    let leader = MEMBERS.iter().position(|node| *node == network.leader().unwrap()).unwrap();
+    let (path, address) = (network.dir().join("operator.toml"), network.node(MEMBERS[leader]).address);
+    let text = fs::read_to_string(&path).unwrap().replace(&format!("[members.{leader}]"), "[members.3]");
+    fs::write(&path, text.replace(&address, &ports.take().unwrap())).unwrap();
+    network.operate(&["publishers", "revoke", "first"]).succeeds();
+    wait_for_warning(&network, "the members are exchange-0, exchange-1, exchange-2,");
+    let _successor = network.start_successor(4, &mut ports, |config| config);
+}
+
+#[test]
+fn changes_of_the_relay_list_that_are_made_at_once_all_hold() {
+    let (network, mut ports) = (Network::start(0), Ports::new(None));
+    let [a, b, c] = [(); 3].map(|()| ports.take().unwrap());
+    network.operate(&["relays", "add", &a, &b]).succeeds();
+    let lock = lock_folder(&network);
+    let changes =
+        [["remove", &a], ["add", &c]].map(|[verb, relay]| network.operate(&["relays", verb, relay]));
+    let listed = || {
+        let report = network.report();
+        let relays = report["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "relay");
+        Vec::from_iter(relays.map(|node| node["address"].as_str().unwrap().to_owned()))
+    };
+    thread::sleep(Duration::from_millis(500));
+    assert_eq!(listed(), [&*a, &b], "a list was signed while another command had its turn");
+    drop(lock);
+    changes.into_iter().for_each(|run| drop(run.succeeds()));
+    assert_eq!(listed(), [&*b, &c]);
+    assert_eq!(feed_file(&network).relays, [b, c]);
+}
+
+#[test]
+fn a_removal_holds_whether_the_file_or_the_members_have_missed_it() {
+    let (network, mut ports) = (Network::start(0), Ports::new(None));
+    let [a, b, c, d] = [(); 4].map(|()| ports.take().unwrap());
+    network.operate(&["relays", "add", &a, &b, &c]).succeeds();
+    let before = fs::read(network.feed_path()).unwrap();
+    network.operate(&["relays", "remove", &a]).succeeds();
+    fs::write(network.feed_path(), before).unwrap();
+    network.operate(&["relays", "remove", &a]).succeeds();
+    assert_eq!(feed_file(&network).relays, [&*b, &c]);
+    network.operate(&["relays", "remove", &a]).refuses("is not on the list");
+
+    // Members that are restored have the list of their backup.
+    let file = feed_file(&network);
+    let later = FeedFile { relays: vec![c.clone()], list_serial: file.list_serial.map(|it| it + 1), ..file };
+    fs::write(network.feed_path(), later.to_string()).unwrap();
+    network.operate(&["relays", "add", &d]).succeeds();
+    assert_eq!(feed_file(&network).relays, [c, d]);
+}

@@ -1,0 +1,72 @@
+//! The operator's commands, on a network with short pages.
+
+use std::fs;
+use std::net::TcpStream;
+
+use serde_json::Value;
+use tickproof_forest::PAGE_EPOCHS;
+use tickproof_lab::cluster::{Node, Ports};
+
+use super::{Network, Run, wait_until};
+
+pub const MEMBERS: [Node; 3] = [Node::Exchange(0), Node::Exchange(1), Node::Exchange(2)];
+
+impl Network {
+    /// Its pages last 640 ms.
+    pub fn brisk(relays: usize) -> Self {
+        Self::with(|spec| (spec.relays, spec.epoch_ms) = (relays, 20))
+    }
+
+    /// Starts one of the operator's commands.
+    pub fn operate(&self, args: &[&str]) -> Run {
+        self.run(&[args, &["--operator", "operator.toml"]].concat())
+    }
+
+    /// What `status --operator` says, without trying the relays.
+    pub fn report(&self) -> Value {
+        let mut status = self.operate(&["status", "--quick", "--json"]);
+        status.exit_code();
+        status.events().remove(0)
+    }
+
+    /// Waits until a member's newest page is `pages` after the present one.
+    pub fn pass_pages(&self, pages: u64) {
+        let operator = tickproof_exchange::Operator::load(self.dir().join("operator.toml")).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let page = || {
+            let statuses = runtime.block_on(operator.status()).into_iter().filter_map(|(_, it)| it.ok());
+            statuses.map(|status| status.next_epoch / PAGE_EPOCHS).max().unwrap()
+        };
+        let target = page() + pages;
+        wait_until("pages end", || page() >= target);
+    }
+
+    /// Prepares the node `exchange-NUMBER`, and starts it once `edit` has had its `node.toml`.
+    pub fn start_successor(
+        &self,
+        number: usize,
+        ports: &mut Ports,
+        edit: impl FnOnce(String) -> String,
+    ) -> Run {
+        let (address, feed) = (ports.take().unwrap(), ports.take().unwrap());
+        self.operate(&["members", "prepare", "--address", &address, "--feed", &feed]).succeeds();
+        let config = self.dir().join(format!("exchange-{number}/node.toml"));
+        fs::write(&config, edit(fs::read_to_string(&config).unwrap())).unwrap();
+        let node = self.run(&["exchange", "--config", config.to_str().unwrap()]);
+        wait_until("the new node listens", || TcpStream::connect(&address).is_ok());
+        node
+    }
+
+    /// Erases a member's data, and starts to restore it from the folder `from`.
+    pub fn restore(&self, member: usize, from: &str) -> Run {
+        self.wipe(Node::Exchange(member)).unwrap();
+        self.run(&["restore", "--config", &format!("exchange-{member}/node.toml"), "--from", from])
+    }
+
+    /// Does so for every member, and starts them.
+    pub fn restore_all(&self, from: &str) {
+        self.kill_together(&MEMBERS).unwrap();
+        (0..MEMBERS.len()).for_each(|member| drop(self.restore(member, from).succeeds()));
+        MEMBERS.into_iter().for_each(|node| self.restart(node).unwrap());
+    }
+}

@@ -1,0 +1,185 @@
+//! A backup that succeeds is whole and spoils no earlier one, and a restore says when it is not.
+
+use std::fs;
+use std::path::Path;
+
+use tickproof_disk::copy_folder;
+use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
+use tickproof_lab::cluster::Node;
+
+use crate::support::{Ledger, MEMBERS, Network, Run, wait_until};
+
+fn backup(network: &Network, to: &str) -> Run {
+    network.operate(&["backup", "--to", to])
+}
+
+/// Publishes some trades, and returns the file that will hold the last.
+fn publish(network: &Network) -> FileId {
+    let ledger = Ledger::new(network.dir(), 100);
+    ledger.publish(&["trades.csv"]).succeeds();
+    FileId {
+        kind: Kind::Trades,
+        page: ledger.acks().last().unwrap()["epoch"].as_u64().unwrap() / PAGE_EPOCHS,
+    }
+}
+
+fn holds(network: &Network, folder: &str, id: FileId) -> bool {
+    let forest = network.dir().join(folder).join("forest");
+    Forest::create(forest, network.feed_file().feed, Retention::FOR_EVER)
+        .unwrap()
+        .archive()
+        .export(id)
+        .is_ok()
+}
+
+fn copy(network: &Network, from: impl AsRef<Path>, to: impl AsRef<Path>) {
+    copy_folder(&network.dir().join(from), &network.dir().join(to)).unwrap();
+}
+
+/// The feed waits for a new key, so no page ends, and the log's snapshot stays the backup's.
+#[test]
+fn a_backup_just_after_a_restore_has_what_was_taken_back() {
+    let network = Network::brisk(1);
+    backup(&network, "first").succeeds();
+    network.operate(&["keys", "rotate"]).succeeds();
+    network.pass_pages(2);
+    let trades = publish(&network);
+    network.pass_pages(3);
+    let relay_page = |page| network.report()["nodes"][3]["epoch"].as_u64() > Some(page * PAGE_EPOCHS);
+    wait_until("the relay has filed the trades", || relay_page(trades.page + 2));
+    network.restore_all("first");
+    backup(&network, "second").succeeds();
+    assert!(holds(&network, "second", trades));
+}
+
+#[test]
+fn a_folder_with_files_of_a_history_that_was_given_up_is_refused() {
+    let network = Network::brisk(0);
+    backup(&network, "backup").succeeds();
+    copy(&network, "backup", "early");
+    let trades = publish(&network);
+    network.pass_pages(3);
+    backup(&network, "backup").succeeds();
+    // As if that run had ended just before it replaced the log.
+    fs::copy(network.dir().join("early/log"), network.dir().join("backup/log")).unwrap();
+
+    network.restore_all("early");
+    network.wait_ready().unwrap();
+    backup(&network, "other").succeeds();
+    network.pass_pages(8);
+    assert!(backup(&network, "backup").ends_with(1).stderr().contains("use a new folder"));
+    assert!(holds(&network, "backup", trades));
+}
+
+#[test]
+fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
+    let network = Network::brisk(1);
+    let data = |member: usize| format!("exchange-{member}/data");
+    backup(&network, "backup").succeeds();
+    network.kill_together(&MEMBERS).unwrap();
+    (0..3).for_each(|member| copy(&network, data(member), format!("copy-{member}")));
+    MEMBERS.into_iter().for_each(|node| network.restart(node).unwrap());
+    let ledger = Ledger::new(network.dir(), 100);
+    ledger.publish(&["trades.csv"]).succeeds();
+    ledger.wait_for_end(&mut network.watch(&[0], &[]));
+
+    // Folders that are put back by hand look like any restart, which a silent relay cannot hold up.
+    network.pause(Node::Relay(0)).unwrap();
+    network.kill_together(&MEMBERS).unwrap();
+    for member in 0..3 {
+        fs::remove_dir_all(network.dir().join(data(member))).unwrap();
+        copy(&network, format!("copy-{member}"), data(member));
+        network.restart(Node::Exchange(member)).unwrap();
+    }
+    publish(&network);
+    network.resume(Node::Relay(0)).unwrap();
+    let fork = "is not in this exchange's history";
+    wait_until("the feed halts", || network.report()["members"].to_string().contains(fork));
+
+    let log = || fs::read(network.dir().join("backup/log")).unwrap();
+    let earlier = log();
+    for folder in ["backup", "new"] {
+        assert!(backup(&network, folder).ends_with(1).stderr().contains(fork));
+    }
+    assert!(log() == earlier && network.dir().join("new/log").exists());
+}
+
+#[test]
+fn a_restore_from_part_of_a_backup_says_so() {
+    let network = Network::brisk(0);
+    publish(&network);
+    network.pass_pages(3);
+    backup(&network, "whole").succeeds();
+    network.kill_together(&MEMBERS).unwrap();
+    assert!(network.restore(0, "whole").succeeds().stderr().is_empty());
+
+    ["cut", "bare"].into_iter().for_each(|to| copy(&network, "whole", to));
+    fs::remove_dir_all(network.dir().join("bare/forest")).unwrap();
+    for entry in fs::read_dir(network.dir().join("cut/forest")).unwrap() {
+        let pack = fs::File::options().write(true).open(entry.unwrap().path()).unwrap();
+        pack.set_len(pack.metadata().unwrap().len() / 2).unwrap();
+    }
+    for folder in ["cut", "bare"] {
+        assert!(
+            network.restore(0, folder).ends_with(1).stderr().contains("the backup is not whole"),
+            "{folder}"
+        );
+    }
+}
+
+#[test]
+fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
+    let network =
+        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
+    network.pass_pages(8);
+    assert!(backup(&network, "expired").succeeds().stderr().is_empty());
+
+    // With a longer retention, what has expired is a gap.
+    network.kill_together(&MEMBERS).unwrap();
+    for member in 0..3 {
+        let config = network.dir().join(format!("exchange-{member}/node.toml"));
+        fs::write(&config, fs::read_to_string(&config).unwrap().replace("retention_s = 1\n", "")).unwrap();
+        network.restart(Node::Exchange(member)).unwrap();
+    }
+    network.wait_ready().unwrap();
+    assert!(backup(&network, "gap").succeeds().stderr().contains("has a gap"));
+    wait_until("status shows the gap, and no warning", || {
+        let report = network.report();
+        report["gap"].is_string() && report["warnings"].as_array().unwrap().is_empty()
+    });
+    network.kill_together(&MEMBERS).unwrap();
+    assert!(network.restore(0, "expired").succeeds().stderr().is_empty());
+    assert!(network.restore(0, "gap").succeeds().stderr().contains("the exchange lacked"));
+}
+
+/// The backup begins with a page of 3.2 s, and so is still waiting for its end when the leader fails.
+#[test]
+fn a_backup_outlasts_its_leader() {
+    let network = Network::start(0);
+    for is_frozen in [false, true] {
+        let (trades, leader, folder) =
+            (publish(&network), network.leader().unwrap(), &format!("{is_frozen}"));
+        network.pass_pages(2);
+        let backing_up = backup(&network, folder);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        if is_frozen { network.pause(leader) } else { network.kill(leader) }.unwrap();
+        backing_up.succeeds();
+        assert!(holds(&network, folder, trades));
+        if is_frozen { network.resume(leader) } else { network.restart(leader) }.unwrap();
+        network.wait_ready().unwrap();
+    }
+}
+
+#[test]
+fn a_damaged_log_is_kept_and_replaced_in_a_folder_that_is_a_whole_disk() {
+    let network = Network::brisk(0);
+    backup(&network, "backup").succeeds();
+    let folder = network.dir().join("backup");
+    let mut damaged = fs::read(folder.join("log")).unwrap();
+    damaged[100] ^= 1;
+    fs::write(folder.join("log"), &damaged).unwrap();
+    fs::create_dir(folder.join("lost+found")).unwrap();
+    backup(&network, "backup").succeeds();
+    assert!(fs::read(folder.join("log-damaged")).unwrap() == damaged);
+    network.restore(0, "backup").succeeds();
+}

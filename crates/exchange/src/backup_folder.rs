@@ -1,0 +1,89 @@
+//! What a backup's folder holds: the history files in `forest`, the committed log in `log`, the list of relays, and in
+//! `gone` the files that the exchange no longer had. It holds no secret in the clear.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow};
+use serde::{Deserialize, Serialize};
+use tickproof_core::codec::Encoded;
+use tickproof_core::{Feed, Keyring};
+use tickproof_disk::{Disk, Lock, Readers, RealDisk};
+use tickproof_forest::{Checkpoint, Forest, Retention};
+
+use crate::command::Command;
+use crate::consensus::{LogCopy, unwrap, wrap};
+use crate::file_set::FileSet;
+use crate::replica::checkpoint_in;
+use crate::sealer::FOREST_DIR;
+
+pub(crate) const LOG_FILE: &str = "log";
+pub(crate) const GONE_FILE: &str = "gone";
+
+/// What a file system makes in its top folder.
+pub(crate) const LOST_AND_FOUND: &str = "lost+found";
+
+/// The files that a backup lacks because every member has said that it has none.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Gone {
+    /// Those that are past every member's retention.
+    pub(crate) expired: FileSet,
+    /// The others.
+    pub(crate) gap: FileSet,
+}
+
+impl Gone {
+    /// Without a sound record, no file's absence is excused.
+    pub(crate) fn read(dir: &Path, feed: &Feed) -> Self {
+        let bytes = fs::read(dir.join(GONE_FILE)).unwrap_or_default();
+        unwrap(&feed.id.0, &bytes).ok().flatten().unwrap_or_default()
+    }
+
+    pub(crate) fn write(&self, dir: &Path, feed: &Feed) -> Result<()> {
+        store(&dir.join(GONE_FILE), &wrap(&feed.id.0, self)?)
+    }
+}
+
+pub(crate) fn store(path: &Path, bytes: &[u8]) -> Result<()> {
+    let stored = tickproof_disk::replace(&RealDisk, path, bytes, Readers::All);
+    stored.map(drop).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub(crate) fn lock(dir: &Path) -> Result<Lock> {
+    fs::create_dir_all(dir)
+        .and_then(|()| RealDisk.sync_folder(&dir.join("..")))
+        .and_then(|()| Lock::folder(dir))
+        .with_context(|| format!("cannot use {}", dir.display()))
+}
+
+pub(crate) fn read_log(dir: &Path, feed: &Feed) -> Result<LogCopy> {
+    let path = dir.join(LOG_FILE);
+    let log =
+        fs::read(&path).map_err(|error| anyhow!(error)).and_then(|it| LogCopy::from_bytes(&feed.id.0, &it));
+    log.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The last page end that the log does not build itself, so that only files hold the epochs before it.
+pub(crate) fn filed_until(log: &LogCopy) -> Result<Option<Checkpoint>> {
+    let taken_back = log.commands().rev().find_map(|command| match command {
+        Command::TakeBack { checkpoint, .. } => Some(checkpoint.as_deref()),
+        _ => None,
+    });
+    match taken_back {
+        Some(checkpoint) => Ok(checkpoint.map(Checkpoint::from_bytes).transpose()?),
+        None => checkpoint_in(&log.image),
+    }
+}
+
+/// The forest under `dir` as of that place, unless no page has ended by then.
+pub(crate) fn open_forest(dir: &Path, feed: &Feed, log: &LogCopy) -> Result<Option<Forest>> {
+    let open =
+        |at| Forest::restore(dir.join(FOREST_DIR), Retention::FOR_EVER, &at, &mut Keyring::new(*feed, 0));
+    let forest = filed_until(log)?.map(open).transpose()?;
+    // A file that cannot be read counts as missing from then on.
+    forest
+        .iter()
+        .map(Forest::archive)
+        .for_each(|archive| archive.files().for_each(|id| drop(archive.export(id))));
+    Ok(forest)
+}

@@ -1,0 +1,89 @@
+//! Sets of history files, which are small however long the history is.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use tickproof_core::{Epoch, Feed};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+
+/// History files, as runs of pages.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSet {
+    summaries: RangeSet<u64>,
+    trades: RangeSet<u64>,
+}
+
+impl FileSet {
+    /// How many files it has.
+    pub fn len(&self) -> u64 {
+        self.summaries.iter().chain(self.trades.iter()).map(|pages| pages.end - pages.start).sum()
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.summaries.is_empty() && self.trades.is_empty()
+    }
+
+    /// The files that are not also in `other`.
+    pub fn without(&self, other: &Self) -> Self {
+        let without = |own: &RangeSet<u64>, other: &RangeSet<u64>| {
+            own.iter().flat_map(|pages| other.gaps(pages)).collect()
+        };
+        Self {
+            summaries: without(&self.summaries, &other.summaries),
+            trades: without(&self.trades, &other.trades),
+        }
+    }
+
+    /// The files that are also in `other`.
+    pub fn within(&self, other: &Self) -> Self {
+        self.without(&self.without(other))
+    }
+
+    /// Its size and the time that it spans, for a message.
+    pub fn describe(&self, feed: &Feed) -> String {
+        let time = |page: Option<u64>| {
+            let ns = feed.start_ns(Epoch(page.unwrap_or(0) * PAGE_EPOCHS));
+            jiff::Timestamp::try_from(SystemTime::UNIX_EPOCH + Duration::from_nanos(ns)).unwrap_or_default()
+        };
+        let runs = || self.summaries.iter().chain(self.trades.iter());
+        let (start, end) = (runs().map(|pages| pages.start).min(), runs().map(|pages| pages.end).max());
+        let files = if self.len() == 1 { "file" } else { "files" };
+        format!("{} history {files} from between {} and {}", self.len(), time(start), time(end))
+    }
+
+    pub(crate) fn contains(&self, id: FileId) -> bool {
+        [&self.summaries, &self.trades][id.kind as usize].contains(&id.page)
+    }
+
+    pub(crate) fn insert(&mut self, id: FileId) {
+        self.insert_pages(id.kind, id.page..id.page + 1);
+    }
+
+    pub(crate) fn insert_pages(&mut self, kind: Kind, pages: Range<u64>) {
+        if !pages.is_empty() {
+            [&mut self.summaries, &mut self.trades][kind as usize].insert(pages);
+        }
+    }
+}
+
+impl FromIterator<FileId> for FileSet {
+    fn from_iter<I: IntoIterator<Item = FileId>>(ids: I) -> Self {
+        let mut set = Self::default();
+        ids.into_iter().for_each(|id| set.insert(id));
+        set
+    }
+}
+
+#[test]
+fn sets_combine_file_by_file() {
+    let ids = || (0..4).flat_map(|page| [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page }));
+    let set =
+        |bits: u8| FileSet::from_iter((0..).zip(ids()).filter(|(at, _)| bits >> at & 1 == 1).map(|it| it.1));
+    for (a, b) in (0..=u8::MAX).flat_map(|a| (0..=u8::MAX).map(move |b| (a, b))) {
+        assert_eq!((set(a).without(&set(b)), set(a).within(&set(b))), (set(a & !b), set(a & b)));
+        assert_eq!(set(a).len(), u64::from(a.count_ones()));
+    }
+}

@@ -1,0 +1,184 @@
+//! The operator's side of replacing a member.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::addresses::NodeAddresses;
+use crate::admin::{NodeStatus, Order};
+use crate::files::{self, FolderLock, NodeFile, NodeFiles, OperatorFile};
+use crate::inventory::Inventory;
+use crate::member::NodeId;
+use crate::operator::Operator;
+use crate::orders::POLL;
+
+/// How long a new member may go without fetching a file of history.
+const FETCH_TIME: Duration = Duration::from_secs(120);
+
+/// How long a member that is to leave may be silent, while it may hold the only copy of some history.
+const GONE_TIME: Duration = Duration::from_secs(10);
+
+/// How long the next snapshot may take: a page of the longest epochs, and an election.
+const SETTLE_TIME: Duration = Duration::from_secs(60);
+
+/// The pause between two comparisons of the members' histories, which take time in proportion to what is missing.
+const COMPARE_EVERY: Duration = Duration::from_millis(250);
+
+impl Operator {
+    /// Writes the files of a node that is to replace a member. It starts with no data, and with the longest retention of
+    /// any member.
+    pub async fn prepare_member(&self, addresses: &NodeAddresses) -> Result<NodeFiles> {
+        addresses.check()?;
+        let (dir, (_, status)) = (self.dir(), self.wait_for_leader().await?);
+        let longest = self.inventories(&status).await.into_values().max_by_key(Inventory::keeps_s);
+        let retention_s = longest.context("no member has said what history it keeps")?.retention_s;
+        let _lock = FolderLock::take(&dir)?;
+        let mut file: OperatorFile = files::read_toml(&self.path)?;
+        // A restored exchange has forgotten the members since its backup.
+        let first = file.members.keys().map(|id| id + 1).fold(status.unused_node_id, NodeId::max);
+        let id = (first..).find(|id| !files::node_dir(&dir, *id).exists()).context("no number is free")?;
+        file.retention_s = retention_s;
+        file.write_node(&dir, id, addresses, self.feed_file()?)
+    }
+
+    /// Waits for the running node `new` to catch up and fetch the history, and gives it the place of `old`, which can
+    /// never return. It fails while `old` is silent and may hold history that no other member does. Updates
+    /// `operator.toml` and `feed.toml`. If interrupted, it can be repeated.
+    pub async fn replace_member(&mut self, old: NodeId, new: NodeId) -> Result<()> {
+        self.admit(old, new).await?;
+        self.wait_for_history(new, Some(old)).await?;
+        self.hand_over(old, new).await
+    }
+
+    /// The same for an `old` whose disk is lost, and with it any history that only it held. `new` takes its place
+    /// first, and fetches the history afterwards.
+    pub async fn replace_lost_member(&mut self, old: NodeId, new: NodeId) -> Result<()> {
+        let (_, status) = self.wait_for_leader().await?;
+        if self.inventories(&status).await.contains_key(&old) {
+            return self.replace_member(old, new).await;
+        }
+        self.admit(old, new).await?;
+        self.hand_over(old, new).await
+    }
+
+    async fn admit(&mut self, old: NodeId, new: NodeId) -> Result<()> {
+        let member = NodeFile::load(&files::node_dir(&self.dir(), new).join("node.toml"))?.addresses.member();
+        let running = self.status_at(&member.address).await.map(|status| status.id);
+        if running.with_context(|| format!("exchange-{new} must be running at {}", member.address))? != new {
+            bail!("another node than exchange-{new} runs at {}", member.address);
+        }
+        // The new node may be the only member by the time that this is repeated.
+        self.file.members.insert(new, member.clone());
+        self.tell_leader(&Order::AdmitMember { old, new, member }).await.map(drop)
+    }
+
+    async fn hand_over(&mut self, old: NodeId, new: NodeId) -> Result<()> {
+        self.tell_leader(&Order::ReplaceMember { old, new }).await?;
+        self.wait_until_settled(old, new).await?;
+        self.write_members().await?;
+        self.wait_for_history(new, None).await
+    }
+
+    /// The histories of those of `leader`'s members that serve.
+    async fn inventories(&self, leader: &NodeStatus) -> BTreeMap<NodeId, Inventory> {
+        let ask = leader.members.iter().map(async |(id, member)| {
+            self.status_at(&member.address).await.ok().filter(|status| status.id == *id)?;
+            Some((*id, self.inventory(&member.address).await.ok()?))
+        });
+        join_all(ask).await.into_iter().flatten().collect()
+    }
+
+    /// Waits until `new` holds every file that a member does, since a snapshot holds no trades. A silent member that is
+    /// `leaving` is taken to hold all that `new` lacks.
+    async fn wait_for_history(&self, new: NodeId, leaving: Option<NodeId>) -> Result<()> {
+        let (mut fewest, mut progressed, mut was_sure) = (u64::MAX, Instant::now(), Instant::now());
+        while progressed.elapsed() < FETCH_TIME {
+            let (_, status) = self.wait_for_leader().await?;
+            let (mut others, leaving) =
+                (self.inventories(&status).await, leaving.filter(|old| status.voters.contains(old)));
+            if let Some(own) = others.remove(&new) {
+                let (gap, arrears) = (own.gap(others.values()), own.arrears(others.values()));
+                let silent = leaving.filter(|old| !others.contains_key(old));
+                if let Some(old) = leaving {
+                    check_retention(new, &own, old, &others)?;
+                }
+                match silent.filter(|_| !gap.is_empty()) {
+                    None if arrears.is_empty() => return Ok(()),
+                    None => was_sure = Instant::now(),
+                    Some(old) => ensure!(
+                        was_sure.elapsed() < GONE_TIME,
+                        "exchange-{old} does not answer, and may hold the only copy of {}. Start it and repeat this; \
+                         or, if its disk is lost, give those up with --lost",
+                        gap.describe(self.feed())
+                    ),
+                }
+                if arrears.len() < fewest {
+                    (fewest, progressed) = (arrears.len(), Instant::now());
+                }
+            }
+            sleep(COMPARE_EVERY).await;
+        }
+        bail!(
+            "exchange-{new} is not getting the history; check that every member serves, and that it reaches their \
+             feeds, and then repeat this"
+        )
+    }
+
+    /// Waits for the next snapshot of `new`, and of each other member that runs. Until then, a restart of all nodes would
+    /// wait for `old`.
+    async fn wait_until_settled(&self, old: NodeId, new: NodeId) -> Result<()> {
+        let deadline = Instant::now() + SETTLE_TIME;
+        while Instant::now() < deadline {
+            let statuses = Vec::from_iter(self.status().await.into_iter().filter_map(|(_, it)| it.ok()));
+            let is_settled = |status: &NodeStatus| status.settled && !status.members.contains_key(&old);
+            let own = statuses.iter().find(|status| status.id == new).filter(|own| is_settled(own));
+            let runs =
+                |own: &NodeStatus, it: &NodeStatus| own.voters.contains(&it.id) && it.waiting.is_none();
+            if own.is_some_and(|own| statuses.iter().filter(|it| runs(own, it)).all(is_settled)) {
+                return Ok(());
+            }
+            sleep(POLL).await;
+        }
+        bail!(
+            "exchange-{old} is replaced, but the members have saved no snapshot since; repeat this once they work"
+        )
+    }
+
+    /// Writes the running members into the operator's files, whatever other commands have done meanwhile.
+    async fn write_members(&mut self) -> Result<()> {
+        let (dir, lock) = (self.dir(), FolderLock::take(&self.dir())?);
+        let (_, NodeStatus { mut members, voters, .. }) = self.wait_for_leader().await?;
+        members.retain(|id, _| voters.contains(id));
+        let (mut file, mut feed): (OperatorFile, _) = (files::read_toml(&self.path)?, self.feed_file()?);
+        // The operator's own relays may stand in for the members. Only the old list tells, so it is replaced last.
+        if file.members.values().chain(members.values()).any(|member| feed.upstreams.contains(&member.feed)) {
+            feed.upstreams = members.values().map(|member| member.feed.clone()).collect();
+            lock.replace_feed_file(&dir, &feed)?;
+        }
+        file.members = members;
+        lock.replace_secret(&self.path, &file)?;
+        self.file = file;
+        Ok(())
+    }
+}
+
+/// Fails if `new` would delete history that `old` keeps. A silent `old` is taken to keep as much as any of the `others`.
+fn check_retention(
+    new: NodeId,
+    own: &Inventory,
+    old: NodeId,
+    others: &BTreeMap<NodeId, Inventory>,
+) -> Result<()> {
+    let longest = others.get_key_value(&old).or(others.iter().max_by_key(|(_, other)| other.keeps_s()));
+    let Some((id, other)) = longest.filter(|(_, other)| other.keeps_s() > own.keeps_s()) else {
+        return Ok(());
+    };
+    let remedy =
+        other.retention_s.map_or("remove retention_s".into(), |it| format!("set retention_s = {it}"));
+    bail!(
+        "exchange-{new} keeps less history than exchange-{id} does; {remedy} in its node.toml, restart it and repeat this"
+    )
+}

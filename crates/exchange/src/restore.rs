@@ -1,0 +1,61 @@
+//! Makes a node's data from a backup. What was signed after that is taken back from relays when the restored nodes start
+//! (`history`).
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tickproof_feed::RELAYS_FILE;
+
+use crate::backup_folder::{Gone, LOST_AND_FOUND, lock, open_forest, read_log, store};
+use crate::consensus::Folder;
+use crate::file_set::FileSet;
+use crate::files::NodeFile;
+use crate::host::RealHost;
+use crate::sealer::FOREST_DIR;
+
+/// What a restore has copied.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Restored {
+    /// How many sound history files there were.
+    pub files: u64,
+    /// Those within the node's retention that the backup should hold, and that are absent or damaged.
+    pub missing: FileSet,
+    /// Those that the exchange itself lacked when the backup was made.
+    pub gap: FileSet,
+}
+
+/// Makes the node's data folder, which must be empty, from the backup in `from`. That is only read.
+pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
+    let (feed, dir) = (node.feed.feed, &node.data_dir);
+    let log = read_log(from, &feed)?;
+    let _lock = lock(dir)?;
+    ensure!(
+        fs::read_dir(dir)?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == LOST_AND_FOUND)),
+        "{} is not empty, and may hold trades that the backup lacks; move it aside first",
+        dir.display()
+    );
+    let (source, mut restored) = (from.join(FOREST_DIR), Restored::default());
+    if source.exists() {
+        tickproof_disk::copy_folder(&source, &dir.join(FOREST_DIR))
+            .with_context(|| format!("cannot copy {}", source.display()))?;
+    }
+    if let Some(forest) = open_forest(dir, &feed, &log)? {
+        let (archive, gone) = (forest.archive(), Gone::read(from, &feed));
+        archive.set_retention(node.retention());
+        let lacking = FileSet::from_iter(archive.missing(&forest.view())).without(&gone.expired);
+        restored = Restored {
+            files: archive.files().filter(|id| archive.has(*id)).count() as u64,
+            missing: lacking.without(&gone.gap),
+            gap: lacking.within(&gone.gap),
+        };
+    }
+    let relays = from.join(RELAYS_FILE);
+    if relays.exists() {
+        let list = fs::read(&relays).with_context(|| format!("cannot read {}", relays.display()))?;
+        store(&dir.join(RELAYS_FILE), &list)?;
+    }
+    log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
+    Ok(restored)
+}

@@ -1,0 +1,8 @@
+# The operator's commands found no leader while a restored old member led
+
+- **Found by** an independent model tester of the operator's tools.
+- **How it showed.** After a restore from before a replacement, every command said that there was no leader.
+- **Cause.** Only `operator.toml`'s members were asked.
+- **Fix.** The members that they name are asked too. A new node's number also lies above all in `operator.toml`, which a restored log has forgotten.
+- **Test.** `commands_find_a_leader_that_the_operators_file_lacks` in cli/tests/commands/changes.rs.
+- **Cost.** None.
