@@ -41,7 +41,10 @@ pub struct Format {
     /// How the text is packed [default: by the name's ending, .gz or .zst]
     #[arg(long, value_name = "KIND")]
     pub compression: Option<Compression>,
-    /// The last line of this pipe or named stream is whole, even without a line end
+    /// Every row is a trade, even one that looks like a total of those above
+    #[arg(long)]
+    pub(super) no_totals: bool,
+    /// The last line is whole, even without a line end
     #[arg(long)]
     pub finished: bool,
 }

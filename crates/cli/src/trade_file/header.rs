@@ -5,11 +5,13 @@ use anyhow::{Result, bail};
 use super::format::{Format, PARTS};
 use super::numbers::is_number;
 use super::records::{Lines, Record};
-use super::{bad_line, quoted, unpadded};
+use super::{OPEN_QUOTE, bad_line, quoted, unpadded};
 use crate::exit::{BadInput, UnendedLine};
 
 /// How far down a header is looked for.
 const MAX_TITLE_LINES: u64 = 100;
+/// How long a header of several lines may be.
+const MAX_HEADING_BYTES: usize = 1 << 16;
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
 /// Places among [`PARTS`].
@@ -30,26 +32,45 @@ pub struct Header {
     pub width: usize,
     /// Whether separators are followed by spaces, which are then layout and no part of a ref.
     pub padded: bool,
+    /// The lines above it.
+    pub title: Vec<u8>,
 }
 
-/// One way to split one line.
+/// One way to split one line, or the several that a quote joins.
+#[derive(Clone)]
 struct Candidate {
     line: u64,
     separator: u8,
     fields: Vec<String>,
     padded: bool,
+    /// Whether a quote is still open at its end.
+    is_open: bool,
+    text: Vec<u8>,
 }
 
 impl Candidate {
-    fn all(line: &mut Vec<u8>, number: u64) -> Result<Vec<Self>> {
-        let split = |separator: u8| {
-            let mut record = Record::new(separator);
-            record.split(line, None)?;
-            let fields = record.fields().map(|field| unpadded(&String::from_utf8_lossy(field)).into());
-            let padded = record.fields().any(|field| field.starts_with(b" "));
-            Ok(Self { line: number, separator, fields: fields.collect(), padded })
-        };
-        SEPARATORS.into_iter().map(split).collect()
+    fn new(mut text: Vec<u8>, line: u64, separator: u8) -> Result<Self> {
+        let mut record = Record::new(separator);
+        let is_open = !record.split(&mut text, None)?;
+        let fields =
+            record.fields().map(|field| unpadded(&String::from_utf8_lossy(field)).replace('\n', " "));
+        let padded = record.fields().any(|field| field.starts_with(b" "));
+        Ok(Self { line, separator, fields: fields.collect(), padded, is_open, text })
+    }
+
+    fn all(text: &[u8], line: u64) -> Result<Vec<Self>> {
+        SEPARATORS.into_iter().map(|separator| Self::new(text.into(), line, separator)).collect()
+    }
+
+    fn is_blank(&self) -> bool {
+        !self.is_open && self.filled() == 0
+    }
+
+    /// Whether it has a trade, perhaps behind a stray quote.
+    fn holds_trade(&self, columns: &[Option<usize>; 5]) -> bool {
+        let bare = self.text.iter().copied().filter(|byte| *byte != b'"').collect();
+        self.is_trade(columns)
+            || Self::new(bare, self.line, self.separator).is_ok_and(|bare| bare.is_trade(columns))
     }
 
     fn filled(&self) -> usize {
@@ -70,10 +91,15 @@ impl Candidate {
 
     /// Where the column for `part` is, if this is the header.
     fn places(&self, part: usize, format: &Format) -> Vec<usize> {
-        let name = name(part, format).to_lowercase();
-        (0..self.fields.len())
-            .filter(|at| !name.is_empty() && self.fields[*at].to_lowercase() == name)
-            .collect()
+        let name = name(part, format);
+        let named = |is_named: &dyn Fn(&str) -> bool| {
+            Vec::from_iter(
+                (0..self.fields.len()).filter(|at| !name.is_empty() && is_named(&self.fields[*at])),
+            )
+        };
+        // Case tells columns apart only in a name that the user has spelt.
+        let exact = named(&|field| format.columns.0[part].is_some() && field == name);
+        if exact.is_empty() { named(&|field| field.to_lowercase() == name.to_lowercase()) } else { exact }
     }
 
     /// The parts that need a column, and have none if this is the header.
@@ -97,19 +123,30 @@ fn is_needed(part: usize, format: &Format) -> bool {
 impl Header {
     /// Reads up to and including the header, if there is one.
     pub fn find(lines: &mut Lines, format: &Format) -> Result<Self> {
-        let (mut line, mut above) = (Vec::new(), Vec::new());
+        let (mut line, mut above, mut open) = (Vec::new(), Vec::new(), Vec::<Candidate>::new());
         while lines.number < MAX_TITLE_LINES && lines.next(&mut line)? {
-            let candidates = Candidate::all(&mut line, lines.number)?;
-            if format.no_header && candidates.iter().all(|candidate| candidate.filled() > 0) {
+            let alone = Candidate::all(&line, lines.number)?;
+            if format.no_header && !alone.iter().any(Candidate::is_blank) {
                 lines.again = Some(line);
-                return Self::by_position(&candidates, format);
+                return Self::by_position(&alone, format);
             }
-            for candidate in candidates {
-                if candidate.missing(format).is_empty() {
-                    return Self::by_name(&candidate, &above, format);
+            let go_on = |start: Candidate| {
+                Candidate::new([&start.text[..], &line].concat(), start.line, start.separator)
+            };
+            let joined: Vec<_> = open.drain(..).map(go_on).collect::<Result<_>>()?;
+            let mut candidates = joined.iter().chain(&alone);
+            if let Some(header) = candidates.find(|it| !it.is_open && it.missing(format).is_empty()) {
+                if header.line < lines.number {
+                    above.extend(alone.iter().cloned());
                 }
-                above.push(candidate);
+                return Self::by_name(header, &above, format);
             }
+            open.extend(joined.into_iter().filter(|it| it.is_open && it.text.len() < MAX_HEADING_BYTES));
+            open.extend(alone.iter().filter(|it| it.is_open).cloned());
+            above.extend(alone);
+        }
+        if let Some(header) = above.iter().find(|it| it.is_open && it.missing(format).is_empty()) {
+            bail!(bad_line(header.line, OPEN_QUOTE));
         }
         match lines.unended {
             Some(1) => Err(UnendedLine(1).into()),
@@ -124,7 +161,11 @@ impl Header {
             if places.len() > 1 {
                 bail!(bad_line(
                     header.line,
-                    format!("two columns are named {:?}; rename one", name(part, format))
+                    format!(
+                        "two columns are named {:?}; rename one, or give its exact spelling with --columns {}=NAME",
+                        name(part, format),
+                        PARTS[part]
+                    )
                 ));
             }
             *column = places.first().copied();
@@ -132,15 +173,19 @@ impl Header {
         if header.is_trade(&columns) {
             bail!(bad_line(header.line, NO_HEADER));
         }
-        let alike =
-            |row: &&Candidate| row.separator == header.separator && row.fields.len() == header.fields.len();
-        if let Some(row) = above.iter().filter(alike).find(|row| row.is_trade(&columns)) {
-            bail!(bad_line(
-                row.line,
-                format!("this looks like a trade, but the header is on line {}", header.line)
-            ));
+        if let Some(row) = above.iter().find(|row| row.holds_trade(&columns)) {
+            bail!(if row.line < header.line {
+                bad_line(
+                    row.line,
+                    format!("this looks like a trade, but the header is on line {}", header.line),
+                )
+            } else {
+                bad_line(header.line, OPEN_QUOTE)
+            });
         }
-        Self::new(header, columns, format, |at| quoted(&header.fields[at]))
+        let title = above.iter().filter(|row| row.line < header.line && row.separator == header.separator);
+        let title = title.flat_map(|row| row.fields.concat().into_bytes()).collect();
+        Ok(Self { title, ..Self::new(header, columns, format, |at| quoted(&header.fields[at]))? })
     }
 
     fn by_position(first_row: &[Candidate], format: &Format) -> Result<Self> {
@@ -162,6 +207,9 @@ impl Header {
         let Some(row) =
             first_row.iter().rev().find(|row| row.fields.len() >= width && row.is_trade(&columns))
         else {
+            if first_row.iter().any(|row| row.is_open && row.holds_trade(&columns)) {
+                bail!(bad_line(first_row[0].line, OPEN_QUOTE));
+            }
             let advice = "check the positions in --columns, or leave out --no-header if this is one";
             bail!(bad_line(first_row[0].line, format!("this is not a trade in those columns; {advice}")));
         };
@@ -184,7 +232,7 @@ impl Header {
         let Candidate { separator, padded, ref fields, .. } = *line;
         let named_width = fields.iter().rposition(|field| !field.is_empty()).map_or(0, |last| last + 1);
         let ignored = (0..named_width).filter(|at| !columns.contains(&Some(*at))).map(show).collect();
-        Ok(Self { separator, columns, ignored, named_width, width: fields.len(), padded })
+        Ok(Self { separator, columns, ignored, named_width, width: fields.len(), padded, title: Vec::new() })
     }
 }
 
@@ -202,7 +250,8 @@ fn not_found(candidates: &[Candidate], format: &Format) -> anyhow::Error {
         .flat_map(|candidate| &candidate.fields)
         .any(|field| field.contains(|c: char| c < '\t'))
     {
-        let advice = "give --compression gzip or zstd, unpack it, or save it from the spreadsheet as CSV";
+        let advice = "give --compression gzip or zstd, unpack it, or save it from the spreadsheet as CSV. \
+                      UTF-16 without a byte-order mark needs --encoding utf-16le or utf-16be";
         return BadInput(format!("it is not text; {advice}")).into();
     }
     if closest.fields.iter().filter(|field| is_number(field)).count() >= NUMBERS.len()

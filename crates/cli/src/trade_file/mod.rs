@@ -7,13 +7,17 @@ mod format;
 mod header;
 mod numbers;
 mod records;
+mod shift;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod writer;
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::Read;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::Result;
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -24,11 +28,41 @@ use self::format::PARTS;
 pub use self::format::{Compression, Format};
 use self::header::Header;
 use self::numbers::{Notation, Problem};
+pub use self::records::IsFinished;
 use self::records::{Lines, Record};
+use self::totals::Totals;
 pub use self::writer::Writer;
 use crate::exit::BadInput;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+const OPEN_QUOTE: &str = "a quote opens here and is not closed in this row";
+
+/// A trade, and the rest of its row.
+pub struct Row<'a> {
+    pub trade: Submission<'a>,
+    record: &'a Record,
+    header: &'a Header,
+    /// The symbol before it was cleaned, and whether a byte-order mark was taken from before it.
+    written: (&'a str, bool),
+}
+
+impl<'a> Row<'a> {
+    /// The fields that give no part of the trade.
+    pub fn others(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let columns = self.header.columns;
+        let fields = self.record.fields().enumerate();
+        fields.filter(move |(at, _)| !columns.contains(&Some(*at))).map(|(_, field)| field.trim_ascii())
+    }
+
+    /// The symbol with its byte-order mark and NULs.
+    pub fn written_symbol(&self) -> Cow<'a, str> {
+        match self.written {
+            (symbol, true) => format!("\u{feff}{symbol}").into(),
+            (symbol, false) => symbol.into(),
+        }
+    }
+}
 
 /// Yields a file's trades in order, each as soon as its line has arrived.
 pub struct Reader {
@@ -40,16 +74,23 @@ pub struct Reader {
     /// The width of the first row, which all must have.
     width: Option<usize>,
     notation: Notation,
-    /// Whether the last error was a number that a later row may settle.
+    /// Whether a row has shown that fields beyond the header's do not come from commas in numbers.
+    has_own_surplus: bool,
+    /// Whether the last error was a doubt that a later row may settle.
     undecided: bool,
+    /// Whether the last row began with a byte-order mark.
+    marked: bool,
     digits: String,
-    rows: u64,
-    volume: u128,
+    totals: Totals,
 }
 
 impl Reader {
     /// Reads as far as the header.
-    pub fn new(source: impl Read + Send + 'static, format: &Format) -> Result<Self> {
+    pub fn new(
+        source: impl Read + Send + 'static,
+        format: &Format,
+        is_finished: &IsFinished,
+    ) -> Result<Self> {
         let source: Box<dyn Read + Send> = match format.compression {
             None => Box::new(source),
             Some(Compression::Gzip) => Box::new(flate2::read::MultiGzDecoder::new(source)),
@@ -59,36 +100,39 @@ impl Reader {
         let encoding = format.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);
         let mut decoder = DecodeReaderBytesBuilder::new();
         decoder.encoding(encoding).utf8_passthru(true).strip_bom(true).bom_override(true);
-        let mut lines = Lines::new(Box::new(decoder.build(source)), format.finished);
+        let is_finished = if format.finished { Arc::new(|| true) } else { is_finished.clone() };
+        let mut lines = Lines::new(Box::new(decoder.build(source)), is_finished);
         let header = Header::find(&mut lines, format)?;
         Ok(Self {
             format: format.clone(),
             lines,
             line: Vec::new(),
             record: Record::new(header.separator),
+            has_own_surplus: format.no_header,
             header,
             width: None,
             notation: format.decimal.map(Notation::told).unwrap_or_default(),
             undecided: false,
+            marked: false,
             digits: String::new(),
-            rows: 0,
-            volume: 0,
+            totals: Totals::default(),
         })
     }
 
     /// Checks every row of a source that can be opened again, and folds them with `add`. Returns that and a
-    /// reader at the first row. Any number in the source can settle an ambiguous one, not only those above.
+    /// reader at the first row. Any row in the source can settle an ambiguous one, not only those above.
     pub fn check<R: Read + Send + 'static, T: Default>(
         open: impl Fn() -> Result<R>,
         format: &Format,
-        mut add: impl FnMut(&mut T, &Submission<'_>),
+        is_finished: &IsFinished,
+        mut add: impl FnMut(&mut T, &Row<'_>),
     ) -> Result<(T, Self)> {
-        let mut reader = Self::new(open()?, format)?;
+        let mut reader = Self::new(open()?, format, is_finished)?;
         let mut last_pass = false;
         loop {
             let (mut sum, mut passed_over) = (T::default(), false);
             loop {
-                match reader.next().map(|trade| trade.map(|trade| add(&mut sum, &trade))) {
+                match reader.next_row().map(|row| row.map(|row| add(&mut sum, &row))) {
                     Ok(Some(())) => {}
                     Ok(None) => break,
                     Err(error) if last_pass => return Err(error),
@@ -96,12 +140,23 @@ impl Reader {
                     Err(_) => passed_over = true,
                 }
             }
-            reader = Self { notation: reader.notation, ..Self::new(open()?, format)? };
+            reader = reader.restart(open()?)?;
             if !passed_over {
                 return Ok((sum, reader));
             }
             last_pass = true;
         }
+    }
+
+    /// A reader at the first row of the same text, which knows what this one has learnt.
+    pub fn restart(&self, source: impl Read + Send + 'static) -> Result<Self> {
+        let Self { notation, has_own_surplus, .. } = *self;
+        Ok(Self { notation, has_own_surplus, ..Self::new(source, &self.format, &self.lines.is_finished)? })
+    }
+
+    /// The text above the header.
+    pub fn title(&self) -> &[u8] {
+        &self.header.title
     }
 
     /// The columns that give no part of a trade, as they are to be shown.
@@ -116,7 +171,12 @@ impl Reader {
 
     /// The next trade, or `None` at the end.
     pub fn next(&mut self) -> Result<Option<Submission<'_>>> {
+        Ok(self.next_row()?.map(|row| row.trade))
+    }
+
+    fn next_row(&mut self) -> Result<Option<Row<'_>>> {
         let Some(line) = self.next_record()? else { return Ok(None) };
+        self.check_shift(line)?;
         let (price, qty) = (
             self.number(line, 1, self.format.price_scale),
             self.number::<Qty>(line, 2, self.format.qty_scale),
@@ -130,15 +190,44 @@ impl Reader {
             bad_line(line, format!("side {} is not buy, sell or empty; {advice}", quoted(word)))
         })?;
         let reference = if self.header.padded { unpadded(text(4)?) } else { text(4)? };
-        let symbol = self.format.symbol.as_deref().map_or_else(|| text(0).map(unpadded), Ok)?;
-        let symbol = clean_symbol(symbol).map_err(|error| bad_line(line, error))?;
+        if reference.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(bad_line(line, "the ref has the undecodable character U+FFFD"));
+        }
+        let written = self.format.symbol.as_deref().map_or_else(|| text(0).map(unpadded), Ok)?;
+        let symbol = clean_symbol(written).map_err(|error| bad_line(line, error))?;
         let trade = Submission { symbol, price, qty, side, reference };
         check_trade(&trade).map_err(|error| bad_line(line, error))?;
-        if u128::from(qty.0) == self.volume && self.rows > 1 && is_total(trade.symbol) {
-            return Err(bad_line(line, "this is the total of the rows above, and no trade; remove it"));
+        let written = (written, self.marked && self.header.columns[0] == Some(0));
+        let row = Row { trade, record: &self.record, header: &self.header, written };
+        if !self.format.no_totals && self.totals.is_total(&row.trade, row.others()) {
+            let advice = "remove it, or give --no-totals if it is a trade";
+            return Err(bad_line(line, format!("this looks like the total of the rows above; {advice}")));
         }
-        (self.rows, self.volume) = (self.rows + 1, self.volume + u128::from(qty.0));
-        Ok(Some(trade))
+        Ok(Some(row))
+    }
+
+    /// Refuses a row that is another trade if its numbers have commas in them. All rows have one width, so one that
+    /// cannot be read so speaks for the rest.
+    fn check_shift(&mut self, line: u64) -> Result<()> {
+        if self.has_own_surplus || !shift::has_surplus(&self.record, &self.header) {
+            return Ok(());
+        }
+        let Some([price, qty]) = shift::other_reading(&self.record, &self.header, &self.format) else {
+            self.has_own_surplus = true;
+            return Ok(());
+        };
+        self.undecided = true;
+        Err(bad_line(
+            line,
+            format!(
+                "expected {} fields, found {}, so this may be price {} and qty {}; a number with a comma in it needs \
+                 quotes. If none has one, give the header a name for every field",
+                self.header.named_width,
+                self.record.width(),
+                quoted(&price),
+                quoted(&qty)
+            ),
+        ))
     }
 
     /// Fills `record` with the next row that is not blank, and returns its line.
@@ -146,16 +235,21 @@ impl Reader {
         while self.lines.next(&mut self.line)? {
             let (line, Header { separator, named_width, width, .. }) = (self.lines.number, &self.header);
             // Files that were joined have a mark each, and it would hide a quote behind it.
-            if self.line.starts_with(BYTE_ORDER_MARK) {
+            self.marked = self.line.starts_with(BYTE_ORDER_MARK);
+            if self.marked {
                 self.line.drain(..BYTE_ORDER_MARK.len());
             }
             let closed = self.record.split(&mut self.line, Some(&mut self.lines))?;
             // Two stray quotes would otherwise hide the rows between them inside one field.
             let hides_rows = |field: &[u8]| {
-                field.contains(&b'\n') && memchr::memchr_iter(*separator, field).count() + 1 >= *named_width
+                let parts = field.split(|byte| [*separator, b'\n'].contains(byte));
+                let numbers = parts.filter(|part| numbers::is_number(String::from_utf8_lossy(part).trim()));
+                field.contains(&b'\n')
+                    && memchr::memchr_iter(*separator, field).count() + 1 >= *named_width
+                    && numbers.count() >= 2
             };
             if !closed || self.lines.number > line && self.record.fields().any(hides_rows) {
-                return Err(bad_line(line, "a quote opens here and is not closed in this row"));
+                return Err(bad_line(line, OPEN_QUOTE));
             }
             let blank = |field: &[u8]| field.trim_ascii().is_empty();
             if self.record.fields().all(blank) {
@@ -217,10 +311,6 @@ fn unpadded(field: &str) -> &str {
     let trimmed = field.trim();
     let unquoted = || trimmed.strip_prefix('"')?.strip_suffix('"');
     if field.starts_with(' ') { unquoted().unwrap_or(trimmed) } else { trimmed }
-}
-
-fn is_total(symbol: &str) -> bool {
-    matches!(symbol.trim_end_matches(':').to_lowercase().as_str(), "total" | "totals" | "grand total" | "sum")
 }
 
 /// A file's text, made short and safe for a terminal.

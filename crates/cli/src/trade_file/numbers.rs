@@ -57,14 +57,15 @@ impl Notation {
     /// Writes `text` as plain digits with an optional sign and point, and learns from it.
     ///
     /// `standard` says that the file is comma-separated, where `1.500` has its standard meaning unless the
-    /// file has shown otherwise.
+    /// file has shown otherwise, and where a plain decimal point shows that commas group digits.
     pub fn read<'a>(
         &mut self,
         text: &'a str,
         standard: bool,
         out: &'a mut String,
     ) -> Result<&'a str, Problem> {
-        if is_plain(text) && (self.decimal == Some(Mark::Point) || all_digits(text)) {
+        let has_points = self.decimal == Some(Mark::Point) && (self.groups || !standard);
+        if is_plain(text) && (has_points || all_digits(text)) {
             return Ok(text);
         }
         let reading = match (Reading::of(text, Mark::Point), Reading::of(text, Mark::Comma)) {
@@ -87,7 +88,8 @@ impl Notation {
                 if known != reading.mark {
                     return Err(Problem::OtherMark(known));
                 }
-                self.groups |= reading.whole.contains(known.other().char());
+                self.groups |=
+                    reading.whole.contains(known.other().char()) || standard && known == Mark::Point;
                 reading
             }
         };

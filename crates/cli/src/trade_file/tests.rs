@@ -9,9 +9,10 @@ const CLEAN: &str = "symbol,price,qty,side,ref\nCOPPER,9101.5,1500,buy,a 1\nOIL,
 
 /// The file's trades as standard CSV, or the error.
 fn read(file: impl AsRef<[u8]>, format: &Format) -> String {
-    let format = &Format { finished: true, ..format.clone() };
+    let (open, is_finished): (_, IsFinished) =
+        (|| Ok(Cursor::new(file.as_ref().to_vec())), Arc::new(|| true));
     let rewrite = || -> Result<Vec<u8>> {
-        let ((), mut reader) = Reader::check(|| Ok(Cursor::new(file.as_ref().to_vec())), format, |(), _| {})?;
+        let ((), mut reader) = Reader::check(open, format, &is_finished, |(), _| {})?;
         let mut out = Vec::new();
         let mut writer = Writer::new(&mut out)?;
         while let Some(trade) = reader.next()? {
@@ -206,5 +207,90 @@ fn a_compressed_file_is_read_whole_or_refused() {
         assert_eq!(read_with(&file, &flag), read_with(CLEAN, ""));
         assert!(read_with(&file, "").contains("--compression"), "{}", read_with(&file, ""));
         assert!((1..file.len()).all(|cut| !read_with(&file[..cut], &flag).contains("COPPER,")));
+    }
+}
+
+#[test]
+fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
+    for (rows, flags) in [
+        ("time,price,qty\n9:00,2100,2\n9:01,2102,3\nTotal,4202,5", "--symbol ETH"),
+        ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTIN Total,22,5", ""),
+        ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nTotal:,12,3", ""),
+        ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nGrand Total,10.5,2", ""),
+        ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTOTAL,22,5", ""),
+        ("Report\nsymbol,price,qty\nTIN,10,2\nTotal,10,2", ""),
+    ] {
+        let message = read_with(rows, flags);
+        assert!(message.starts_with("line 4: ") && message.contains("--no-totals"), "{rows}: {message}");
+        assert!(!read_with(rows, &format!("{flags} --no-totals")).contains("line"));
+    }
+    for rows in [
+        "SUM,41,100,\nSUM,42,100,\nSUM,41,200,\n",
+        "TIN,41,100,\nTIN,42,100,\nSUM,41,200,buy\n",
+        "TIN,10,100,\nSUM,41,100,\n",
+        "TIN,10,100,\nTotal SE,41,7,\n",
+    ] {
+        assert_eq!(read_with(format!("symbol,price,qty,side\n{rows}"), ""), rows.replace('\n', ",\n"));
+    }
+}
+
+#[test]
+fn unquoted_commas_in_numbers_are_told_from_commas_that_end_rows() {
+    for (file, reading) in [
+        ("symbol,price,qty,ref\nCOPPER,9101,50,2,\n", "price \"9101,50\" and qty \"2\""),
+        ("symbol,price,qty,\nCOPPER,9,101.50,2,\n", "price \"9,101.50\" and qty \"2\""),
+        ("symbol,price,qty,\nCOPPER,9.5,1,500\n", "price \"9.5\" and qty \"1,500\""),
+    ] {
+        let message = read_with(file, "");
+        assert!(message.starts_with("line 2: ") && message.contains(reading), "{message}");
+    }
+    assert_eq!(read_with("symbol,price,qty\nTIN,10,2,\n", ""), "TIN,10,2,,\n");
+    assert_eq!(read_with("symbol,price,qty,ref,\nTIN,10,2,7,\n", ""), "TIN,10,2,,7\n");
+    assert_eq!(read_with("symbol,price,qty,ref\nTIN,10,2,7,\n", "--decimal point"), "TIN,10,2,,7\n");
+    assert_eq!(
+        read_with("symbol,price,qty,ref\nTIN,10,2,7,\nTIN,10.5,2,8,\n", ""),
+        "TIN,10,2,,7\nTIN,10.5,2,,8\n"
+    );
+}
+
+#[test]
+fn no_trade_is_taken_for_a_title_or_a_heading() {
+    for (file, flags, cause) in [
+        ("TIN,10,2,\nsymbol,price,qty\nTIN,12,4,\n", "", "this looks like a trade"),
+        ("\"TIN,10,2\nsymbol,price,qty\nTIN,12,4\n", "", "this looks like a trade"),
+        ("\"TIN,10,2\nTIN,11,3\n", "--no-header", "a quote opens here"),
+        ("symbol,price,qty,\"note\nTIN,10,2,\"a\nTIN,11,3,b\n", "", "a quote opens here"),
+        ("symbol,price,qty,\"note\nTIN,10,2,a\n", "", "a quote opens here"),
+    ] {
+        let message = read_with(file, flags);
+        assert!(message.starts_with("line 1: ") && message.contains(cause), "{file}: {message}");
+    }
+}
+
+#[test]
+fn ordinary_exports_are_read() {
+    for (file, flags) in [
+        ("T,s,S,v,p\n1,TIN,Buy,1020,1.86\n", "--columns symbol=s,price=p,qty=v"),
+        ("symbol,price,qty,note\nTIN,1.86,1020,\"Late, by phone,\nconfirmed, see ticket\"\n", ""),
+        ("symbol,price,qty,\"Trade\ntime\"\nTIN,1.86,1020,9:00\n", ""),
+        ("symbol,\"Last\ntime\",price,qty\nTIN,9:00,1.86,1020\n", ""),
+        ("symbol,qty,price\nTIN,\"1,020\",1.86\n", ""),
+    ] {
+        assert_eq!(read_with(file, flags), "TIN,1.86,1020,,\n", "{file}");
+    }
+    assert!(read_with("symbol,price,qty\nTIN,1.860,\"1,020\"\n", "").contains("--decimal"));
+    let unmarked: Vec<u8> = CLEAN.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert!(read_with(&unmarked, "").contains("--encoding utf-16le"));
+    assert_eq!(read_with(&unmarked, "--encoding utf-16le"), read_with(CLEAN, ""));
+}
+
+#[test]
+fn damaged_text_never_becomes_a_symbol_or_a_ref() {
+    for mark in ['\u{61c}', '\u{3164}', '\u{180e}', '\u{34f}', '\u{e0041}'] {
+        assert!(read_with(format!("symbol,price,qty\n2222{mark},1,1\n"), "").contains("invisible character"));
+    }
+    for row in [&b"\x83g\x83,1,1,"[..], b"A,1,1,\x83g\x83"] {
+        let message = read_with([b"symbol,price,qty,ref\n", row, b"\n"].concat(), "--encoding shift_jis");
+        assert!(message.starts_with("line 2: ") && message.contains("undecodable"), "{message}");
     }
 }

@@ -1,3 +1,6 @@
+mod resuming;
+mod whole_lines;
+
 use std::fs;
 
 use rustix::process::Signal;
@@ -89,7 +92,7 @@ fn resuming_an_edited_file_is_refused_until_the_user_vouches_for_it() {
         network.run(&["publish", "--to", "publisher.toml", "--resume", "trades.csv"]).ends_with(2).stderr();
     let (_, stream) = message.trim_end().split_once("--stream ").unwrap();
     fs::copy(network.dir().join("trades.csv"), network.dir().join("copy.csv")).unwrap();
-    ledger.publish(&["--resume", "copy.csv"]).refuses("not the interrupted run's");
+    ledger.publish(&["--resume", "copy.csv"]).refuses(&format!("add --stream {stream}"));
     ledger.publish(&["--resume", "--stream", stream, "trades.csv"]).succeeds();
     check_feed(&network, &ledger, 20_000);
 }

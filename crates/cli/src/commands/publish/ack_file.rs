@@ -1,7 +1,7 @@
 //! The `--acks` file: one JSON line a trade, in row order, with no gap however often runs are cut.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -12,6 +12,12 @@ use tickproof_publisher::protocol::WINDOW_BATCHES;
 use crate::exit::BadInput;
 
 const LINE_START: &str = r#"{"row": "#;
+
+/// All that the lines are made of.
+const ALPHABET: &[u8] = b"{}\":, \n0123456789_cehimnopqrstw";
+
+/// What a pipe takes whole or not at all, so that its reader never gets half a line.
+const PIPE_BYTES: usize = 4096;
 
 /// Holds a whole line and a torn one after it.
 const TAIL_BYTES: u64 = 512;
@@ -24,9 +30,20 @@ pub struct AckFile {
     file: File,
     /// False for a pipe or a terminal.
     on_disk: bool,
-    rows: u64,
+    existed: bool,
+    /// Its last line when it was opened.
+    last: Last,
     unsynced: usize,
     text: Vec<u8>,
+}
+
+/// A file's last whole line, or zeros if it has none.
+#[derive(Clone, Copy, Default)]
+struct Last {
+    row: u64,
+    seq: u64,
+    /// Where the line ends.
+    end: u64,
 }
 
 impl AckFile {
@@ -40,35 +57,65 @@ impl AckFile {
     }
 
     fn try_open(path: &Path, resume: bool) -> Result<Self> {
-        let on_disk = path.is_file() || !path.exists();
+        let existed = path.exists();
+        let on_disk = path.is_file() || !existed;
         let file = File::options().read(on_disk).append(true).create(true).open(path)?;
-        let mut rows = 0;
+        let mut last = Last::default();
         if on_disk {
             if let Err(fs::TryLockError::WouldBlock) = file.try_lock() {
                 bail!("another run is writing it");
             }
-            let Some(whole) = whole_lines(&file)? else {
+            let length = file.metadata()?.len();
+            let is_plain = !resume && last_line(&file, length)?.is_some();
+            let intact = if is_plain { Some(length) } else { before_hole(&file)? };
+            let Some(found) = intact.map(|length| last_line(&file, length)).transpose()?.flatten() else {
                 bail!(BadInput("it holds something other than acknowledgements".into()));
             };
-            let length;
-            (rows, length) = if resume { whole } else { (0, 0) };
-            file.set_len(length)?;
+            last = if resume { found } else { last };
+            if last.end < length {
+                file.set_len(last.end)?;
+                // A power cut must not bring back lines that would pass for this run's.
+                file.sync_all()?;
+            }
         }
-        Ok(Self { path: path.into(), file, on_disk, rows, unsynced: 0, text: Vec::new() })
+        Ok(Self { path: path.into(), file, on_disk, existed, last, unsynced: 0, text: Vec::new() })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.on_disk
+    }
+
+    /// Whether it was there before this run, with no line.
+    pub fn was_empty(&self) -> bool {
+        self.existed && self.last.row == 0
     }
 
     /// How many rows it listed when it was opened.
     pub fn rows(&self) -> u64 {
-        self.rows
+        self.last.row
+    }
+
+    /// The sequence number of the last of them.
+    pub fn last_seq(&self) -> u64 {
+        self.last.seq
     }
 
     pub fn append(&mut self, ack: &Ack) -> Result<()> {
         let end = format!(", \"time_ns\": \"{}\", \"epoch\": {}}}\n", ack.time_ns, ack.epoch);
-        self.text.clear();
+        let most = if self.on_disk { usize::MAX } else { PIPE_BYTES - TAIL_BYTES as usize };
         for (row, seq) in (ack.first_row..ack.end_row()).zip(ack.first_seq..) {
             write!(self.text, "{LINE_START}{row}, \"seq\": {seq}{end}")?;
+            if self.text.len() >= most || row + 1 == ack.end_row() {
+                self.file
+                    .write_all(&self.text)
+                    .with_context(|| format!("cannot write {}", self.path.display()))?;
+                self.text.clear();
+            }
         }
-        self.file.write_all(&self.text).with_context(|| format!("cannot write {}", self.path.display()))?;
         self.unsynced += 1;
         if self.unsynced < BATCHES_PER_SYNC { Ok(()) } else { self.sync() }
     }
@@ -80,9 +127,24 @@ impl AckFile {
     }
 }
 
-/// The last whole line's row and where that line ends, or `None` if this is no acknowledgement file.
-fn whole_lines(file: &File) -> io::Result<Option<(u64, u64)>> {
-    let length = file.metadata()?.len();
+/// The length up to the first zeros, which a power cut leaves for what had not reached the disk. `None` if what follows
+/// them is no part of an acknowledgement file.
+fn before_hole(file: &File) -> io::Result<Option<u64>> {
+    let (mut reader, mut length, mut has_hole) = (BufReader::with_capacity(1 << 20, file), 0, false);
+    while let block @ [_, ..] = reader.fill_buf()? {
+        let intact = if has_hole { 0 } else { memchr::memchr(0, block).unwrap_or(block.len()) };
+        if !block[intact..].iter().all(|byte| *byte == 0 || ALPHABET.contains(byte)) {
+            return Ok(None);
+        }
+        let read = block.len();
+        (length, has_hole) = (length + intact as u64, intact < read);
+        reader.consume(read);
+    }
+    Ok(Some(length))
+}
+
+/// The last whole line of the first `length` bytes, or `None` if this is no acknowledgement file.
+fn last_line(file: &File, length: u64) -> io::Result<Option<Last>> {
     let start = length.saturating_sub(TAIL_BYTES);
     let mut tail = vec![0; (length - start) as usize];
     file.read_exact_at(&mut tail, start)?;
@@ -91,13 +153,11 @@ fn whole_lines(file: &File) -> io::Result<Option<(u64, u64)>> {
     if !torn.iter().zip(LINE_START.as_bytes()).all(|(found, expected)| found == expected) {
         return Ok(None);
     }
-    let row = match lines.next() {
-        Some(line) => {
-            serde_json::from_slice::<serde_json::Value>(line).ok().and_then(|ack| ack["row"].as_u64())
-        }
-        None => (start == 0).then_some(0),
+    let parse = |line| {
+        let ack: serde_json::Value = serde_json::from_slice(line).ok()?;
+        Some(Last { row: ack["row"].as_u64()?, seq: ack["seq"].as_u64()?, end: length - torn.len() as u64 })
     };
-    Ok(row.map(|row| (row, length - torn.len() as u64)))
+    Ok(lines.next().map_or((start == 0).then(Last::default), parse))
 }
 
 #[cfg(test)]
@@ -126,9 +186,24 @@ mod tests {
     }
 
     #[test]
+    fn a_file_with_a_hole_at_any_byte_is_completed() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        AckFile::open(file.path(), false, "-".as_ref()).unwrap().append(&ack(1)).unwrap();
+        let whole = fs::read(&file).unwrap();
+        for start in 0..whole.len() {
+            let mut holed = whole.clone();
+            holed[start..].iter_mut().take(100).for_each(|byte| *byte = 0);
+            fs::write(&file, holed).unwrap();
+            let mut acks = AckFile::open(file.path(), true, "-".as_ref()).unwrap();
+            acks.append(&ack(acks.rows() + 1)).unwrap();
+            assert_eq!(fs::read(&file).unwrap(), whole);
+        }
+    }
+
+    #[test]
     fn another_kind_of_file_is_left_alone() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        for (text, resume) in [("symbol,price,qty\n", true), ("id = 1", false)] {
+        for (text, resume) in [("symbol,price,qty\n", true), ("id = 1", false), ("\0\0binary", true)] {
             fs::write(&file, text).unwrap();
             assert!(AckFile::open(file.path(), resume, "-".as_ref()).is_err());
             assert_eq!(fs::read_to_string(&file).unwrap(), text);

@@ -1,82 +1,84 @@
 //! The trades to publish: a file that has been checked whole, or a pipe.
 
-use std::fs::{self, File, Metadata};
-use std::io::Read;
-use std::os::unix::fs::FileExt;
+use std::fs::File;
+use std::io::{self, Seek};
 use std::path::Path;
-use std::thread;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail};
-use sha2::{Digest, Sha256};
 use tickproof_core::Submission;
+use tickproof_publisher::TradeBatch;
+use tickproof_publisher::protocol::Rows;
 
+use super::frozen::Frozen;
+use super::names::Contents;
+use super::rest::is_at_rest;
 use super::stdin::Stdin;
 use crate::exit::{BadInput, UnendedLine, bad_input};
 use crate::progress;
-use crate::trade_file::{Compression, Format, Reader};
+use crate::trade_file::{Compression, Format, IsFinished, Reader};
 
-/// How long a file must have been left alone for its end to count as a line end.
-const REST: Duration = Duration::from_secs(1);
+const GROWING: &str = "it is being written; publish a growing file with --stream NAME --resume";
 
-/// What identifies a list of trades, however its file is named or spelled.
-#[derive(Default)]
-struct Contents {
-    rows: u64,
-    hash: Sha256,
-}
-
-impl Contents {
-    fn add(&mut self, trade: &Submission<'_>) {
-        self.rows += 1;
-        self.hash.update([trade.symbol.len() as u8, trade.reference.len() as u8, trade.side as u8]);
-        self.hash.update(trade.price.0.to_le_bytes());
-        self.hash.update(trade.qty.0.to_le_bytes());
-        self.hash.update(trade.symbol);
-        self.hash.update(trade.reference);
-    }
-
-    fn fingerprint(&self) -> String {
-        hex::encode(&self.hash.clone().finalize()[..16])
-    }
-}
+/// A file, and what it held when it was checked.
+type Checked = (Arc<Frozen>, Contents);
 
 pub struct Input {
     name: String,
     reader: Reader,
-    /// What a file held when it was checked.
-    checked: Option<Contents>,
-    read: Contents,
+    checked: Option<Checked>,
+    /// The first trade, if it has been looked at.
+    first: Option<Rows>,
+    has_begun: bool,
 }
 
 impl Input {
     /// `may_grow` says that a file may still be being written.
     pub fn open(path: &Path, format: &Format, may_grow: bool) -> Result<Self> {
-        let is_stdin = path == Path::new("-");
-        let name = if is_stdin { "standard input".into() } else { path.display().to_string() };
-        let metadata = if is_stdin { Stdin::metadata() } else { fs::metadata(path) };
-        let file = metadata.ok().filter(Metadata::is_file);
+        let name = if path == Path::new("-") { "standard input".into() } else { path.display().to_string() };
         let mut format = format.clone();
         format.compression = format.compression.or(Compression::of(path));
-        // A compressed text that was cut short does not unpack.
-        format.finished |= file.is_some() && !may_grow || format.compression.is_some();
-        let open = || File::open(path).map_err(bad_input);
-        let opened = match file {
-            _ if is_stdin => Reader::new(Stdin, &format).map(|reader| (None, reader)),
-            None => open().and_then(|pipe| Ok((None, Reader::new(pipe, &format)?))),
-            Some(file) => {
-                let _spinner = progress::checking();
-                // What is appended from now on is the next run's.
-                let checked = Reader::check(|| Ok(open()?.take(file.len())), &format, Contents::add);
-                let at_rest = if may_grow { Ok(()) } else { check_at_rest(path, &file) };
-                at_rest.and(checked).map(|(contents, reader)| (Some(contents), reader))
-            }
-        };
-        let (checked, reader) = opened.with_context(|| name.clone())?;
+        let (checked, reader) = Self::start(path, &format, may_grow).with_context(|| name.clone())?;
         if !reader.ignored().is_empty() {
             errln!("{name}: ignoring the columns {}", reader.ignored().join(", "));
         }
-        Ok(Self { name, reader, checked, read: Contents::default() })
+        Ok(Self { name, reader, checked, first: None, has_begun: false })
+    }
+
+    fn start(path: &Path, format: &Format, may_grow: bool) -> Result<(Option<Checked>, Reader)> {
+        let is_stdin = path == Path::new("-");
+        let mut file = if is_stdin { Stdin::file() } else { File::open(path) }.map_err(bad_input)?;
+        let before = file.metadata()?;
+        if !before.is_file() {
+            let never: IsFinished = Arc::new(|| false);
+            let reader =
+                if is_stdin { Reader::new(Stdin, format, &never) } else { Reader::new(file, format, &never) };
+            return Ok((None, reader?));
+        }
+        let (range, file) = (file.stream_position()?..before.len(), Arc::new(file));
+        let (frozen, rested) = (Frozen::new(file.clone(), range.clone()), Arc::new(OnceLock::new()));
+        let is_finished: IsFinished = {
+            let (file, rested) = (file.clone(), rested.clone());
+            Arc::new(move || !may_grow && *rested.get_or_init(|| is_at_rest(&file, &before)))
+        };
+        let _spinner = progress::checking();
+        if is_stdin {
+            // It is published like a pipe, but only as it is now.
+            io::copy(&mut frozen.read(), &mut io::sink()).map_err(bad_input)?;
+            return Ok((None, Reader::new(frozen.read(), format, &is_finished)?));
+        }
+        let checked = Reader::check(|| Ok(frozen.read()), format, &is_finished, Contents::add);
+        if !may_grow && file.metadata()?.len() != range.end {
+            bail!(BadInput(GROWING.into()));
+        }
+        if rested.get() == Some(&false) {
+            bail!(BadInput(format!(
+                "its last line has no end, and {GROWING}, or give --finished if that line is whole"
+            )));
+        }
+        let (mut contents, reader) = checked?;
+        contents.add_other(reader.title());
+        Ok((Some((frozen, contents)), reader))
     }
 
     /// Call it after the last trade.
@@ -84,43 +86,36 @@ impl Input {
         self.reader.unended().map_or(Ok(()), |line| Err(UnendedLine(line))).with_context(|| self.name.clone())
     }
 
-    /// How many trades a file has.
-    pub fn rows(&self) -> Option<u64> {
-        self.checked.as_ref().map(|contents| contents.rows)
+    /// What a file holds.
+    pub fn contents(&self) -> Option<&Contents> {
+        self.checked.as_ref().map(|(_, contents)| contents)
     }
 
-    /// A hash of a file's trades.
-    pub fn fingerprint(&self) -> Option<String> {
-        self.checked.as_ref().map(Contents::fingerprint)
+    /// Shows `wants_more` a file's trades from the first, apart from [`next`](Self::next).
+    pub fn scan(&self, mut wants_more: impl FnMut(&Submission<'_>) -> bool) -> Result<()> {
+        let Some((frozen, _)) = &self.checked else { return Ok(()) };
+        let mut scan = || {
+            let mut reader = self.reader.restart(frozen.read())?;
+            while reader.next()?.is_some_and(|trade| wants_more(&trade)) {}
+            anyhow::Ok(())
+        };
+        scan().with_context(|| self.name.clone())
+    }
+
+    /// The first trade, which [`next`](Self::next) will give again. Call it once at most, and before that.
+    pub fn peek(&mut self) -> Result<Option<Submission<'_>>> {
+        if let Some(trade) = self.reader.next().with_context(|| self.name.clone())? {
+            let mut batch = TradeBatch::default();
+            batch.push(&trade);
+            self.first = Some(batch.into_rows(1));
+        }
+        Ok(self.first.iter().flat_map(Rows::submissions).flatten().next())
     }
 
     pub fn next(&mut self) -> Result<Option<Submission<'_>>> {
-        let trade = self.reader.next().with_context(|| self.name.clone())?;
-        let Some(checked) = &self.checked else { return Ok(trade) };
-        let unchanged = match &trade {
-            Some(trade) => {
-                self.read.add(trade);
-                self.read.rows <= checked.rows
-            }
-            None => self.read.fingerprint() == checked.fingerprint(),
-        };
-        if !unchanged {
-            bail!("{} changed while it was being published", self.name);
+        match (std::mem::replace(&mut self.has_begun, true), &self.first) {
+            (false, Some(first)) => Ok(first.submissions().flatten().next()),
+            _ => self.reader.next().with_context(|| self.name.clone()),
         }
-        Ok(trade)
     }
-}
-
-/// Refuses a file that has grown since `before`. One that was just written, and ends within a line, gets a
-/// moment to show it.
-fn check_at_rest(path: &Path, before: &Metadata) -> Result<()> {
-    let mut last = [b'\n'];
-    File::open(path)?.read_at(&mut last, before.len().saturating_sub(1))?;
-    if !b"\r\n".contains(&last[0]) {
-        thread::sleep(REST.saturating_sub(before.modified()?.elapsed().unwrap_or(REST)));
-    }
-    if fs::metadata(path)?.len() != before.len() {
-        bail!(BadInput("it is being written; publish a growing file with --stream NAME --resume".into()));
-    }
-    Ok(())
 }

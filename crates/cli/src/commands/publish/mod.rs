@@ -4,25 +4,38 @@
 //! resuming needs no local record of what was sent, and it does not matter where a run was cut.
 
 mod ack_file;
+mod frozen;
 mod input;
+mod names;
 mod outbox;
+mod rest;
 mod stdin;
+mod stream;
 mod unfinished;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use tickproof_publisher::{Acks, Publisher, PublisherFile, Start};
+use anyhow::{Context, Result, anyhow, bail};
+use parking_lot::Mutex;
+use tickproof_publisher::protocol::ACKS_GONE;
+use tickproof_publisher::{Ack, Acks, PublishError, Published, Publisher, PublisherFile, Start};
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
 
 use self::ack_file::AckFile;
 use self::input::Input;
 use self::outbox::OtherRows;
+use self::stream::{Origin, Stream};
 use self::unfinished::Unfinished;
 use crate::exit::{BadInput, Interrupted, bad_input};
 use crate::trade_file::{Format, Writer};
 use crate::{output, progress, signals};
+
+/// How long a run that has been interrupted waits for its write to `--acks`, which a full pipe can hold up for ever.
+const LAST_WRITE: Duration = Duration::from_millis(500);
 
 /// Publish a CSV file of trades, in order and exactly once
 ///
@@ -43,9 +56,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     acks: Option<PathBuf>,
     /// Continue an interrupted run of the same command, without duplicates
-    #[arg(long)]
+    #[arg(long, overrides_with = "resume")]
     resume: bool,
-    /// The name by which --resume finds the run. Give one for a file that is still growing [default: a hash of the file's trades]
+    /// The name by which --resume finds the run. Give one for a file that is still growing [default: a hash of the file's rows]
     #[arg(long, value_name = "NAME")]
     stream: Option<String>,
     /// Publish nothing, and print the trades as they are understood
@@ -56,78 +69,67 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    match &args.to {
-        Some(to) if !args.dry_run => {
-            let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
-            let input = Input::open(&args.file, &args.format, args.stream.is_some())?;
-            let stream = stream_name(&args, &input)?;
-            let unfinished = Unfinished::new(to, &args.file);
-            if args.resume && args.stream.is_none() {
-                unfinished.check_unchanged(&stream)?;
-            }
-            let trades = publish(&args, &credentials, input, &stream, &unfinished)?;
-            errln!("published {}", progress::summary(trades, started.elapsed()));
-            Ok(())
-        }
-        _ => {
-            let mut input = Input::open(&args.file, &args.format, args.stream.is_some())?;
-            let mut out = Writer::new(output::Stdout)?;
-            while let Some(trade) = input.next()? {
-                out.write(&trade)?;
-            }
-            out.flush()?;
-            input.finish()
-        }
-    }
+    let may_grow = args.stream.as_ref().is_some_and(|name| !names::is_of_a_file(name));
+    let open_input = || Input::open(&args.file, &args.format, may_grow);
+    let Some(to) = args.to.as_ref().filter(|_| !args.dry_run) else { return print(open_input()?) };
+    let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
+    // It comes first, so that no run that is stopped leaves an earlier one's lines in it.
+    let ack_file = args.acks.as_ref().map(|path| AckFile::open(path, args.resume, &args.file)).transpose()?;
+    let (mut input, unfinished) = (open_input()?, Unfinished::new(to, &args.file));
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let survey = |names: &[String]| {
+        runtime
+            .block_on(patiently(&credentials, tickproof_publisher::survey(&credentials, names)))
+            .map_err(unstarted)
+    };
+    let stream = stream::choose(&args, &mut input, ack_file.as_ref(), unfinished.read(), survey)?;
+    let trades = runtime.block_on(publish(&args, &credentials, input, &stream, ack_file, &unfinished));
+    // A write to `--acks` may be stuck.
+    runtime.shutdown_background();
+    errln!("published {}", progress::summary(trades?, started.elapsed()));
+    Ok(())
 }
 
-/// A pipe's trades cannot be hashed in advance, so its acknowledgement file stands for it, if it has one.
-fn stream_name(args: &Args, input: &Input) -> Result<String> {
-    Ok(match (&args.stream, input.fingerprint(), &args.acks) {
-        (Some(name), ..) => name.clone(),
-        (None, Some(fingerprint), _) => format!("file-{fingerprint}"),
-        (None, None, Some(acks)) if acks.is_file() || !acks.exists() => {
-            format!("pipe-{}", unfinished::path_hash(acks))
-        }
-        _ if args.resume => {
-            bail!(BadInput("resuming a pipe needs the first run's --acks or --stream".into()))
-        }
-        _ => format!("pipe-{:016x}", rand::random::<u64>()),
-    })
+fn print(mut input: Input) -> Result<()> {
+    let mut out = Writer::new(output::Stdout)?;
+    while let Some(trade) = input.next()? {
+        out.write(&trade)?;
+    }
+    out.flush()?;
+    input.finish()
 }
 
 /// Returns how many rows this run added.
-#[tokio::main(flavor = "current_thread")]
 async fn publish(
     args: &Args,
     credentials: &PublisherFile,
     input: Input,
-    stream: &str,
+    stream: &Stream,
+    ack_file: Option<AckFile>,
     unfinished: &Unfinished,
 ) -> Result<u64> {
-    let mut ack_file =
-        args.acks.as_ref().map(|path| AckFile::open(path, args.resume, &args.file)).transpose()?;
-    let recorded = ack_file.as_ref().map(AckFile::rows);
-    let start = match args.resume {
-        true => Start::Resume { first_unseen_row: recorded.map_or(u64::MAX, |rows| rows + 1) },
-        false => Start::New,
-    };
-    unfinished.record(stream);
-    let (publisher, acks) = open(credentials, stream, start).await?;
-    let earlier = publisher.next_row() - 1;
-    if let Some(recorded) = recorded.filter(|recorded| *recorded > earlier) {
-        let problem = format!("--acks lists {recorded} rows, but the exchange has {earlier} of this run");
-        bail!(BadInput(format!("{problem}; the file or the feed is not the interrupted run's")));
+    let (publisher, acks) = open(credentials, stream, unfinished).await?;
+    let (mut published, earlier) = (publisher.published(), publisher.next_row() - 1);
+    match stream.origin {
+        Origin::Contents => published.vouch(),
+        Origin::UncleanContents => published.vouch_respelt(),
+        _ => {}
     }
+    ack_file.iter().try_for_each(|file| check_recorded(file, &published))?;
     if args.resume {
         errln!("resuming at row {}", earlier + 1);
     }
 
-    let stop = signals::stop()?;
-    let mut acknowledged = recorded.unwrap_or(earlier);
-    let bar = progress::acknowledged(acknowledged, input.rows());
-    let sending = async { Ok(outbox::send(input, publisher, args.rate, args.stream.is_none()).await) };
-    let receiving = receive(acks, &mut ack_file, |rows| {
+    let stop = signals::stop_or_exit()?;
+    let mut acknowledged = match stream.start {
+        Start::Resume { first_unseen_row } => earlier.min(first_unseen_row - 1),
+        Start::New => 0,
+    };
+    let bar = progress::acknowledged(acknowledged, input.contents().map(|contents| contents.rows));
+    let (ack_file, (compared, is_compared)) =
+        (ack_file.map(|file| Arc::new(Mutex::new(file))), oneshot::channel());
+    let sending = async { Ok(outbox::send(input, publisher, published, compared, args.rate).await) };
+    let receiving = receive(acks, is_compared, ack_file.as_ref(), |rows| {
         acknowledged = rows;
         bar.set_position(rows);
     });
@@ -137,35 +139,115 @@ async fn publish(
         () = stop => Err(Interrupted.into()),
     };
     drop(bar);
-    ack_file.as_mut().map(AckFile::sync).transpose()?;
+    let synced = ack_file
+        .as_ref()
+        .and_then(|file| file.try_lock_for(LAST_WRITE))
+        .map_or(Ok(()), |mut file| file.sync());
     if outcome.as_ref().is_err_and(|error| error.is::<OtherRows>()) {
         return outcome.map(|()| 0).map_err(bad_input);
     }
-    outcome.with_context(|| {
-        let named = args.stream.is_some() || args.acks.is_some() || stream.starts_with("file-");
-        let name = if named { String::new() } else { format!(" --stream {stream}") };
+    outcome.and(synced).with_context(|| {
+        let name = if stream.origin == Origin::Chance {
+            format!(" --stream {}", stream.name)
+        } else {
+            String::new()
+        };
         format!("stopped with {acknowledged} rows acknowledged (add --resume{name} to continue)")
     })?;
     unfinished.forget();
     Ok(acknowledged - earlier)
 }
 
-/// Says so if the exchange is slow to answer, since it may be waited for for minutes.
-async fn open(credentials: &PublisherFile, stream: &str, start: Start) -> Result<(Publisher, Acks)> {
-    let mut opening = std::pin::pin!(Publisher::open(credentials, stream, start));
-    if let Ok(opened) = tokio::time::timeout(Duration::from_secs(2), &mut opening).await {
-        return Ok(opened?);
-    }
-    errln!("waiting up to {} s for the exchange at {}", credentials.patience_s, credentials.nodes.join(", "));
-    Ok(opening.await?)
+async fn open(
+    credentials: &PublisherFile,
+    stream: &Stream,
+    unfinished: &Unfinished,
+) -> Result<(Publisher, Acks)> {
+    let Stream { name, start, origin } = stream;
+    unfinished.record(name, matches!(start, Start::New));
+    let opened = patiently(credentials, Publisher::open(credentials, name, *start)).await.map_err(
+        |error| match error {
+            PublishError::Refused(reason) if reason.ends_with(ACKS_GONE) => {
+                let name = if *origin == Origin::AckFile {
+                    format!(" and add --stream {name}")
+                } else {
+                    String::new()
+                };
+                anyhow!("{reason}; to publish the rest, leave out --acks{name}")
+            }
+            error => unstarted(error),
+        },
+    )?;
+    unfinished.record(name, false);
+    Ok(opened)
 }
 
-async fn receive(mut acks: Acks, file: &mut Option<AckFile>, mut reached: impl FnMut(u64)) -> Result<()> {
-    while let Some(ack) = acks.next().await? {
-        if let Some(file) = file {
-            file.append(&ack)?;
+fn unstarted(error: PublishError) -> anyhow::Error {
+    match error {
+        PublishError::Unavailable { .. } => {
+            anyhow!(error).context("this run published nothing (run it again as it is)")
+        }
+        _ => error.into(),
+    }
+}
+
+/// Refuses acknowledgements that are not of these rows.
+fn check_recorded(file: &AckFile, published: &Published) -> Result<()> {
+    let (recorded, earlier) = (file.rows(), published.rows());
+    let problem = match published.last_seen_seq() {
+        _ if recorded > earlier => {
+            format!("lists {recorded} rows, but the exchange has {earlier} of this run")
+        }
+        Some(seq) if recorded > 0 && seq != file.last_seq() => {
+            format!("has seq {} for row {recorded}, but the exchange has {seq}", file.last_seq())
+        }
+        _ => return Ok(()),
+    };
+    bail!(BadInput(format!(
+        "--acks {problem}; the file or the feed is not the interrupted run's. Give that run's own --acks, or for a \
+         new run leave out --resume"
+    )))
+}
+
+/// Says so if the exchange is slow to answer, since it may be waited for for minutes.
+async fn patiently<T>(credentials: &PublisherFile, asking: impl Future<Output = T>) -> T {
+    let mut asking = std::pin::pin!(asking);
+    if let Ok(answer) = tokio::time::timeout(Duration::from_secs(2), &mut asking).await {
+        return answer;
+    }
+    errln!("waiting up to {} s for the exchange at {}", credentials.patience_s, credentials.nodes.join(", "));
+    asking.await
+}
+
+/// Repeated acknowledgements are held back until the input has shown that their rows are its own.
+async fn receive(
+    mut acks: Acks,
+    mut is_compared: oneshot::Receiver<()>,
+    file: Option<&Arc<Mutex<AckFile>>>,
+    mut reached: impl FnMut(u64),
+) -> Result<()> {
+    let mut held = Vec::new();
+    let is_own = loop {
+        tokio::select! {
+            biased;
+            told = &mut is_compared => break told.is_ok(),
+            ack = acks.next() => held.extend(ack?),
+        }
+    };
+    let mut write = async |ack: Ack| {
+        if let Some(file) = file.cloned() {
+            tokio::task::spawn_blocking(move || file.lock().append(&ack)).await??;
         }
         reached(ack.end_row() - 1);
+        anyhow::Ok(())
+    };
+    if is_own {
+        for ack in held {
+            write(ack).await?;
+        }
+        while let Some(ack) = acks.next().await? {
+            write(ack).await?;
+        }
     }
     Ok(())
 }

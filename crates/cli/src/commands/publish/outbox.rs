@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::{Condvar, Mutex};
 use tickproof_publisher::{Mismatch, Published, Publisher, TradeBatch};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use super::input::Input;
 
@@ -56,21 +56,19 @@ struct State {
 }
 
 /// Sends the rows that the exchange lacks. If the input fails, the rows before that are sent first.
-/// `default_name` says that the user did not name the stream.
+/// `compared` is told once the input has shown all the `published` rows.
 pub async fn send(
     input: Input,
     mut publisher: Publisher,
+    published: Published,
+    compared: oneshot::Sender<()>,
     rate: Option<NonZeroU64>,
-    default_name: bool,
 ) -> Result<()> {
     let outbox = Arc::new(Outbox::default());
-    let (shared, mut published) = (outbox.clone(), publisher.published());
-    if default_name && input.fingerprint().is_some() {
-        published.vouch();
-    }
+    let shared = outbox.clone();
     // Never joined: it may be blocked on a pipe when the command ends.
     thread::spawn(move || {
-        let end = shared.fill(input, published, rate);
+        let end = shared.fill(input, published, compared, rate);
         shared.state.lock().end = Some(end);
         shared.filled.notify_one();
     });
@@ -92,12 +90,19 @@ pub async fn send(
 }
 
 impl Outbox {
-    fn fill(&self, mut input: Input, mut published: Published, rate: Option<NonZeroU64>) -> Result<()> {
+    fn fill(
+        &self,
+        mut input: Input,
+        mut published: Published,
+        compared: oneshot::Sender<()>,
+        rate: Option<NonZeroU64>,
+    ) -> Result<()> {
+        while let Err(mismatch) = published.finish() {
+            published.skips(&input.next()?.ok_or(OtherRows(mismatch))?).map_err(OtherRows)?;
+        }
+        compared.send(()).ok();
         let mut pace = rate.map(Pace::new);
         while let Some(trade) = input.next()? {
-            if published.skips(&trade).map_err(OtherRows)? {
-                continue;
-            }
             pace.iter_mut().for_each(Pace::wait);
             let mut state = self.state.lock();
             self.emptied.wait_while(&mut state, |state| state.batch.is_full());
@@ -106,7 +111,6 @@ impl Outbox {
                 self.filled.notify_one();
             }
         }
-        published.finish().map_err(OtherRows)?;
         input.finish()
     }
 }

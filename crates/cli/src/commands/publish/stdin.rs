@@ -1,6 +1,6 @@
 //! Standard input that waits for more, even if the program that opened it made it non-blocking.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 
@@ -9,8 +9,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 pub struct Stdin;
 
 impl Stdin {
-    pub fn metadata() -> io::Result<Metadata> {
-        File::from(io::stdin().as_fd().try_clone_to_owned()?).metadata()
+    pub fn file() -> io::Result<File> {
+        io::stdin().as_fd().try_clone_to_owned().map(File::from)
     }
 }
 

@@ -1,0 +1,127 @@
+//! Chooses the stream that a run writes, and where it starts. `--resume` skips rows, or starts at the first, only on
+//! evidence, and otherwise refuses with both ways on.
+
+use anyhow::{Result, bail};
+use tickproof_publisher::protocol::{Listed, Survey};
+use tickproof_publisher::{Lookalikes, Published, Start};
+
+use super::Args;
+use super::ack_file::AckFile;
+use super::input::Input;
+use super::names::{Contents, path_hash};
+use super::unfinished::Note;
+use crate::exit::BadInput;
+
+const AS_NEW: &str = "To publish all its rows as new trades, leave out --resume";
+
+pub struct Stream {
+    pub name: String,
+    pub origin: Origin,
+    pub start: Start,
+}
+
+/// Where a stream's name comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    User,
+    Contents,
+    /// The contents as they were read when symbols were not cleaned.
+    UncleanContents,
+    /// A pipe's trades cannot be hashed in advance, so its acknowledgement file stands for it.
+    AckFile,
+    Chance,
+}
+
+/// `survey` asks the exchange about some names, and is called only if the answer matters.
+pub fn choose(
+    args: &Args,
+    input: &mut Input,
+    acks: Option<&AckFile>,
+    note: Option<Note>,
+    survey: impl Fn(&[String]) -> Result<Survey>,
+) -> Result<Stream> {
+    let (mut name, mut origin) = match (&args.stream, input.contents(), acks.filter(|acks| acks.is_on_disk()))
+    {
+        (Some(name), ..) => (name.clone(), Origin::User),
+        (None, Some(contents), _) => (contents.name(), Origin::Contents),
+        (None, None, Some(acks)) => (format!("pipe-{}", path_hash(acks.path())), Origin::AckFile),
+        _ if args.resume => {
+            bail!(BadInput("resuming a pipe needs the first run's --acks file or --stream".into()))
+        }
+        _ => (format!("pipe-{:016x}", rand::random::<u64>()), Origin::Chance),
+    };
+    if !args.resume {
+        return Ok(Stream { name, origin, start: Start::New });
+    }
+    if let (Origin::Contents, Some(contents)) = (origin, input.contents()) {
+        (name, origin) = find_file(input, contents, note, &survey)?;
+    }
+    let listed = || anyhow::Ok(survey(&[])?.streams.into_iter().find(|stream| stream.name == name));
+    let first_unseen_row = match acks {
+        None => u64::MAX,
+        // What its reader has had is not known.
+        Some(acks) if !acks.is_on_disk() => listed()?.map_or(1, |stream| stream.first_kept_row),
+        Some(acks) => acks.rows() + 1,
+    };
+    // A run that emptied the file and never reached the exchange has left the name to the run before it.
+    if origin == Origin::AckFile
+        && acks.is_some_and(AckFile::was_empty)
+        && let Some(Listed { summary, .. }) = listed()?.filter(|stream| stream.summary.trail.is_some())
+        && input.peek()?.is_some_and(|first| Published::from(summary).skips(&first).is_err())
+    {
+        return Ok(Stream { name, origin, start: Start::New });
+    }
+    Ok(Stream { name, origin, start: Start::Resume { first_unseen_row } })
+}
+
+/// The stream of a file that has no `--stream`.
+fn find_file(
+    input: &Input,
+    contents: &Contents,
+    note: Option<Note>,
+    survey: impl Fn(&[String]) -> Result<Survey>,
+) -> Result<(String, Origin)> {
+    let mut own = vec![(contents.name(), Origin::Contents)];
+    own.extend(contents.unclean_name().map(|name| (name, Origin::UncleanContents)));
+    own.push((contents.plain_name(), Origin::Contents));
+    let names = own.iter().map(|(name, _)| name).chain(note.as_ref().map(|note| &note.stream));
+    let Survey { streams, used } = survey(&Vec::from_iter(names.cloned()))?;
+    let is_empty =
+        |name: &String| streams.iter().any(|stream| stream.name == *name && stream.summary.rows == 0);
+    let has_rows = |name: &String| used.contains(name) && !is_empty(name);
+
+    if let Some(Note { stream, .. }) = note.as_ref().filter(|note| has_rows(&note.stream)) {
+        let Some(at) = own.iter().position(|(name, _)| name == stream) else {
+            bail!(BadInput(format!(
+                "the interrupted run of this file read other trades, or had another name. {AS_NEW}. If the rows that \
+                 it published are unchanged, add --stream {stream}"
+            )));
+        };
+        own.rotate_left(at);
+    }
+    if let Some((name, origin)) = own.iter().find(|(name, _)| used.contains(name)) {
+        if has_rows(name) && note.is_some_and(|note| note.is_unstarted) {
+            bail!(BadInput(format!(
+                "the last run of this file never started, and an earlier one published the same trades. {AS_NEW}. \
+                 To continue the earlier run, add --stream {name}"
+            )));
+        }
+        return Ok((name.clone(), *origin));
+    }
+
+    let mut lookalikes = Lookalikes::new(&streams);
+    input.scan(|trade| lookalikes.add(trade))?;
+    let Some(alike) = lookalikes.finish() else { return Ok(own.swap_remove(0)) };
+    let (name, rows, shared) = (&alike.stream.name, alike.stream.summary.rows, alike.shared_rows);
+    bail!(BadInput(if alike.is_whole() {
+        format!(
+            "this file has not been published, but another run published its first {rows} rows, or rows just like \
+             them. {AS_NEW}. To go on after those rows, add --stream {name}"
+        )
+    } else {
+        format!(
+            "this file has not been published, but another run of {rows} rows began with its first {shared} or more. \
+             {AS_NEW}. To go on after that run, make the file begin with all of its rows, and add --stream {name}"
+        )
+    }))
+}

@@ -1,0 +1,78 @@
+//! Only whole lines that were checked become trades.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::process::Output;
+use std::time::{Duration, SystemTime};
+
+use flate2::write::GzEncoder;
+
+use super::check_feed;
+use crate::support::{Ledger, Network, command, tickproof};
+
+const CUT: &str = "symbol,price,qty\nTIN,1,2\nTIN,1,25";
+
+fn redirected(dir: &Path) -> Output {
+    command(dir, &["publish", "--dry-run", "-"])
+        .stdin(File::open(dir.join("day.csv")).unwrap())
+        .output()
+        .unwrap()
+}
+
+#[test]
+fn a_cut_line_that_was_packed_whole_is_held_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut packed = GzEncoder::new(Vec::new(), Default::default());
+    packed.write_all(CUT.as_bytes()).unwrap();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(&packed.finish().unwrap()).unwrap();
+    drop(writer);
+    let mut publish = command(dir.path(), &["publish", "--dry-run", "--compression", "gzip", "-"]);
+    let Output { status, stdout, .. } = publish.stdin(reader).output().unwrap();
+    assert_eq!((status.code(), &stdout[..]), (Some(3), &b"symbol,price,qty,side,ref\nTIN,1,2,,\n"[..]));
+}
+
+#[test]
+fn a_last_line_without_its_end_counts_only_once_its_writer_has_closed_the_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = File::create(dir.path().join("day.csv")).unwrap();
+    writer.write_all(CUT.as_bytes()).unwrap();
+    let by_path =
+        |flags: &[&str]| tickproof(dir.path(), &[&["publish", "--dry-run", "day.csv"], flags].concat());
+    let hour = Duration::from_secs(3600);
+    for changed in [SystemTime::now() - hour, SystemTime::now() + hour] {
+        writer.set_modified(changed).unwrap();
+        by_path(&[]).refuses("it is being written");
+        let Output { status, stdout, .. } = redirected(dir.path());
+        assert!(status.code() == Some(3) && stdout.ends_with(b"\nTIN,1,2,,\n"));
+    }
+    assert!(by_path(&["--finished"]).succeeds().stdout().ends_with("TIN,1,25,,\n"));
+    // Another test's child may hold the writer's descriptor for a moment, between its fork and its exec.
+    drop(writer);
+    crate::support::wait_until("the file is taken for finished", || redirected(dir.path()).status.success());
+    assert!(by_path(&[]).succeeds().stdout().ends_with("TIN,1,25,,\n"));
+}
+
+#[test]
+fn a_file_that_is_exported_again_during_its_run_gives_only_the_rows_that_were_checked() {
+    let network = Network::start(1);
+    let ledger = Ledger::new(network.dir(), 8000);
+    let (path, text) = (network.dir().join("trades.csv"), ledger.csv(8000));
+    // A full pipe holds the printing within the file's first block, however slow this test is.
+    let mut print = command(network.dir(), &["publish", "--dry-run", "trades.csv"]);
+    let mut print = print.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(print.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    fs::write(&path, text.replace("row", "cut")).unwrap();
+    let Output { status, stdout, .. } = print.wait_with_output().unwrap();
+    assert!(!status.success() && text[1..].starts_with(str::from_utf8(&stdout).unwrap()));
+
+    fs::write(&path, &text).unwrap();
+    let mut run = ledger.publish(&["--rate", "2000", "trades.csv"]);
+    ledger.wait_for_more();
+    fs::write(&path, "").unwrap();
+    run.exit_code();
+    fs::write(&path, &text).unwrap();
+    ledger.publish(&["--resume", "trades.csv"]).succeeds();
+    check_feed(&network, &ledger, 8000);
+}
