@@ -135,11 +135,12 @@ impl Clock {
             let (own_ns, asked) = (self.dialer.host.wall_ns(), Instant::now());
             let answer = peer.call(&(), READING_LIFE).await;
             let answered = Instant::now();
-            if let Ok(wall_ns) = answer
-                && answered - asked <= SLOWEST_READING
-            {
+            if let Ok(wall_ns) = answer {
+                self.dialer.round_trips.note(peer.id, asked, answered);
                 let reading = Reading { wall_ns, asked, answered, own_ns };
-                self.readings.lock().entry(peer.id).or_default().add(reading);
+                if reading.took() <= SLOWEST_READING {
+                    self.readings.lock().entry(peer.id).or_default().add(reading);
+                }
             }
             tokio::time::sleep(READ_EVERY.saturating_sub(answered - asked)).await;
         }

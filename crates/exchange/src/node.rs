@@ -119,9 +119,9 @@ impl Node {
             tokio::join!(spares, node.clock.keep_reading(), node.agreement.listen(&node.dialer));
         });
         let (node, seeds) = (shared.clone(), file.members.clone());
-        membership.spawn(
-            halt.clone().on_error(async move { node.consensus.run(replica, &seeds, options.vouch).await }),
-        );
+        membership.spawn(halt.clone().on_error(async move {
+            node.consensus.run(replica, &seeds, options.vouch, || node.clock.now().is_some()).await
+        }));
 
         let mut work = JoinSet::new();
         let (data_dir, retention) = (data_dir.clone(), file.retention_s.map(Duration::from_secs));

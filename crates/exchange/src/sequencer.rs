@@ -144,7 +144,7 @@ impl Tenure<'_> {
     async fn run(shared: &Shared) -> Result<Infallible, String> {
         let open = || shared.ledger.lock().open;
         exchange_time(shared, open().epoch)?;
-        let term = timeout(STUCK_TIME, shared.consensus.lead())
+        let term = timeout(STUCK_TIME + commit_time(shared), shared.consensus.lead())
             .await
             .map_err(|_| STUCK)?
             .map_err(|_| OUT_OF_TOUCH)?;
@@ -195,7 +195,7 @@ impl Tenure<'_> {
                 // A full draft has been proposed, and more may fit.
                 () = std::future::ready(()), if is_full => {}
                 () = pause(wake_ns.saturating_sub(now_ns), wake_ns == end_ns) => {
-                    if !tenure.in_flight.is_empty() && moved.elapsed() > STUCK_TIME {
+                    if !tenure.in_flight.is_empty() && moved.elapsed() > STUCK_TIME + commit_time(shared) {
                         return Err(STUCK.into());
                     }
                 }
@@ -288,8 +288,15 @@ async fn pause(ns: u64, exact: bool) {
 const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a majority";
 const STUCK: &str = "this node was elected, but what it proposes is not committed and signed in time";
 
+/// A commit waits for up to two writes, and slow disks are no reason to take no trades.
+fn commit_time(shared: &Shared) -> Duration {
+    2 * shared.consensus.write_time()
+}
+
 fn signing_keeps_up(shared: &Shared, open: Epoch) -> bool {
-    shared.feed.start_ns(open) < shared.feed.start_ns(*shared.outlet.signed().borrow()) + UNSIGNED_NS
+    // Signing takes two commits.
+    let allowed_ns = UNSIGNED_NS + 2 * commit_time(shared).as_nanos() as u64;
+    shared.feed.start_ns(open) < shared.feed.start_ns(*shared.outlet.signed().borrow()) + allowed_ns
 }
 
 /// The time, or why `open` cannot be worked on.

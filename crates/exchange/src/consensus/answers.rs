@@ -23,8 +23,8 @@ impl Consensus {
             Ok(postcard::to_stdvec(&answer)?.into())
         }
         match message {
-            Message::Standing => {
-                let position = self.keeper.lock().hand_back(from, self.log.admissions());
+            Message::Standing(boot) => {
+                let position = self.keeper.lock().hand_back(from, boot, self.log.admissions());
                 encoded((self.standing(), position))
             }
             Message::Introduce(members) => {
@@ -47,9 +47,15 @@ impl Consensus {
                 encoded(())
             }
             Message::KeepsUp => encoded(self.keeps_up.load(Ordering::Relaxed)),
-            Message::Vote(request) => encoded(self.raft_above(request.last_log_id)?.vote(request).await?),
+            Message::Vote(request) => {
+                let raft = self.raft_above(request.last_log_id)?;
+                self.admit_campaign(raft, false).await?;
+                encoded(raft.vote(request).await?)
+            }
             Message::PreVote(request) => {
-                encoded(self.raft_above(request.last_log_id)?.pre_vote(request).await?)
+                let raft = self.raft_above(request.last_log_id)?;
+                self.admit_campaign(raft, true).await?;
+                encoded(raft.pre_vote(request).await?)
             }
             Message::TakeOver(request) => {
                 encoded(self.raft_above(self.log.last())?.handle_transfer_leader(request).await?)

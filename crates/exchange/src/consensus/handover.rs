@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::local::{Consensus, MAX_LOG_BYTES};
 use super::machine::Raft;
 use super::messages::{Message, ask};
+use super::timing::Timing;
 use super::types::LogId;
 use crate::member::NodeId;
 use crate::peer::Service;
@@ -34,6 +35,11 @@ const SLOW_FOR: Duration = Duration::from_millis(500);
 /// Late commits may as well come of a load that no member could carry, so a node gives way for them only this often.
 const BLAME_LINK_EVERY: Duration = Duration::from_secs(60);
 
+/// After this much silence any follower has campaigned, and been answered.
+fn longest_silence() -> Duration {
+    3 * Timing::FARTHEST.lease()
+}
+
 /// How long one position in the log has trailed another.
 #[derive(Default)]
 struct Lag(VecDeque<(Option<LogId>, Instant)>);
@@ -54,7 +60,7 @@ impl Lag {
 
 impl Consensus {
     /// Watches how this node keeps up, and as leader acts on it. Never returns.
-    pub(super) async fn give_way_when_slow(&self, raft: &Raft) -> Result<()> {
+    pub(super) async fn give_way_when_slow(&self, raft: &Raft, has_time: impl Fn() -> bool) -> Result<()> {
         let asking = self.dialer.with_each(self.members(), Service::Consensus, |mut peer| async move {
             loop {
                 sleep(2 * LOOK_EVERY).await;
@@ -65,11 +71,11 @@ impl Consensus {
                 }
             }
         });
-        tokio::join!(asking, self.watch_own_pace(raft));
+        tokio::join!(asking, self.watch_own_pace(raft, has_time));
         Ok(())
     }
 
-    async fn watch_own_pace(&self, raft: &Raft) {
+    async fn watch_own_pace(&self, raft: &Raft, has_time: impl Fn() -> bool) {
         let (mut applying, mut committing) = (Lag::default(), Lag::default());
         let (mut alone_since, mut blamed_link) = (None, None::<Instant>);
         let slow = Duration::from_millis(SLOW_MS);
@@ -90,9 +96,11 @@ impl Consensus {
             // A log that is nearly full has been waiting for history to be stored.
             let disk = self.log.stopwatch.delay() >= slow || self.log.bytes() >= MAX_LOG_BYTES / 8 * 7;
             let own = disk.then_some("disk").or(signing).or((slept >= 3 * LOOK_EVERY).then_some("processor"));
+            let own = own.or((!has_time()).then_some("clock readings"));
             let keeps_up = own.is_none() && slept < 2 * LOOK_EVERY && *self.caught_up.borrow();
             self.keeps_up.store(keeps_up, Ordering::Relaxed);
-            let link = committing.observe(self.last(), committed) >= self.timing().allow(SLOW_MS, 3.0)
+            let usual = Timing::new(self.dialer.round_trips.usual(&self.members.borrow().voters));
+            let link = committing.observe(self.last(), committed) >= usual.allow(SLOW_MS, 3.0)
                 && blamed_link.is_none_or(|at| at.elapsed() >= BLAME_LINK_EVERY);
 
             let cause = own.or(link.then_some("link")).filter(|_| raft.is_leader());
@@ -104,7 +112,7 @@ impl Consensus {
                 // A successor must first have the whole log, and over a slow link that takes too long.
                 if own.is_none() || !self.hand_over().await {
                     blamed_link = own.map_or(Some(Instant::now()), |_| blamed_link);
-                    self.fall_silent().await;
+                    self.fall_silent(longest_silence()).await;
                 }
                 self.giving_way.send_replace(false);
                 alone_since = None;
@@ -117,14 +125,21 @@ impl Consensus {
     /// Never returns.
     pub(super) async fn give_way_without_a_majority(&self, raft: &Raft) -> Result<()> {
         // Counted in looks, since a pause of this node says nothing of the others.
-        let (lease, mut looks) = (self.timing().lease(), 0);
+        let (mut looks, mut silence) = (0, Duration::ZERO);
         loop {
             sleep(LOOK_EVERY).await;
+            let lease = self.timing().lease();
             let answered = raft.metrics().borrow_watched().last_quorum_acked;
             let is_followed = answered.is_some_and(|at| openraft::Instant::elapsed(&*at) < lease);
             looks = if raft.is_leader() && !is_followed { looks + 1 } else { 0 };
-            if looks * LOOK_EVERY >= 4 * lease {
-                self.fall_silent().await;
+            // Followers store a new leader's vote before they answer it.
+            let patience = 4 * lease + 2 * self.log.stopwatch.vote_time();
+            if looks == 0 {
+                silence = Duration::ZERO;
+            } else if looks * LOOK_EVERY >= patience {
+                // A majority may be about to return. But the others may also be more patient than this node.
+                silence = (2 * silence).max(4 * lease).min(longest_silence());
+                self.fall_silent(silence).await;
                 looks = 0;
             }
         }
@@ -154,10 +169,10 @@ impl Consensus {
         self.successor_within(self.timing().allow(500, 3.0)).await
     }
 
-    /// Acts dead for as long as an election takes.
-    async fn fall_silent(&self) {
+    /// Acts dead until another leads, or for `limit`.
+    async fn fall_silent(&self, limit: Duration) {
         self.brakes.silent.send_replace(true);
-        self.successor_within(4 * self.timing().lease()).await;
+        self.successor_within(limit).await;
         self.brakes.silent.send_replace(false);
     }
 

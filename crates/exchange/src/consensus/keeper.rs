@@ -1,7 +1,7 @@
 //! Keeps, in memory, the positions that other members left when they stopped.
 //!
-//! A position is a floor only for the very next run that takes part. So it is handed out once, and is void as soon
-//! as that node may have been let in another way.
+//! A position is a floor only for the very next run that takes part. So it is handed only to the first run that asks,
+//! however often, and is void as soon as that node may have been let in another way.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,15 @@ use crate::member::NodeId;
 pub(super) struct Keeper {
     boot: u64,
     surveys: BTreeMap<NodeId, u64>,
-    kept: BTreeMap<NodeId, (Ticket, Position)>,
+    kept: BTreeMap<NodeId, Kept>,
+}
+
+struct Kept {
+    position: Position,
+    /// What the node's ticket must still be.
+    ticket: Ticket,
+    /// The run that has asked for it.
+    owner: Option<u64>,
 }
 
 impl Keeper {
@@ -25,14 +33,22 @@ impl Keeper {
 
     /// The request may come late, after the node's next run has begun. Its ticket then shows that.
     pub(super) fn keep(&mut self, node: NodeId, ticket: Ticket, position: Position) {
-        self.kept.insert(node, (ticket, position));
+        self.kept.insert(node, Kept { position, ticket, owner: None });
     }
 
-    /// Notes that `node` is surveying, and gives it its position if that still holds.
-    pub(super) fn hand_back(&mut self, node: NodeId, admissions: u64) -> Option<Position> {
+    /// Notes that run `boot` of `node` is surveying, and gives it its position if that still holds. A run that does not
+    /// say which it is gets it once.
+    pub(super) fn hand_back(&mut self, node: NodeId, boot: Option<u64>, admissions: u64) -> Option<Position> {
         let present = self.ticket(node, admissions);
         *self.surveys.entry(node).or_default() += 1;
-        self.kept.remove(&node).filter(|(ticket, _)| *ticket == present).map(|(_, position)| position)
+        let holds =
+            |kept: &Kept| kept.ticket == present && kept.owner.is_none_or(|owner| Some(owner) == boot);
+        let Kept { position, .. } = self.kept.remove(&node).filter(holds)?;
+        if boot.is_some() {
+            let ticket = self.ticket(node, admissions);
+            self.kept.insert(node, Kept { position: position.clone(), ticket, owner: boot });
+        }
+        Some(position)
     }
 }
 
@@ -42,23 +58,35 @@ mod tests {
     use crate::consensus::messages::Floor;
 
     #[test]
-    fn a_position_is_handed_back_once_and_only_if_nothing_can_have_overtaken_it() {
+    fn a_position_is_handed_to_one_run_and_only_if_nothing_can_have_overtaken_it() {
         let position = Position { boot: 7, floor: Floor { ballot: None, last: None }, keepers: vec![0] };
         let mut keeper = Keeper::new(1);
         keeper.keep(2, keeper.ticket(2, 0), position.clone());
-        assert_eq!(keeper.hand_back(1, 0), None, "another node");
-        assert_eq!([(); 2].map(|()| keeper.hand_back(2, 0)), [Some(position.clone()), None]);
+        assert_eq!(keeper.hand_back(1, Some(8), 0), None, "another node");
+        assert_eq!(
+            [8, 8, 9, 8].map(|run| keeper.hand_back(2, Some(run), 0).is_some()),
+            [true, true, false, false]
+        );
 
         keeper.keep(2, keeper.ticket(2, 0), position.clone());
-        assert_eq!(keeper.hand_back(2, 1), None, "a boot id was logged");
+        assert_eq!([(); 2].map(|()| keeper.hand_back(2, None, 0)), [Some(position.clone()), None]);
+
+        keeper.keep(2, keeper.ticket(2, 0), position.clone());
+        assert_eq!(
+            [0, 1].map(|admissions| keeper.hand_back(2, Some(8), admissions).is_some()),
+            [true, false]
+        );
+
+        keeper.keep(2, keeper.ticket(2, 0), position.clone());
+        assert_eq!(keeper.hand_back(2, Some(8), 1), None, "a boot id was logged");
 
         let late = keeper.ticket(2, 1);
-        keeper.hand_back(2, 1);
+        keeper.hand_back(2, Some(8), 1);
         keeper.keep(2, late, position.clone());
-        assert_eq!(keeper.hand_back(2, 1), None, "the next run had asked already");
+        assert_eq!(keeper.hand_back(2, Some(8), 1), None, "the next run had asked already");
 
         let mut restarted = Keeper::new(2);
         restarted.keep(2, Keeper::new(1).ticket(2, 0), position);
-        assert_eq!(restarted.hand_back(2, 0), None, "the keeper has forgotten who asked");
+        assert_eq!(restarted.hand_back(2, Some(8), 0), None, "the keeper has forgotten who asked");
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -46,7 +46,6 @@ pub(crate) struct Consensus {
     pub(super) snapshots: Snapshots,
     /// Set once the floor is known.
     pub(super) raft: OnceLock<Raft>,
-    pub(super) timing: OnceLock<Timing>,
     /// The floor's log position, until the log has reached it.
     pub(super) floor: Mutex<Option<LogId>>,
     waiting: Mutex<Option<String>>,
@@ -89,7 +88,6 @@ impl Consensus {
             log,
             snapshots,
             raft: OnceLock::new(),
-            timing: OnceLock::new(),
             floor: Mutex::default(),
             waiting: Mutex::new(Some("starting".into())),
             introduced: Mutex::default(),
@@ -105,10 +103,10 @@ impl Consensus {
     }
 
     pub(super) fn timing(&self) -> Timing {
-        self.timing.get().copied().unwrap_or_default()
+        Timing::new(self.dialer.round_trips.present(&self.members.borrow().voters))
     }
 
-    /// Whether a leader has been in touch so lately that none other can have been elected.
+    /// Whether a leader has been in touch so lately that this node would help elect no other.
     pub(super) fn hears_leader(&self, raft: &Raft) -> bool {
         let contact = raft.metrics().borrow_watched().last_leader_contact;
         contact.is_some_and(|at| openraft::Instant::elapsed(&*at) < self.timing().lease())
@@ -191,6 +189,11 @@ impl Consensus {
 
     pub(crate) fn log_bytes(&self) -> usize {
         self.log.bytes()
+    }
+
+    /// What the log's last write took.
+    pub(crate) fn write_time(&self) -> Duration {
+        self.log.stopwatch.write_time()
     }
 
     /// Writes to the log that were slow enough to make results late.

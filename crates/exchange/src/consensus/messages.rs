@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::types::{Ballot, LogId, SnapshotMeta, Types, Vote};
 use crate::member::{Member, Members, NodeId};
@@ -15,6 +15,9 @@ use crate::peer::Peer;
 
 /// How long a member has to answer a question that needs no disk.
 pub(super) const ANSWER_TIME: Duration = Duration::from_millis(500);
+
+/// The same for a vote or a commit, which may wait for several writes to slow disks.
+pub(super) const DISK_TIME: Duration = Duration::from_secs(10);
 
 /// A request. Its answer is the type named here, in postcard.
 #[derive(Serialize, Deserialize)]
@@ -27,8 +30,8 @@ pub(crate) enum Message {
     Snapshot(Vote, SnapshotMeta, Bytes),
     /// `TransferLeaderResponse`.
     TakeOver(TransferLeaderRequest<Types>),
-    /// [`Standing`], and any [`Position`] that the asker has left here, which is then forgotten.
-    Standing,
+    /// [`Standing`], and any [`Position`] that the asker has left here, which then belongs to the run with this boot id.
+    Standing(#[serde(deserialize_with = "if_sent")] Option<u64>),
     /// [`LogId`]: where the leader committed this boot id.
     Boot(u64),
     /// Nothing. Tells a recovering node where the members are.
@@ -37,8 +40,13 @@ pub(crate) enum Message {
     Ticket(Members),
     /// Nothing. Leaves a stopping node's position.
     Keep(Ticket, Position),
-    /// `bool`: whether the member's disk and signing keep up.
+    /// `bool`: whether the member has the time, and its disk and signing keep up.
     KeepsUp,
+}
+
+/// A message's last field, which members of the release before neither send nor read.
+fn if_sent<'a, D: Deserializer<'a>>(field: D) -> Result<Option<u64>, D::Error> {
+    Ok(Option::deserialize(field).unwrap_or_default())
 }
 
 pub(super) async fn ask<T: DeserializeOwned>(
@@ -91,4 +99,17 @@ pub(crate) struct Ticket {
     pub(super) surveys: u64,
     /// How many boot ids, memberships and snapshots its log has taken.
     pub(super) admissions: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standing_is_asked_for_with_or_without_a_boot_id() {
+        let sent = postcard::to_stdvec(&Message::Standing(Some(7))).unwrap();
+        assert!(matches!(postcard::from_bytes(&sent), Ok(Message::Standing(Some(7)))));
+        assert_eq!(sent[0], 4, "all that the release before sends and reads");
+        assert!(matches!(postcard::from_bytes(&[4]), Ok(Message::Standing(None))));
+    }
 }

@@ -1,6 +1,7 @@
 //! openraft's way to the other members.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{self, BoxFuture};
@@ -15,11 +16,14 @@ use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
-use super::messages::{Message, ask};
+use super::messages::{DISK_TIME, Message, ask};
 use super::replication::{self, Append, Brakes, time_for};
 use super::types::{Snapshot, Types, Vote};
 use crate::member::{Member, NodeId};
 use crate::peer::{Dialer, Peer, Service};
+
+/// What a snapshot is given once its last byte is sent, to leave the socket's buffer and to be stored.
+const INSTALL_TIME: Duration = Duration::from_secs(30);
 
 pub(super) struct Network {
     pub(super) dialer: Dialer,
@@ -31,6 +35,7 @@ pub(super) struct Client {
     calls: Peer,
     entries: Peer,
     brakes: Arc<Brakes>,
+    misses: u32,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -39,7 +44,7 @@ impl RaftNetworkFactory<Types> for Network {
     async fn new_client(&mut self, target: NodeId, member: &Member) -> Client {
         let [calls, entries] =
             [Service::Consensus, Service::Entries].map(|it| self.dialer.peer(target, member, it));
-        Client { calls, entries, brakes: self.brakes.clone() }
+        Client { calls, entries, brakes: self.brakes.clone(), misses: 0 }
     }
 }
 
@@ -50,9 +55,9 @@ fn unreachable(error: impl std::fmt::Display) -> Unreachable<Types> {
 async fn rpc<T: DeserializeOwned>(
     peer: &mut Peer,
     message: Message,
-    bytes: usize,
+    limit: Duration,
 ) -> Result<T, Unreachable<Types>> {
-    ask(peer, message, time_for(bytes)).await.map_err(unreachable)
+    ask(peer, message, limit).await.map_err(unreachable)
 }
 
 type Rpc<T> = Result<T, RPCError<Types>>;
@@ -76,8 +81,8 @@ impl RaftNetworkV2<Types> for Client {
         let (answer, mut answers) = mpsc::unbounded_channel();
         let session = async move {
             let pass_on = |result| _ = answer.send(Ok(result));
-            if let Err(error) = replication::stream(&mut self.entries, &self.brakes, requests, pass_on).await
-            {
+            let Self { entries, brakes, misses, .. } = self;
+            if let Err(error) = replication::stream(entries, brakes, misses, requests, pass_on).await {
                 answer.send(Err(unreachable(error).into())).ok();
             }
         };
@@ -88,11 +93,11 @@ impl RaftNetworkV2<Types> for Client {
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
-        Ok(rpc(&mut self.calls, Message::Vote(request), 0).await?)
+        Ok(rpc(&mut self.calls, Message::Vote(request), DISK_TIME).await?)
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Rpc<VoteResponse<Types>> {
-        Ok(rpc(&mut self.calls, Message::PreVote(request), 0).await?)
+        Ok(rpc(&mut self.calls, Message::PreVote(request), DISK_TIME).await?)
     }
 
     async fn transfer_leader(
@@ -100,7 +105,7 @@ impl RaftNetworkV2<Types> for Client {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Rpc<TransferLeaderResponse<Types>> {
-        Ok(rpc(&mut self.calls, Message::TakeOver(request), 0).await?)
+        Ok(rpc(&mut self.calls, Message::TakeOver(request), DISK_TIME).await?)
     }
 
     async fn full_snapshot(
@@ -110,9 +115,9 @@ impl RaftNetworkV2<Types> for Client {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let bytes = snapshot.len();
+        let limit = INSTALL_TIME + time_for(snapshot.len());
         tokio::select! {
-            answer = rpc(&mut self.calls, Message::Snapshot(vote, meta, snapshot), bytes) => Ok(answer?),
+            answer = rpc(&mut self.calls, Message::Snapshot(vote, meta, snapshot), limit) => Ok(answer?),
             closed = cancel => Err(closed.into()),
         }
     }

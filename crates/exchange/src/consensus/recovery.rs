@@ -7,10 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
+use anyhow::{Result, ensure};
+use futures_util::StreamExt;
+use futures_util::future::{join_all, ready, try_join_all};
+use futures_util::stream::FuturesUnordered;
 
 use super::local::Consensus;
-use super::messages::{ANSWER_TIME, Floor, Message, Position, Standing, Ticket, ask};
+use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Ticket, ask};
 use super::types::LogId;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Peer;
@@ -20,6 +23,10 @@ const RETRY: Duration = Duration::from_millis(50);
 
 /// A node that was vouched for still gives the others this long to answer.
 const VOUCH_GRACE: Duration = Duration::from_secs(3);
+
+/// How long a stopping node waits for each answer of those who are to keep its position. A member that has died costs
+/// nothing, unless it is needed.
+const LEAVING_TIME: Duration = Duration::from_secs(3);
 
 /// The standings heard in one round, this node's among them.
 type Round = BTreeMap<NodeId, Standing>;
@@ -104,8 +111,9 @@ impl<'a> Survey<'a> {
     /// Runs one more round.
     pub(super) async fn next_round(&mut self) -> Result<Floor, String> {
         self.consensus.meet(&mut self.peers, &self.consensus.introduced.lock());
+        let boot = self.consensus.boot;
         let answers = join_all(self.peers.iter_mut().map(|(&id, peer)| async move {
-            ask(peer, Message::Standing, ANSWER_TIME).await.ok().map(|answer| (id, answer))
+            ask(peer, Message::Standing(Some(boot)), ANSWER_TIME).await.ok().map(|answer| (id, answer))
         }));
         let mut round = Round::new();
         for (id, (standing, position)) in answers.await.into_iter().flatten() {
@@ -145,21 +153,6 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// The round trip to the farthest member that answers: the least of a few, since queues pass.
-    pub(super) async fn round_trip(&mut self) -> Duration {
-        let answering = self.peers.values_mut().filter(|peer| self.round.contains_key(&peer.id));
-        let trips = join_all(answering.map(|peer| async {
-            let mut least = None::<Duration>;
-            for _ in 0..3 {
-                let asked = Instant::now();
-                ask::<bool>(peer, Message::KeepsUp, ANSWER_TIME).await.ok()?;
-                least = Some(least.unwrap_or(Duration::MAX).min(asked.elapsed()));
-            }
-            least
-        }));
-        trips.await.into_iter().flatten().max().unwrap_or_default()
-    }
-
     /// Where this node stood when it last stopped, once all who kept that have handed it back.
     fn left_position(&self) -> Option<Floor> {
         let is_whole =
@@ -173,7 +166,7 @@ impl<'a> Survey<'a> {
         let leaders = self.round.iter().filter(|(_, standing)| standing.leading);
         let (leader, _) = leaders.max_by_key(|(_, standing)| standing.ballot)?;
         let message = Message::Boot(self.consensus.boot);
-        let entry: LogId = ask(self.peers.get_mut(leader)?, message, ANSWER_TIME).await.ok()?;
+        let entry: LogId = ask(self.peers.get_mut(leader)?, message, DISK_TIME).await.ok()?;
         Some(Floor { ballot: Some(entry.leader_id), last: Some(entry) })
     }
 }
@@ -184,31 +177,38 @@ impl Consensus {
     /// They are one fewer than a majority, so each majority without this node has one of them in it. That one voids
     /// the position if a later run is let in by a boot id, or if the members change.
     pub(crate) async fn leave_position(&self) {
-        let Standing { boot, ballot, last, members, .. } = self.standing();
-        // A node that has not caught up does not know all that it once promised.
-        let is_logged = self.log.membership().is_none_or(|logged| Members::from(&logged) == members);
-        if !*self.caught_up.borrow()
-            || !is_logged
-            || !self.is_settled()
-            || members.voters.len().is_multiple_of(2)
-        {
-            return;
+        if let Err(reason) = self.try_to_leave_position().await {
+            tracing::warn!(
+                "{reason:#}, so its next start waits for every member, unless a majority is running without it"
+            );
         }
+    }
+
+    async fn try_to_leave_position(&self) -> Result<()> {
+        let Standing { boot, ballot, last, members, .. } = self.standing();
         let (mut peers, needed) = (BTreeMap::new(), members.voters.len() / 2);
+        if members.addresses.len() == 1 {
+            return Ok(());
+        }
+        // A node that has not caught up does not know all that it once promised.
+        ensure!(*self.caught_up.borrow(), "this node stops before it has caught up");
+        let is_logged = self.log.membership().is_none_or(|logged| Members::from(&logged) == members);
+        ensure!(is_logged && self.is_settled(), "this node stops while a member is being replaced");
+        ensure!(!members.voters.len().is_multiple_of(2), "this node is one of an even number");
         self.meet(&mut peers, &members.addresses);
-        let tickets = join_all(peers.into_values().map(|mut peer| async {
-            let ticket = ask::<Ticket>(&mut peer, Message::Ticket(members.clone()), ANSWER_TIME).await;
+        let tickets = FuturesUnordered::from_iter(peers.into_values().map(|mut peer| async {
+            let ticket = ask::<Ticket>(&mut peer, Message::Ticket(members.clone()), LEAVING_TIME).await;
             Some((peer, ticket.ok()?))
         }));
-        let mut keepers: Vec<_> = tickets.await.into_iter().flatten().take(needed).collect();
-        if keepers.len() == needed {
-            let (floor, ids) = (Floor { ballot, last }, keepers.iter().map(|(peer, _)| peer.id).collect());
-            let position = Position { boot, floor, keepers: ids };
-            let keep = keepers
-                .iter_mut()
-                .map(|(peer, ticket)| ask::<()>(peer, Message::Keep(*ticket, position.clone()), ANSWER_TIME));
-            join_all(keep).await;
-        }
+        let mut keepers: Vec<_> = tickets.filter_map(ready).take(needed).collect().await;
+        ensure!(keepers.len() == needed, "too few members are up to note where this node stopped");
+        let (floor, ids) = (Floor { ballot, last }, keepers.iter().map(|(peer, _)| peer.id).collect());
+        let position = Position { boot, floor, keepers: ids };
+        let keep = keepers
+            .iter_mut()
+            .map(|(peer, ticket)| ask::<()>(peer, Message::Keep(*ticket, position.clone()), LEAVING_TIME));
+        ensure!(try_join_all(keep).await.is_ok(), "a member may not have noted where this node stopped");
+        Ok(())
     }
 }
 

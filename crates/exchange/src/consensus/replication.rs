@@ -1,7 +1,7 @@
 //! Streams entries to one follower, without waiting for the answer to each request.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
@@ -19,10 +19,13 @@ use crate::peer::{MAX_MESSAGE_BYTES, Peer};
 /// with a backlog or a slow fsync would never finish one.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The slowest link that replication waits for, on top of [`PATIENCE`].
+/// The slowest link that the first try at a request waits for, on top of [`PATIENCE`].
 const SLOWEST_BYTES_PER_MS: usize = 1000;
 
-/// How long a request of this size may take.
+/// How often that time doubles for a follower whose answers miss it.
+const DOUBLINGS: u32 = 5;
+
+/// How long a request of this size may take at first.
 pub(super) fn time_for(bytes: usize) -> Duration {
     PATIENCE + Duration::from_millis((bytes / SLOWEST_BYTES_PER_MS) as u64)
 }
@@ -84,9 +87,13 @@ pub(super) struct Brakes {
 }
 
 /// Sends `requests`, and passes on their answers until one is a refusal. The connection is kept only if all matched.
+///
+/// `misses` counts the answers that came too late, less the prompt ones since. A sender cannot see what is still on its way, so
+/// each doubles the time for the next, until the follower's line and disk can meet it.
 pub(super) async fn stream(
     peer: &mut Peer,
     brakes: &Brakes,
+    misses: &mut u32,
     mut requests: impl Stream<Item = Append> + Unpin,
     answer: impl Fn(AppendResult<Types>),
 ) -> io::Result<()> {
@@ -106,13 +113,23 @@ pub(super) async fn stream(
         };
         let receive = async {
             while let Some((first, bytes)) = unanswered.recv().await {
-                let appended: Appended = tokio::select! {
+                let (began, limit) = (Instant::now(), time_for(bytes));
+                let appended = tokio::select! {
                     biased;
                     _ = dropped_before.wait_for(|before| first < *before) => {
                         return Err(io::Error::other("the follower is too far behind"));
                     }
-                    appended = timeout(time_for(bytes), incoming.receive()) => appended??,
+                    appended = timeout(limit * (1 << *misses), incoming.receive::<Appended>()) => appended,
                 };
+                // A line that is cut is not slow, and is best tried afresh.
+                if appended.is_err() {
+                    *misses =
+                        if peer.was_heard_since(began + limit / 2) { DOUBLINGS.min(*misses + 1) } else { 0 };
+                }
+                let appended = appended??;
+                if began.elapsed() < limit {
+                    *misses = misses.saturating_sub(1);
+                }
                 let is_match = matches!(appended, Appended::Matched(_));
                 answer(appended.into());
                 if !is_match {

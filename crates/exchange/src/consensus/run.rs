@@ -15,7 +15,7 @@ use super::machine::{self, Machine, Raft};
 use super::network::Network;
 use super::recovery::Survey;
 use super::timing::Timing;
-use super::types::Vote;
+use super::types::{LogId, Vote};
 use crate::member::{Member, Members, NodeId};
 use crate::replica::Replica;
 
@@ -29,6 +29,7 @@ impl Consensus {
         replica: Replica,
         seeds: &BTreeMap<NodeId, Member>,
         vouched: bool,
+        has_time: impl Fn() -> bool,
     ) -> Result<()> {
         let mut survey = Survey::new(self, seeds);
         let floor = survey.first_floor(vouched).await;
@@ -39,8 +40,7 @@ impl Consensus {
 
         let (page_end, page_ends) = watch::channel(None);
         let machine = Machine::new(replica, self.snapshots.clone(), page_end);
-        let timing = Timing::new(survey.round_trip().await);
-        let config = Arc::new(self.timing.get_or_init(|| timing).raft_config()?);
+        let config = Arc::new(Timing::raft_config()?);
         let network = Network { dialer: self.dialer.clone(), brakes: self.brakes.clone() };
         let raft = Raft::new(self.id, config, network, self.log.clone(), machine).await?;
         let raft = self.raft.get_or_init(|| raft);
@@ -48,7 +48,7 @@ impl Consensus {
             self.catch_up(raft, survey),
             self.follow_roles(raft),
             self.introduce_members(raft),
-            self.give_way_when_slow(raft),
+            self.give_way_when_slow(raft, has_time),
             self.give_way_without_a_majority(raft),
             machine::compact(raft, &self.log, &self.snapshots, &self.brakes, page_ends),
         )?;
@@ -72,7 +72,10 @@ impl Consensus {
             self.log.declare_whole().await?;
         }
         let reached = self.floor.lock().take();
-        raft.runtime_config().elect(true);
+        tokio::try_join!(self.campaign(raft), self.apply_floor(raft, reached)).map(drop)
+    }
+
+    async fn apply_floor(&self, raft: &Raft, reached: Option<LogId>) -> Result<()> {
         self.wait_because(Some("waiting for a leader to say what is committed".into()));
         raft.wait(None).metrics(|metrics| metrics.last_applied >= reached, "the floor is applied").await?;
         self.wait_because(None);

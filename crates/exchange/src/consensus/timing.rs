@@ -1,4 +1,4 @@
-//! Raft's settings, whose timeouts follow the distance between the members.
+//! Raft's settings, and the timeouts that follow the distance between the members.
 
 use std::time::Duration;
 
@@ -6,13 +6,16 @@ use anyhow::Result;
 use openraft::{Config, SnapshotPolicy};
 
 /// A longer round trip is taken for a passing queue. Members so far apart could not agree on the time either.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(250);
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(300);
 
-/// Holds the round trip to the farthest member, as measured at the start.
-#[derive(Clone, Copy, Default)]
+/// Holds the round trip to the farthest member.
+#[derive(Clone, Copy)]
 pub(super) struct Timing(Duration);
 
 impl Timing {
+    /// What suits any members.
+    pub(super) const FARTHEST: Self = Self(LONGEST_ROUND_TRIP);
+
     pub(super) fn new(round_trip: Duration) -> Self {
         Self(round_trip.min(LONGEST_ROUND_TRIP))
     }
@@ -27,16 +30,24 @@ impl Timing {
         self.allow(150, 2.0)
     }
 
-    pub(super) fn raft_config(self) -> Result<Config> {
-        let lease_ms = self.lease().as_millis() as u64;
+    fn shortest_election_timeout(self) -> Duration {
+        self.allow(100, 1.5)
+    }
+
+    /// A follower campaigns after the lease and then this: at least 250 ms of silence. That outlasts one TCP
+    /// retransmission, which takes 200 ms and a round trip. It is new each time.
+    pub(super) fn election_timeout(self) -> Duration {
+        rand::random_range(self.shortest_election_timeout()..self.lease())
+    }
+
+    pub(super) fn raft_config() -> Result<Config> {
         let config = Config {
-            // A follower campaigns after the lease, which is the maximum, and then a timeout: at least 250 ms of
-            // silence. That outlasts one TCP retransmission, which takes 200 ms and a round trip.
             heartbeat_interval: 30,
-            election_timeout_min: self.allow(100, 1.5).as_millis() as u64,
-            election_timeout_max: lease_ms,
+            election_timeout_min: Self::FARTHEST.shortest_election_timeout().as_millis() as u64,
+            // A leader refuses writes once no majority has answered for this long.
+            election_timeout_max: Self::FARTHEST.lease().as_millis() as u64,
             enable_pre_vote: Some(true),
-            // Elections wait for the floor.
+            // `campaign` starts elections.
             enable_elect: false,
             enable_leader_restore: Some(false),
             // A follower may come back with less than it had; `recovery` makes that safe.

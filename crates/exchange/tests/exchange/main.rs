@@ -5,6 +5,7 @@ mod backups;
 mod clocks;
 mod cluster;
 mod disks;
+mod distance;
 mod failover;
 mod gaps;
 mod machine;

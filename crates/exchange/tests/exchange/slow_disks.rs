@@ -1,6 +1,7 @@
 //! Disks that stop for a while, as behind another program's writes.
 
 use std::thread;
+use std::time::Duration;
 
 use crate::cluster::{Cluster, QUIET};
 use crate::machine::Disk;
@@ -50,4 +51,31 @@ fn a_pause_of_every_disk_causes_no_election() {
     });
     assert_eq!(cluster.status(0).term, term);
     cluster.finish(rows);
+}
+
+#[test]
+fn slow_disks_elect_a_leader_without_overtaking_each_vote() {
+    let mut cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    cluster.machines.values().for_each(|machine| *machine.sync_delay.lock() = Duration::from_millis(300));
+    for _ in 0..2 {
+        let [leader, b, _] = cluster.roles();
+        let term = cluster.status(b).term;
+        cluster.kill(&[leader]);
+        cluster.restart(leader);
+        stream.publish(5);
+        let elections = cluster.status(b).term - term;
+        assert!(elections <= 3, "it took {elections} elections");
+    }
+    cluster.machines.values().for_each(|machine| *machine.sync_delay.lock() = Duration::ZERO);
+    cluster.finish(10);
+}
+
+#[test]
+fn trades_are_acknowledged_although_every_write_takes_over_a_second() {
+    let cluster = Cluster::start(3);
+    cluster.machines.values().for_each(|machine| *machine.sync_delay.lock() = Duration::from_millis(1100));
+    cluster.stream("a").publish(5);
+    cluster.machines.values().for_each(|machine| *machine.sync_delay.lock() = Duration::ZERO);
+    cluster.finish(5);
 }

@@ -5,8 +5,8 @@
 //! and vote, as long as only a minority has not caught up from such a loss. One member may be
 //! replaced through a joint membership, by a node that is already known to all as a learner.
 //!
-//! A node that stops cleanly may leave its position with any keepers, if no other is kept. It is then handed back
-//! by all of them at one instant, since none hands it out twice.
+//! A node that stops cleanly may leave its position with any keepers, if no other is kept. A keeper ties it to the
+//! first run that asks. That run may get it from all of them at any later instant, however many answers were lost.
 //!
 //! A leader may hand over to any node, which then campaigns at once, however late the request comes.
 //!
@@ -30,7 +30,7 @@ enum Rule {
     AskVoters,
     /// Leaves out a replaced member even if it wrote the newest entry.
     SkipTheOldLeader,
-    /// A position that was handed back is kept as well.
+    /// A position that one run has asked for is handed to the next as well.
     ReusePosition,
     /// A keeper does not void a position when it logs a boot id or a membership.
     IgnoreAdmissions,
@@ -57,6 +57,7 @@ impl<const N: usize> Model<N> {
             surveys_used: 0,
             committed,
             position: None,
+            claimed: false,
         };
         let mut unexplored = match self.replaces {
             true => vec![first.before_a_replacement(0), first.before_a_replacement(N - 2)],
@@ -200,7 +201,7 @@ impl<const N: usize> Model<N> {
         for (ballot, disk) in old.map(|disk| (disk.position().0, disk)).chain([(node.ballot, node.disk)]) {
             let loses = (ballot, disk) != (node.ballot, node.disk);
             let restart = |next: &mut State<N>| {
-                if node.keeps {
+                if node.keeps || node.left && state.claimed {
                     next.void_position();
                 }
                 // The first round only notes boot ids, so a restart before the second answer voids the survey.
@@ -239,6 +240,10 @@ impl<const N: usize> Model<N> {
             }
             next.end_survey(i);
             (next.nodes[i].floor, next.nodes[i].recovering) = (floor, false);
+            // This run has no more use for it, and no other can have it.
+            if node.left && next.claimed {
+                next.void_position();
+            }
         };
         let hear = |next: &mut State<N>, other: usize| {
             let (log, found) = (state.log_of(&state.nodes[other]), &mut next.surveys[s]);
@@ -248,7 +253,10 @@ impl<const N: usize> Model<N> {
             }
             next.nodes[other].answered |= bit;
             if node.left && state.nodes[other].keeps && self.rule != Rule::ReusePosition {
-                next.void_position();
+                next.claimed = true;
+                if !node.recovering {
+                    next.void_position();
+                }
             }
         };
         if let Some((ballot, last)) = state.position.filter(|_| node.left && node.recovering) {

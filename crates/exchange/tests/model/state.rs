@@ -87,6 +87,8 @@ pub struct State<const N: usize> {
     pub committed: Log,
     /// The ballot and the log position of a clean stop, while all of its keepers would hand them back.
     pub position: Option<(u8, Position)>,
+    /// Whether a keeper has tied it to the node's present run.
+    pub claimed: bool,
 }
 
 impl<const N: usize> State<N> {
@@ -139,7 +141,7 @@ impl<const N: usize> State<N> {
     }
 
     pub fn void_position(&mut self) {
-        self.position = None;
+        (self.position, self.claimed) = (None, false);
         self.nodes.iter_mut().for_each(|node| (node.left, node.keeps) = (false, false));
     }
 

@@ -55,6 +55,7 @@ struct Memory {
     entries: VecDeque<Entry>,
     bytes: usize,
     admissions: u64,
+    is_saving_vote: bool,
 }
 
 impl Memory {
@@ -170,6 +171,11 @@ impl Log {
         self.memory.lock().vote.vote
     }
 
+    /// Whether entries are being written, or [`vote`](Self::vote) is not stored yet.
+    pub(super) fn is_writing(&self) -> bool {
+        self.stopwatch.is_writing() || self.memory.lock().is_saving_vote
+    }
+
     /// Whether nothing is known to be missing. An older copy of a disk looks whole.
     pub(super) fn is_whole(&self) -> bool {
         self.memory.lock().vote.whole
@@ -265,7 +271,7 @@ fn write_behind(
         flushed.into_iter().for_each(|callback| callback.io_completed(Ok(())));
         match other {
             Some(Work::SaveVote(file, done)) => {
-                if let Err(error) = stopwatch.time(|| folder.replace(VOTE_FILE, &file)) {
+                if let Err(error) = stopwatch.time_vote(|| folder.replace(VOTE_FILE, &file)) {
                     return fail(error);
                 }
                 done.send(()).ok();
@@ -339,7 +345,10 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.change_vote_file(|file| file.vote = Some(*vote)).await
+        self.memory.lock().is_saving_vote = true;
+        self.change_vote_file(|file| file.vote = Some(*vote)).await?;
+        self.memory.lock().is_saving_vote = false;
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

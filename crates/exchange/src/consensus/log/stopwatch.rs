@@ -23,6 +23,8 @@ struct State {
     began: Option<Instant>,
     /// How long the one before took.
     took: Duration,
+    /// How long the last write of a vote took.
+    vote_took: Duration,
     slow_writes: u64,
     /// When the last warning was, and of how long a write.
     warned: Option<(Instant, Duration)>,
@@ -49,6 +51,27 @@ impl Stopwatch {
             }
         }
         outcome
+    }
+
+    pub(super) fn time_vote<T>(&self, write: impl FnOnce() -> T) -> T {
+        let outcome = self.time(write);
+        let mut state = self.state.lock();
+        state.vote_took = state.took;
+        outcome
+    }
+
+    pub(super) fn is_writing(&self) -> bool {
+        self.state.lock().began.is_some()
+    }
+
+    /// What the last write took.
+    pub(crate) fn write_time(&self) -> Duration {
+        self.state.lock().took
+    }
+
+    /// What storing the last vote took.
+    pub(crate) fn vote_time(&self) -> Duration {
+        self.state.lock().vote_took
     }
 
     /// How long a write takes at present.

@@ -1,5 +1,8 @@
 //! Connections from one member to another.
 
+mod motion;
+mod round_trips;
+
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,6 +18,8 @@ use tickproof_publisher::tls::Caller;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use self::motion::Motion;
+use self::round_trips::RoundTrips;
 use crate::host::Host;
 use crate::member::{Member, Members, NodeId};
 
@@ -56,24 +61,33 @@ pub(crate) const SPARE_LIFE: Duration = Duration::from_secs(30);
 pub(crate) struct Dialer {
     pub(crate) id: NodeId,
     pub(crate) host: Arc<dyn Host>,
+    pub(crate) round_trips: Arc<RoundTrips>,
     caller: Caller,
-    spares: Arc<Mutex<Vec<(NodeId, Instant, Link)>>>,
+    spares: Arc<Mutex<Vec<Spare>>>,
+}
+
+struct Spare {
+    to: NodeId,
+    made: Instant,
+    link: Link,
+    motion: Motion,
 }
 
 impl Dialer {
     pub(crate) fn new(id: NodeId, host: Arc<dyn Host>, caller: Caller) -> Self {
-        Self { id, host, caller, spares: Arc::default() }
+        Self { id, host, round_trips: Arc::default(), caller, spares: Arc::default() }
     }
 
     /// Keeps connections to the other members ready, for ever.
     pub(crate) async fn keep_spares(&self, members: watch::Receiver<Members>) {
         let top_up = |peer: Peer| async move {
             loop {
-                let ready = self.live_spares().iter().filter(|(id, ..)| *id == peer.id).count();
+                let ready = self.live_spares().iter().filter(|spare| spare.to == peer.id).count();
+                let motion = Motion::new();
                 if ready < SPARE_LINKS
-                    && let Ok(Ok(link)) = timeout(GREETING_TIME, peer.dial()).await
+                    && let Ok(Ok(link)) = timeout(GREETING_TIME, peer.dial(&motion)).await
                 {
-                    self.spares.lock().push((peer.id, Instant::now(), link));
+                    self.spares.lock().push(Spare { to: peer.id, made: Instant::now(), link, motion });
                 } else {
                     sleep(SPARE_EVERY).await;
                 }
@@ -82,16 +96,17 @@ impl Dialer {
         self.with_each(members, Service::Consensus, top_up).await;
     }
 
-    fn live_spares(&self) -> MutexGuard<'_, Vec<(NodeId, Instant, Link)>> {
+    fn live_spares(&self) -> MutexGuard<'_, Vec<Spare>> {
         let mut spares = self.spares.lock();
         // Nothing arrives on a spare but its end.
         let is_open = |link: &mut Link| link.incoming.receive::<()>().now_or_never().is_none();
-        spares.retain_mut(|(_, made, link)| made.elapsed() < SPARE_LIFE && is_open(link));
+        spares.retain_mut(|spare| spare.made.elapsed() < SPARE_LIFE && is_open(&mut spare.link));
         spares
     }
 
     pub(crate) fn peer(&self, id: NodeId, member: &Member, service: Service) -> Peer {
-        Peer { dialer: self.clone(), id, address: member.address.clone(), service, link: None }
+        let address = member.address.clone();
+        Peer { dialer: self.clone(), id, address, service, link: None, motion: Motion::new() }
     }
 
     /// Runs `task` for each other member, and starts them all again whenever the members change.
@@ -120,6 +135,8 @@ pub(crate) struct Peer {
     address: String,
     service: Service,
     link: Option<Link>,
+    /// That of the last connection that it took.
+    motion: Motion,
 }
 
 impl Peer {
@@ -129,14 +146,22 @@ impl Peer {
             return Ok(link);
         }
         self.dialer.host.before_calling().await;
-        let spare = self.dialer.live_spares().extract_if(.., |(id, ..)| *id == self.id).next();
+        let spare = self.dialer.live_spares().extract_if(.., |spare| spare.to == self.id).next();
         let mut link = match spare {
-            Some((_, _, link)) => link,
-            None => self.dial().await?,
+            Some(spare) => {
+                self.motion = spare.motion;
+                spare.link
+            }
+            None => self.dial(&self.motion).await?,
         };
         link.incoming.allow(MAX_MESSAGE_BYTES);
         link.outgoing.send(&self.service).await?;
         Ok(link)
+    }
+
+    /// Whether the member has answered on another connection since `then`.
+    pub(crate) fn was_heard_since(&self, then: Instant) -> bool {
+        self.dialer.round_trips.last_answer(self.id) > Some(then)
     }
 
     /// Takes back a connection on which every request has been answered.
@@ -144,23 +169,26 @@ impl Peer {
         self.link = Some(link);
     }
 
-    async fn dial(&self) -> io::Result<Link> {
-        self.dialer.caller.call(self.dialer.host.connect(&self.address).await?, Some(self.id)).await
+    async fn dial(&self, motion: &Motion) -> io::Result<Link> {
+        let socket = self.dialer.host.connect(&self.address).await?;
+        self.dialer.caller.call(motion.watch(socket), Some(self.id)).await
     }
 
+    /// Gives up once nothing has moved for `limit`, so neither a handshake nor a long message counts against it.
     /// A call that fails or is cancelled drops the connection, so no answer meets the wrong request.
     pub(crate) async fn call<T: DeserializeOwned>(
         &mut self,
         request: &impl Serialize,
         limit: Duration,
     ) -> Result<T> {
+        const LATE: &str = "no answer in time";
+        let mut link = self.motion.clone().unless_still(limit, self.take_link()).await.context(LATE)??;
         let exchange = async {
-            let mut link = self.take_link().await?;
             link.outgoing.send(request).await?;
-            let answer: Result<T, String> = link.incoming.receive().await?;
-            self.link = Some(link);
-            answer.map_err(|refusal| anyhow!(refusal))
+            link.incoming.receive::<Result<T, String>>().await
         };
-        timeout(limit, exchange).await.context("no answer in time")?
+        let answer = self.motion.unless_still(limit, exchange).await.context(LATE)??;
+        self.link = Some(link);
+        answer.map_err(|refusal| anyhow!(refusal))
     }
 }

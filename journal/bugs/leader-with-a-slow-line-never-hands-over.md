@@ -1,0 +1,12 @@
+# A leader on a slow line signed nothing and kept the lead
+
+Found by an independent model tester of the exchange. The leader's round trips alone rose to 280 ms, and the feed stood still beside two healthy members.
+
+**Cause.** Clock readings of over 250 ms were dropped, so the leader had no time and proposed nothing. Hand-over looked only at the disk, signing, the processor and late commits.
+
+**Fix.** Having no time is a cause to give way, and a member without it does not say that it keeps up. Readings count up to 300 ms, which leaves a margin above the manual's 250.
+A fork or an ended key is no such cause, since every member shares it.
+
+**Test.** `distance::a_leader_that_is_too_far_to_know_the_time_gives_way`. A first version, with the others 100 ms apart, passed without the fix, since the old lease ran out and an election followed.
+
+**Cost.** None.
