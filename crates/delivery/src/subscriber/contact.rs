@@ -62,6 +62,8 @@ pub(super) struct Contact {
     pub retries: u8,
     /// The oldest signing key that was accepted when it was first asked.
     pub key_serial: u32,
+    /// Whether a query has begun anew since then. An update for its old cursor may seem to be for the new.
+    pub has_old_cursor: bool,
     /// When a train of its last failed to verify and was taken for lost, and the counter then.
     pub failed_at: Nanos,
     pub failed_under: u32,
@@ -108,6 +110,7 @@ impl Contact {
             active_at: now,
             retries: 0,
             key_serial,
+            has_old_cursor: false,
             failed_at: -NEVER,
             failed_under: 0,
             waste: TokenBucket::default(),

@@ -227,6 +227,7 @@ impl Subscriber {
         }
         // Its windows have moved, as daily bars do when the clocks change.
         if first != Some(progress.cursor.first) && progress.is_joining() {
+            self.contacts.iter_mut().for_each(|contact| contact.has_old_cursor = true);
             self.note_gap(origin, place, now);
         }
     }

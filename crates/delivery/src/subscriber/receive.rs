@@ -375,6 +375,9 @@ impl Subscriber {
         let since = now - contact.failed_at;
         if origin.transport == Transport::Stream || (since < LEASE && contact.failed_under != contact.counter)
         {
+            if contact.has_old_cursor {
+                return self.leave(origin.contact, "a query has begun anew since it was asked", now);
+            }
             let relay = contact.relay.clone();
             self.relays.shun(&relay, rejection, now);
             self.verifier.notify(Event::Rejected { relay, rejection });
