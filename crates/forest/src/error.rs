@@ -3,6 +3,8 @@
 use std::io;
 
 use tickproof_core::codec::Malformed;
+use tickproof_core::evidence::MAX_FRAME_BYTES;
+use tickproof_core::proof::table::MAX_BOARD_SYMBOLS;
 use tickproof_core::{Epoch, Rejection};
 
 use crate::FileId;
@@ -47,4 +49,20 @@ pub enum Unavailable {
     /// Its file is absent or damaged, and can be fetched from another node.
     #[error("history file {0} is missing")]
     Missing(FileId),
+}
+
+/// Why a stream's next update cannot be made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unproven {
+    /// Its history cannot be read.
+    #[error(transparent)]
+    History(#[from] Unavailable),
+    /// It passes a frame, however it is cut.
+    #[error("one update of this query takes too many bytes, and a frame holds {MAX_FRAME_BYTES}")]
+    TooManyBytes,
+    /// It is a board of more symbols than a subscriber takes.
+    #[error(
+        "this query's window spans {MAX_BOARD_SYMBOLS} symbols or more, which is the limit for a row for each"
+    )]
+    TooManySymbols,
 }

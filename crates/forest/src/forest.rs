@@ -57,12 +57,12 @@ impl Forest {
         let (state, latest) = checkpoint.open(keyring)?;
         self.writer.flush();
         self.view = Arc::new(View::start(self.archive().clone(), state, Some(latest)));
-        self.archive().expire(self.view.pages());
+        self.archive().expire(&self.view);
         Ok(self.view())
     }
 
     fn start(view: View) -> Result<Self, ForestError> {
-        view.archive.expire(view.pages());
+        view.archive.expire(&view);
         view.archive.check_from(view.pages())?;
         Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view), prepared: None })
     }

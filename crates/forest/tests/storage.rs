@@ -73,7 +73,7 @@ fn catch_up(forest: &mut Forest, origin: &View) {
 }
 
 /// Every verified result of every query from epoch 160 on.
-fn answers(view: &View) -> Result<Vec<Answer>, Unavailable> {
+fn answers(view: &View) -> Result<Vec<Answer>, Unproven> {
     let head = view.latest().unwrap().check(&mut Keyring::new(*view.feed(), 0)).unwrap();
     let mut answers = Vec::new();
     for query in QUERIES {
@@ -145,7 +145,7 @@ fn a_new_node_starts_from_a_checkpoint_and_fills_in_behind() {
     let mut new =
         Forest::restore(&dir, Retention::FOR_EVER, &checkpoint, &mut Keyring::new(feed, 0)).unwrap();
     catch_up(&mut new, &forest.view());
-    assert!(matches!(answers(&new.view()), Err(Unavailable::Missing(_))));
+    assert!(matches!(answers(&new.view()), Err(Unproven::History(Unavailable::Missing(_)))));
     fill(&new.view(), forest.archive());
     assert_eq!(answers(&new.view()).unwrap(), answers(&forest.view()).unwrap());
 }
@@ -245,7 +245,7 @@ fn damage_is_never_served_and_is_healed_from_another_node() {
         let view = forest.view();
         assert!(
             answers(&view)
-                .map_or_else(|error| error == Unavailable::Missing(id), |answers| answers == expected)
+                .map_or_else(|error| error == Unavailable::Missing(id).into(), |answers| answers == expected)
         );
         assert_eq!(view.archive().export(id), Err(Unavailable::Missing(id)));
         assert_eq!(view.archive().missing(&view), [id]);
@@ -285,7 +285,7 @@ fn trades_expire_before_summaries() {
     let [whole, rest] =
         [path.clone(), dir.path().join(path.file_name().unwrap())].map(|it| it.metadata().unwrap());
     assert!(2 * rest.blocks() < whole.blocks(), "and so is their room");
-    assert_eq!(answers(&short.view()), Err(Unavailable::Expired));
+    assert_eq!(answers(&short.view()), Err(Unavailable::Expired.into()));
     assert_eq!(short.archive().missing(&short.view()), []);
 }
 
@@ -324,7 +324,8 @@ fn many_pages_and_a_restart_make_few_files_which_expire_whole() {
 
     archive.set_retention(Retention { trades_epochs: 5 * PAGE_EPOCHS, pages_epochs: 100 * PAGE_EPOCHS });
     idle_until(&mut forest, 1041);
-    assert_eq!((archive.files().count(), fs::read_dir(&dir).unwrap().count()), (105, 6));
+    // The tables of the oldest page within the retention are rebuilt from the 36 before it.
+    assert_eq!((archive.files().count(), fs::read_dir(&dir).unwrap().count()), (105 + 36, 6));
     assert_eq!(archive.missing(&forest.view()), []);
 }
 
@@ -403,4 +404,22 @@ fn only_the_files_at_a_gaps_edge_are_taken_on_a_members_word() {
         archive.import(&view, id, &genuine(id)).unwrap();
     }
     assert!(archive.missing(&view).iter().all(|id| id.page > 4));
+}
+
+#[test]
+fn no_bit_of_an_expiring_files_slot_makes_expiry_touch_another_file() {
+    let origin = origin();
+    let (path, _) = origin.forest.archive().place(FileId { kind: Kind::Trades, page: 0 }).unwrap();
+    let Origin { dir, feed, forest } = origin;
+    drop(forest);
+    let (sound, retention) =
+        (fs::read(&path).unwrap(), Retention { trades_epochs: 7 * PAGE_EPOCHS, ..Retention::FOR_EVER });
+    // The offset's, and then the length's.
+    for bit in (0..20).chain(64..84) {
+        let mut bytes = sound.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        fs::write(&path, bytes).unwrap();
+        let archive = Forest::open(&dir, feed, retention).unwrap().unwrap().archive().clone();
+        assert!((1..8).all(|page| archive.export(FileId { kind: Kind::Trades, page }).is_ok()), "bit {bit}");
+    }
 }

@@ -3,7 +3,7 @@
 use jiff::{SignedDuration, Timestamp};
 use tickproof_core::{Epoch, Refusal};
 use tickproof_delivery::relay::{Declined, Job};
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Packing, Prover, Unavailable, View};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Packing, Prover, Unavailable, Unproven, View};
 
 use crate::OpenQuery;
 use crate::budget::Budget;
@@ -40,8 +40,12 @@ impl Task {
         let packing = Packing { budget_bytes: self.job.budget_bytes, delegation: false };
         let packed = prover.bundle(view, [(self.job.query, &mut query.stream)], packing, &mut bundle);
         match packed.failed.first().filter(|_| bundle.is_empty()) {
-            Some((_, Unavailable::Missing(file))) => return Err(*file),
-            Some(_) => return Ok(self.lack_history(view)),
+            Some((_, Unproven::History(Unavailable::Missing(file)))) => return Err(*file),
+            Some((_, Unproven::History(Unavailable::Expired))) => return Ok(self.lack_history(view)),
+            Some((_, limit)) => {
+                let reason = format!("{limit}; name fewer symbols or shorten the window");
+                return Ok(self.decline(Declined(Refusal::OverLimit, reason)));
+            }
             None => {}
         }
         query.note_bundle(before, bundle.len(), &self.budget);

@@ -7,6 +7,7 @@ use super::bars::COLUMNS;
 use super::node::PAGE_EPOCHS;
 use super::schedule::Schedule;
 use super::totals::Depth;
+use crate::evidence::MAX_FRAME_BYTES;
 use crate::query::{Filter, Length};
 use crate::{Column, Epoch, Feed, Query, QueryError, Symbol};
 
@@ -24,6 +25,8 @@ const MAX_PIECES: u64 = 4096;
 const MANY_LANES: usize = 4;
 /// From this many epochs on, a window has spans whose ladders spare more than it costs to open every lane.
 const LONG_WINDOW: u64 = 8 * PAGE_EPOCHS;
+/// The most lanes whose whole window is sure to fit a frame: a busy one takes about 4 kB for an hour, and 6 kB for a day.
+const MAX_RENEWED_LANES: usize = MAX_FRAME_BYTES / (8 << 10);
 
 /// The lanes that a proof opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -179,6 +182,12 @@ impl Plan {
     pub fn renewal(&self, schedule: &Schedule) -> Option<u64> {
         let long = self.uses_table() || (self.uses_bars && self.window / self.step > MAX_PIECES);
         schedule.last_end(schedule.first + self.window).filter(|_| long)
+    }
+
+    /// Whether a subscriber whom lanes have brought to edge `known`, under a head with so many `lanes`, starts a new
+    /// first window. That comes in pieces, whereas the renewal that is due could not be cut.
+    pub fn begins_anew(&self, schedule: &Schedule, known: u64, lanes: u32) -> bool {
+        self.is_board() && lanes as usize > MAX_RENEWED_LANES && self.renewal(schedule) == Some(known)
     }
 
     /// The lanes for epochs in the first window, or for later ones.

@@ -11,6 +11,10 @@ use crate::{Digest, Hasher, Tag};
 /// So a market of up to this many symbols has one era, and any window of it takes two tables.
 pub const SPARE_ROWS: usize = 16_384;
 
+/// The eras that one window spans must have fewer symbols than this. With the head's lanes, it bounds the memory of a
+/// false update.
+pub const MAX_BOARD_SYMBOLS: usize = 1 << 20;
+
 /// In place of a row's change: a varint follows, of how many more rows than this one are unchanged.
 pub const IDLE_RUN: u64 = 1;
 

@@ -12,16 +12,13 @@ use std::sync::Arc;
 
 use crate::advance::Advance;
 use crate::answer::{Answer, Content, Groups, Rows};
-use crate::evidence::{Anchor, MAX_FRAME_BYTES, Method, Update};
+use crate::evidence::{Anchor, Method, Update};
 use crate::proof::plan::Plan;
 use crate::proof::schedule::Schedule;
 use crate::verify::{Lanes, Root, Walk, open_lanes};
 use crate::{
     Column, Cursor, Epoch, Feed, Format, Keyring, Query, QueryError, Rejection, Symbol, VerifiedHead, format1,
 };
-
-/// The most lanes whose whole window is sure to fit a frame: a busy one takes about 4 kB for an hour, and 6 kB for a day.
-const MAX_RENEWED_LANES: usize = MAX_FRAME_BYTES / (8 << 10);
 
 /// One query's verified state.
 #[derive(Clone, Debug)]
@@ -94,12 +91,10 @@ impl Subscription {
         std::mem::take(&mut self.never_traded).into()
     }
 
-    /// A renewal cannot be cut. So if a board of too many `lanes` is due one, this has it begin anew with a first
-    /// window, which comes in pieces.
+    /// Begins anew if [that is due](Plan::begins_anew), under a head with so many `lanes`.
     pub(crate) fn avoid_long_renewal(&mut self, lanes: u32) {
         let is_on_lanes = self.format == Some(Format::Two) && matches!(self.window, Window::Aggregate(_));
-        let is_due = is_on_lanes && self.plan.renewal(&self.schedule) == Some(self.known);
-        if is_due && self.plan.is_board() && lanes as usize > MAX_RENEWED_LANES {
+        if is_on_lanes && self.plan.begins_anew(&self.schedule, self.known, lanes) {
             self.schedule.first = self.schedule.next_end(self.known);
             self.known = self.schedule.start_of(self.schedule.first);
             self.window = Window::Aggregate(Default::default());
@@ -160,8 +155,8 @@ impl Subscription {
                 *window = Window::Format1Table(table);
                 vec![rows(groups)]
             }
-            // A window that began on lanes, as one does that starts before an upgrade, is renewed by tables.
-            (Window::Aggregate(_), Method::Table, None) if plan.uses_table() => {
+            // Tables prove the window anew if it began on lanes, or if its relay no longer has the window before.
+            (Window::Aggregate(_) | Window::Table(_), Method::Table, None) if plan.uses_table() => {
                 advance = advance.renewed()?;
                 let (table, groups) =
                     table::TableWindow::new(to > schedule.first).advanced(&advance, root)?;

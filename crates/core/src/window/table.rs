@@ -8,14 +8,13 @@ use std::sync::Arc;
 use crate::advance::Advance;
 use crate::answer::Groups;
 use crate::codec::{Encoded, Reader};
-use crate::proof::table::{SPARE_ROWS, chain_name, column_digest, read_changes, table_digest};
+use crate::proof::table::{
+    MAX_BOARD_SYMBOLS, SPARE_ROWS, chain_name, column_digest, read_changes, table_digest,
+};
 use crate::proof::tile::{Bar, read_bars, tile_digest, tiling};
 use crate::proof::totals::{Depth, Totals};
 use crate::verify::Root;
 use crate::{Digest, Epoch, Price, Rejection, Symbol, format1};
-
-/// The most symbols in the eras that one window spans. With the head's lanes, it bounds the memory of a false update.
-const MAX_SLOTS: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct TableWindow {
@@ -27,7 +26,8 @@ pub(super) struct TableWindow {
     moves: VecDeque<Arc<[u8]>>,
     /// The slots in the order of their names.
     sorted: Vec<usize>,
-    began_on_lanes: bool,
+    /// Whether it began after the subscription's first result.
+    is_renewed: bool,
 }
 
 /// Each symbol that has been met has a *slot* in these lists.
@@ -66,8 +66,8 @@ struct Mover<'m, 'a> {
 }
 
 impl TableWindow {
-    pub fn new(began_on_lanes: bool) -> Self {
-        Self { began_on_lanes, ..Self::default() }
+    pub fn new(is_renewed: bool) -> Self {
+        Self { is_renewed, ..Self::default() }
     }
 
     /// Returns the window after the update, and the rows of its one result.
@@ -75,14 +75,18 @@ impl TableWindow {
         let Advance { plan, schedule, from, to, .. } = *advance;
         advance.check_one_result()?;
         let (mut next, mut leaves, reader) = (self.clone(), Vec::new(), &mut advance.reader());
-        if to > schedule.first && reader.varint()? != schedule.shaping_first(from) {
-            // An honest relay need not know at which result another has moved the window from lanes to tables.
-            let place = Rejection::OutOfPlace { expected: Epoch(from), got: Epoch(from) };
-            return Err(if self.began_on_lanes {
-                place
-            } else {
-                Rejection::Shape("its window began elsewhere")
-            });
+        if to > schedule.first {
+            let first = reader.varint()?;
+            if first != schedule.shaping_first(from) {
+                // Two honest relays may have proven the window anew at different results.
+                let is_later =
+                    (schedule.first + 1..=from).contains(&first) && schedule.last_end(first) == Some(first);
+                return Err(if self.is_renewed || is_later {
+                    Rejection::OutOfPlace { expected: Epoch(from), got: Epoch(from) }
+                } else {
+                    Rejection::Shape("its window began elsewhere")
+                });
+            }
         }
         let (Self { start, end, symbols, tiles, moves, .. }, starts_at) = (&mut next, schedule.start_of(to));
         let ([start_depth, depth], reads_prices) = (plan.depths(), plan.columns > 1);
@@ -215,7 +219,7 @@ impl Mover<'_, '_> {
                 chain_name(&table.names, lane, name)
             };
             if lane.max(table.rows.len() as u32) >= *lanes
-                || symbols.names.len().max(table.rows.len()) == MAX_SLOTS
+                || symbols.names.len().max(table.rows.len()) == MAX_BOARD_SYMBOLS
             {
                 return Err(Rejection::Shape("too many symbols"));
             }

@@ -14,7 +14,7 @@ use crate::world::{World, take_bundles, update};
 const LOT: u64 = 1_000_000_000;
 
 /// Two symbols with a few trades in each epoch, and now and then very many.
-fn market(rng: &mut StdRng, epochs: u64, lots_divide: bool) -> Vec<Trade> {
+pub fn market(rng: &mut StdRng, epochs: u64, lots_divide: bool) -> Vec<Trade> {
     let (mut trades, mut level) = (Vec::new(), *[-20, 9100].choose(rng).unwrap());
     for epoch in 0..epochs {
         level += rng.random_range(-1..=1);

@@ -29,7 +29,7 @@ use crate::write::put_bars;
 
 /// A page's file holds the table at its start at least this often. It does so sooner once the changes since the last
 /// that it holds are as large, so a quiet market stores little.
-const MAX_BASE_PAGES: u64 = 64;
+pub(crate) const MAX_BASE_PAGES: u64 = 64;
 /// About what a row of such a table takes.
 const ROW_BYTES: u64 = 16;
 

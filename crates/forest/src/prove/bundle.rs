@@ -10,7 +10,7 @@ use tickproof_core::{Epoch, SignedNode};
 use super::{Proven, Prover, Stream, TARGET_BYTES};
 use crate::directory::{PathSink, Paths, Wanted};
 use crate::moment::Moment;
-use crate::{Unavailable, View};
+use crate::{Unproven, View};
 
 /// About what an update's anchor and framing take, and each leaf's share of the paths.
 const OVERHEAD_BYTES: (usize, usize) = (40, 80);
@@ -36,8 +36,8 @@ pub struct Packing {
 pub struct Packed {
     /// How many updates it has. With none, nothing was written. A view from before a feed's upgrade gives none.
     pub updates: u32,
-    /// The streams whose history cannot be read. The bundle is good without the updates that needed it.
-    pub failed: Vec<(u32, Unavailable)>,
+    /// The streams whose next update cannot be made. The bundle is good without those.
+    pub failed: Vec<(u32, Unproven)>,
 }
 
 impl Prover {
@@ -78,7 +78,7 @@ impl Prover {
                         continue;
                     }
                     Ok(false) => {}
-                    Err(unavailable) => failed.push((id, unavailable)),
+                    Err(unproven) => failed.push((id, unproven)),
                 }
                 break;
             }
@@ -104,7 +104,7 @@ impl Prover {
         stream: &mut Stream,
         id: u32,
         out: &mut Vec<u8>,
-    ) -> Result<bool, Unavailable> {
+    ) -> Result<bool, Unproven> {
         match stream.schedule.last_end(view.state.end).filter(|_| stream.due() < view.end()) {
             Some(last_result) => self.advance_to(view, stream, id, Epoch(last_result), out),
             None => Ok(false),
@@ -120,7 +120,7 @@ impl Prover {
         id: u32,
         limit: Epoch,
         out: &mut Vec<u8>,
-    ) -> Result<bool, Unavailable> {
+    ) -> Result<bool, Unproven> {
         self.clear();
         let proven = self.prove(view, stream, id, limit.0, TARGET_BYTES)?;
         if let Some((update, newest)) = self.updates.pop().zip(view.moments.newest()) {
@@ -141,7 +141,7 @@ impl Prover {
         stream: &mut Stream,
         id: u32,
         target_bytes: usize,
-    ) -> Result<bool, Unavailable> {
+    ) -> Result<bool, Unproven> {
         // An update that runs to the head leaves the subscriber holding its lanes, which makes the next one small.
         let last_result = stream.schedule.last_end(view.state.end).expect("a result is due");
         let limit = if stream.plan.is_board() { last_result } else { view.state.end };

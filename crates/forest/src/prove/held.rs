@@ -152,6 +152,7 @@ impl Search<'_, '_> {
         if proves {
             self.walk.lane = span.lane;
             self.walk.under_span(span.height, &span.epochs, None, Some(&file))?;
+            self.walk.check_size()?;
         }
         let Some(height) = span.height.checked_sub(1) else { return Ok(()) };
         let children = file.record(&view.archive, span.lane)?.children(height);

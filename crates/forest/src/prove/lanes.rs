@@ -11,7 +11,7 @@ use tickproof_core::query::Overlap;
 
 use super::steps::Table;
 use super::tree::Walk;
-use crate::Unavailable;
+use crate::Unproven;
 use crate::directory::Leaf;
 use crate::fetch::fetch;
 use crate::links::Link;
@@ -88,13 +88,14 @@ impl Lanes {
         at: &Moment,
         held: bool,
         places: &mut Vec<u32>,
-    ) -> Result<bool, Unavailable> {
+    ) -> Result<bool, Unproven> {
         let (view, epochs) = (walk.view, walk.pass.epochs());
         let before = view.moments.at(epochs.start).filter(|_| held);
         let is_live = held && epochs.end == at.end() && at.end() == view.state.end;
         let steps =
             view.moments.steps.get().filter(|_| is_live).map_or(Table::None, |steps| steps.table(&walk.pass));
         for (lane, wanted) in self.each(&view.state, walk.pass.scope) {
+            walk.check_size()?;
             let Some((place, leaf)) = at.directory.find(lane) else { return Ok(false) };
             places.push(place);
             let form = walk.out.len();

@@ -1,5 +1,6 @@
 //! Paths through the tree over every epoch's table and tiles.
 
+use tickproof_core::Format;
 use tickproof_core::merkle::{Path, Step};
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
@@ -15,6 +16,13 @@ impl View {
         } else {
             read(&self.state.market.open)
         })
+    }
+
+    /// The page from which the tables of `page` are rebuilt.
+    pub(crate) fn base_of(&self, page: u64) -> Result<u64, Unavailable> {
+        // Each file of format 1 holds the table at its start.
+        let is_old = self.state.format == Format::One || page * PAGE_EPOCHS < self.state.market.upgraded;
+        if is_old { Ok(page) } else { self.with_tables(page * PAGE_EPOCHS + 1, |tables| tables.base) }
     }
 
     /// The path from an item at edge `end` to this view's root of tables.

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod bundle;
+mod cut;
 mod held;
 mod lanes;
 mod market;
@@ -14,23 +15,22 @@ mod tree;
 use std::ops::Range;
 
 pub use bundle::{Packed, Packing};
+pub use cut::Room;
 pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};
 use tickproof_core::evidence::Method;
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
 
+use self::cut::{Attempt, Tried};
 use self::held::Held;
 use self::tree::Walk;
 use crate::directory::{Siblings, Wanted};
 use crate::moment::Moment;
-use crate::{Unavailable, View};
+use crate::{Unavailable, Unproven, View};
 
 /// What an update of one lane aims to stay under, so that a failover or a live result waits for little.
 const TARGET_BYTES: usize = 256 << 10;
-/// Each piece of a first window opens every lane again, which takes up to some kilobytes. So each of several lanes
-/// may write this much, whatever the budget, unless all of them together pass the second number: then they share that evenly.
-const LANE_BYTES: (usize, usize) = (32 << 10, 24 << 20);
 /// The most results times lanes in one update, which bounds what its leaving edges take.
 const MAX_LANE_RESULTS: u64 = 1024;
 /// Missed updates with a step of at least this many epochs are proven one by one, as they would have been sent.
@@ -40,6 +40,7 @@ const REPLAYED_STEP: u64 = 5;
 /// Scratch space. Keep one for each thread.
 #[derive(Default)]
 pub struct Prover {
+    room: Room,
     /// The updates of the bundle in the making, and their proofs and leaves end to end.
     updates: Vec<Proven>,
     proofs: Vec<u8>,
@@ -76,8 +77,13 @@ struct Proven {
 }
 
 impl Prover {
+    /// One that cuts its updates at other sizes than the default's.
+    pub fn with_room(room: Room) -> Self {
+        Self { room, ..Self::default() }
+    }
+
     /// Proves the stream's next update by following its lanes to a remembered moment, if that is possible and smallest.
-    fn replay(&mut self, view: &View, stream: &mut Stream, id: u32) -> Result<bool, Unavailable> {
+    fn replay(&mut self, view: &View, stream: &mut Stream, id: u32) -> Result<bool, Unproven> {
         let Stream { ref plan, schedule, known: from, .. } = *stream;
         let last = schedule.last_end(view.state.end).expect("a result is due");
         // Totals cannot be divided, so they are followed from each start or end of a window to the next.
@@ -107,14 +113,14 @@ impl Prover {
         id: u32,
         limit: u64,
         target_bytes: usize,
-    ) -> Result<bool, Unavailable> {
+    ) -> Result<bool, Unproven> {
         let (from, schedule, end) = (stream.known, stream.schedule, view.state.end);
         let (next, start) = (schedule.next_end(from), self.proofs.len());
         // Tables from before an upgrade have no prices.
         let has_tables = stream.plan.columns == 1 || schedule.start_of(next) >= view.state.market.upgraded;
         let by_table = stream.plan.uses_table() && has_tables;
         if stream.holds && stream.plan.is_board() && !by_table {
-            return Err(Unavailable::Expired);
+            return Err(Unavailable::Expired.into());
         }
         let to = if by_table || stream.renews() { next } else { limit.min(end).min(stream.furthest(view)) };
         let Some(newest) = view.moments.newest().filter(|_| from < to && to.max(schedule.first) <= end)
@@ -124,10 +130,18 @@ impl Prover {
         if !by_table {
             return self.prove_lanes(view, newest, stream, id, to, target_bytes);
         }
-        let schedule = if stream.holds { schedule } else { Schedule { first: to, ..schedule } };
-        self.tables.prove(view, &stream.plan, &schedule, to, &mut self.proofs)?;
+        let mut prove = |schedule: Schedule| {
+            self.proofs.truncate(start);
+            self.tables.prove(view, &stream.plan, &schedule, to, &mut self.proofs, &self.room)
+        };
+        // To move its tables takes the window before too. A result needs only its own.
+        let (schedule, method) = if stream.holds && prove(schedule).is_ok() {
+            (schedule, Method::Held)
+        } else {
+            let renewed = Schedule { first: to, ..schedule };
+            prove(renewed).map(|()| (renewed, Method::Table))?
+        };
         let proof = [start..self.proofs.len(), 0..0];
-        let method = if stream.holds { Method::Held } else { Method::Table };
         self.updates.push(Proven {
             id,
             stream: 0,
@@ -153,9 +167,9 @@ impl Prover {
         id: u32,
         to: u64,
         target_bytes: usize,
-    ) -> Result<bool, Unavailable> {
+    ) -> Result<bool, Unproven> {
         let renews = stream.renews();
-        let Stream { plan, schedule, known, holds, lanes, held, .. } = stream;
+        let Stream { plan, schedule, known, holds, is_left, lanes, held, .. } = stream;
         let (own, from) = if renews {
             (Schedule { first: to, ..*schedule }, schedule.start_of(to))
         } else {
@@ -167,40 +181,52 @@ impl Prover {
         let (count, is_held) =
             (lanes.count(&view.state, pass.scope).max(1), *holds && !renews && !plan.is_board());
 
-        let mut walk = Walk::new(view, pass, &mut self.proofs, &mut self.buffer);
-        if !renews {
-            walk.lane_bytes = (target_bytes / count.isqrt()).max(if count > 1 { LANE_BYTES.0 } else { 0 });
-            walk.full_at = start + LANE_BYTES.1;
-        }
-        loop {
-            let (end, opened) = (walk.pass.to(), lanes.open(&mut walk, at, is_held, &mut self.places)?);
-            if opened && (walk.pass.to() == end || count == 1) {
-                break;
-            }
-            let is_full = walk.out.len() > std::mem::replace(&mut walk.full_at, usize::MAX);
-            walk.out.truncate(start);
+        let (mut is_quiet, mut paths_at, mut has_split) = (false, start, renews);
+        let lane_bytes = (!renews).then(|| self.room.for_each_of(count, target_bytes));
+        let fitted = self.room.fit(from..to, lane_bytes, |Attempt { to, lane_bytes, most_bytes }| {
+            self.proofs.truncate(start);
             self.places.truncate(places);
-            if !opened {
-                return Ok(false);
-            } else if is_full {
-                (walk.pass, walk.lane_bytes) = (pass, LANE_BYTES.1 / count);
-            } else {
-                // A lane that ran out of room ended the update early, after others had been proven to the old end.
-                walk.lane_bytes = usize::MAX;
+            if std::mem::take(&mut has_split) {
+                *held = Held::default();
             }
-        }
-        let (to, is_quiet, paths_at) = (walk.pass.to(), walk.met_idle_lane, self.proofs.len());
-        if renews {
-            *held = Held::default();
-        } else if let Some(pass) = Pass::leaving(plan, own, from, to) {
-            let mut walk = Walk::new(view, pass, &mut self.proofs, &mut self.buffer);
-            held.split(&mut walk, lanes, own.first, own.horizon(from)..own.horizon(to), &mut self.pending)?;
-        }
+            let mut walk =
+                Walk::new(view, Pass::entering(plan, own, from, to), &mut self.proofs, &mut self.buffer);
+            (walk.lane_bytes, walk.full_at) = (lane_bytes, start + most_bytes);
+            let mut write = || {
+                let opened = lanes.open(&mut walk, at, is_held, &mut self.places)?;
+                (is_quiet, paths_at) = (walk.met_idle_lane, walk.out.len());
+                let leaving = Pass::leaving(plan, own, from, to).filter(|_| opened && !renews);
+                if let Some(leaving) = leaving.filter(|_| walk.pass.to() == to) {
+                    (walk.pass, walk.lane_bytes, has_split) = (leaving, usize::MAX, true);
+                    let horizons = own.horizon(from)..own.horizon(to);
+                    held.split(&mut walk, lanes, own.first, horizons, &mut self.pending)?;
+                }
+                walk.check_size().map(|()| opened)
+            };
+            match write() {
+                Ok(false) => Ok(Tried::NeedsTrees),
+                Ok(true) | Err(Unproven::TooManyBytes) if !has_split && walk.pass.to() < to => {
+                    Ok(Tried::Cut(walk.pass.to()))
+                }
+                Ok(true) => Ok(Tried::Proven(walk.out.len() - start)),
+                Err(Unproven::TooManyBytes) => Ok(Tried::Full),
+                Err(unproven) => Err(unproven),
+            }
+        });
+        let Ok(Some(to)) = fitted else {
+            self.proofs.truncate(start);
+            self.places.truncate(places);
+            if has_split {
+                *held = Held::default();
+            }
+            return fitted.map(|_| false);
+        };
         let (proof, places) =
             ([start..paths_at, paths_at..self.proofs.len()], Some(places..self.places.len()));
         let (epochs, edge, is_alone) = (*known..to, at.end(), !pass.keeps_lanes());
         let method = if is_held { Method::Held } else { Method::Trees };
         (*schedule, *known, *holds) = (own, to, to == edge && pass.keeps_lanes());
+        *is_left = plan.begins_anew(&own, to, at.signed.head.lanes);
         let holds = *holds;
         self.updates.push(Proven {
             id,

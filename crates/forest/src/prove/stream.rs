@@ -43,6 +43,8 @@ pub struct Stream {
     pub(super) holds: bool,
     /// See [`Cursor::siblings`].
     pub(super) siblings: u32,
+    /// Whether its subscriber [begins anew](Plan::begins_anew) here. Nothing more is due until it has said so.
+    pub(super) is_left: bool,
     pub(super) lanes: Lanes,
     pub(super) held: Held,
 }
@@ -57,7 +59,16 @@ impl Stream {
             return Err(Malformed("the cursor does not fit the query"));
         }
         let Cursor { held: holds, siblings, .. } = cursor;
-        Ok(Self { plan, schedule, known, holds, siblings, lanes: Lanes::default(), held: Held::default() })
+        Ok(Self {
+            plan,
+            schedule,
+            known,
+            holds,
+            siblings,
+            is_left: false,
+            lanes: Lanes::default(),
+            held: Held::default(),
+        })
     }
 
     /// Goes back or ahead to where the subscriber says that it is. On an error nothing changes.
@@ -83,7 +94,7 @@ impl Stream {
             self.schedule = proven.schedule;
         }
         (self.known, self.holds, self.siblings) = (proven.known, proven.holds, proven.siblings);
-        self.held = Held::default();
+        (self.is_left, self.held) = (proven.is_left, Held::default());
     }
 
     /// What bringing it up to the view will take.
@@ -147,7 +158,7 @@ impl Stream {
 
     /// The epoch of the next result. A view that holds it has something to send.
     pub fn due(&self) -> Epoch {
-        self.schedule.due(self.known)
+        if self.is_left { Epoch::MAX } else { self.schedule.due(self.known) }
     }
 
     /// Where the subscriber will be once it has all that was sent.

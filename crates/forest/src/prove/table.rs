@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::merkle::Step;
 use tickproof_core::proof::node::PAGE_EPOCHS;
@@ -15,10 +15,11 @@ use tickproof_core::proof::tile::{Bar, read_bars, tiling};
 use tickproof_core::proof::totals::Depth;
 use tickproof_core::{Digest, Format};
 
+use super::Room;
 use crate::directory::{PathSink, Paths};
 use crate::market::{Item, Piece, Table, tiles_before};
 use crate::write::{put_bars, put_changes};
-use crate::{GENUINE, Unavailable, View};
+use crate::{GENUINE, Unavailable, Unproven, View};
 
 /// The paths from one root of tables to the items that end at each edge.
 #[derive(Default)]
@@ -32,6 +33,8 @@ struct Update<'a> {
     known: &'a mut TablePaths,
     view: &'a View,
     out: &'a mut Vec<u8>,
+    /// It fails once `out` is longer than this.
+    full_at: usize,
     /// The path from the root to each leaf that the verifier will have computed, in that order.
     paths: Vec<Arc<[Step]>>,
 }
@@ -45,15 +48,24 @@ impl TablePaths {
         schedule: &Schedule,
         end: u64,
         out: &mut Vec<u8>,
-    ) -> Result<(), Unavailable> {
+        room: &Room,
+    ) -> Result<(), Unproven> {
         let root = view.moments.newest().map(|newest| newest.tables);
         if std::mem::replace(&mut self.root, root) != root {
             self.paths.clear();
         }
-        let (mut update, [start_depth, depth]) =
-            (Update { known: self, view, out, paths: Vec::new() }, plan.depths());
+        let (mut update, [start_depth, depth]) = (
+            Update { known: self, view, full_at: out.len() + room.frame_bytes, out, paths: Vec::new() },
+            plan.depths(),
+        );
         let (start, before) =
             (schedule.start_of(end), end.checked_sub(schedule.step).filter(|_| end > schedule.first));
+        update.check_symbols(
+            before.map_or(start, |before| schedule.start_of(before)),
+            end,
+            before.is_some(),
+            room.board_symbols,
+        )?;
         match before {
             None => {
                 if update.edges(start, end)?.1 < start {
@@ -130,7 +142,23 @@ impl Update<'_> {
         }
     }
 
-    fn move_table(&mut self, mut from: u64, to: u64, depth: Depth) -> Result<(), Unavailable> {
+    /// Fails if a subscriber may have too many symbols once it has the tables from edge `from` to `to`.
+    fn check_symbols(&self, from: u64, to: u64, is_held: bool, limit: usize) -> Result<(), Unproven> {
+        if self.view.state.lanes() <= limit {
+            return Ok(());
+        }
+        // An era's last table has every row of the earlier ones, and a held table at `from` may be such a one.
+        let mut lanes = FxHashSet::<u32>::default();
+        for edge in self.edges(from.saturating_sub(u64::from(is_held)), to)?.0 {
+            lanes.extend(table(self.view, edge)?.lanes());
+            if lanes.len() >= limit {
+                return Err(Unproven::TooManySymbols);
+            }
+        }
+        Ok(())
+    }
+
+    fn move_table(&mut self, mut from: u64, to: u64, depth: Depth) -> Result<(), Unproven> {
         if from < to {
             for edge in self.edges(from, to)?.0.into_iter().rev() {
                 self.hop(Some(std::mem::replace(&mut from, edge)), edge, depth)?;
@@ -145,7 +173,7 @@ impl Update<'_> {
         (end, item): (u64, Item),
         (edge, piece): (u64, Piece),
         build: impl FnOnce(&mut Vec<u8>) -> Result<(), Unavailable>,
-    ) -> Result<(), Unavailable> {
+    ) -> Result<(), Unproven> {
         let key = (
             self.view.with_tables(edge, |tables| tables.leaves[((edge - 1) % PAGE_EPOCHS) as usize])?,
             piece,
@@ -158,6 +186,9 @@ impl Update<'_> {
             self.out.extend_from_slice(&bytes);
             self.view.memo.pieces.insert(key, &bytes[..].into(), bytes.len());
         }
+        if self.out.len() > self.full_at {
+            return Err(Unproven::TooManyBytes);
+        }
         let path = match self.known.paths.entry((end, item)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
@@ -168,7 +199,7 @@ impl Update<'_> {
         Ok(())
     }
 
-    fn hop(&mut self, from: Option<u64>, to: u64, depth: Depth) -> Result<(), Unavailable> {
+    fn hop(&mut self, from: Option<u64>, to: u64, depth: Depth) -> Result<(), Unproven> {
         let view = self.view;
         self.put((to, Item::Table), (to, Piece::Hop(from, depth)), |out| {
             let (era, is_old) = view.with_tables(to, |tables| (tables.era, tables.items.is_empty()))?;
@@ -195,7 +226,7 @@ impl Update<'_> {
     }
 
     /// Writes a tile against the table at edge `end`.
-    fn tile(&mut self, epochs: Range<u64>, end: u64) -> Result<(), Unavailable> {
+    fn tile(&mut self, epochs: Range<u64>, end: u64) -> Result<(), Unproven> {
         let (view, height) = (self.view, (epochs.end - epochs.start).ilog2());
         self.put((epochs.end, Item::Tile(height)), (end, Piece::Tile(epochs.end, height)), |out| {
             let (bars, table) = (read_tile(view, epochs.end, height)?, table(view, end)?);

@@ -17,7 +17,7 @@ use crate::ladder::{Ladder, SPAN_HEIGHT};
 use crate::links::{Link, Links, Strips};
 use crate::span::{EMPTY, Peak, Span, last_page, split};
 use crate::store::{PageFile, Record};
-use crate::{GENUINE, Unavailable, View};
+use crate::{GENUINE, Unavailable, Unproven, View};
 use tickproof_core::proof::ladder::Axis;
 use tickproof_core::proof::summary::Summary;
 
@@ -27,16 +27,16 @@ const OPENED_BYTES: u32 = 384;
 /// Something for each epoch of a page, at most.
 type PageOf<T> = SmallVec<[T; PAGE_EPOCHS as usize]>;
 
-pub(super) type Walked = Result<(), Unavailable>;
+pub(super) type Walked = Result<(), Unproven>;
 
 pub(super) struct Walk<'a> {
     pub view: &'a View,
     pub pass: Pass<'a>,
     pub out: &'a mut Vec<u8>,
     buffer: &'a mut Vec<u8>,
-    /// Once a lane has written this much, the walk ends with the epoch that it is at.
+    /// Once a lane has written this much, the walk ends with the epoch that it is at, and must be made again.
     pub lane_bytes: usize,
-    /// So it does in every lane once `out` is this long.
+    /// It fails once `out` is longer than this.
     pub full_at: usize,
     lane_start: usize,
     /// The lane that it is in.
@@ -169,11 +169,17 @@ impl<'a> Walk<'a> {
         EpochLabel::new(epoch).node(tag).put(self.out);
     }
 
-    /// Ends the walk at `edge` if the lane is out of room. Nothing written so far depends on the old end.
-    fn check_room(&mut self, edge: u64) {
-        if self.out.len() - self.lane_start > self.lane_bytes || self.out.len() > self.full_at {
+    /// Ends the walk at `edge` if the lane is out of room.
+    fn check_room(&mut self, edge: u64) -> Walked {
+        if self.out.len() - self.lane_start > self.lane_bytes {
             self.pass.end_at(edge);
         }
+        self.check_size()
+    }
+
+    #[inline]
+    pub fn check_size(&self) -> Walked {
+        if self.out.len() > self.full_at { Err(Unproven::TooManyBytes) } else { Ok(()) }
     }
 
     fn spine(&mut self, peak: &Peak, epochs: Range<u64>) -> Walked {
@@ -240,8 +246,7 @@ impl<'a> Walk<'a> {
         let [left, right] = record.children(height - 1);
         let by_time = || split(right.epochs.start, left.digest, right.digest);
         if record.ladders(height).prove(climbed, &self.pass, by_time, self.out) {
-            self.check_room(epochs.end);
-            return Ok(());
+            return self.check_room(epochs.end);
         }
         self.put_epoch(Tag::Split, right.epochs.start);
         self.span(&left, epochs.start..right.epochs.start, None)?;
@@ -263,13 +268,11 @@ impl<'a> Walk<'a> {
             record.columns[..opened].iter().for_each(|label| self.out.put_blob(label));
             record.digests.get(opened).unwrap_or(&EMPTY).encode(self.out);
             file.closed_trades(lane, || ladders().digest(record.chain))?.encode(self.out);
-            self.check_room(epochs.end);
-            return Ok(());
+            return self.check_room(epochs.end);
         }
         record.digests[0].encode(self.out);
         if ladders().prove(climbed, &self.pass, || record.chain, self.out) {
-            self.check_room(epochs.end);
-            return Ok(());
+            return self.check_room(epochs.end);
         }
         let stored = match view.recent_page(file.header.page) {
             Some(recent) => Stored::Strips(&recent.finished.strips, recent.finished.places.of(lane)),
@@ -323,7 +326,7 @@ impl<'a> Walk<'a> {
         self.chain(chain, older, epochs.start..epoch, &link.older)?;
         if self.pass.wants(&(epoch..epoch + 1)) {
             self.segment(epoch, link, links.top(link))?;
-            self.check_room(epoch + 1);
+            self.check_room(epoch + 1)?;
         } else {
             link.segment_digest(links.top(link)).encode(self.out);
         }
@@ -347,9 +350,9 @@ impl<'a> Walk<'a> {
         if !source.prove_ladder(link, &self.pass, one_symbol, self.out)? {
             Ok(())
         } else if overlap == Overlap::Inside && plan.lists_trades && plan.filter.sides == [true; 3] {
-            source.prove_all(self.out)
+            Ok(source.prove_all(self.out)?)
         } else {
-            source.prove(&self.pass, one_symbol, self.out)
+            Ok(source.prove(&self.pass, one_symbol, self.out)?)
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -158,11 +159,21 @@ impl Archive {
         let (mut sound, mut bytes) = (Vec::new(), 0);
         for id in ids.into_iter().take(MAX_UNSYNCED_FILES) {
             // Twice, since the last page that waits for a sync may pass the limit.
-            if bytes <= 2 * MAX_UNSYNCED_BYTES
-                && let Some(length) = self.rewrite(id)?
-            {
-                bytes += length;
-                sound.push(id);
+            if bytes > 2 * MAX_UNSYNCED_BYTES {
+                break;
+            }
+            match self.rewrite(id) {
+                Ok(Some(length)) => {
+                    bytes += length;
+                    sound.push(id);
+                }
+                Ok(None) => {}
+                // Only a node that runs can let history expire, and so make room.
+                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                    tracing::warn!(file = %id, %error, "cannot store a history file again, so it counts as missing");
+                    self.shelf.lock().note_damage(id);
+                }
+                Err(error) => return Err(error),
             }
         }
         if sound.is_empty() { Ok(()) } else { self.sync(&sound) }
@@ -244,8 +255,13 @@ impl Archive {
         let (pack, range) = self.shelf.lock().reserve(dir, id, bytes)?;
         let file = File::options().write(true).open(dir.join(pack.to_string()));
         let file = file.inspect_err(|_| self.shelf.lock().abandon(pack, false))?;
-        blocks::write(&file, range.start, &id.to_string(), &self.feed, contents)?;
-        pack::enter(&file, id.page, range)?;
+        blocks::write(&file, range.start, &id.to_string(), &self.feed, contents)
+            .and_then(|()| pack::enter(&file, id.page, range.clone()))
+            .inspect_err(|_| {
+                // No file owns these bytes, so none would free them as it expires.
+                pack::free(&file, range.clone());
+                self.shelf.lock().give_back(pack, range.clone());
+            })?;
         self.shelf.lock().add(pack, id, bytes);
         self.close(id);
         Ok(())
@@ -319,11 +335,34 @@ impl Archive {
         }
     }
 
-    /// Deletes what is past the retention now that `pages` pages are finished.
-    pub(crate) fn expire(&self, pages: u64) {
+    /// The first page within the retention once so many `pages` are finished, and the base of its tables, if it can be read.
+    fn find_base(&self, view: &View, pages: u64) -> Option<(u64, u64)> {
+        let edge = Some(self.shelf.lock().edge(Kind::Page, pages))
+            .filter(|edge| (1..=view.pages()).contains(edge))?;
+        Some((edge, view.base_of(edge).ok()?))
+    }
+
+    /// Wants the pages that the tables in an imported file are rebuilt from, if it is the first within the retention.
+    pub(super) fn want_base(&self, view: &View, id: FileId) {
+        let pages = self.shelf.lock().pages;
+        let edge = FileId { kind: Kind::Page, page: self.shelf.lock().edge(Kind::Page, pages) };
+        if id == edge
+            && let Some(base) = self.find_base(view, pages)
+        {
+            let mut shelf = self.shelf.lock();
+            if shelf.pages == pages {
+                shelf.move_on(pages, Some(base));
+            }
+        }
+    }
+
+    /// Deletes what is past the retention as of `view`.
+    pub(crate) fn expire(&self, view: &View) {
         self.loaded.age();
+        let pages = view.pages();
+        let base = self.find_base(view, pages);
         let mut shelf = self.shelf.lock();
-        shelf.pages = pages;
+        shelf.move_on(pages, base);
         // This page has just left memory, and its write may have failed.
         let unwritten =
             |page| !shelf.has(FileId { kind: Kind::Trades, page }) && page >= shelf.oldest(Kind::Trades);
@@ -342,7 +381,10 @@ impl Archive {
             fs::remove_file(self.location.dir.join(&name)).unwrap_or_else(|error| complain(&name, error));
         }
         for (pack, pages) in expired.parts {
-            match pack::release(&self.location.dir.join(pack.to_string()), &pages) {
+            let is_file = |file, page, range| {
+                Blocks::open(file, range, &FileId { kind: pack.kind, page }.to_string(), &self.feed).is_ok()
+            };
+            match pack::release(&self.location.dir.join(pack.to_string()), &pages, is_file) {
                 Ok(bytes) => self.shelf.lock().shrink(pack, bytes),
                 Err(error) => complain(&pack.to_string(), error),
             }

@@ -82,23 +82,36 @@ pub(super) fn enter(pack: &File, page: u64, range: Range<u64>) -> io::Result<()>
 }
 
 /// Takes out these pages' files, and returns their size.
-pub(super) fn release(path: &Path, pages: &[u64]) -> io::Result<u64> {
+///
+/// The table has no checksum, so a range is freed only if `is_file` finds the page's file to lie just there. The room of
+/// any other comes back with the whole pack's.
+pub(super) fn release(
+    path: &Path,
+    pages: &[u64],
+    is_file: impl Fn(File, u64, Range<u64>) -> bool,
+) -> io::Result<u64> {
     let (pack, mut bytes) = (File::options().read(true).write(true).open(path)?, 0);
     // Another folder may keep them for longer.
     let is_own = pack.metadata()?.nlink() == 1;
     for page in pages {
         let range = find(&pack, *page)?;
-        bytes += range.end - range.start;
-        if is_own {
-            enter(&pack, *page, 0..0)?;
-            // Where this is not supported, the room comes back with the whole pack's.
-            #[cfg(target_os = "linux")]
-            {
-                use rustix::fs::{FallocateFlags as Flags, fallocate};
-                fallocate(&pack, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, range.start, range.end - range.start)
-                    .ok();
+        if is_file(pack.try_clone()?, *page, range.clone()) {
+            bytes += range.end - range.start;
+            if is_own {
+                free(&pack, range);
             }
         }
     }
-    Ok(bytes)
+    // Last, since on some file systems any write needs room.
+    pages.iter().filter(|_| is_own).try_for_each(|page| enter(&pack, *page, 0..0)).map(|()| bytes)
+}
+
+/// Gives back the room of `range`. Where that is not supported, it comes back with the whole pack's.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(super) fn free(pack: &File, range: Range<u64>) {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{FallocateFlags as Flags, fallocate};
+        fallocate(pack, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, range.start, range.end - range.start).ok();
+    }
 }

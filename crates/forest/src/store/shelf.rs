@@ -10,6 +10,7 @@ use tickproof_core::proof::node::PAGE_EPOCHS;
 use super::pack::{self, PACK_PAGES, PackId, TABLE_BYTES};
 use super::{FileId, Kind};
 use crate::Unavailable;
+use crate::market::MAX_BASE_PAGES;
 
 /// How much history a node keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +71,8 @@ pub(super) struct Shelf {
     pub retention: Retention,
     /// How many pages the feed has finished.
     pub pages: u64,
+    /// A page that was the first within the retention, and the page from which its tables are rebuilt.
+    base: (u64, u64),
     pub losses: u64,
 }
 
@@ -92,14 +95,34 @@ impl Shelf {
                 fs::remove_file(entry.path())?;
             }
         }
-        Ok(Self { packs, loose, damaged: BTreeSet::new(), retention, pages: 0, losses: 0 })
+        Ok(Self { packs, loose, damaged: BTreeSet::new(), retention, pages: 0, base: (0, 0), losses: 0 })
     }
 
     /// The oldest page whose file of this kind is kept.
     pub fn oldest(&self, kind: Kind) -> u64 {
+        let edge = self.edge(kind, self.pages);
+        if kind == Kind::Page && self.base.0 == edge { self.base.1 } else { edge }
+    }
+
+    /// The first page within the retention of this kind, once so many `pages` are finished.
+    pub fn edge(&self, kind: Kind, pages: u64) -> u64 {
         let Retention { trades_epochs, pages_epochs } = self.retention;
         let epochs = if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs };
-        self.pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS))
+        pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS))
+    }
+
+    /// Notes that so many `pages` are finished, and the first page within the retention with its `base`, if that is known.
+    pub fn move_on(&mut self, pages: u64, base: Option<(u64, u64)>) {
+        let oldest = self.oldest(Kind::Page);
+        (self.pages, self.base) = (pages, base.unwrap_or(self.base));
+        self.losses += u64::from(self.oldest(Kind::Page) < oldest);
+    }
+
+    /// The oldest page that is not deleted. While a base is unknown, that is the earliest that it can be.
+    fn spared(&self, kind: Kind) -> u64 {
+        let (edge, (known, base)) = (self.edge(kind, self.pages), self.base);
+        let earliest = edge.saturating_sub(MAX_BASE_PAGES - 1).max(if known <= edge { base } else { 0 });
+        if kind == Kind::Page { earliest } else { edge }
     }
 
     fn packs_for(&self, id: FileId) -> impl DoubleEndedIterator<Item = (&PackId, &Pack)> {
@@ -187,6 +210,13 @@ impl Shelf {
         Ok((pack, start..start + bytes))
     }
 
+    /// Lets the next file have the room of one that could not be written, unless another has come after it.
+    pub fn give_back(&mut self, pack: PackId, range: Range<u64>) {
+        if let Some(pack) = self.packs.get_mut(&pack).filter(|pack| pack.end == Some(range.end)) {
+            pack.end = Some(range.start);
+        }
+    }
+
     /// The file is written where it was given room.
     pub fn add(&mut self, pack: PackId, id: FileId, bytes: u64) {
         if let Some(pack) = self.packs.get_mut(&pack) {
@@ -211,7 +241,7 @@ impl Shelf {
     pub fn expire(&mut self) -> Expired {
         let mut expired = Expired::default();
         for kind in [Kind::Page, Kind::Trades] {
-            let (first, oldest) = (FileId { kind, page: 0 }, FileId { kind, page: self.oldest(kind) });
+            let (first, oldest) = (FileId { kind, page: 0 }, FileId { kind, page: self.spared(kind) });
             self.damaged.extract_if(first..oldest, |_| true).for_each(drop);
             expired
                 .names

@@ -162,7 +162,7 @@ impl Shared {
     fn write(&self, view: Arc<View>) -> io::Result<()> {
         let page = view.pages() - 1;
         let recent = view.recent_page(page).expect("the view has just finished a page");
-        view.archive.expire(view.pages());
+        view.archive.expire(&view);
         let (nodes, trades) =
             (recent.finished.file.bytes().expect("it is in memory"), TradesFile::build(&recent.epochs));
         let files =
