@@ -34,6 +34,12 @@ export class Incidents {
         return this.#log("warn", "Refused", `${this.name(event.relay)} says: ${event.reason}`);
       case "unreachable":
         return this.#log("", "Unreachable", `${this.name(event.relay)}: ${event.reason}`);
+      case "never_traded":
+        return this.#log(
+          "warn",
+          "Never traded",
+          `${event.symbols.join(", ")}: symbols are compared byte for byte`,
+        );
       case "ended":
         return this.#log("bad", "Ended", event.reason);
     }

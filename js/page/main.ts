@@ -1,12 +1,12 @@
 /** The page of `tickproof demo`: one client, one query at a time. */
 
-import { Client, type Column, type Query, QueryError } from "../dist/index.js";
+import { Client, type Column, type Query, QueryError, type Result } from "../dist/index.js";
 import { drawChart } from "./chart.js";
 import { alertWith, byId, count, fill, make, toMs } from "./dom.js";
 import { Incidents } from "./incidents.js";
 import { Paced } from "./paced.js";
 import { RelayPanel } from "./relays.js";
-import { type Point, Results } from "./results.js";
+import { hasClause, type Point, Results } from "./results.js";
 import { Table } from "./table.js";
 
 const EXAMPLES = {
@@ -31,55 +31,64 @@ class App {
     this.#listen().catch(fail);
   }
 
-  /** Returns whether the query is valid. One that is not leaves the last one running. */
+  /** Returns whether the query is valid. The last one ends either way, since its values would stand under this text. */
   ask(text: string): boolean {
     byId<HTMLInputElement>("query").value = text;
+    let results: Results | undefined;
     try {
-      const results = new Results(this.#subscribe(text));
-      if (this.#results) this.client.unsubscribe(this.#results.query.id);
-      [this.#results, this.#symbol] = [results, undefined];
-      const columns = results.query.columns.filter((column) => column !== "symbol");
-      byId("column").replaceChildren(...columns.map((column) => make("option", "", column)));
-      byId("column").hidden = columns.length < 2;
-      this.#table.reset(results);
+      results = new Results(this.#subscribe(text));
       alertWith("query-error");
-      return true;
     } catch (error) {
       if (!(error instanceof QueryError)) throw error;
       showError(error.message);
-      return false;
     }
+    if (this.#results) this.client.unsubscribe(this.#results.query.id);
+    [this.#results, this.#symbol] = [results, undefined];
+    const columns = results?.query.columns.filter((column) => column !== "symbol") ?? [];
+    byId("column").replaceChildren(...columns.map((column) => make("option", "", column)));
+    byId("column").hidden = columns.length < 2;
+    this.#table.reset(results);
+    this.draw();
+    return results !== undefined;
   }
 
   draw(): void {
     const results = this.#results;
+    const [chart, table] = [this.#drawChart(results), results && this.#table.draw(results, this.#symbol)];
+    // Judged last, since drawing a large window takes time.
     const stats = this.client.stats();
-    const used =
-      results?.stale || results?.ended || !stats.relay || this.panel.isDead(stats.relay)
-        ? undefined
-        : stats.relay;
+    const running = stats.queries.find(({ query }) => query === results?.query.id);
+    const isServed = running && !results?.stale && stats.relay && !this.panel.isDead(stats.relay);
+    const used = isServed ? (stats.relay ?? undefined) : undefined;
     this.panel.draw(used, stats.shunned);
-    if (!results) return;
-    const dots = results.selectsTrades;
-    const column = byId<HTMLSelectElement>("column").value as Column;
-    const symbol = (this.#symbol ??= results.defaultSymbol());
-    const points = this.#points.get([results, symbol, column], results.count, () =>
-      results.points(symbol, column),
-    );
-    fill(byId("chart-title"), `${symbol ?? ""} ${dots ? "trades" : column}`);
-    const others =
-      results.rows.length > 1 ? `one of ${count(results.rows.length)} groups; pick another below` : "";
-    fill(byId("chart-note"), dots ? "this symbol, over the whole window" : others);
-    drawChart(byId("chart"), { points, dots, marks: this.#incidents.marks, endMs: this.#endMs() });
-    this.#table.draw(results, symbol);
-    this.#drawAge(results, stats.queries.find(({ query }) => query === results.query.id)?.age_s);
+    this.#drawAge("chart-age", chart, running?.age_s);
+    this.#drawAge("table-age", table, running?.age_s);
+    this.#drawFreshness(results, chart && table && (chart.epoch < table.epoch ? chart : table));
     this.#drawTiles(results, used);
+  }
+
+  /** Returns the result that the chart now shows. */
+  #drawChart(results: Results | undefined): Result | undefined {
+    const dots = results?.selectsTrades ?? false;
+    const column = byId<HTMLSelectElement>("column").value as Column;
+    const symbol = (this.#symbol ??= results?.defaultSymbol());
+    const { value: points, from } = this.#points.get(
+      [results, symbol, column],
+      results?.last,
+      () => results?.points(symbol, column) ?? [],
+    );
+    fill(byId("chart-title"), results ? `${symbol ?? ""} ${dots ? "trades" : column}` : "Chart");
+    const groups = results?.rows.length ?? 0;
+    const others = groups > 1 ? `one of ${count(groups)} groups; pick another below` : "";
+    fill(byId("chart-note"), dots ? "this symbol, over the whole window" : others);
+    drawChart(byId("chart"), { points, dots, marks: this.#incidents.marks, endMs: endMs(from) });
+    return from;
   }
 
   /** Groups that do not select their symbol could not be told apart, so it is added. */
   #subscribe(text: string): Query {
     const query = this.client.subscribe(text);
-    const isGrouped = /\bgroup\s+by\b/i.test(text.replace(/'[^']*'/g, ""));
+    const isGrouped = hasClause(text, /\bgroup\s+by\b/i);
     if (!isGrouped || query.columns.includes("symbol")) return query;
     this.client.unsubscribe(query.id);
     return this.client.subscribe(text.replace(/select\s/i, "$&symbol, "));
@@ -87,52 +96,62 @@ class App {
 
   async #listen(): Promise<void> {
     for await (const event of this.client) {
-      const results = this.#results!;
+      const results = this.#results;
       if (event.event === "result") {
-        results.add(event);
-      } else {
+        results?.add(event);
+        continue;
+      }
+      if (results) {
         results.stale ||= event.event === "stale";
         results.ended ||= event.event === "ended";
-        this.#incidents.add(event, this.#endMs());
       }
+      this.#incidents.add(event, endMs(results?.last));
     }
   }
 
-  #endMs(): number {
-    return toMs(this.#results?.last?.end_ns ?? "0");
+  /** `bound` is the signed one on the newest result's age. Without it, this machine's clock gives the age. */
+  #drawAge(id: string, shown: Result | undefined, bound: number | null | undefined): void {
+    const { last, stale, ended, final } = this.#results ?? {};
+    const isOld =
+      !!shown && !final && (!!stale || !!ended || (shown !== last && !this.client.isFresh(shown)));
+    const seconds =
+      (bound ?? Math.max(Date.now() - endMs(last), 0) / 1000) + (endMs(last) - endMs(shown)) / 1000;
+    alertWith(id, isOld ? `Stale: ${count(seconds)} s old` : "");
+    byId(id).closest("section")!.classList.toggle("stale", isOld);
   }
 
-  /** Without a signed bound on the age, this machine's clock gives it. */
-  #drawAge({ last, stale, ended }: Results, bound: number | null | undefined): void {
-    const isOld = last !== undefined && (stale || ended);
-    const seconds = bound ?? Math.max(Date.now() - this.#endMs(), 0) / 1000;
-    for (const id of ["chart-age", "table-age"]) {
-      alertWith(id, isOld ? `Stale: ${count(seconds)} s old` : "");
-      byId(id).closest("section")!.classList.toggle("stale", isOld);
-    }
+  /** `shown` is the oldest result on the page. */
+  #drawFreshness(results: Results | undefined, shown: Result | undefined): void {
+    const say = (value: string, note: string, tone?: string) => tile("freshness", value, note, tone);
+    if (!results) say("–", "no query is running");
+    else if (results.ended) say("Ended", "no relay serves this query", "bad");
+    else if (!shown) say("Waiting", "for the first result");
+    else if (results.final) say("Final", "exact, over a fixed interval", "good");
+    else if (results.stale) say("Stale", `exact, as of epoch ${count(shown.epoch)}`, "warn");
+    else if (this.client.isFresh(shown)) say("Fresh", "proven under 2 s old", "good");
+    else say("Over 2 s old", `exact, as of epoch ${count(shown.epoch)}`);
   }
 
-  #drawTiles(results: Results, used: string | undefined): void {
+  #drawTiles(results: Results | undefined, used: string | undefined): void {
     const { lies, failovers } = this.#incidents;
-    const { last } = results;
-    const tile = (id: string, value: string, note: string, tone = "") => {
-      fill(byId(id), value, tone);
-      fill(byId(`${id}-note`), note);
-    };
-    if (results.ended) tile("freshness", "Ended", "no relay serves this query", "bad");
-    else if (!last) tile("freshness", "Waiting", "for the first result");
-    else if (results.stale) tile("freshness", "Stale", `exact, as of epoch ${count(last.epoch)}`, "warn");
-    else if (this.client.isFresh(last)) tile("freshness", "Fresh", "proven under 2 s old", "good");
-    else tile("freshness", "Over 2 s old", `exact, as of epoch ${count(last.epoch)}`);
-    tile("relay", used ? this.panel.name(used) : "None", used ?? "looking for one");
+    const isOver = !results || results.final || results.ended;
     tile(
-      "bytes",
-      last ? count(results.meanBytes) : "–",
-      last ? `the first took ${count(results.firstBytes)}` : "",
+      "relay",
+      used ? this.panel.name(used) : "None",
+      used ?? (isOver ? "none is needed" : "looking for one"),
     );
-    tile("results", count(results.count), `${results.outOfStep} skipped or repeated`);
+    if (results?.last) tile("bytes", count(results.meanBytes), `the first took ${count(results.firstBytes)}`);
+    else tile("bytes", "–", "");
+    tile("results", count(results?.count ?? 0), `${results?.outOfStep ?? 0} skipped or repeated`);
     tile("lies", count(lies), `${count(failovers)} failover${failovers === 1 ? "" : "s"}`, lies ? "bad" : "");
   }
+}
+
+const endMs = (result: Result | undefined) => toMs(result?.end_ns ?? "0");
+
+function tile(id: string, value: string, note: string, tone = ""): void {
+  fill(byId(id), value, tone);
+  fill(byId(`${id}-note`), note);
 }
 
 /** A line of carets points at nothing once the text wraps, so the place that it points at is marked. */

@@ -33,6 +33,11 @@ export class Results {
     return this.query.columns.length === 0;
   }
 
+  /** Whether it is over a fixed interval, and has its one result. */
+  get final(): boolean {
+    return this.last !== undefined && hasClause(this.query.text, /\bduring\b/i);
+  }
+
   get rows(): Row[] {
     return this.#history.at(-1)?.rows ?? [];
   }
@@ -72,6 +77,9 @@ export class Results {
     });
   }
 }
+
+/** Looks for keywords outside a query's quoted text. */
+export const hasClause = (text: string, keywords: RegExp) => keywords.test(text.replace(/'[^']*'/g, ""));
 
 function outline(trades: Trade[]): Trade[] {
   if (trades.length <= CHARTED_TRADES) return trades;

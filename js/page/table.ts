@@ -1,4 +1,4 @@
-import type { Row, Trade } from "../dist/index.js";
+import type { Result, Row, Trade } from "../dist/index.js";
 import { byId, count, fill, make, timeOfDay, toMs } from "./dom.js";
 import { Paced } from "./paced.js";
 import type { Results } from "./results.js";
@@ -30,9 +30,9 @@ export class Table {
     };
   }
 
-  /** Starts afresh for a new query. */
-  reset({ selectsTrades, query }: Results): void {
-    this.#columns = selectsTrades ? TRADE_COLUMNS : query.columns;
+  /** Starts afresh for a new query, or for none. */
+  reset(results: Results | undefined): void {
+    this.#columns = results?.selectsTrades ? TRADE_COLUMNS : (results?.query.columns ?? []);
     [this.#order, this.#page, this.#search.value] = [undefined, 0, ""];
     const heading = (column: string) => {
       const onclick = () => this.#sortBy(column);
@@ -40,11 +40,13 @@ export class Table {
     };
     this.#table.tHead!.replaceChildren(make("tr", "", ...this.#columns.map(heading)));
     this.#table.tBodies[0]!.replaceChildren();
+    fill(byId("table-note"), "");
   }
 
-  draw(results: Results, chosen: string | undefined): void {
+  /** Returns the result that it now shows. */
+  draw(results: Results, chosen: string | undefined): Result | undefined {
     const choices = [results, this.#search.value, this.#order];
-    const listed = this.#listed.get(choices, results.count, () => this.#list(results));
+    const { value: listed, from } = this.#listed.get(choices, results.last, () => this.#list(results));
     const lastPage = Math.max(Math.ceil(listed.length / PAGE_ROWS) - 1, 0);
     this.#page = Math.min(this.#page, lastPage);
     const first = this.#page * PAGE_ROWS;
@@ -73,6 +75,7 @@ export class Table {
         !results.selectsTrades && results.rows.length > 1 && row.symbol === chosen,
       );
     });
+    return from;
   }
 
   #sortBy(column: string): void {

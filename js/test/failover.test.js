@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { after, afterEach, test } from "node:test";
 
 import { Client } from "../dist/index.js";
 import { resultsOf, startCluster } from "./support/cluster.js";
 import { assertExact, isFreshResult, takeResults, takeUntil } from "./support/events.js";
+
+/** @import { ClientEvent } from "../dist/index.js" */
 
 const QUERY = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 2s";
 /** These send something false. The others send too little. */
@@ -17,17 +19,28 @@ const cluster = await startCluster(
   ["--rate", "2000", "--symbols", "20"],
 );
 after(cluster.stop);
+afterEach(() => cluster.signal(0, "SIGCONT"));
+MODES.forEach((_, index) => cluster.order(index + 1, "honest"));
 
 /**
- * Follows a query from one relay until relay 0 has taken over, checks every result, and returns the events.
- * @type {(number: number, fault?: () => unknown) => Promise<import("../dist/index.js").ClientEvent[]>}
+ * Follows a query from one relay, through its `fault`, until relay 0 has taken over. It checks every result, and returns
+ * the events from the fault on.
+ *
+ * A subscriber leaves a relay that is merely late, as any is on a busy machine. So relay 0 is frozen until the fault
+ * has had the effect that `isFelt` waits for.
+ * @type {(number: number, fault: () => unknown, isFelt?: (event: ClientEvent) => boolean) => Promise<ClientEvent[]>}
  */
-async function failOver(number, fault) {
+async function failOver(number, fault, isFelt) {
   const [from, to] = cluster.addresses(number, 0);
+  cluster.signal(0, "SIGSTOP");
   const client = await Client.open(cluster.feed, [QUERY], { relays: cluster.addresses(number, 0) });
-  const early = await takeResults(client, 3);
-  fault?.();
-  const events = await takeUntil(client, (event) => isFreshResult(event) && event.relay === to);
+  const early = resultsOf(
+    await takeUntil(client, (event, all) => isFreshResult(event) && resultsOf(all).length >= 3),
+  );
+  fault();
+  const events = isFelt ? await takeUntil(client, isFelt) : [];
+  cluster.signal(0, "SIGCONT");
+  events.push(...(await takeUntil(client, (event) => isFreshResult(event) && event.relay === to)));
   const late = await takeResults(client, 3);
   client.close();
   assert.equal(early[0]?.relay, from);
@@ -38,9 +51,14 @@ async function failOver(number, fault) {
 
 for (const [index, mode] of MODES.entries()) {
   test(`a relay that lies by ${mode} is left, and no result is wrong or missing`, async () => {
-    const events = await failOver(index + 1);
+    const [number, isFalse] = [index + 1, FALSE.includes(mode)];
+    const events = await failOver(
+      number,
+      () => cluster.order(number, mode),
+      ({ event }) => event === (isFalse ? "rejected" : "stale"),
+    );
     const accused = events.flatMap((event) => (event.event === "rejected" ? [event.relay] : []));
-    assert.deepEqual(accused, FALSE.includes(mode) ? cluster.addresses(index + 1) : []);
+    assert.deepEqual(accused, isFalse ? cluster.addresses(number) : []);
   });
 }
 

@@ -8,7 +8,7 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { freeze, launchBrowser } from "./support/browser.js";
-import { PROGRAM, run, start } from "./support/cluster.js";
+import { parse, PROGRAM, run, start } from "./support/cluster.js";
 
 const browser = await launchBrowser();
 const demo = start(["demo", "--seconds", "600"]);
@@ -25,7 +25,25 @@ const page = await browser.newPage();
 const problems = [];
 page.on("pageerror", (error) => problems.push(error.message));
 page.on("request", (sent) => sent.url().startsWith(url) || problems.push(sent.url()));
-await page.goto(url);
+
+/** @type {() => Promise<{ name: string, conduct: string }[]>} */
+const relays = async () => parse(await (await fetch(`${url}relays`)).text());
+
+/**
+ * The page also leaves a relay that is merely late. So the others are dead until it has caught the `lie`.
+ * @type {(liar: string, lie: () => Promise<unknown>) => Promise<void>}
+ */
+async function catches(liar, lie) {
+  const others = [...(await relays()).entries()].filter(([, { name }]) => name !== liar);
+  /** @type {(number: number, order: string) => Promise<unknown>} */
+  const give = (number, order) =>
+    fetch(`${url}relays/${number}/${order}`, { method: "POST", headers: { origin: new URL(url).origin } });
+  for (const [number] of others) await give(number, "dead");
+  await lie();
+  await shows("#log li", `Lie caught ${liar}`);
+  await shows("#relays li", new RegExp(`^${liar}.*shunned for lying`));
+  for (const [number, { conduct }] of others) await give(number, conduct);
+}
 
 /** @type {(selector: string, text: string | RegExp) => Promise<void>} */
 const shows = (selector, text) => page.locator(selector).filter({ hasText: text }).first().waitFor();
@@ -33,7 +51,10 @@ const shows = (selector, text) => page.locator(selector).filter({ hasText: text 
 const click = (name) => page.getByRole("button", { name }).click();
 /** @type {(query: string) => Promise<void>} */
 const ask = (query) => page.fill("#query", query).then(() => click("Run"));
-const relayInUse = () => page.innerText("#relay");
+async function relayInUse() {
+  const named = () => document.getElementById("relay")?.textContent.match(/^relay-.*/)?.[0];
+  return String(await (await page.waitForFunction(named)).jsonValue());
+}
 
 /** @type {(relay: string) => Promise<void>} */
 async function leaves(relay) {
@@ -43,8 +64,9 @@ async function leaves(relay) {
 }
 
 test("it catches the demo's liar, and shows a live chart and table", async () => {
-  await shows("#log li", "Lie caught relay-0");
-  await leaves("relay-0");
+  const liar = (await relays()).find(({ conduct }) => conduct === "drop")?.name ?? "nobody";
+  await catches(liar, () => page.goto(url));
+  await leaves(liar);
   await shows("#bytes", /\d/);
   await page.fill("#search", "gold");
   await page.getByRole("button", { name: "GOLD", exact: true }).click();
@@ -58,18 +80,22 @@ test("it catches the demo's liar, and shows a live chart and table", async () =>
 test("its buttons make a relay lie, die and come back", async () => {
   const liar = await relayInUse();
   await page.selectOption("#mode", "alter");
-  await click(`Lie: ${liar}`);
-  await shows("#log li", `Lie caught ${liar}`);
-  await shows("#relays li", new RegExp(`^${liar}.*shunned for lying`));
+  await catches(liar, async () => {
+    await shows("#relay", liar);
+    await click(`Lie: ${liar}`);
+  });
   await leaves(liar);
   const victim = await relayInUse();
   await click(`Kill: ${victim}`);
   await leaves(victim);
 
-  for (const relay of ["relay-0", liar, await relayInUse()]) await click(`Kill: ${relay}`);
+  for (const { name } of await relays()) if (name !== victim) await click(`Kill: ${name}`);
   await shows("#freshness", "Stale");
   for (const note of ["#chart-age", "#table-age"]) await shows(note, /^Stale: \d+ s old$/);
-  assert.deepEqual([await relayInUse(), await page.locator("#relays .used").count()], ["None", 0]);
+  assert.deepEqual(
+    [await page.innerText("#relay"), await page.locator("#relays .used").count()],
+    ["None", 0],
+  );
   await click(`Restore: ${victim}`);
   await shows("#relay", victim);
   await shows("#freshness", "Fresh");
@@ -88,6 +114,7 @@ test("a frozen tab misses no result", async () => {
 test("a bad query gets its error, and every example runs", async () => {
   await ask("SELECT <i>vwap</i> FROM trades WINDOW 1s");
   await shows("#query-error", "SELECT <i>vwap</i>");
+  assert.deepEqual([await page.innerText("#freshness"), await page.locator("td").count()], ["–", 0]);
   const columns = { "Copper above": "seq", "VWAP per": "vwap", "Large buys": "count", "Live prices": "high" };
   for (const [example, column] of Object.entries(columns)) {
     await click(example);
@@ -95,6 +122,40 @@ test("a bad query gets its error, and every example runs", async () => {
     await shows("#freshness", "Fresh");
   }
   assert.equal(await page.isVisible("#query-error"), false);
+});
+
+test("a table that takes long to sort is judged by its own age", async () => {
+  await ask("SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 1s");
+  await shows("#freshness", "Fresh");
+  // As for a million trades. The page then rests for ten times as long.
+  const restore = await page.evaluateHandle(() => {
+    /** @type {{ sort: (...args: never[]) => unknown }} */
+    const arrays = Array.prototype;
+    const { sort } = arrays;
+    arrays.sort = function (...args) {
+      for (const untilMs = performance.now() + 500; performance.now() < untilMs;);
+      return sort.apply(this, args);
+    };
+    return () => (arrays.sort = sort);
+  });
+  await page.locator("th button", { hasText: "price" }).click();
+  await page.waitForFunction(() => {
+    const text = (/** @type {string} */ id) => document.getElementById(id)?.textContent;
+    return /^Stale: [3-9] s old$/.test(text("table-age") ?? "") && text("freshness") === "Over 2 s old";
+  });
+  await restore.evaluate((undo) => void undo());
+});
+
+test("an answered interval is final, and a symbol that never traded is named", async () => {
+  const [start, end] = [4000, 3000].map((ago) => new Date(Date.now() - ago).toISOString().slice(0, 19));
+  await ask(`SELECT count FROM trades DURING '${start}Z' TO '${end}Z'`);
+  await shows("#freshness", "Final");
+  assert.deepEqual(
+    [await page.innerText("#relay-note"), await page.isVisible("#table-age")],
+    ["none is needed", false],
+  );
+  await ask("SELECT count FROM trades WHERE symbol = 'copper' WINDOW 1s");
+  await shows("#log li", "Never traded copper");
 });
 
 test("symbols and refs stay text, and values exact", async () => {
@@ -185,6 +246,8 @@ test("only the page's own origin can give orders", async () => {
 });
 
 test("it says when the demo has ended, and has had no error or outside request", async () => {
+  await click("Live prices");
+  await shows("#freshness", "Fresh");
   await demo.stop();
   await shows("#problem", "The demo has ended");
   await shows("#freshness", "Stale");

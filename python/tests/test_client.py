@@ -235,16 +235,22 @@ with tickproof.Client(sys.argv[1], *{queries!r}, relays=sys.argv[2], start=0, pl
         tickproof.subscribe(network.feed, TICK + " EVERY 1s", place=place)
 
 
-def test_a_lie_is_caught_and_changes_no_result(network: Network) -> None:
+def test_a_lie_is_caught_and_changes_no_result(network: Network, request: pytest.FixtureRequest) -> None:
     honest, liar = network.relays
     results: list[Trades] = []
     notices: list[tickproof.Event] = []
     query = "SELECT * FROM trades WHERE symbol = 'LIE' WINDOW 1s"
     trades: list[tickproof.Trade] = []
+    # A subscriber also leaves a relay that is merely late, so the honest one is kept away until the lie has come.
+    honest_pid = network.relay_nodes[0]["pid"]
+    request.addfinalizer(lambda: os.kill(honest_pid, signal.SIGCONT))
+    os.kill(honest_pid, signal.SIGSTOP)
     with Client(network.feed, query, relays=[liar, honest]) as client, ThreadPoolExecutor(1) as pool:
         publishing = pool.submit(network.publish_many, "LIE", 100, "--rate", "100")
         for event in client:
             results.append(event) if isinstance(event, Trades) else notices.append(event)
+            if isinstance(event, Rejected):
+                os.kill(honest_pid, signal.SIGCONT)
             stats = client.stats()
             if publishing.done():
                 trades += publishing.result()

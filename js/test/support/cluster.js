@@ -2,7 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -65,6 +65,8 @@ export async function startCluster(args, market) {
     addresses: (...numbers) => numbers.map((number) => relays[number]?.address ?? ""),
     /** @type {(number: number, signal: NodeJS.Signals) => unknown} */
     signal: (number, signal) => process.kill(relays[number]?.pid ?? NaN, signal),
+    /** @type {(number: number, mode: string) => void} Tells a relay of `--lie` how to lie, or to be "honest". */
+    order: (number, mode) => writeFileSync(join(dir, `relay-${number}`, "orders"), mode),
     /** @type {(count: number, ...args: string[]) => Promise<Result[]>} The native client's, from relay 0. */
     watch: async (count, ...args) => {
       const options = ["--feed", feedPath, "--relay", relays[0]?.address ?? "", "--count", String(count)];
