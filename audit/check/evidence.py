@@ -14,11 +14,12 @@ def check_recording(subscriber: Subscriber, history: History, verdict: Verdict) 
     for event in history.events["verify"]:
         if event["name"] != subscriber.name:
             continue
-        if event["exit_code"] != 0:
+        printed = [_offline(one) for one, _, _ in subscriber.runs[0].lines if "end_ns" in one]
+        # A recording with no result proves nothing, and `verify` says so.
+        if event["exit_code"] != (0 if printed else 1):
             verdict.broken(Promise.RECORDED, f"{event['name']}: exit code {event['exit_code']}")
             continue
         lines = (history.folder / f"{subscriber.name}.proven").read_bytes().splitlines()
-        printed = (_offline(one) for one, _, _ in subscriber.runs[0].lines if "end_ns" in one)
         for proven, result in zip_longest(map(json.loads, lines), printed):
             if proven != result:
                 verdict.broken(Promise.RECORDED, f"{subscriber.name}: {proven} for {result}")

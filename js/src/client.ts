@@ -1,7 +1,7 @@
 import { inNewTask } from "#platform";
 
 import type { Cursor } from "./cursor.js";
-import type { ClientEvent, Result } from "./events.js";
+import type { ClientEvent, Result, TradesResult } from "./events.js";
 import { Link } from "./link.js";
 import { Module } from "./module.js";
 import { checkOptions, type From, fromText, OPTIONS, type Options } from "./options.js";
@@ -15,6 +15,8 @@ const LONGEST_SLEEP_MS = 500;
 
 type Step = IteratorResult<ClientEvent, undefined>;
 const DONE: Step = { done: true, value: undefined };
+
+const sizeBefore = ({ size, expired, added }: TradesResult): number => size + expired - added.length;
 
 interface Waiter {
   resolve(step: Step): void;
@@ -39,6 +41,8 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   #last: { cursor: Cursor; recording: Uint8Array<ArrayBuffer> } | undefined;
   readonly #links = new Map<number, Link>();
   readonly #queries: Map<number, Query>;
+  /** For each `SELECT *`: the epoch of its very first result, if that has been taken here, and of its last. */
+  readonly #taken = new Map<number, { first?: number; last: number; sizeBefore: number }>();
   readonly #keepOpen: boolean;
   readonly #life = new AbortController();
   #waiter: Waiter | undefined;
@@ -81,7 +85,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     return [...this.#queries.values()];
   }
 
-  /** Adds a query. Throws a `QueryError` if it is not valid. */
+  /** Adds a query. Throws a `QueryError` if it is not valid. An interval that the cursor has passed has no event. */
   subscribe(text: string, from?: From): Query {
     const query = this.#open().subscribe(text, fromText(from));
     this.#queries.set(query.id, query);
@@ -92,6 +96,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   /** Ends a query. No further event is about it. */
   unsubscribe(id: number): void {
     if (this.#verifier && this.#queries.delete(id)) this.#verifier.unsubscribe(id);
+    if (this.#verifier) this.#taken.delete(id);
     this.#schedule();
   }
 
@@ -109,14 +114,19 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    * The place after the last event that was taken, or with `pending` just before that result.
    *
    * A query that starts at the present has no place until its `started` event, so store the cursor then too.
+   *
+   * Given only by `query` and `epoch`, a `SELECT *` result that is not the last one taken resumes with `expired` 0.
    */
   cursor(pending?: Result | Pick<Result, "query" | "epoch">): Cursor {
     const cursor = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
     const place = pending && cursor.queries[[...this.#queries.keys()].indexOf(pending.query)];
     if (place) {
-      const follows = "added" in pending && !pending.reset;
+      const taken = this.#taken.get(pending.query);
       place.next_epoch = pending.epoch;
-      place.size = follows ? pending.size + pending.expired - pending.added.length : null;
+      if ("added" in pending) place.size = pending.reset ? null : sizeBefore(pending);
+      else if (pending.epoch === taken?.first) place.size = null;
+      else if (pending.epoch === taken?.last) place.size = taken.sizeBefore;
+      else if (taken && pending.epoch < taken.last) place.size = 0;
     }
     return cursor;
   }
@@ -148,6 +158,9 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    * The next event. The iteration is done once the client is closed or has no query left.
    *
    * `signal` cancels the wait, and nothing is lost. There is one wait at a time, so a later one also cancels it.
+   *
+   * A promise cannot learn that it has lost a `Promise.race`. So pass `signal`, or race the same promise again: an
+   * event that it has been given does not come twice.
    */
   next(options: { signal?: AbortSignal } = {}): Promise<Step> {
     return new Promise((resolve, reject) => {
@@ -208,6 +221,10 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
       this.#setTimer(verifier.timeoutMs());
       // Judged last, since building a large result may have held it up.
       if (event?.event === "result") event.fresh &&= verifier.isFresh(event.epoch);
+      if (event && "added" in event) {
+        const first = event.reset ? event.epoch : this.#taken.get(event.query)?.first;
+        this.#taken.set(event.query, { first, last: event.epoch, sizeBefore: sizeBefore(event) });
+      }
       if (event) this.#endWait()?.resolve({ done: false, value: event });
       else if (!this.#keepOpen && verifier.isIdle()) this.#endWait()?.resolve(DONE);
     } catch (cause) {

@@ -1,4 +1,7 @@
-/** What a client yields. Each event is the object that `tickproof watch --json` prints for it. */
+/**
+ * What a client yields. Each event is the object that `tickproof watch --json` prints for it, except that a result
+ * adds `bytes`, has `kept` in place of `repeated`, and that `started` and `unreachable` are events too.
+ */
 
 /** An exact decimal such as `"9101.25"`. Converting it to a `number` may round it. */
 export type Decimal = string;

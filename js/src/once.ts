@@ -62,7 +62,8 @@ export async function symbols(
 
 /**
  * Checks a recording or a receipt with no network, and gives its results. Throws a `RecordingError` if it is
- * damaged, forged or cut short, or has a gap. `lowestSerial` accepts signing keys that the feed's file has retired.
+ * damaged, forged or cut short, has a gap, or proves no result.
+ * `lowestSerial` accepts signing keys that the feed's file has retired.
  */
 export async function verify(
   feed: string,

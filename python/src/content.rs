@@ -2,6 +2,8 @@
 
 use std::hash::Hash;
 
+use std::sync::Arc;
+
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyByteArray, PyDict, PyList, PyString, PyTuple, PyType};
@@ -48,7 +50,7 @@ fn float(Decimal { units, decimals }: Decimal) -> f64 {
 
 /// The rows of an aggregate.
 #[pyclass(frozen, module = "tickproof._native")]
-pub struct Table(pub Rows);
+pub struct Table(pub Arc<Rows>);
 
 #[pymethods]
 impl Table {

@@ -4,6 +4,7 @@ mod bell;
 mod bookmark;
 mod content;
 mod errors;
+mod fork;
 mod offer;
 mod publish;
 mod recording;
@@ -22,6 +23,7 @@ mod _native {
     use super::{
         content::{Table, Tape},
         errors::QueryError,
+        fork::{after_fork, before_fork},
         publish::{Outbox, PublishError},
         recording::{RecordingError, verify},
         session::{Session, query_over},

@@ -1,14 +1,52 @@
 //! Events, as the arguments of their Python classes.
 
+use std::sync::Arc;
+
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use rustc_hash::FxHashMap;
-use tickproof_client::{Answer, Content, Event, Overlap, TradeWindow};
+use tickproof_client::{Answer, Content, Event, Overlap, Rows, TradeWindow};
 
 use crate::content::{Table, Tape};
 
 /// The name of a class, and the arguments for it.
 pub type Fields = (&'static str, Py<PyTuple>);
+
+/// An event that holds no Python object yet. Making one can run any finalizer, so no lock may be held then.
+#[derive(Clone)]
+pub enum Parts {
+    Aggregate(Head, Arc<Rows>),
+    /// With `reset`, `expired`, `size` and how many were added.
+    Trades(Head, (bool, u64, u64, usize), TradeWindow),
+    /// Any other event, in its JSON form.
+    Notice(Vec<u8>),
+}
+
+/// Whether a result is fresh, and its query, epoch, end and relay.
+type Head = (bool, u32, u64, u64, Option<Arc<str>>);
+
+impl Parts {
+    pub fn notice(event: &Event) -> Self {
+        let mut json = Vec::new();
+        tickproof_json::write_event(&mut json, event);
+        Self::Notice(json)
+    }
+
+    pub fn into_fields(self, py: Python<'_>) -> PyResult<Fields> {
+        let (class, fields) = match self {
+            Self::Aggregate((fresh, query, epoch, end_ns, relay), rows) => {
+                ("Aggregate", (fresh, query, epoch, end_ns, relay.as_deref(), Table(rows)).into_pyobject(py)?)
+            }
+            Self::Trades((fresh, query, epoch, end_ns, relay), (reset, expired, size, added), window) => {
+                let relay = relay.as_deref();
+                let fields = (fresh, query, epoch, end_ns, relay, reset, expired, size, added, Tape(window));
+                ("Trades", fields.into_pyobject(py)?)
+            }
+            Self::Notice(json) => ("notice", PyTuple::new(py, [PyBytes::new(py, &json)])?),
+        };
+        Ok((class, fields.unbind()))
+    }
+}
 
 /// The window of each `SELECT *`.
 #[derive(Default)]
@@ -18,18 +56,14 @@ impl Windows {
     /// A result that follows an earlier run's is the change from that one, as if nothing had stopped.
     pub fn result(
         &mut self,
-        py: Python<'_>,
-        (query, fresh, relay): (u32, bool, Option<&str>),
+        (query, fresh, relay): (u32, bool, Option<Arc<str>>),
         answer: Answer,
         overlap: Option<Overlap>,
-    ) -> PyResult<Fields> {
-        let (epoch, end_ns) = (answer.epoch().0, answer.end_ns());
+    ) -> Parts {
+        let head = (fresh, query, answer.epoch().0, answer.end_ns(), relay);
         let change = match answer.into_content() {
             Content::Trades(change) => change,
-            Content::Rows(rows) => {
-                let fields = (fresh, query, epoch, end_ns, relay, Table(rows));
-                return Ok(("Aggregate", fields.into_pyobject(py)?.unbind()));
-            }
+            Content::Rows(rows) => return Parts::Aggregate(head, rows.into()),
         };
         let (reset, expired, added) = match overlap {
             Some(Overlap { repeated, expired }) => (false, expired, change.added.len() - repeated),
@@ -37,18 +71,10 @@ impl Windows {
         };
         let (size, window) = (change.size, self.0.entry(query).or_default());
         window.apply(change);
-        let fields = (fresh, query, epoch, end_ns, relay, reset, expired, size, added, Tape(window.clone()));
-        Ok(("Trades", fields.into_pyobject(py)?.unbind()))
+        Parts::Trades(head, (reset, expired, size, added), window.clone())
     }
 
     pub fn remove(&mut self, query: u32) {
         self.0.remove(&query);
     }
-}
-
-/// Any other event, in its JSON form.
-pub fn notice(py: Python<'_>, event: &Event) -> PyResult<Fields> {
-    let mut json = Vec::new();
-    tickproof_json::write_event(&mut json, event);
-    Ok(("notice", PyTuple::new(py, [PyBytes::new(py, &json)])?.unbind()))
 }

@@ -43,7 +43,8 @@ pub fn verify(
                 Entry::Result(number, answer) => {
                     let (text, start_ns) =
                         (queries[&number].text.clone(), queries[&number].start_ns(answer.end_ns()));
-                    results.push((text, start_ns, windows.result(py, (number, false, None), answer, None)?));
+                    let parts = windows.result((number, false, None), answer, None);
+                    results.push((text, start_ns, parts.into_fields(py)?));
                 }
             }
         }

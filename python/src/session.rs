@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::{mem, process};
+use std::{io, mem, process};
 
 use parking_lot::{Mutex, MutexGuard};
 use pyo3::exceptions::PyRuntimeError;
@@ -21,14 +21,15 @@ use tokio::runtime::{Builder, Runtime};
 use crate::bell::Bell;
 use crate::bookmark::Bookmark;
 use crate::errors::{file_error, load_error, query_error, value_error};
-use crate::offer::{Fields, Windows, notice};
+use crate::fork;
+use crate::offer::{Parts, Windows};
 use crate::witness::{Cause, Testimony, Witness};
 
 #[pyclass(frozen, module = "tickproof._native")]
 pub struct Session {
     bell: Arc<Bell>,
     /// `None` once closed.
-    state: Mutex<Option<State>>,
+    state: Arc<Mutex<Option<State>>>,
     /// Whether an exception has ended a loop over the events since one was last asked for.
     loops: Testimony,
     process: u32,
@@ -48,14 +49,12 @@ struct Settings {
     datagrams: bool,
 }
 
-struct State {
+pub struct State {
     client: Client,
     feed: Feed,
     bookmark: Bookmark,
     record: Option<RecordFile>,
     windows: Windows,
-    /// These keep their places until the event in hand, which may be theirs, has been dealt with.
-    unsubscribed: Vec<usize>,
     /// The event that Python has yet to take or to deal with. It is kept until then, so that a `KeyboardInterrupt`
     /// on its way to the application loses nothing.
     offer: Option<Offer>,
@@ -66,13 +65,18 @@ struct State {
 }
 
 struct Offer {
-    fields: Fields,
+    parts: Parts,
     query: Option<QueryId>,
+    /// For a start, the query's first epoch.
+    first: Option<Epoch>,
     /// For a result, the place after it.
     after: Option<Place>,
     /// Of the Python object that was last made of it.
     testimony: Testimony,
 }
+
+/// An offer's turn and parts, and for a result its testimony.
+type Handed = (u64, Parts, Option<Testimony>);
 
 #[pymethods]
 impl Session {
@@ -81,7 +85,7 @@ impl Session {
         let Settings { relays, prefer, start, cursor, place, record, tls_ca, datagrams } = settings;
         let mut file = load_feed(feed).map_err(load_error)?;
         let (feed, first) = (file.feed, parse_start(start.as_deref(), &file.feed)?);
-        let mut bookmark = Bookmark::open(cursor.as_deref(), place.as_deref(), &feed, &queries)?;
+        let mut bookmark = Bookmark::read(cursor.as_deref(), place.as_deref(), &feed, &queries)?;
         file.lowest_serial = file.lowest_serial.max(bookmark.cursor().lowest_serial());
         let options = choose_relays(&file, relays.as_deref())
             .map_err(|error| value_error(format!("relays: {error}")))?;
@@ -92,23 +96,33 @@ impl Session {
             let pem = std::fs::read(&path).map_err(|error| file_error(path.display(), error))?;
             client.trust(&pem).map_err(value_error)?;
         }
-        let cursor = bookmark.cursor_mut();
-        let resumes = cursor.next_epochs().any(|epoch| epoch.is_some()) || cursor.resting().next().is_some();
         let open = |path: PathBuf| {
-            RecordFile::open(&path, &feed, resumes).map_err(|error| file_error(path.display(), error))
+            let start = |mut record: RecordFile| record.append(&client.take_recording()).map(|()| record);
+            bookmark
+                .open_recording(&path, &feed)
+                .and_then(start)
+                .map_err(|error| file_error(path.display(), error))
         };
         let record = record.map(open).transpose()?;
+        bookmark.follow(&queries);
         for (number, query) in queries.iter().enumerate() {
-            client.subscribe_from(query, cursor.start(number, first)).map_err(query_error)?;
+            client.subscribe_from(query, bookmark.cursor_mut().start(number, first)).map_err(query_error)?;
         }
         bookmark.save()?;
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;
-        let (windows, unsubscribed) = Default::default();
-        let mut state =
-            State { client, feed, bookmark, record, windows, unsubscribed, offer: None, turn: 0, runtime };
-        state.write_recording()?;
-        let (state, loops) = (Mutex::new(Some(state)), Testimony::default());
+        let state = State {
+            client,
+            feed,
+            bookmark,
+            record,
+            windows: Windows::default(),
+            offer: None,
+            turn: 0,
+            runtime,
+        };
+        let (state, loops) = (Arc::new(Mutex::new(Some(state))), Testimony::default());
+        fork::watch(&state);
         Ok(Self { bell: Bell::new()?, state, loops, process: process::id() })
     }
 
@@ -120,13 +134,9 @@ impl Session {
     fn subscribe(&self, py: Python<'_>, query: &str, start: Option<&str>) -> PyResult<u32> {
         let mut state = self.lock(py)?;
         let state = state.as_mut().ok_or_else(closed)?;
-        let (first, cursor) = (parse_start(start, &state.feed)?, state.bookmark.cursor_mut());
-        let number = cursor.add(query).map_err(query_error)?;
-        let id = state.client.subscribe_from(query, cursor.start(number, first)).map_err(query_error)?;
+        let start = state.bookmark.add(query, parse_start(start, &state.feed)?)?;
+        let id = state.client.subscribe_from(query, start).expect("it takes what the cursor has taken");
         self.waker().wake();
-        if first != Start::Now {
-            state.bookmark.save()?;
-        }
         Ok(id.0)
     }
 
@@ -136,7 +146,7 @@ impl Session {
             state.offer.take_if(|offer| offer.query == Some(QueryId(query)));
         }
         state.client.unsubscribe(QueryId(query));
-        state.unsubscribed.push(query as usize);
+        state.bookmark.cursor_mut().remove(query as usize);
         state.windows.remove(query);
         self.waker().wake();
         Ok(())
@@ -150,25 +160,19 @@ impl Session {
         taken: u64,
     ) -> PyResult<(u64, &'static str, Py<PyTuple>, Option<Witness>)> {
         let none = |class| Ok((taken, class, PyTuple::empty(py).unbind(), None));
-        let Some(state) = &mut *self.lock(py)? else { return none("end") };
+        let mut guard = self.lock(py)?;
+        let Some(state) = &mut *guard else { return none("end") };
         self.loops.clear();
         state.settle(py, taken)?;
-        state.unsubscribed.drain(..).for_each(|query| state.bookmark.cursor_mut().remove(query));
-        let offer = match state.offer.take() {
-            Some(offer) => offer,
-            None => match py.detach(|| state.poll(&self.bell)) {
-                Poll::Pending => return none("wait"),
-                Poll::Ready(None) => return none("end"),
-                Poll::Ready(Some(event)) => state.make_offer(py, event)?,
-            },
+        let offer = py.detach(|| state.offer(&self.bell))?;
+        drop(guard);
+        let (turn, parts, witness) = match offer {
+            Poll::Pending => return none("wait"),
+            Poll::Ready(None) => return none("end"),
+            Poll::Ready(Some(offer)) => offer,
         };
-        state.turn += 1;
-        state.offer = Some(Offer { testimony: Testimony::default(), ..offer });
-        // If the disk fails, the offer stays and this is tried again.
-        state.write_recording()?;
-        let Offer { fields: (class, fields), after, testimony, .. } =
-            state.offer.as_ref().expect("it was set");
-        Ok((state.turn, class, fields.clone_ref(py), after.map(|_| testimony.witness(Cause::Interrupt))))
+        let (class, fields) = parts.into_fields(py)?;
+        Ok((turn, class, fields, witness.map(|testimony| testimony.witness(Cause::Interrupt))))
     }
 
     /// For a loop over the events to hold.
@@ -192,23 +196,39 @@ impl Session {
         Ok(state.as_ref().ok_or_else(closed)?.bookmark.cursor().next_epochs().all(|epoch| epoch.is_some()))
     }
 
+    /// Takes over the retired keys and the list of relays that `other` has verified.
+    fn learn(&self, py: Python<'_>, other: &Self) -> PyResult<()> {
+        let Some(knowledge) = other.lock(py)?.as_ref().map(|other| other.client.knowledge()) else {
+            return Ok(());
+        };
+        let Some(state) = &mut *self.lock(py)? else { return Ok(()) };
+        state.client.learn(knowledge);
+        let lowest_serial = state.client.lowest_serial();
+        Ok(py.detach(|| state.bookmark.keep_up(lowest_serial))?)
+    }
+
     /// The place after the event of turn `taken`, as JSON.
     fn place(&self, py: Python<'_>, taken: u64) -> PyResult<String> {
-        let state = self.lock(py)?;
-        let state = state.as_ref().ok_or_else(closed)?;
+        let mut state = self.lock(py)?;
+        let state = state.as_mut().ok_or_else(closed)?;
+        // The application is about to make it durable, and it must not pass its proofs.
+        py.detach(|| state.record.iter().try_for_each(RecordFile::sync))?;
         let mut place = state.bookmark.cursor().clone();
         place.retire_keys(state.client.lowest_serial());
         if let Some(Offer { query: Some(query), after: Some(after), .. }) = state.in_hand(taken) {
             place.seek(query.0 as usize, *after);
         }
-        state.unsubscribed.iter().for_each(|query| place.remove(*query));
         Ok(place.to_string())
     }
 
-    /// Counts the event of turn `taken` as dealt with, unless an exception has ended the loop that took it.
+    /// Counts the event of turn `taken` as dealt with.
     fn commit(&self, py: Python<'_>, taken: u64) -> PyResult<()> {
-        let mut state = self.lock(py)?;
-        state.iter_mut().filter(|_| !self.loops.was_unwound()).try_for_each(|state| state.settle(py, taken))
+        self.lock(py)?.iter_mut().try_for_each(|state| state.settle(py, taken))
+    }
+
+    /// Whether an exception has ended a loop over the events since one was last asked for.
+    fn was_unwound(&self) -> bool {
+        self.loops.was_unwound()
     }
 
     /// Saves the place, and disconnects. In a forked child it leaves all that to the parent.
@@ -217,6 +237,7 @@ impl Session {
         self.waker().wake();
         // A name lookup may be under way, and need not be waited for.
         state.runtime.shutdown_background();
+        state.bookmark.cursor_mut().retire_keys(state.client.lowest_serial());
         Ok(py.detach(|| state.record.iter().try_for_each(RecordFile::sync).and(state.bookmark.save()))?)
     }
 }
@@ -227,6 +248,8 @@ impl Session {
         if self.process != process::id() {
             return Err(PyRuntimeError::new_err("this client was made before a fork; make a new one"));
         }
+        // A signal's handler may run between the hooks of a fork.
+        fork::release();
         Ok(self.state.lock_py_attached(py))
     }
 
@@ -236,10 +259,10 @@ impl Session {
 }
 
 impl Drop for Session {
-    /// A forked child would wait for the parent's thread, and take the parent's sockets off their shared poller.
+    /// See [`State::abandon`], which a fork by other means than Python's own has not called.
     fn drop(&mut self) {
         if self.process != process::id() {
-            mem::forget(self.state.get_mut().take());
+            mem::forget(self.state.clone());
         }
     }
 }
@@ -272,27 +295,56 @@ impl State {
         }
     }
 
-    fn make_offer(&mut self, py: Python<'_>, event: Event) -> PyResult<Offer> {
-        let (query, mut after) = (event.query(), None);
+    /// The offer that waits or the next. If the disk fails, the offer stays and this is tried again.
+    fn offer(&mut self, bell: &Arc<Bell>) -> io::Result<Poll<Option<Handed>>> {
+        let polled = match self.offer.take() {
+            Some(offer) => Poll::Ready(Some(Offer { testimony: Testimony::default(), ..offer })),
+            None => self.poll(bell).map(|event| event.map(|event| self.make_offer(event))),
+        };
+        let is_pending = polled.is_pending();
+        if let Poll::Ready(Some(offer)) = polled {
+            (self.offer, self.turn) = (Some(offer), self.turn + 1);
+        }
+        match (&self.offer, &mut self.record) {
+            (Some(Offer { query: Some(query), first: Some(first), .. }), _) => {
+                self.bookmark.anchor(query.0 as usize, *first)?
+            }
+            // Until its first result the file stays a bare header, which another try may overwrite.
+            (Some(Offer { after: Some(_), .. }), Some(record)) => {
+                record.append(&self.client.take_recording())?
+            }
+            _ => {}
+        }
+        self.bookmark.keep_up(self.client.lowest_serial())?;
+        let hand_over =
+            |offer: &Offer| (self.turn, offer.parts.clone(), offer.after.map(|_| offer.testimony.clone()));
+        Ok(if is_pending { Poll::Pending } else { Poll::Ready(self.offer.as_ref().map(hand_over)) })
+    }
+
+    fn make_offer(&mut self, event: Event) -> Offer {
+        let (query, mut first, mut after) = (event.query(), None, None);
         match event {
-            Event::Started { query, first } => self.bookmark.anchor(query.0 as usize, first)?,
+            Event::Started { first: epoch, .. } => first = Some(epoch),
             Event::Ended { query, .. } => self.windows.remove(query.0),
             _ => {}
         }
-        let fields = match event {
+        let parts = match event {
             Event::Result { query: QueryId(query), answer, fresh, relay, .. } => {
                 let cursor = self.bookmark.cursor();
                 after = Some(cursor.place_after(query as usize, &answer));
                 let overlap = cursor.overlap(query as usize, &answer);
-                self.windows.result(py, (query, fresh, Some(&relay)), answer, overlap)?
+                self.windows.result((query, fresh, Some(relay)), answer, overlap)
             }
-            event => notice(py, &event)?,
+            event => Parts::notice(&event),
         };
-        Ok(Offer { fields, query, after, testimony: Testimony::default() })
+        Offer { parts, query, first, after, testimony: Testimony::default() }
     }
 
-    fn write_recording(&mut self) -> PyResult<()> {
-        Ok(self.record.iter_mut().try_for_each(|record| record.append(&self.client.take_recording()))?)
+    /// For a forked child, whose copies of the files would keep them locked after its parent had died. Dropping the
+    /// rest would wait for the parent's thread, and take the parent's sockets off their shared poller.
+    pub fn abandon(self) {
+        let Self { client, runtime, .. } = self;
+        mem::forget((client, runtime));
     }
 }
 

@@ -99,7 +99,7 @@ def test_each_trade_is_added_once_through_restarts(network: Network, every: str)
     assert stored == trades
 
 
-def test_a_place_of_the_first_release_repeats_no_trade(network: Network) -> None:
+def test_a_place_of_the_first_release_skips_no_trade(network: Network) -> None:
     query, before = (
         "SELECT * FROM trades WHERE symbol = 'UPGRADED' WINDOW 1h",
         network.publish_many("UPGRADED", 5),
@@ -111,7 +111,7 @@ def test_a_place_of_the_first_release_repeats_no_trade(network: Network) -> None
     with subscribe(network, query, place=json.dumps(place)) as results:
         first = next(results)
     assert isinstance(first, Trades)
-    assert (list(first.added), list(first.window)) == ([], before)
+    assert (first.reset, first.added, first.window) == (True, before, before)
 
 
 def test_the_place_is_kept_before_the_first_result_is_due(network: Network, tmp_path: Path) -> None:

@@ -5,22 +5,31 @@ from __future__ import annotations
 import asyncio
 import logging
 import math
+import os
 import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import replace
 from datetime import datetime
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 from ._bell import Bell
-from ._native import Session, Witness
+from ._native import Session, Witness, after_fork, before_fork
 from ._notices import CaughtUp, Ended, Notice, Started, Switched, read_notice
 from ._results import RESULTS, Aggregate, Result, Trades
 from ._stats import Stats, read_stats
 
 _log = logging.getLogger("tickproof")
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(
+        before=before_fork,
+        after_in_parent=partial(after_fork, False),
+        after_in_child=partial(after_fork, True),
+    )
 
 _Item = TypeVar("_Item")
 _Self = TypeVar("_Self")
@@ -113,6 +122,8 @@ class _Stream(Generic[_Item]):
             raise RuntimeError("another task is already waiting for the next item")
         self._awaited = True
         try:
+            # A cancellation that came while the last item was dealt with strikes at the first `await`.
+            self._session.commit(self._taken)
             # Otherwise a long catch-up would starve the loop's other tasks.
             await asyncio.sleep(0)
             while (item := self._poll(StopAsyncIteration)) is None:
@@ -153,7 +164,7 @@ class _Stream(Generic[_Item]):
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         """After an exception the result in hand may be half dealt with, so a cursor will give it again."""
         try:
-            if kind is None:
+            if kind is None and not self._session.was_unwound():
                 self.commit()
         finally:
             self.close()
@@ -258,6 +269,7 @@ class Subscription(_Stream[Result]):
         if self._newest is None:
             self._newest = self._open_twin()
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        self._newest._session.learn(self._session)
         query = self._newest.subscribe(self._queries[0], start="newest")
         try:
             while (result := self._select(self._newest.get(deadline - time.monotonic()))) is None:
@@ -265,6 +277,7 @@ class Subscription(_Stream[Result]):
             return replace(result, query=0)
         finally:
             self._newest.unsubscribe(query)
+            self._session.learn(self._newest._session)
 
     def is_fresh(self, result: Result) -> bool:
         return super().is_fresh(result) or (self._newest is not None and self._newest.is_fresh(result))

@@ -78,7 +78,7 @@ def verify(feed: StrPath, recording: StrPath, *, lowest_serial: int | None = Non
         lowest_serial: Accepts signing keys from this one on, whatever the feed's file has retired.
 
     Raises:
-        RecordingError: It is damaged, forged or cut short, or has a gap.
+        RecordingError: It is damaged, forged or cut short, has a gap, or proves no result.
     """
     proven = _native.verify(feed, recording, lowest_serial)
     results = [

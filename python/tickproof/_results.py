@@ -110,7 +110,11 @@ class Trades(_Result):
     """A verified result of `SELECT *`. It stays as it is while later results slide the window."""
 
     reset: bool
-    """Whether this is the query's very first result, whose `added` is the whole window."""
+    """Whether `added` is the whole window, since no earlier result is known to lead up to this one.
+
+    A subscriber has that only with a query's very first result. `verify` also gives it wherever the
+    proofs start afresh, as after a resume or a change of clocks.
+    """
     expired: int
     """How many of the oldest trades left since the last result."""
     size: int

@@ -1,12 +1,12 @@
 //! The flags of every command that subscribes.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use tickproof_client::{
-    Client, Feed, FeedFile, Options, RecordFile, RelaysError, check_relay, choose_relays, load_feed,
+    Client, FeedFile, Options, RecordFile, RelaysError, check_relay, choose_relays, load_feed,
 };
 
 use crate::exit::{BadInput, bad_input};
@@ -58,10 +58,13 @@ impl Args {
     }
 }
 
-/// Opens the file of `--record` and writes its header, so that it is a recording however early the command ends.
-pub fn start_recording(path: &Path, feed: &Feed, resumes: bool, client: &mut Client) -> Result<RecordFile> {
-    let mut record = RecordFile::open(path, feed, resumes)
-        .map_err(|error| BadInput(format!("--record {}: {error}", path.display())))?;
+/// Writes the header to the file of `--record`, so that a disk that takes nothing shows at once.
+pub fn start_recording(
+    path: &Path,
+    opened: io::Result<RecordFile>,
+    client: &mut Client,
+) -> Result<RecordFile> {
+    let mut record = opened.map_err(|error| BadInput(format!("--record {}: {error}", path.display())))?;
     record.append(&client.take_recording()).context(UNRECORDED)?;
     Ok(record)
 }

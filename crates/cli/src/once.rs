@@ -1,11 +1,16 @@
 //! Waiting for one result.
 
+use std::cell::Cell;
+use std::io::Write;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use tickproof_client::{Event, NoReply};
+use tokio::sync::oneshot;
 
 use crate::exit::{Interrupted, bad_input};
+use crate::output::Stdout;
 use crate::show::{harmless, notice};
 use crate::signals;
 
@@ -14,18 +19,33 @@ pub fn tell(event: Event) {
     notice(&event).filter(|_| !matches!(event, Event::Stale { .. })).inspect(|text| errln!("{text}"));
 }
 
-/// Waits for `reply` until a signal comes or `timeout` has passed.
-pub async fn wait<T>(
-    reply: impl Future<Output = Result<T, NoReply>>,
-    timeout: Option<Duration>,
-) -> Result<T> {
-    let (stop, timeout) = (signals::stop_or_exit()?, timeout.unwrap_or(Duration::MAX));
+/// Why there is no result, with the exit code that suits it.
+pub fn unanswered(error: NoReply) -> anyhow::Error {
+    match error {
+        NoReply::Query(error) => bad_input(error),
+        NoReply::Ended(reason) => anyhow!("{}", harmless(&reason)),
+    }
+}
+
+/// Waits for `text` and for standard output to take it, until a signal comes or `timeout` has passed.
+pub async fn print(text: impl Future<Output = Result<Vec<u8>>>, timeout: Option<Duration>) -> Result<()> {
+    let (stop, timeout, has_come) =
+        (signals::stop_or_exit()?, timeout.unwrap_or(Duration::MAX), Cell::new(false));
+    let printing = async {
+        let (text, (done, outcome)) = (text.await?, oneshot::channel());
+        has_come.set(true);
+        // The runtime would wait for a blocking task of its own.
+        thread::spawn(move || done.send(Stdout.write_all(&text)));
+        Ok(outcome.await??)
+    };
     tokio::select! {
-        reply = reply => reply.map_err(|error| match error {
-            NoReply::Query(error) => bad_input(error),
-            NoReply::Ended(reason) => anyhow!("{}", harmless(&reason)),
-        }),
-        () = tokio::time::sleep(timeout) => bail!("no result came within {timeout:?}"),
+        biased;
+        outcome = printing => outcome,
         () = stop => bail!(Interrupted),
+        () = tokio::time::sleep(timeout) => {
+            // Standard error may lead to the same full pipe.
+            thread::spawn(|| signals::exit_soon(1));
+            bail!("{} within {timeout:?}", if has_come.get() { "the result was not read" } else { "no result came" })
+        }
     }
 }

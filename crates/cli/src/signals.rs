@@ -33,8 +33,13 @@ pub fn stop_or_exit() -> io::Result<impl Future<Output = ()>> {
     thread::Builder::new().name("signals".into()).spawn(move || {
         runtime.block_on(stop);
         let _ = stopping.send(());
-        thread::sleep(LAST_WRITE);
-        process::exit(130);
+        exit_soon(130)
     })?;
     Ok(async { _ = stopped.await })
+}
+
+/// Ends the process with `code`, unless it ends by itself within [`LAST_WRITE`]. Call it on a thread of its own.
+pub fn exit_soon(code: i32) {
+    thread::sleep(LAST_WRITE);
+    process::exit(code)
 }

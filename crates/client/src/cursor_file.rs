@@ -1,14 +1,18 @@
 //! A [`Cursor`], kept in a file across restarts.
 
 use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use tickproof_core::recording::header;
 use tickproof_core::{Epoch, Feed};
 use tickproof_disk::SoleFile;
-
+use tickproof_session::recording::Outline;
 use tickproof_session::{Cursor, CursorError, Place};
+
+use crate::RecordFile;
 
 /// How much progress a power cut may undo. Each sync waits for the disk.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
@@ -25,6 +29,16 @@ pub struct CursorFile {
     /// Where each query's place can be overwritten. Empty while the file lacks other changes too.
     offsets: BTreeMap<usize, u64>,
     synced_at: Instant,
+    /// Whether a place has been written since then.
+    has_moved: bool,
+    /// Whether the last write failed.
+    is_behind: bool,
+    /// Whether a query has been anchored since the last save.
+    has_started: bool,
+    /// The name of the recording that is synced first, and a handle for that.
+    recording: Option<(String, File)>,
+    /// What the last run left in it.
+    recorded: Option<Outline>,
 }
 
 impl CursorFile {
@@ -49,7 +63,17 @@ impl CursorFile {
             [] => Cursor::new(feed, &[""; 0])?,
             stored => Cursor::read(stored, feed)?,
         };
-        Ok(Self { file, cursor, offsets: BTreeMap::new(), synced_at: Instant::now() })
+        Ok(Self {
+            file,
+            cursor,
+            offsets: BTreeMap::new(),
+            synced_at: Instant::now(),
+            has_moved: false,
+            is_behind: false,
+            has_started: false,
+            recording: None,
+            recorded: None,
+        })
     }
 
     /// The place.
@@ -63,12 +87,39 @@ impl CursorFile {
         &mut self.cursor
     }
 
+    /// Opens the recording of the results that move this cursor. Call it just after [`Self::read`], and
+    /// [append](RecordFile::append) each result's proof before [`Self::advance`].
+    ///
+    /// The recording is then synced ahead of the cursor. If a power cut has cost it results that the cursor had passed,
+    /// the cursor goes back to where it was last synced.
+    pub fn open_recording(&mut self, path: &Path, feed: &Feed, resumes: bool) -> io::Result<RecordFile> {
+        let name = || fs::canonicalize(path).map(|path| path.to_string_lossy().into_owned());
+        let synced = name().ok().and_then(|name| self.cursor.proven_length(&name));
+        let (record, outline) = RecordFile::outlined(path, feed, resumes, synced.unwrap_or(u64::MAX))?;
+        // One that is shorter is a new file under the old name.
+        if synced.is_some_and(|synced| outline.length().max(header(feed).len() as u64) >= synced) {
+            self.cursor_mut().fall_back(&outline);
+            self.recorded = Some(outline);
+        }
+        if path.is_file() {
+            self.recording = Some((name()?, File::options().write(true).open(path)?));
+        }
+        Ok(record)
+    }
+
+    /// Whether the last run kept that recording, and it lacks this result of one of that run's queries.
+    pub fn lacks_proof(&self, query: usize, epoch: Epoch) -> bool {
+        let lacks = |(outline, text): (&Outline, &str)| outline.last_result(text) < Some(epoch);
+        self.recorded.as_ref().zip(self.cursor.text(query)).is_some_and(lacks)
+    }
+
     /// Call with each [`Event::Started`](crate::Event::Started). A crash would otherwise leave the query no place,
     /// and the next run would start at its own present.
     pub fn anchor(&mut self, query: usize, first: Epoch) -> io::Result<()> {
-        if !self.cursor.anchor(query, first) {
+        if !self.cursor.anchor(query, first) && !self.is_behind {
             return Ok(());
         }
+        self.has_started = true;
         // Many queries start together, and the last one syncs for all.
         let is_last = self.cursor.next_epochs().all(|epoch| epoch.is_some());
         self.write(query, is_last)
@@ -79,28 +130,67 @@ impl CursorFile {
     /// that may wait for the disk.
     pub fn advance(&mut self, query: usize, place: Place, lowest_serial: u32) -> io::Result<()> {
         self.cursor.seek(query, place);
-        self.write(query, false)?;
-        if self.cursor.retire_keys(lowest_serial) { self.save(self.cursor.output.clone()) } else { Ok(()) }
+        // A query that has started since the last save has no place to go back to.
+        self.write(query, self.has_started && self.recording.is_some())?;
+        self.keep_up(lowest_serial)
+    }
+
+    /// Call now and then between results, with the client's [`lowest_serial`](crate::Client::lowest_serial), which can
+    /// rise with no event. It also syncs the last moves once that is due, and makes up for a write that has failed.
+    pub fn keep_up(&mut self, lowest_serial: u32) -> io::Result<()> {
+        if self.cursor.retire_keys(lowest_serial) || self.is_behind {
+            self.save(self.cursor.output.clone())
+        } else if self.has_moved && self.synced_at.elapsed() >= SYNC_EVERY {
+            self.sync()
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Changes [`Cursor::printing`]. Where the file has one, that is one small write.
+    pub fn note_printing(&mut self, printing: [u64; 4]) -> io::Result<()> {
+        if self.cursor.printing.replace(printing).is_none() || self.offsets.is_empty() {
+            return self.save(self.cursor.output.clone());
+        }
+        self.overwrite(0, &self.cursor.file_head())
     }
 
     /// Replaces the file durably, with a note on the caller's own `output`. A crash leaves the old file or the new.
     pub fn save(&mut self, output: Option<serde_json::Value>) -> io::Result<()> {
         self.cursor_mut().output = output;
+        self.is_behind = true;
+        let sync = |(name, file): &(String, File)| {
+            let length = file.metadata()?.len();
+            file.sync_data().map(|()| (name.clone(), length))
+        };
+        self.cursor.note_proven(self.recording.as_ref().map(sync).transpose()?);
         let (text, offsets) = self.cursor.lay_out();
         self.file.replace(text.as_bytes())?;
         (self.offsets, self.synced_at) = (offsets, Instant::now());
+        (self.is_behind, self.has_started, self.has_moved) = (false, false, false);
         Ok(())
     }
 
     fn write(&mut self, query: usize, sync: bool) -> io::Result<()> {
-        let Some(offset) = self.offsets.get(&query) else { return self.save(self.cursor.output.clone()) };
-        let mut file = self.file.file();
-        file.seek(SeekFrom::Start(*offset))?;
-        file.write_all(self.cursor.place(query).field().as_bytes())?;
-        if sync || self.synced_at.elapsed() >= SYNC_EVERY {
-            file.sync_data()?;
-            self.synced_at = Instant::now();
+        let offset = self.offsets.get(&query).filter(|_| !self.is_behind);
+        let Some(&offset) = offset else { return self.save(self.cursor.output.clone()) };
+        self.overwrite(offset, &self.cursor.place(query).field())?;
+        self.has_moved = true;
+        if sync || self.synced_at.elapsed() >= SYNC_EVERY { self.sync() } else { Ok(()) }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if self.recording.is_some() {
+            return self.save(self.cursor.output.clone());
         }
+        self.file.file().sync_data().inspect_err(|_| self.is_behind = true)?;
+        (self.synced_at, self.has_moved) = (Instant::now(), false);
         Ok(())
+    }
+
+    fn overwrite(&mut self, offset: u64, text: &str) -> io::Result<()> {
+        let mut file = self.file.file();
+        let written = file.seek(SeekFrom::Start(offset)).and_then(|_| file.write_all(text.as_bytes()));
+        written.inspect_err(|_| self.is_behind = true)
     }
 }

@@ -23,6 +23,7 @@ mod cursor_file;
 mod datagrams;
 mod dial;
 mod feed_file;
+mod numbers;
 mod once;
 mod pipe;
 mod proxy;
@@ -31,7 +32,6 @@ mod route;
 mod trade_window;
 mod websocket;
 
-use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -47,7 +47,7 @@ pub use tickproof_core::{
     Row, Rows, Trade, Value,
 };
 use tickproof_delivery::{Action, Subscriber};
-pub use tickproof_delivery::{Choice, Counts, Event, Options, QueryId, Shunned, Start, Stats};
+pub use tickproof_delivery::{Choice, Counts, Event, Knowledge, Options, QueryId, Shunned, Start, Stats};
 use tickproof_session::Replays;
 pub use tickproof_session::{
     AddressError, Cursor, CursorError, First, FirstError, IntervalError, Overlap, Place, RelaysError,
@@ -59,6 +59,7 @@ pub use trade_window::TradeWindow;
 use crate::connection::Connection;
 use crate::datagrams::Datagrams;
 use crate::dial::Dialer;
+use crate::numbers::Numbers;
 use crate::proxy::Proxies;
 
 /// How much is read from a connection at once.
@@ -83,6 +84,7 @@ pub struct Client {
     subscriber: Subscriber,
     feed: Feed,
     replays: Replays,
+    numbers: Numbers,
     dialer: Dialer,
     connections: Vec<Connection>,
     datagrams: Datagrams,
@@ -120,6 +122,7 @@ impl Client {
         Self {
             feed: *options.keyring.feed(),
             replays: Replays::default(),
+            numbers: Numbers::default(),
             subscriber: Subscriber::new(options, secret()),
             dialer,
             connections: Vec::new(),
@@ -143,28 +146,20 @@ impl Client {
     }
 
     /// Adds a query whose results begin at `start`. To resume after a restart, start at its
-    /// [`Cursor::next_epoch`].
+    /// [`Cursor::next_epoch`]. A fixed interval that has had its result by then takes a number, and has no event.
     pub fn subscribe_from(&mut self, query: &str, start: Start) -> Result<QueryId, QueryError> {
-        let query = Arc::new(query.parse::<Query>()?);
-        let id = self.subscriber.subscribe(query.clone(), start, clock::now())?;
-        self.replays.add(id, &query, start, &self.feed);
-        Ok(id)
+        self.start(query, start).map(|id| self.numbers.give(id))
     }
 
     /// Ends a query. No further event is about it.
     pub fn unsubscribe(&mut self, query: QueryId) {
-        self.replays.remove(query);
-        self.subscriber.unsubscribe(query, clock::now());
-        // The relay hears of it now, since the client may never be polled again.
-        if self.subscriber.is_idle() && !self.is_forked() {
-            self.carry_out();
-        }
+        self.numbers.id(query).into_iter().for_each(|id| self.stop(id));
     }
 
     /// The next event, or `None` while there is no query. Cancelling this loses nothing.
     #[allow(clippy::should_implement_trait, reason = "it is what `StreamExt::next` would be")]
     pub async fn next(&mut self) -> Option<Event> {
-        poll_fn(|context| self.poll_event(context)).await
+        futures_util::StreamExt::next(self).await
     }
 
     /// Whether a result of `epoch`, which was taken earlier, is still fresh.
@@ -174,12 +169,24 @@ impl Client {
 
     /// The relay in use, those that are shunned, each query's age, and counts of what has happened.
     pub fn stats(&self) -> Stats {
-        self.subscriber.stats(clock::now())
+        let mut stats = self.subscriber.stats(clock::now());
+        stats.ages.iter_mut().for_each(|(query, _)| *query = self.numbers.number(*query));
+        stats
     }
 
     /// Signing keys below this serial are retired. Put it in the [`FeedFile`] after a restart.
     pub fn lowest_serial(&self) -> u32 {
         self.subscriber.lowest_serial()
+    }
+
+    /// The retired keys and the list of relays that it has verified.
+    pub fn knowledge(&self) -> Knowledge {
+        self.subscriber.knowledge()
+    }
+
+    /// Takes over whatever is newer from a client that was made with the same options.
+    pub fn learn(&mut self, knowledge: Knowledge) {
+        self.subscriber.learn(knowledge, clock::now());
     }
 
     /// With [`Options::record`], the next bytes of a recording of the results taken so far.
@@ -193,6 +200,27 @@ impl Client {
         self.process != std::process::id()
     }
 
+    /// Returns the subscriber's id for the query.
+    fn start(&mut self, query: &str, start: Start) -> Result<QueryId, QueryError> {
+        self.replays.subscribe(
+            &mut self.subscriber,
+            Arc::new(query.parse()?),
+            start,
+            &self.feed,
+            clock::now(),
+        )
+    }
+
+    fn stop(&mut self, id: QueryId) {
+        self.replays.remove(id);
+        self.subscriber.unsubscribe(id, clock::now());
+        // The relay hears of it now, since the client may never be polled again.
+        if self.subscriber.is_idle() && !self.is_forked() {
+            self.carry_out();
+        }
+    }
+
+    /// An event that still bears the subscriber's id.
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Option<Event>> {
         assert!(!self.is_forked(), "a client does not work across a fork; make a new one in this process");
         if self.left_at.take().is_some_and(|at| clock::now() > at + LONG_ABSENCE) {
@@ -287,7 +315,7 @@ impl Client {
 impl Drop for Client {
     /// A relay would go on sending datagrams until the lease ran out.
     fn drop(&mut self) {
-        self.stats().ages.into_iter().rev().for_each(|(query, _)| self.unsubscribe(query));
+        self.subscriber.stats(clock::now()).ages.into_iter().rev().for_each(|(id, _)| self.stop(id));
     }
 }
 
@@ -302,6 +330,7 @@ impl futures_util::Stream for Client {
     type Item = Event;
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Event>> {
-        self.get_mut().poll_event(context)
+        let client = self.get_mut();
+        client.poll_event(context).map(|event| event.map(|event| client.numbers.renumber(event)))
     }
 }

@@ -1,5 +1,6 @@
 //! One result, for a settlement price or a look at the market.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 
 use tickproof_core::query::SYMBOLS;
@@ -31,15 +32,21 @@ pub enum NoReply {
 impl Client {
     /// The one result of a query with `DURING`, or the newest of any other. It waits for as long as that takes, and
     /// passes every other event to `other`.
+    ///
+    /// It uses up no number, so a [`Cursor`](crate::Cursor) stays in step. News of it bears the next one that is free.
     pub async fn query(&mut self, text: &str, mut other: impl FnMut(Event)) -> Result<Reply, NoReply> {
-        let asked = Asked { query: self.subscribe_from(text, Start::Newest)?, client: self };
+        let asked = Asked { query: self.start(text, Start::Newest)?, client: self };
         loop {
-            match asked.client.next().await.expect("a query ends with a result or a reason") {
+            match poll_fn(|context| asked.client.poll_event(context))
+                .await
+                .expect("a query ends with a result or a reason")
+            {
                 Event::Result { query, answer, fresh, relay, .. } if query == asked.query => {
                     return Ok(Reply { answer, fresh, relay });
                 }
                 Event::Ended { query, reason } if query == asked.query => return Err(NoReply::Ended(reason)),
-                event => other(event),
+                Event::Started { query, .. } if query == asked.query => {}
+                event => other(asked.client.numbers.renumber(event)),
             }
         }
     }
@@ -62,6 +69,6 @@ struct Asked<'a> {
 
 impl Drop for Asked<'_> {
     fn drop(&mut self) {
-        self.client.unsubscribe(self.query);
+        self.client.stop(self.query);
     }
 }

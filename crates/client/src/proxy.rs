@@ -23,11 +23,15 @@ pub(crate) struct Proxy(Intercept);
 
 impl Proxies {
     pub fn from_environment() -> Self {
-        let read = |name: &str| env::var(name).or_else(|_| env::var(name.to_uppercase())).unwrap_or_default();
+        let set = |name: &str| env::var(name).ok().filter(|value| !value.is_empty());
+        let read = |name: &str| set(name).or_else(|| set(&name.to_uppercase())).unwrap_or_default();
         match read("https_proxy") {
             proxy if proxy.is_empty() => Self::None,
             proxy => {
-                let matcher = Matcher::builder().https(proxy).no(read("no_proxy")).build_strict();
+                let matcher = Matcher::builder()
+                    .https(escape_credentials(&proxy))
+                    .no(exemptions(&read("no_proxy")))
+                    .build_strict();
                 matcher.map_or(Self::Unreadable, |matcher| Self::Some(Box::new(matcher)))
             }
         }
@@ -47,6 +51,23 @@ impl Proxies {
             proxy => Ok(proxy.map(Proxy)),
         }
     }
+}
+
+/// curl takes a user's name and password with characters that a URL may not have, such as `\` and `^`.
+fn escape_credentials(url: &str) -> String {
+    let start = url.find("://").map_or(0, |at| at + 3);
+    let end = url.rfind('@').unwrap_or(0).max(start);
+    let escape = |byte: u8| match byte.is_ascii_alphanumeric() || b"%:".contains(&byte) {
+        true => char::from(byte).to_string(),
+        false => format!("%{byte:02X}"),
+    };
+    [&url[..start], &String::from_iter(url[start..end].bytes().map(escape)), &url[end..]].concat()
+}
+
+/// For curl, blanks part names too, and `*` exempts all only if it stands alone.
+fn exemptions(list: &str) -> String {
+    let names = list.split([',', ' ', '\t']).filter(|name| !name.is_empty() && (*name != "*" || list == "*"));
+    Vec::from_iter(names).join(",")
 }
 
 impl Proxy {

@@ -69,12 +69,14 @@ impl TradeWindow {
         }
     }
 
-    /// Visits the newest `count` trades, oldest first.
+    /// Visits the newest `count` trades, oldest first. No lock is held meanwhile, so `visit` may wait for a thread
+    /// that slides the window.
     pub fn visit<E>(&self, count: usize, mut visit: impl FnMut(&Trade) -> Result<(), E>) -> Result<(), E> {
         let mut at = self.span.end - count.min(self.len());
         while at < self.span.end {
             let run = (self.span.end - at).min(BLOCK - at % BLOCK);
-            self.blocks[at / BLOCK].read()[at % BLOCK..][..run].iter().try_for_each(&mut visit)?;
+            let trades = self.blocks[at / BLOCK].read()[at % BLOCK..][..run].to_vec();
+            trades.iter().try_for_each(&mut visit)?;
             at += run;
         }
         Ok(())
@@ -109,6 +111,12 @@ mod tests {
             Ok::<_, std::convert::Infallible>(())
         });
         seqs
+    }
+
+    #[test]
+    fn a_visitor_holds_no_lock_that_sliding_needs() {
+        let window = slid(TradeWindow::default(), 0, 0..3);
+        assert_eq!(window.visit(3, |_| window.blocks[0].try_write().map(drop).ok_or("locked")), Ok(()));
     }
 
     #[test]

@@ -37,8 +37,54 @@ fn a_query_that_had_not_started_yet_makes_it_the_right_cursor() {
 }
 
 #[test]
-fn a_place_of_the_first_release_follows_a_result() {
-    assert!(stored_again(&released(&[TRADES]).unwrap(), &[TRADES]).place(0).size.is_some());
+fn a_place_of_the_first_release_claims_no_earlier_result() {
+    assert_eq!(stored_again(&released(&[TRADES]).unwrap(), &[TRADES]).place(0).size, None);
+}
+
+#[test]
+fn a_place_is_kept_through_another_order_of_columns_and_another_name_of_a_zone() {
+    let text = |columns, zone| format!("SELECT {columns} FROM trades WINDOW 1h EVERY 1d ALIGNED TO '{zone}'");
+    let place = |columns, zone| {
+        let mut cursor = Cursor::new(&feed(), &[VWAP, &text("high, low", "09:30 America/New_York")]).unwrap();
+        cursor.anchor(1, Epoch(7));
+        stored_again(&cursor, &[VWAP, &text(columns, zone)]).next_epoch(1).is_some()
+    };
+    assert!(place("low, high", "09:30 America/New_York") && place("high, low", "09:30 US/Eastern"));
+    assert!(!place("high", "09:30 America/New_York") && !place("high, low", "09:30 -05:00"));
+}
+
+#[test]
+fn trades_that_would_fall_between_windows_only_at_a_change_of_clocks_are_refused() {
+    let text = |select, window, step, zone| {
+        format!("SELECT {select} FROM trades WINDOW {window} EVERY {step} ALIGNED TO '00:00 {zone}'")
+    };
+    let (zone, file) = ("America/New_York", load_feed(vector("feed.toml")).unwrap());
+    let lossy = text("*", "8m", "8m", zone);
+    let error = Cursor::new(&feed(), &[&lossy]).unwrap_err();
+    assert!(error.message.contains("720 s apart"), "{error}");
+    assert_eq!(tickproof_client::Client::new(&file).subscribe(&lossy), Err(error));
+    let others = [
+        ("*", "12m", "8m", zone),
+        ("*", "8m", "8m", "-05:00"),
+        ("*", "5m", "5m", zone),
+        ("*", "1m", "8m", zone),
+        ("vwap", "1d", "1d", zone),
+    ];
+    Cursor::new(&feed(), &others.map(|(select, window, step, zone)| text(select, window, step, zone)))
+        .unwrap();
+    // A cursor that holds one still opens.
+    let stored = fs::read_to_string(vector("cursor.json")).unwrap().replace(TRADES, &lossy);
+    assert_eq!(epochs(&Cursor::resume(stored.as_bytes(), &feed(), &[VWAP]).unwrap()), [Some(23)]);
+}
+
+#[test]
+fn a_query_that_is_stored_twice_resumes_from_its_last_run() {
+    let mut twice = Cursor::new(&feed(), &[VWAP, VWAP]).unwrap();
+    (0..2).for_each(|query| _ = twice.anchor(query, Epoch(7)));
+    let mut cursor = stored_again(&twice, &[VWAP]);
+    cursor.advance(0, Epoch(7));
+    cursor.remove(0);
+    assert_eq!(epochs(&stored_again(&cursor, &[VWAP])), [Some(17)]);
 }
 
 #[test]

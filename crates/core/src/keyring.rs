@@ -88,6 +88,11 @@ impl Keyring {
         self.lowest_serial
     }
 
+    /// Refuses the keys below `lowest_serial` too, which another keyring has seen retired.
+    pub fn retire(&mut self, lowest_serial: u32) {
+        self.lowest_serial = self.lowest_serial.max(lowest_serial);
+    }
+
     /// Checks and remembers a delegation. That alone retires no key.
     pub fn admit(&mut self, delegation: &Delegation) -> Result<(), Rejection> {
         if delegation.serial < self.lowest_serial {

@@ -10,5 +10,5 @@ mod secret;
 mod subscriber;
 mod tuning;
 
-pub use subscriber::{Action, Choice, Counts, LinkId, Options, Shunned, Stats, Subscriber};
+pub use subscriber::{Action, Choice, Counts, Knowledge, LinkId, Options, Shunned, Stats, Subscriber};
 pub use tickproof_core::{Event, QueryId, Start};

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::{Answer, Content, Digest, Epoch, Feed, Query, QueryError, Start, Timetable};
 
 use crate::meaning::Meaning;
+use crate::recording::Outline;
+use crate::zone::check_coverage;
 
 const VERSION: u32 = 1;
 /// A disk writes this much whole or not at all, and so does a process that is killed.
@@ -30,10 +32,13 @@ pub struct Cursor {
     first_count: usize,
     /// What the program that saved it knew of its output at that moment.
     pub output: Option<serde_json::Value>,
+    /// What that program has noted since, of the last result that it began to print.
+    pub printing: Option<[u64; 4]>,
+    proven: Option<Proven>,
 }
 
 /// How far one query has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     /// The epoch of its next result, once that has been chosen.
     pub next_epoch: Option<Epoch>,
@@ -58,8 +63,8 @@ struct Entry {
     /// Whether it is over a fixed interval.
     is_once: bool,
     place: Place,
-    /// Whether this run has ended it, so that adding it again starts afresh.
-    ended: bool,
+    /// The number that it had, if this run has ended it. Adding it again then starts afresh.
+    ended: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,19 +75,27 @@ struct Stored {
     queries: Vec<StoredQuery>,
     #[serde(default)]
     output: Option<serde_json::Value>,
+    #[serde(default, skip_serializing)]
+    printing: Option<[u64; 4]>,
+    #[serde(default, skip_serializing)]
+    proven: Option<Proven>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct StoredQuery {
     query: String,
     next_epoch: Option<Epoch>,
-    #[serde(default = "unknown_size")]
+    /// The first release stored none, and a place of its may come before any result. So its window comes whole again.
+    #[serde(default)]
     size: Option<u64>,
 }
 
-/// The first release stored no size, and gave a query its place with its first result.
-fn unknown_size() -> Option<u64> {
-    Some(0)
+/// The places whose results were in a recording when that was last synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Proven {
+    recording: String,
+    length: u64,
+    places: Vec<Place>,
 }
 
 /// Why a cursor cannot be used.
@@ -111,14 +124,15 @@ pub enum CursorError {
 impl Entry {
     fn new(feed: &Feed, text: &str) -> Result<Self, QueryError> {
         let query: Query = text.parse()?;
-        let (timetable, meaning) = (Timetable::new(feed, &query)?, Meaning::new(feed, &query)?);
+        let timetable = Timetable::new(feed, &query)?;
+        let meaning = Meaning::new(feed, &query, &timetable)?;
         Ok(Self {
             text: text.into(),
             meaning,
             timetable,
             is_once: query.interval.is_some(),
             place: Place::default(),
-            ended: false,
+            ended: None,
         })
     }
 
@@ -141,6 +155,8 @@ impl Cursor {
             next_number: 0,
             first_count: queries.len(),
             output: None,
+            printing: None,
+            proven: None,
         };
         queries.iter().try_for_each(|query| cursor.add(query.as_ref()).map(drop)).map(|()| cursor)
     }
@@ -158,11 +174,15 @@ impl Cursor {
         } else if stored.feed != feed.id {
             return Err(CursorError::OtherFeed);
         }
-        let mut cursor = Self::new(feed, &Vec::from_iter(stored.queries.iter().map(|it| &it.query)))?;
-        for (entry, StoredQuery { next_epoch, size, .. }) in cursor.queries.values_mut().zip(stored.queries) {
-            entry.place = Place { next_epoch, size: next_epoch.and(size) };
+        let Stored { lowest_serial, queries, output, printing, proven, .. } = stored;
+        let first_count = queries.len();
+        let mut cursor =
+            Self { lowest_serial, first_count, output, printing, proven, ..Self::new(feed, &[""; 0])? };
+        for StoredQuery { query, next_epoch, size } in queries {
+            let place = Place { next_epoch, size: next_epoch.and(size) };
+            cursor.push(Entry { place, ..Entry::new(feed, &query)? });
         }
-        Ok(Self { lowest_serial: stored.lowest_serial, output: stored.output, ..cursor })
+        Ok(cursor)
     }
 
     /// The cursor for a run with these queries. Each keeps its place, whatever its order or spelling, and so does
@@ -184,21 +204,37 @@ impl Cursor {
 
     /// Adds a query under the next number, which it returns. It has the place that an earlier run left it.
     pub fn add(&mut self, query: &str) -> Result<usize, QueryError> {
+        check_coverage(&self.feed, &query.parse()?)?;
         let mut entry = Entry::new(&self.feed, query)?;
-        let twin = self.resting.iter().position(|it| it.meaning == entry.meaning);
-        if let Some(twin) = twin.and_then(|at| self.resting.remove(at)).filter(|twin| !twin.ended) {
+        // Two spellings that ran side by side each keep their own place.
+        let twin = self.resting.iter().position(|it| it.text == entry.text);
+        let twin = twin.or_else(|| self.resting.iter().position(|it| it.meaning == entry.meaning));
+        if let Some(twin) = twin.and_then(|at| self.resting.remove(at)).filter(|twin| twin.ended.is_none()) {
             entry.place = twin.place;
         }
-        self.queries.insert(self.next_number, entry);
-        self.next_number += 1;
-        Ok(self.next_number - 1)
+        Ok(self.push(entry))
     }
 
-    /// Ends a query. One that the run began with keeps its place, since the next run will begin with it too.
+    /// Ends a query. One that the run began with keeps its place, since the next run will begin with it too. A result
+    /// of it that was taken earlier can still be [passed](Self::seek).
     pub fn remove(&mut self, query: usize) {
         if let Some(entry) = self.queries.remove(&query).filter(|_| query < self.first_count) {
-            self.resting.push_back(Entry { ended: true, ..entry });
+            // The next run takes the first twin, and any that this run did not follow is older.
+            let at = self.resting.partition_point(|it| it.ended.is_some_and(|number| number < query));
+            self.resting.insert(at, Entry { ended: Some(query), ..entry });
         }
+    }
+
+    /// A query's text.
+    pub fn text(&self, query: usize) -> Option<&str> {
+        self.queries.get(&query).map(|entry| entry.text.as_str())
+    }
+
+    /// Whether a query is over a fixed interval, and has had its result.
+    pub fn is_answered(&self, query: usize) -> bool {
+        let is_past =
+            |entry: &Entry| entry.place.next_epoch.is_some_and(|at| entry.timetable.first_from(at).is_none());
+        self.queries.get(&query).is_some_and(is_past)
     }
 
     /// The queries that have a place here and are not being followed.
@@ -251,7 +287,9 @@ impl Cursor {
 
     /// Puts a query at a place.
     pub fn seek(&mut self, query: usize, place: Place) {
-        self.queries.entry(query).and_modify(|entry| entry.place = place);
+        let mut resting = self.resting.iter_mut();
+        let ended = move || resting.find(|entry| entry.ended == Some(query));
+        self.queries.get_mut(&query).or_else(ended).into_iter().for_each(|entry| entry.place = place);
     }
 
     /// Notes that a query has had this result.
@@ -291,9 +329,42 @@ impl Cursor {
         Some(Overlap { repeated, expired: size.saturating_sub(repeated as u64) })
     }
 
+    /// Notes for [`Self::lay_out`] the name and length of a recording that durably holds every result before these places.
+    pub fn note_proven(&mut self, recording: Option<(String, u64)>) {
+        let places = || self.entries().map(|entry| entry.place).collect();
+        self.proven = recording.map(|(recording, length)| Proven { recording, length, places: places() });
+    }
+
+    /// For a cursor that has just been [read](Self::read): the length that was noted for this recording.
+    pub fn proven_length(&self, recording: &str) -> Option<u64> {
+        self.proven.as_ref().filter(|proven| proven.recording == recording).map(|proven| proven.length)
+    }
+
+    /// Takes each query whose last result that recording has lost, as by a power cut, back to where it was proven.
+    pub fn fall_back(&mut self, recording: &Outline) {
+        for (entry, proven) in self.queries.values_mut().zip(self.proven.iter().flat_map(|it| &it.places)) {
+            let last = entry.place.next_epoch.and_then(|next| entry.result_before(next));
+            if proven.next_epoch.is_some() && recording.last_result(&entry.text) < last {
+                entry.place = *proven;
+            }
+        }
+    }
+
+    /// The start of a file's JSON, with [`Self::printing`]. Whatever that holds, it has the same length, within a sector.
+    pub fn file_head(&self) -> String {
+        let mut text = format!("{{\n  \"version\": {VERSION},\n  \"feed\": {},\n", json(&self.feed.id));
+        if let Some(numbers) = self.printing {
+            text += &format!(
+                "  \"printing\": [{}],\n",
+                numbers.map(|it| format!("{it:NUMBER_WIDTH$}")).join(",")
+            );
+        }
+        text
+    }
+
     /// The JSON for a file, and where in it each query's [`Place::field`] is. No field crosses a sector's end.
     pub fn lay_out(&self) -> (String, BTreeMap<usize, u64>) {
-        let mut text = format!("{{\n  \"version\": {VERSION},\n  \"feed\": {},\n", json(&self.feed.id));
+        let mut text = self.file_head();
         text += &format!("  \"lowest_serial\": {},\n  \"queries\": [", self.lowest_serial);
         let mut offsets = Vec::new();
         for entry in self.entries() {
@@ -306,8 +377,16 @@ impl Cursor {
             offsets.push(text.len() as u64);
             text += &(field + "}");
         }
-        text += &format!("\n  ],\n  \"output\": {}\n}}\n", json(&self.output));
+        text += "\n  ],\n";
+        text.extend(self.proven.iter().map(|proven| format!("  \"proven\": {},\n", json(proven))));
+        text += &format!("  \"output\": {}\n}}\n", json(&self.output));
         (text, self.queries.keys().copied().zip(offsets).collect())
+    }
+
+    fn push(&mut self, entry: Entry) -> usize {
+        self.queries.insert(self.next_number, entry);
+        self.next_number += 1;
+        self.next_number - 1
     }
 
     fn entries(&self) -> impl Iterator<Item = &Entry> {
@@ -331,7 +410,8 @@ impl Serialize for Cursor {
             size: place.size,
         };
         let (queries, output) = (self.entries().map(stored).collect(), self.output.clone());
-        Stored { version: VERSION, feed: self.feed.id, lowest_serial: self.lowest_serial, queries, output }
+        let (feed, lowest_serial) = (self.feed.id, self.lowest_serial);
+        Stored { version: VERSION, feed, lowest_serial, queries, output, printing: None, proven: None }
             .serialize(serializer)
     }
 }

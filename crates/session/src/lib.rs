@@ -10,6 +10,7 @@ pub mod recording;
 mod relays;
 mod replays;
 mod stats;
+mod zone;
 
 pub use address::{Address, AddressError};
 pub use cursor::{Cursor, CursorError, Overlap, Place};

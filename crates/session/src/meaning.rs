@@ -1,26 +1,29 @@
 //! What makes two texts the same query.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tickproof_core::proof::plan::Plan;
-use tickproof_core::{Column, Feed, Query, QueryError};
+use tickproof_core::{Epoch, Feed, Query, QueryError, Timetable};
 
-/// Equal for two spellings of one query.
+use crate::zone;
+
+/// Equal for two spellings of one query, whatever the order of its columns or the name of its zone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Meaning {
     plan: Plan,
-    columns: Vec<Column>,
-    anchor: Option<(u16, String)>,
+    columns: BTreeSet<&'static str>,
+    beats: Vec<(Option<Epoch>, Epoch)>,
     interval: Option<Range<u64>>,
 }
 
 impl Meaning {
     /// Fails as [`Plan::new`] does.
-    pub fn new(feed: &Feed, query: &Query) -> Result<Self, QueryError> {
+    pub fn new(feed: &Feed, query: &Query, timetable: &Timetable) -> Result<Self, QueryError> {
         Ok(Self {
             plan: Plan::new(feed, query)?,
-            columns: query.columns.clone(),
-            anchor: query.anchor.as_ref().map(|anchor| (anchor.minutes, anchor.zone.to_lowercase())),
+            columns: query.columns.iter().map(|column| column.name()).collect(),
+            beats: zone::beats(feed, query, timetable),
             interval: query.interval.clone(),
         })
     }

@@ -1,10 +1,13 @@
 //! Tells when a query that started in the past has reached the present.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tickproof_core::{Epoch, Event, Feed, Query, QueryId, Start, Timetable};
+use tickproof_core::{Epoch, Event, Feed, Query, QueryError, QueryId, Start, Timetable};
 use tickproof_delivery::Subscriber;
+
+use crate::zone::check_coverage;
 
 /// The queries that have yet to have their [`Event::CaughtUp`].
 #[derive(Debug, Default)]
@@ -16,13 +19,24 @@ pub struct Replays {
 }
 
 impl Replays {
-    /// Call with each query that a subscriber has taken on.
-    pub fn add(&mut self, id: QueryId, query: &Query, start: Start, feed: &Feed) {
-        if let (Start::At(first), None, Ok(timetable)) = (start, &query.interval, Timetable::new(feed, query))
-            && let Some(first) = timetable.first_from(first)
-        {
-            self.behind.insert(id, (timetable, first));
-        }
+    /// Has `subscriber` take on a query. It fails only where [`Cursor::add`](crate::Cursor::add) does, so that the two
+    /// number alike: a fixed interval that is to start after its one result takes a number, and has no event.
+    pub fn subscribe(
+        &mut self,
+        subscriber: &mut Subscriber,
+        query: Arc<Query>,
+        start: Start,
+        feed: &Feed,
+        now: Duration,
+    ) -> Result<QueryId, QueryError> {
+        let timetable = Timetable::new(feed, &query)?;
+        check_coverage(feed, &query)?;
+        let Start::At(first) = start else { return subscriber.subscribe(query, start, now) };
+        let Some(first) = timetable.first_from(first) else { return Ok(subscriber.skip_number()) };
+        let slides = query.interval.is_none();
+        let id = subscriber.subscribe(query, start, now)?;
+        self.behind.extend(slides.then_some((id, (timetable, first))));
+        Ok(id)
     }
 
     /// Call when a query is unsubscribed.

@@ -244,8 +244,8 @@ impl Client {
         let step = Plan::new(&self.feed, &query)?.step;
         let columns = Vec::from_iter(query.columns.iter().map(|column| column.name()));
         let start = self.cursor.start(id, first);
-        let subscribed = self.subscriber.subscribe(query.clone(), start, time(now_ms));
-        self.replays.add(subscribed.map_err(|error| throw("QueryError", error))?, &query, start, &self.feed);
+        let subscribed = self.replays.subscribe(&mut self.subscriber, query, start, &self.feed, time(now_ms));
+        assert_eq!(subscribed, Ok(QueryId(id as u32)), "it takes what the cursor has taken");
         Ok(format!(r#"{{"id":{id},"step":{step},"columns":{columns:?}}}"#))
     }
 }

@@ -1,16 +1,14 @@
 //! `tickproof query`: one verified result.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tickproof_client::{Cursor, Reply, query_over};
+use tickproof_client::{Cursor, RecordFile, Reply, query_over};
 
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::bad_input;
-use crate::once::{tell, wait};
-use crate::output::Stdout;
+use crate::once::{print, tell, unanswered};
 use crate::show::lines;
 
 /// Print one verified result: over a fixed interval, or the newest
@@ -49,20 +47,23 @@ pub async fn run(args: Args) -> Result<()> {
     // Checks it against the feed's epochs before a file is touched.
     Cursor::new(&file.feed, &[&query.text]).map_err(bad_input)?;
     let mut client = args.connect.client(&file, args.record.is_some())?;
-    let open = |path| start_recording(path, &file.feed, false, &mut client);
+    let open = |path| start_recording(path, RecordFile::open(path, &file.feed, false), &mut client);
     let record = args.record.as_deref().map(open).transpose()?;
 
-    let Reply { answer, relay, .. } = wait(client.query(&query.text, tell), args.timeout).await?;
-    if let Some(mut record) = record {
-        record.append(&client.take_recording()).and_then(|()| record.sync()).context(UNRECORDED)?;
-    }
-    let (mut out, fresh) = (Vec::new(), client.is_fresh(answer.epoch()));
-    if args.json {
-        tickproof_json::write_result(&mut out, 0, &answer, fresh, Some(&relay));
-        tickproof_json::add_query(&mut out, &query, &answer);
-        out.push(b'\n');
-    } else {
-        lines::write_result(&mut out, 0, &answer, if fresh { "fresh" } else { "past" });
-    }
-    Ok(Stdout.write_all(&out)?)
+    let text = async {
+        let Reply { answer, relay, .. } = client.query(&query.text, tell).await.map_err(unanswered)?;
+        if let Some(mut record) = record {
+            record.append(&client.take_recording()).and_then(|()| record.sync()).context(UNRECORDED)?;
+        }
+        let (mut out, fresh) = (Vec::new(), client.is_fresh(answer.epoch()));
+        if args.json {
+            tickproof_json::write_result(&mut out, 0, &answer, fresh, Some(&relay));
+            tickproof_json::add_query(&mut out, &query, &answer);
+            out.push(b'\n');
+        } else {
+            lines::write_result(&mut out, 0, &answer, if fresh { "fresh" } else { "past" });
+        }
+        Ok(out)
+    };
+    print(text, args.timeout).await
 }

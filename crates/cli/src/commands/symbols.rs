@@ -1,13 +1,11 @@
 //! `tickproof symbols`: what there is to ask about.
 
-use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
 
 use crate::connect;
-use crate::once::{tell, wait};
-use crate::output::Stdout;
+use crate::once::{print, tell, unanswered};
 use crate::show::harmless;
 
 /// List the symbols that have traded in the last 24 hours
@@ -23,6 +21,9 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let mut client = args.connect.client(&args.connect.feed_file()?, false)?;
-    let symbols = wait(client.symbols(tell), args.timeout).await?;
-    Ok(Stdout.write_all(String::from_iter(symbols.iter().map(|name| harmless(name) + "\n")).as_bytes())?)
+    let text = async {
+        let symbols = client.symbols(tell).await.map_err(unanswered)?;
+        Ok(String::from_iter(symbols.iter().map(|name| harmless(name) + "\n")).into_bytes())
+    };
+    print(text, args.timeout).await
 }

@@ -88,7 +88,13 @@ impl Printer {
             self.results += u64::from(matches!(entry, Entry::Result(..)));
             match entry {
                 Entry::Query(number, query) => {
-                    errln!("query {number}: {}", harmless(&query.text));
+                    // Joined recordings use the same numbers, so a name must follow the results of the last to bear it.
+                    Stdout.write_all(&std::mem::take(&mut out))?;
+                    let name = format!("query {number}: {}", harmless(&query.text));
+                    errln!("{name}");
+                    if !self.json && self.queries.get(&number).is_some_and(|last| last.text != query.text) {
+                        outln!("# from here on, {name}")?;
+                    }
                     self.queries.insert(number, query);
                 }
                 Entry::Result(number, answer) if self.json => {

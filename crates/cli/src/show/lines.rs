@@ -60,6 +60,14 @@ pub struct Printed {
     pub size: u64,
 }
 
+/// Whether a line starts as one of `watch`'s results does.
+pub fn starts_as_result(line: &[u8]) -> bool {
+    let after_time = line.iter().position(|byte| !b"0123456789-:.TZ".contains(byte)).filter(|at| *at > 0);
+    after_time.is_some_and(|at| {
+        [b" fresh query=", b" stale query="].iter().any(|mark| line[at..].starts_with(*mark))
+    })
+}
+
 /// For a line of a result: which result, and how many further lines it announces.
 pub fn read_line(line: &str) -> Option<(Printed, u64)> {
     let mut fields = line.trim_end().split(' ').skip(2).map(|field| field.split_once('='));

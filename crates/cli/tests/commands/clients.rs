@@ -54,6 +54,24 @@ async fn the_library_loses_nothing_to_cancelling_and_takes_queries_at_any_time()
 }
 
 #[tokio::test]
+async fn single_queries_use_up_no_number() {
+    let network = Network::start(1);
+    let mut client = Client::new(&network.feed_file());
+    for number in [0, 1].map(QueryId) {
+        client.symbols(drop).await.unwrap();
+        assert_eq!(client.subscribe(COUNT), Ok(number));
+        assert_eq!(client.stats().ages[0].0, number);
+        let query = loop {
+            if let Event::Result { query, .. } = client.next().await.unwrap() {
+                break query;
+            }
+        };
+        client.unsubscribe(number);
+        assert_eq!((query, client.stats().ages.len()), (number, 0));
+    }
+}
+
+#[tokio::test]
 async fn the_librarys_example_counts_each_trade_once_however_often_it_is_stopped() {
     let network = Network::start(1);
     let (feed, state) = (network.dir().join("feed.toml"), network.dir().join("state"));
@@ -107,7 +125,7 @@ fn a_resumed_watch_carries_on_its_recording_past_a_torn_frame() {
 #[test]
 fn a_watch_stopped_before_any_result_leaves_a_recording_of_none_and_can_run_again() {
     let network = Network::start(1);
-    let verify = || network.run(&["verify", "--feed", "feed.toml", "--json", "proofs"]).succeeds();
+    let verify = || network.run(&["verify", "--feed", "feed.toml", "--json", "proofs"]);
     for (signal, code) in [(Signal::TERM, Some(0)), (Signal::KILL, None)] {
         let silent = TcpListener::bind("127.0.0.1:0").unwrap();
         silent.set_nonblocking(true).unwrap();
@@ -120,10 +138,10 @@ fn a_watch_stopped_before_any_result_leaves_a_recording_of_none_and_can_run_agai
         });
         run.signal(signal);
         run.ends_with(code);
-        assert!(verify().stderr().contains("verified 0 results"));
+        assert!(verify().ends_with(1).stderr().contains("it proves no result"));
     }
     watch(&network, &["--count", "2", "--from", "2", "--record", "proofs", COUNT]).succeeds();
-    assert_eq!(epochs(&verify()), [2, 3]);
+    assert_eq!(epochs(&verify().succeeds()), [2, 3]);
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod generate;
 mod lies;
 mod members;
 mod operator;
+mod outputs;
 mod publish;
 mod query;
 mod relay;

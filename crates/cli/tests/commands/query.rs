@@ -1,10 +1,14 @@
 //! `query` and `symbols`, and a replay's end.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, PipeReader, Write};
+use std::process::Child;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::support::{Ledger, Network, Run};
+use crate::support::{Ledger, Network, Run, command, wait_until};
 
 fn run(network: &Network, command: &str, args: &[&str]) -> Run {
     network.run(&[&[command, "--feed", "feed.toml"], args].concat())
@@ -78,4 +82,52 @@ fn a_symbol_that_has_never_traded_is_named_beside_its_empty_result() {
     let (network, text) = (Network::start(1), "SELECT count FROM trades WHERE symbol = 'copper' WINDOW 1s");
     let run = network.run(&["query", "--feed", "feed.toml", text]).succeeds();
     assert!(run.stdout().contains("count=0") && run.stderr().contains("never traded: query 0: 'copper'"));
+}
+
+/// Starts a command whose output goes to a pipe that is full, and returns it with the pipe's other end.
+fn stuck(network: &Network, args: &[&str]) -> (Child, PipeReader) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    let args =
+        [&args[..1], &["--feed", "feed.toml", "SELECT count FROM trades WINDOW 1s"], &args[1..]].concat();
+    (command(network.dir(), &args).stdout(writer).spawn().unwrap(), reader)
+}
+
+fn wait_for_receipt(network: &Network) {
+    wait_until("it has a result", || {
+        fs::metadata(network.dir().join("receipt")).is_ok_and(|it| it.len() > 36)
+    });
+}
+
+#[test]
+fn a_reader_that_does_not_read_holds_up_neither_a_signal_nor_the_timeout() {
+    let network = Network::start(1);
+    let [(mut signalled, _one), (mut timed, _other)] =
+        [["query", "--record", "receipt"], ["query", "--timeout", "2"]].map(|args| stuck(&network, &args));
+    wait_for_receipt(&network);
+    kill_process(Pid::from_child(&signalled), Signal::TERM).unwrap();
+    for (child, code) in [(&mut signalled, 130), (&mut timed, 1)] {
+        wait_until("it ends", || child.try_wait().unwrap().is_some());
+        assert_eq!(child.wait().unwrap().code(), Some(code));
+    }
+}
+
+/// No check can be the same step as the write that follows it.
+#[test]
+#[should_panic = "marked fresh"]
+fn known_issue_a_result_that_is_held_up_after_its_verdict_is_still_marked_fresh() {
+    let network = Network::start(1);
+    for _ in 0..20 {
+        let (mut child, mut reader) = stuck(&network, &["query", "--json", "--record", "receipt"]);
+        wait_for_receipt(&network);
+        // Over 2 s of results.
+        run(&network, "watch", &["--count", "25", "SELECT count FROM trades WINDOW 1s"]).succeeds();
+        let text = io::read_to_string(&mut reader).unwrap();
+        assert!(child.wait().unwrap().success());
+        assert!(!text.contains(r#""fresh":true"#), "marked fresh");
+        // On a busy machine it can be late before its verdict.
+        fs::remove_file(network.dir().join("receipt")).unwrap();
+    }
 }

@@ -115,3 +115,31 @@ fn a_preferred_relay_is_left_when_it_dies_and_used_again_when_it_returns() {
     network.restart(Node::Relay(1)).unwrap();
     wait_for(&preferred);
 }
+
+#[test]
+fn proxy_variables_are_read_as_curl_reads_them() {
+    let network = Network::start(1);
+    let (proxy, asked) = proxy(network.relay(0));
+    let url = format!("http://desk:s%40cret@{proxy}");
+    assert_served(
+        &network,
+        &network.relay(0),
+        &[("https_proxy", ""), ("HTTPS_PROXY", &url), ("NO_PROXY", "")],
+    );
+    assert!(asked.try_iter().count() > 0);
+    assert_served(
+        &network,
+        &network.relay(0),
+        &[("HTTPS_PROXY", &url), ("no_proxy", ""), ("NO_PROXY", "127.0.0.1")],
+    );
+    assert_served(&network, &network.relay(0), &[("HTTPS_PROXY", &url), ("NO_PROXY", "a 127.0.0.1")]);
+    assert_eq!(asked.try_iter().count(), 0);
+    assert_served(&network, &network.relay(0), &[("HTTPS_PROXY", &url), ("NO_PROXY", "a,*")]);
+    assert!(asked.try_iter().count() > 0);
+
+    let url = format!("http://corp\\desk:s^cret@{proxy}");
+    let mut run = watch(&network, &[], &[("HTTPS_PROXY", &url), ("NO_PROXY", "")]);
+    run.wait_for_event("it turns stale", |event| event["event"] == "stale");
+    crate::support::wait_until("it says why", || run.stderr().contains("HTTPS_PROXY"));
+    assert!(run.stderr().contains("status 407"));
+}

@@ -57,3 +57,36 @@ fn recordings_from_both_sides_of_a_new_key_can_be_joined_newest_first() {
     assert_eq!(verify(&network, &[&late, &early], &[]).succeeds().events().len(), 23);
     assert_eq!(verify(&network, &[&early], &["--lowest-serial", "2"]).ends_with(1).events().len(), 0);
 }
+
+fn receipt(network: &Network, column: &str) -> Vec<u8> {
+    let [start_ns, end_ns] =
+        [2, 7].map(|epoch| network.feed_file().feed.start_ns(tickproof_core::Epoch(epoch)));
+    let text = format!("SELECT {column} FROM trades");
+    record(network, &[&tickproof_core::Query::over(&text, start_ns, end_ns).unwrap().text])
+}
+
+#[test]
+fn joined_receipts_show_each_result_under_its_own_query_and_none_may_lack_its_result() {
+    let network = Network::start(1);
+    let [count, volume] = ["count", "volume"].map(|column| receipt(&network, column));
+    verify(&network, &[&count, &volume], &[]).succeeds();
+    let mut shell = std::process::Command::new("sh");
+    shell.current_dir(network.dir()).args([
+        "-c",
+        "\"$0\" verify --feed feed.toml joined 2>&1",
+        crate::support::PROGRAM,
+    ]);
+    let shown = Run::start(&mut shell).succeeds().stdout();
+    let places = ["SELECT count", "count=0", "SELECT volume", "# from here on", "volume=0"]
+        .map(|text| shown.find(text).unwrap());
+    assert!(places.is_sorted(), "{shown}");
+
+    // Without the frame that delivers its result.
+    let cut = &volume[..volume.len() - 4];
+    assert!(
+        verify(&network, &[&count, cut], &[])
+            .ends_with(1)
+            .stderr()
+            .contains("before the result of: SELECT volume")
+    );
+}

@@ -143,7 +143,8 @@ pub struct QueryError {
 }
 
 impl QueryError {
-    pub(crate) fn new(text: &str, place: &Range<usize>, message: impl Into<String>) -> Self {
+    /// A mistake at these bytes of `text`.
+    pub fn new(text: &str, place: &Range<usize>, message: impl Into<String>) -> Self {
         Self { message: message.into(), text: text.to_owned(), place: place.clone() }
     }
 

@@ -88,6 +88,16 @@ impl Verifier {
         Ok(id)
     }
 
+    /// Uses up the next number, for a query that has no result left to give.
+    pub fn skip_number(&mut self) -> QueryId {
+        self.queries.take_number()
+    }
+
+    /// See [`Keyring::retire`].
+    pub fn retire_keys(&mut self, lowest_serial: u32) {
+        self.keyring.retire(lowest_serial);
+    }
+
     /// Ends a query, and drops its events that have not been taken.
     pub fn unsubscribe(&mut self, query: QueryId) {
         self.queries.remove(query);

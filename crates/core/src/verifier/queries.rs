@@ -48,8 +48,8 @@ pub(super) struct Slot {
 /// What the application knows of a query, from the events that it has taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Known {
-    /// Its last result was fresh, and is too old at this time.
-    FreshUntil(Nanos),
+    /// Its last result was fresh, and by the present bound is too old at this time, for want of this epoch's.
+    FreshUntil(Nanos, Epoch),
     /// It has been told since its last result that the query is stale.
     Stale,
     Neither,
@@ -94,8 +94,7 @@ pub(super) struct Queries {
 
 impl Queries {
     pub fn add(&mut self, query: Arc<Query>, step: u64, looks_back: bool, now: Nanos) -> QueryId {
-        let (id, stale_at) = (QueryId(self.added), now + FRESH_FOR);
-        self.added = self.added.checked_add(1).expect("no subscriber adds four billion queries");
+        let (id, stale_at) = (self.take_number(), now + FRESH_FOR);
         self.slots.insert(
             id,
             Box::new(Slot {
@@ -111,6 +110,11 @@ impl Queries {
         );
         self.timers.insert((stale_at, id));
         id
+    }
+
+    pub fn take_number(&mut self) -> QueryId {
+        self.added = self.added.checked_add(1).expect("no subscriber adds four billion queries");
+        QueryId(self.added - 1)
     }
 
     /// Returns whether there was such a query.
@@ -139,12 +143,22 @@ impl Queries {
         if was_set || now <= slot.stale_at {
             self.timers.insert((slot.stale_at, id));
         }
+        if let Known::FreshUntil(until, due) = slot.known
+            && now < until
+            && let moved = slot.overdue_at(due, clock, now)
+            && moved != until
+        {
+            self.learn(id, Known::FreshUntil(moved, due));
+        }
     }
 
     /// Notes that the application has taken a query's result, and its epoch if it was fresh.
     pub fn took_result(&mut self, id: QueryId, fresh: Option<Epoch>, clock: &Clock, now: Nanos) {
-        let life = |slot: &Slot| Some(slot.overdue_at(slot.series.as_ref()?.after(fresh?)?, clock, now));
-        self.learn(id, self.get(id).and_then(life).map_or(Known::Neither, Known::FreshUntil));
+        let life = |slot: &Slot| {
+            let due = slot.series.as_ref()?.after(fresh?)?;
+            Some(Known::FreshUntil(slot.overdue_at(due, clock, now), due))
+        };
+        self.learn(id, self.get(id).and_then(life).unwrap_or(Known::Neither));
     }
 
     /// Notes that it is being told that a query is stale. Returns whether that is news.
@@ -160,10 +174,10 @@ impl Queries {
     /// Returns what was known before.
     fn learn(&mut self, id: QueryId, known: Known) -> Option<Known> {
         let before = std::mem::replace(&mut self.slots.get_mut(&id)?.known, known);
-        if let Known::FreshUntil(until) = before {
+        if let Known::FreshUntil(until, _) = before {
             self.lives.remove(&(until, id));
         }
-        if let Known::FreshUntil(until) = known {
+        if let Known::FreshUntil(until, _) = known {
             self.lives.insert((until, id));
         }
         Some(before)

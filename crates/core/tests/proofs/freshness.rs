@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tickproof_core::{
-    Epoch, FRESH_FOR, MS, NEVER, Nanos, Outcome, Rejection, SECOND, Start, Stopwatch, nanos,
+    Epoch, Event, FRESH_FOR, MS, NEVER, Nanos, Outcome, Rejection, SECOND, Start, Stopwatch, nanos,
 };
 
 use crate::rig::{COUNT, Exchange, User, end};
@@ -243,4 +243,34 @@ fn a_head_brings_stale_timers_forward_although_its_update_is_out_of_place() {
     user.hear(&exchange, query, 10);
     assert!(matches!(user.receive(&other.bundle(&exchange, ahead, 14)), Ok(Outcome::OutOfPlace { .. })));
     assert_eq!(user.verifier.poll_timeout(), Some(user.now + FRESH_FOR - 400 * MS));
+}
+
+#[test]
+fn a_step_that_outlasts_the_bound_turns_stale_only_when_its_result_is_overdue() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::timed(&mut exchange);
+    let query = user.subscribe_at(&format!("{COUNT} EVERY 5m"), 10);
+    user.hear(&exchange, query, 10);
+    assert_eq!(user.told(), "10");
+    exchange.run(1200);
+    user.now = end(1210);
+    user.renew(&mut exchange, 100 * MS);
+    for (epoch, told) in [(2500, "unreachable"), (3015, "unreachable"), (3025, "stale unreachable")] {
+        user.now = end(epoch);
+        user.verifier.notify(Event::Unreachable { relay: user.relay.clone(), reason: String::new() });
+        assert_eq!(user.told(), told, "at epoch {epoch}");
+    }
+}
+
+#[test]
+#[should_panic = "marked fresh"]
+fn known_issue_an_old_result_is_fresh_if_every_clock_paused_and_the_relay_is_as_late() {
+    let mut exchange = Exchange::new(10);
+    let mut user = User::timed(&mut exchange);
+    let query = user.subscribe_at(COUNT, 11);
+    // Ten seconds pass, of which the subscriber's clocks show a tenth of one.
+    exchange.run(100);
+    user.now = end(11);
+    user.hear(&exchange, query, 11);
+    assert!(user.told() != "11", "marked fresh");
 }

@@ -49,6 +49,10 @@ fn parts_join_in_any_order_and_a_gap_between_them_fails() {
     assert_eq!(extents(&exchange, &[&early, &late]), gap);
     let respelt = record(&exchange, &query.replace("500ms", "0.5S"), 39..=59);
     assert_eq!(extents(&exchange, &[&early, &respelt]), gap);
+    let [one, other] = [("open, low", 9..=19), ("low, open", 19..=34)].map(|(columns, epochs)| {
+        record(&exchange, &format!("SELECT {columns} FROM trades WINDOW 1s EVERY 500ms"), epochs)
+    });
+    assert_eq!(extents(&exchange, &[&one, &other]), Ok(vec![[6, 9, 34]]));
     let other = record(&exchange, &query.replace("count", "volume"), 39..=59);
     assert_eq!(extents(&exchange, &[&early, &other]), Ok(vec![[3, 9, 19], [5, 39, 59]]));
 }
@@ -112,7 +116,7 @@ fn any_damage_yields_an_error_after_a_sound_beginning() {
 
         let (entries, outcome) = replay(feed, 0, &bytes[..place]);
         assert!(sound.starts_with(&entries));
-        assert_eq!(outcome.is_ok(), place > 0 && whole_frames(&bytes[..place]) == Ok(place));
+        assert_eq!(outcome.is_ok(), entries.len() > 1 && whole_frames(&bytes[..place]) == Ok(place));
     }
 }
 

@@ -5,6 +5,7 @@ mod contact;
 mod deadline;
 mod evidence;
 mod home;
+mod knowledge;
 mod nonces;
 mod options;
 mod query;
@@ -22,6 +23,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use knowledge::Knowledge;
 pub use options::{Action, Choice, Counts, LinkId, Options, Shunned, Stats};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -125,6 +127,11 @@ impl Subscriber {
         self.queries.push(tracked);
         (self.home.is_outdated, self.wake_at) = (true, now);
         Ok(id)
+    }
+
+    /// See [`Verifier::skip_number`].
+    pub fn skip_number(&mut self) -> QueryId {
+        self.verifier.skip_number()
     }
 
     /// Ends a query, and drops its events that have not been taken.

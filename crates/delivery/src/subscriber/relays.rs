@@ -12,6 +12,9 @@ use super::contact::Transport;
 use super::{Choice, Shunned};
 use crate::tuning::SHUN;
 
+/// The preferred relay has one turn after this many of the list's, since it may be unlisted and the only one in reach.
+const LISTED_TURNS: u8 = 3;
+
 #[derive(Debug)]
 pub(super) struct Relays {
     known: KnownRelays,
@@ -21,6 +24,8 @@ pub(super) struct Relays {
     order: Vec<u32>,
     /// How far each transport has come in that order. Each goes round by itself, and so misses no relay.
     places: [usize; 2],
+    /// The list's turns since the preferred relay's last, for each transport.
+    listed_turns: [u8; 2],
     /// Each liar, with until when it is shunned and why.
     liars: Vec<(Arc<str>, Nanos, Rejection)>,
     /// Those whose last connection failed, which has been reported.
@@ -35,6 +40,7 @@ impl Relays {
             prefer,
             order: Vec::new(),
             places: [0; 2],
+            listed_turns: [0; 2],
             liars: Vec::new(),
             unreachable: Vec::new(),
         };
@@ -58,16 +64,37 @@ impl Relays {
 
     /// Adopts a list that the operator signed, if it is newer. Says whether it did.
     pub fn offer(&mut self, list: &RelayList, feed: &Feed, random: &mut SmallRng) -> Result<bool, Rejection> {
-        let is_newer = self.known.offer(list, feed)?;
+        let mut known = self.known.clone();
+        Ok(known.offer(list, feed)? && self.adopt(known, random))
+    }
+
+    pub fn known(&self) -> &KnownRelays {
+        &self.known
+    }
+
+    /// Like [`Self::offer`], for a list that has been verified.
+    pub fn adopt(&mut self, known: KnownRelays, random: &mut SmallRng) -> bool {
+        let is_newer = self.serial().is_some() && known.serial() > self.serial();
         if is_newer {
+            self.known = known;
             self.shuffle(random);
             self.unreachable.clear();
         }
-        Ok(is_newer)
+        is_newer
     }
 
     /// The next in turn. It passes over `avoid` unless there is no other, and over liars unless there is no other still.
     pub fn next(&mut self, transport: Transport, avoid: Option<&Arc<str>>, now: Nanos) -> Option<Arc<str>> {
+        let listed_turns = self.listed_turns[transport as usize];
+        if let Some(prefer) = &self.prefer
+            && listed_turns >= LISTED_TURNS
+            && Some(prefer) != avoid
+            && !self.is_shunned(prefer, now)
+        {
+            self.listed_turns[transport as usize] = 0;
+            return Some(prefer.clone());
+        }
+        self.listed_turns[transport as usize] = listed_turns.saturating_add(1);
         let (list, start) = (self.known.relays(), self.places[transport as usize]);
         let turns =
             (start..start + list.len()).map(|turn| (turn, &list[self.order[turn % list.len()] as usize]));

@@ -15,6 +15,12 @@ pub enum RecordingError {
     /// It ends inside a frame.
     #[error("it is cut short")]
     CutShort,
+    /// It ends before its first result.
+    #[error("it proves no result, so it is cut short or was stopped before its first")]
+    Empty,
+    /// A receipt in it names this query, and lacks its result.
+    #[error("it is cut short or was stopped before the result of: {0}")]
+    Unanswered(String),
     /// It lacks results between two that it has.
     #[error("results are missing between epochs {after} and {before} of: {query}")]
     Gap {

@@ -1,6 +1,6 @@
 //! What a recording's results say together: which epochs each query covers, and that they agree.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 
 use tickproof_core::{Answer, Content, Epoch, Feed, Query, QueryError, Timetable};
@@ -24,6 +24,8 @@ pub struct Extent {
 pub(super) struct Extents {
     places: HashMap<Meaning, usize>,
     queries: Vec<Results>,
+    /// The places of the receipts' queries.
+    owed: BTreeSet<usize>,
     /// Keyed at random, so that no two results can be made to share a fingerprint.
     hasher: RandomState,
 }
@@ -39,7 +41,7 @@ impl Extents {
     /// Returns the query's place, for [`Self::add`].
     pub fn place(&mut self, query: &Query, feed: &Feed) -> Result<usize, QueryError> {
         let timetable = Timetable::new(feed, query)?;
-        Ok(*self.places.entry(Meaning::new(feed, query)?).or_insert_with(|| {
+        Ok(*self.places.entry(Meaning::new(feed, query, &timetable)?).or_insert_with(|| {
             self.queries.push(Results { query: query.clone(), timetable, fingerprints: BTreeMap::new() });
             self.queries.len() - 1
         }))
@@ -50,7 +52,10 @@ impl Extents {
         let (results, hasher) = (&mut self.queries[place], &mut self.hasher.build_hasher());
         match answer.content() {
             Content::Rows(rows) => {
-                rows.iter().flat_map(|row| row.values()).for_each(|cell| cell.hash(hasher))
+                // Another spelling may have the columns in another order.
+                let cells =
+                    rows.iter().flat_map(|row| results.query.columns.iter().map(move |it| row.get(*it)));
+                cells.for_each(|cell| cell.hash(hasher))
             }
             // A first result has the whole window, and a later one only its last step.
             Content::Trades(change) => {
@@ -71,9 +76,23 @@ impl Extents {
         Ok(())
     }
 
-    /// Fails on the first gap.
+    /// Call with the places of a part's queries. If all are over fixed intervals, it is a receipt, and owes their results.
+    pub fn end_part(&mut self, places: impl Iterator<Item = usize> + Clone) {
+        if places.clone().all(|place| self.queries[place].query.interval.is_some()) {
+            self.owed.extend(places);
+        }
+    }
+
+    /// Fails on the first gap, and if a result that is owed is missing or there is none at all.
     pub fn finish(self) -> Result<Vec<Extent>, RecordingError> {
-        self.queries.into_iter().map(Results::finish).collect()
+        let extents = self.queries.into_iter().map(Results::finish).collect::<Result<Vec<_>, _>>()?;
+        if let Some(extent) = self.owed.iter().map(|place| &extents[*place]).find(|it| it.results == 0) {
+            Err(RecordingError::Unanswered(extent.query.text.clone()))
+        } else if extents.iter().all(|extent| extent.results == 0) {
+            Err(RecordingError::Empty)
+        } else {
+            Ok(extents)
+        }
     }
 }
 

@@ -83,21 +83,28 @@ impl Replay {
         self.checked_bytes
     }
 
-    /// What it proves of each query. Fails unless it ended with a whole frame, and has no gap and no retired key.
-    pub fn finish(self) -> Result<Vec<Extent>, RecordingError> {
+    /// What it proves of each query. Fails unless it ended with a whole frame, has a result, and every receipt's,
+    /// and has no gap and no retired key.
+    pub fn finish(mut self) -> Result<Vec<Extent>, RecordingError> {
         if self.checked_bytes == 0 {
             return Err(RecordingError::NotRecording);
         } else if !self.unread.is_empty() {
             return Err(RecordingError::CutShort);
         }
+        self.end_part();
         let extents = self.extents.finish()?;
         self.retired.map_or(Ok(extents), |serial| Err(RecordingError::Retired(serial)))
+    }
+
+    fn end_part(&mut self) {
+        self.extents.end_part(self.queries.values().map(|query| query.place));
+        self.queries.clear();
     }
 
     fn read_next(&mut self, bytes: &[u8], entries: &mut Vec<Entry>) -> Result<Option<usize>, RecordingError> {
         // No frame starts like a header, since there is no kind `P`.
         if self.checked_bytes == 0 || bytes.starts_with(&MAGIC) {
-            self.queries.clear();
+            self.end_part();
             (self.keyring, self.anchor) = (Keyring::new(*self.keyring.feed(), 0), None);
             let Some(header) = bytes.get(..HEADER_BYTES) else { return Ok(None) };
             let feed = header.strip_prefix(&MAGIC).ok_or(RecordingError::NotRecording)?;

@@ -313,3 +313,18 @@ fn a_cut_costs_at_most_one_new_lease_a_subscriber() {
     // Up to 20 are races, which open a lease too.
     assert!(opened <= 220, "{opened} leases");
 }
+
+#[test]
+fn an_unlisted_preferred_relay_is_asked_again_while_no_listed_one_answers() {
+    let mut world = started(DATAGRAMS, 3);
+    world.options.relays = tickproof_sim::World::listed([0, 1]);
+    world.options.prefer = Some(tickproof_sim::net::Line::address(2).to_string().into());
+    (0..2).for_each(|relay| world.kill(relay));
+    world.join(&[VWAP]);
+    world.run(3000);
+    world.kill(2);
+    world.run(5000);
+    world.restart(2);
+    world.run(20_000);
+    assert_well(&world);
+}

@@ -79,6 +79,7 @@ fn any_damage_yields_an_error_after_a_sound_beginning() {
 
         let (entries, outcome) = replay(keyring, &bytes[..place], usize::MAX);
         assert!(sound.starts_with(&entries));
-        assert_eq!(outcome.is_ok(), place > 0 && whole_frames(&bytes[..place]) == Ok(place));
+        let has_result = entries.iter().any(|entry| matches!(entry, Entry::Result(..)));
+        assert_eq!(outcome.is_ok(), has_result && whole_frames(&bytes[..place]) == Ok(place));
     }
 }

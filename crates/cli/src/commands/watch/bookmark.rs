@@ -8,9 +8,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, Place};
+use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, Place, RecordFile};
 
-use super::printed::{Mark, OutputFile};
+use super::printed::{Mark, OutputFile, Printing};
+use super::tail::checksum;
 use crate::exit::BadInput;
 use crate::show::harmless;
 
@@ -24,6 +25,9 @@ pub struct Bookmark {
     mark_at: Instant,
     /// Whether a query has started since the last mark, which therefore cannot account for its results.
     unmarked: bool,
+    printing: Printing,
+    /// The length of that result.
+    printing_bytes: usize,
 }
 
 impl Bookmark {
@@ -41,7 +45,14 @@ impl Bookmark {
                 None
             }),
         };
-        Ok(Self { file, output, mark_at: Instant::now(), unmarked: false })
+        Ok(Self {
+            file,
+            output,
+            mark_at: Instant::now(),
+            unmarked: false,
+            printing: Printing::default(),
+            printing_bytes: 0,
+        })
     }
 
     pub fn cursor(&self) -> &Cursor {
@@ -52,23 +63,31 @@ impl Bookmark {
         self.cursor().next_epochs().any(|epoch| epoch.is_some())
     }
 
+    /// See [`CursorFile::open_recording`].
+    pub fn open_recording(&mut self, path: &Path, feed: &Feed, resumes: bool) -> io::Result<RecordFile> {
+        self.file.open_recording(path, feed, resumes)
+    }
+
     /// Settles what a run that was cut short has printed, and then lets `overrule` change the place of `queries`.
     pub fn recover(&mut self, queries: &[String], overrule: impl FnOnce(&mut Cursor)) -> Result<()> {
-        let (resumes, cursor) = (self.resumes(), self.file.cursor_mut());
-        if let Some(mark) = cursor.output.take() {
-            let mark: Mark = serde_json::from_value(mark).context("the cursor is damaged")?;
-            if !mark.reconcile(cursor).context("cannot read the last run's output back")? {
+        let resumes = self.resumes();
+        if let Some(mark) = self.file.cursor_mut().output.take() {
+            let mut mark: Mark = serde_json::from_value(mark).context("the cursor is damaged")?;
+            if !mark.reconcile(&mut self.file).context("cannot read the last run's output back")? {
                 errln!(
                     "the last run was cut short and its output is gone, so its last result may come again"
                 );
             }
+            self.output.iter_mut().for_each(|output| output.is_shared = mark.is_still_shared());
         }
+        let cursor = self.file.cursor_mut();
         *cursor = cursor.follow(queries)?;
         for (query, _) in cursor.next_epochs().enumerate().filter(|(_, next)| resumes && next.is_none()) {
             errln!("query {query} is new to the cursor");
         }
         cursor.resting().for_each(|query| errln!("the cursor also keeps the place of: {}", harmless(query)));
         overrule(cursor);
+        cursor.printing = self.output.as_ref().map(|_| self.printing.into());
         self.mark().context(UNSAVED)
     }
 
@@ -83,8 +102,25 @@ impl Bookmark {
         if self.unmarked { self.mark().context(UNSAVED) } else { Ok(()) }
     }
 
+    /// Call with a result's text, just before it is printed.
+    pub fn announce(&mut self, query: usize, epoch: Epoch, text: &[u8]) -> Result<()> {
+        if self.output.is_some() {
+            self.printing = Printing { query, epoch, checksum: checksum(text), ..self.printing };
+            self.printing_bytes = text.len();
+            self.file.note_printing(self.printing.into()).context(UNSAVED)?;
+        }
+        Ok(())
+    }
+
+    /// See [`CursorFile::keep_up`].
+    pub fn keep_up(&mut self, lowest_serial: u32) -> Result<()> {
+        self.file.keep_up(lowest_serial).context(UNSAVED)
+    }
+
     /// Call after printing a result, with the place after it.
     pub fn advance(&mut self, query: usize, place: Place, lowest_serial: u32) -> Result<()> {
+        self.printing.previous = self.printing.checksum;
+        self.output.iter_mut().for_each(|output| output.count(self.printing_bytes));
         self.file.advance(query, place, lowest_serial).context(UNSAVED)?;
         if self.output.is_some() && Instant::now() >= self.mark_at {
             self.mark().context(UNSAVED)?;
@@ -94,12 +130,16 @@ impl Bookmark {
 
     /// After a clean end the cursor stands alone, and the output may be moved or changed.
     pub fn close(mut self) -> Result<()> {
-        self.output.iter().try_for_each(|output| output.mark(self.cursor()).map(drop)).context(UNSAVED)?;
+        self.output
+            .iter_mut()
+            .try_for_each(|output| output.mark(self.file.cursor()).map(drop))
+            .context(UNSAVED)?;
+        self.file.cursor_mut().printing = None;
         self.file.save(None).context(UNSAVED)
     }
 
     fn mark(&mut self) -> io::Result<()> {
-        let mark = self.output.as_ref().map(|output| output.mark(self.cursor())).transpose()?;
+        let mark = self.output.as_mut().map(|output| output.mark(self.file.cursor())).transpose()?;
         // Any file begins with no bytes, so such a mark is replaced after the first result.
         let lasts = if mark.as_ref().is_some_and(Mark::is_at_start) { Duration::ZERO } else { MARK_EVERY };
         // JSON cannot hold a path that is not UTF-8. That output then counts as a pipe.

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
+use anyhow::Result;
 use tickproof_client::{Client, Event, Overlap};
 use tokio::time::Instant;
 
@@ -29,8 +30,15 @@ impl Display {
         }
     }
 
-    /// A result's freshness is judged last, since the disk or its text may have taken long.
-    pub fn show(&mut self, mut event: Event, overlap: Option<Overlap>, client: &Client) -> io::Result<()> {
+    /// A result's freshness is judged last, since the disk or its text may have taken long. `announce` is given the
+    /// text before it is printed, and again if it changes.
+    pub fn show(
+        &mut self,
+        mut event: Event,
+        overlap: Option<Overlap>,
+        client: &Client,
+        mut announce: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
         let out = match self {
             Self::Live { screen, changed, .. } => {
                 unmark_if_aged(&mut event, client);
@@ -60,11 +68,12 @@ impl Display {
                 out
             }
         };
+        announce(out)?;
         if unmark_if_aged(&mut event, client) {
             out.clear();
-            return self.show(event, overlap, client);
+            return self.show(event, overlap, client, announce);
         }
-        Stdout.write_all(out).and_then(|()| Stdout.flush()).inspect(|()| out.clear())
+        Ok(Stdout.write_all(out).and_then(|()| Stdout.flush()).inspect(|()| out.clear())?)
     }
 
     /// Completes when the screen should be drawn again.

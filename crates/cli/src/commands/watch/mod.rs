@@ -3,12 +3,16 @@
 mod bookmark;
 mod display;
 mod printed;
+mod tail;
 
+use std::future::poll_fn;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::task::Poll;
 
 use anyhow::{Context, Result, bail};
+use futures_util::StreamExt;
 use tickproof_client::{Client, Cursor, Epoch, Event, First, RecordFile, Start, start_of};
 
 use self::bookmark::Bookmark;
@@ -71,13 +75,14 @@ struct Watch {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let mut stopped = pin!(signals::stop_or_exit()?);
+    let _in_use = args.cursor.is_none().then(printed::show_use);
     let mut watch = Watch::new(&args)?;
     let interrupted = loop {
         tokio::select! {
             biased;
             () = &mut stopped => break true,
             () = watch.display.wants_refresh() => watch.display.refresh()?,
-            event = watch.client.next() => match event {
+            event = next(&mut watch.client, &mut watch.bookmark) => match event? {
                 Some(event) => watch.deliver(event)?,
                 None => break false,
             },
@@ -90,6 +95,16 @@ pub async fn run(args: Args) -> Result<()> {
         bail!("no relay would serve {} of the {} queries", watch.ended, args.queries.len());
     }
     if interrupted && args.count.is_some() { Err(Interrupted.into()) } else { Ok(()) }
+}
+
+/// The next event. The client wakes at least twice a second meanwhile, and the cursor keeps up each time.
+async fn next(client: &mut Client, bookmark: &mut Option<Bookmark>) -> Result<Option<Event>> {
+    poll_fn(|context| {
+        let event = client.poll_next_unpin(context);
+        bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
+        Poll::map(event, Ok)
+    })
+    .await
 }
 
 impl Watch {
@@ -108,7 +123,13 @@ impl Watch {
             file.lowest_serial.max(bookmark.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
         let mut client = args.connect.client(&file, args.record.is_some())?;
         let resumes = bookmark.as_ref().is_some_and(Bookmark::resumes) || !args.after.is_empty();
-        let open = |path| start_recording(path, &file.feed, resumes, &mut client);
+        let open = |path| {
+            let opened = match &mut bookmark {
+                Some(bookmark) => bookmark.open_recording(path, &file.feed, resumes),
+                None => RecordFile::open(path, &file.feed, resumes),
+            };
+            start_recording(path, opened, &mut client)
+        };
         let record = args.record.as_deref().map(open).transpose()?;
 
         let overrule = |cursor: &mut Cursor| {
@@ -124,6 +145,9 @@ impl Watch {
         }
         for (number, query) in args.queries.iter().enumerate() {
             client.subscribe_from(query, cursor.start(number, from)).map_err(bad_input)?;
+            if cursor.is_answered(number) {
+                errln!("query {number} has had its one result");
+            }
         }
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
         let display = Display::new(args.json, &args.queries);
@@ -133,25 +157,28 @@ impl Watch {
     /// A result's proof is written before it, and the cursor moves after it. So a kill at any line skips nothing.
     fn deliver(&mut self, event: Event) -> Result<()> {
         self.account(&event);
-        if let Some(record) = &mut self.record {
-            record.append(&self.client.take_recording()).context(UNRECORDED)?;
-        }
         match &event {
             Event::Started { query, first } => {
                 self.bookmark.iter_mut().try_for_each(|bookmark| bookmark.anchor(query.0 as usize, *first))
             }
             Event::Result { query, answer, .. } => {
-                let (query, lowest_serial) = (query.0 as usize, self.client.lowest_serial());
+                if let Some(record) = &mut self.record {
+                    record.append(&self.client.take_recording()).context(UNRECORDED)?;
+                }
+                let (query, epoch, lowest_serial) =
+                    (query.0 as usize, answer.epoch(), self.client.lowest_serial());
                 let (overlap, after) =
                     (self.cursor.overlap(query, answer), self.cursor.place_after(query, answer));
                 self.cursor.seek(query, after);
                 self.bookmark.iter_mut().try_for_each(Bookmark::prepare)?;
-                self.display.show(event, overlap, &self.client)?;
+                let announce =
+                    |text: &[u8]| self.bookmark.iter_mut().try_for_each(|it| it.announce(query, epoch, text));
+                self.display.show(event, overlap, &self.client, announce)?;
                 self.bookmark
                     .iter_mut()
                     .try_for_each(|bookmark| bookmark.advance(query, after, lowest_serial))
             }
-            _ => Ok(self.display.show(event, None, &self.client)?),
+            _ => self.display.show(event, None, &self.client, |_| Ok(())),
         }
     }
 

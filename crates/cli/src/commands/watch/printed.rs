@@ -1,17 +1,21 @@
 //! Standard output as a regular file, which can tell a later run what was printed.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tickproof_client::{Cursor, Epoch, Place};
+use tickproof_client::{Cursor, CursorFile, Epoch, Place};
 use tickproof_disk::Lock;
 
-use crate::show::lines::{self, Printed};
+use super::tail::{Found, Tail};
+use crate::show::lines::Printed;
 
 /// Leads to standard output's file, under whatever name it has by now.
 const STDOUT: &str = "/proc/self/fd/1";
@@ -27,31 +31,77 @@ pub struct Mark {
     next_epochs: Vec<Option<Epoch>>,
     #[serde(default)]
     sizes: Vec<Option<u64>>,
+    /// Whether another program has been seen to print results to the file.
+    #[serde(default)]
+    is_shared: bool,
 }
 
 /// Standard output, opened again for reading. No other `watch` with a cursor can write to it meanwhile.
-pub struct OutputFile(Lock);
+pub struct OutputFile {
+    lock: Lock,
+    /// Its length at the last mark, and how many results have been printed since, with how many bytes.
+    since_mark: Option<(u64, usize, u64)>,
+    /// See [`Mark::is_shared`].
+    pub is_shared: bool,
+}
+
+/// The last result that a run began to print, by which the next run tells it from a torn one or another program's.
+#[derive(Clone, Copy, Default)]
+pub struct Printing {
+    pub query: usize,
+    pub epoch: Epoch,
+    pub checksum: u64,
+    /// Of the result before it.
+    pub previous: u64,
+}
+
+impl From<[u64; 4]> for Printing {
+    fn from([query, epoch, checksum, previous]: [u64; 4]) -> Self {
+        Self { query: query as usize, epoch: Epoch(epoch), checksum, previous }
+    }
+}
+
+impl From<Printing> for [u64; 4] {
+    fn from(Printing { query, epoch, checksum, previous }: Printing) -> Self {
+        [query as u64, epoch.0, checksum, previous]
+    }
+}
 
 impl OutputFile {
     /// `None` unless standard output is a regular file.
     pub fn open() -> io::Result<Option<Self>> {
-        stdout()?.metadata()?.is_file().then(|| File::open(STDOUT).and_then(Lock::file).map(Self)).transpose()
+        let open = || {
+            File::open(STDOUT).and_then(Lock::file).map(|lock| Self {
+                lock,
+                since_mark: None,
+                is_shared: false,
+            })
+        };
+        stdout()?.metadata()?.is_file().then(open).transpose()
     }
 
-    /// Syncs the file, which must hold exactly the results before `cursor`.
-    pub fn mark(&self, cursor: &Cursor) -> io::Result<Mark> {
-        let file = self.0.held();
+    /// Call with the length of each result that has been printed.
+    pub fn count(&mut self, length: usize) {
+        if let Some((_, results, bytes)) = &mut self.since_mark {
+            (*results, *bytes) = (*results + 1, *bytes + length as u64);
+        }
+    }
+
+    /// Syncs the file, which must hold all the results before `cursor`, and none of its later ones.
+    pub fn mark(&mut self, cursor: &Cursor) -> io::Result<Mark> {
+        let file = self.lock.held();
         let length = file.metadata()?.len();
         file.sync_data()?;
+        if let Some((marked, results, bytes)) = self.since_mark.replace((length, 0, 0))
+            && !self.is_shared
+            && length > marked + bytes
+        {
+            self.is_shared = read_tail(file, marked..length)?.results.len() > results;
+        }
         let (path, next_epochs) = (fs::read_link(STDOUT)?, Vec::from_iter(cursor.next_epochs()));
         let sizes = (0..next_epochs.len()).map(|query| cursor.place(query).size).collect();
-        Ok(Mark {
-            path,
-            length,
-            fingerprint: fingerprint(file, length)?.unwrap_or_default(),
-            next_epochs,
-            sizes,
-        })
+        let fingerprint = fingerprint(file, length)?.unwrap_or_default();
+        Ok(Mark { path, length, fingerprint, next_epochs, sizes, is_shared: self.is_shared })
     }
 }
 
@@ -60,39 +110,131 @@ impl Mark {
         self.length == 0
     }
 
-    /// Sets `cursor` to just after the last whole result in the marked file, and cuts off a torn one after it.
-    /// Returns false, and changes nothing, if the file has been removed or rewritten.
-    pub fn reconcile(&self, cursor: &mut Cursor) -> io::Result<bool> {
-        if !self.path.is_file() || self.next_epochs.len() > cursor.next_epochs().count() {
+    /// Whether standard output is still the marked file, and another program prints results there too.
+    pub fn is_still_shared(&self) -> bool {
+        self.is_shared && fs::read_link(STDOUT).is_ok_and(|path| path == self.path)
+    }
+
+    /// Sets the cursor to just after the last result that the marked file holds whole, and cuts off what a crash has
+    /// spoilt. Returns false, and changes nothing, if the file has been removed or rewritten.
+    pub fn reconcile(&mut self, place: &mut CursorFile) -> io::Result<bool> {
+        if !self.path.is_file() || self.next_epochs.len() > place.cursor().next_epochs().count() {
             return Ok(false);
         }
-        let mut file = File::open(&self.path)?;
+        let file = File::open(&self.path)?;
         if fingerprint(&file, self.length)?.as_ref() != Some(&self.fingerprint) {
             return Ok(false);
         }
+        let tail = read_tail(&file, self.length..u64::MAX)?;
+        let mut marked = place.cursor().clone();
         // A query that had not started has printed nothing since, and keeps any place that it was given.
         for (query, &next_epoch) in self.next_epochs.iter().enumerate().filter(|(_, epoch)| epoch.is_some()) {
-            // The first release noted no sizes, and noted a place only after a result.
-            cursor.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().unwrap_or(Some(0)) });
+            marked.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().flatten() });
         }
-        file.seek(SeekFrom::Start(self.length))?;
-        let torn_at = scan(BufReader::new(&file), |Printed { query, epoch, size }| {
-            if query < self.next_epochs.len() && cursor.next_epoch(query) == Some(epoch) {
-                cursor.seek(query, cursor.place_after_epoch(query, epoch, size));
-            }
-        })?;
-        if let Some(torn_at) = torn_at {
-            File::options().write(true).open(&self.path)?.set_len(self.length + torn_at)?;
+        self.is_shared |= is_in_other_use(&self.path) || !self.is_own(&tail, marked.clone());
+        let (cursor, cut_at) = match self.is_shared {
+            true => (believe_cursor(&tail, marked, place), tail.unfinished_at),
+            false => believe_output(&tail, marked, place),
+        };
+        *place.cursor_mut() = cursor;
+        if let Some(cut_at) = cut_at {
+            self.cut(&file, &tail, cut_at)?;
         }
         // The results just found may be in the page cache alone.
         file.sync_data()?;
-        // A shell's loop hands every run the same descriptor, whose position may now be past the end.
+        // A shell's loop hands every run the same descriptor, whose position may no longer be the end.
         let mut stdout = stdout()?;
         if stdout.metadata()?.is_file() && stdout.stream_position()? > stdout.metadata()?.len() {
             stdout.seek(SeekFrom::End(0))?;
         }
         Ok(true)
     }
+
+    /// Whether the marked run can have printed all of these results: each was due, and none follows a torn one.
+    fn is_own(&self, tail: &Tail, mut cursor: Cursor) -> bool {
+        tail.results.iter().all(|found| {
+            self.next_epochs.get(found.result.query).is_some_and(Option::is_some)
+                && tail.torn_at.is_none_or(|torn_at| found.at < torn_at)
+                && pass(&mut cursor, found)
+        })
+    }
+
+    /// Removes the events from `at` on, and keeps the other lines.
+    fn cut(&self, file: &File, tail: &Tail, at: u64) -> io::Result<()> {
+        let mut kept = Vec::new();
+        for line in tail.others.iter().filter(|line| line.start >= at) {
+            let start = kept.len();
+            kept.resize(start + (line.end - line.start) as usize, 0);
+            file.read_exact_at(&mut kept[start..], self.length + line.start)?;
+        }
+        let file = File::options().write(true).open(&self.path)?;
+        file.write_all_at(&kept, self.length + at)?;
+        file.set_len(self.length + at + kept.len() as u64)
+    }
+}
+
+/// For a file with no other results in it, since a power cut can leave the cursor behind it or ahead. Also returns
+/// from where the file is spoilt.
+fn believe_output(tail: &Tail, mut cursor: Cursor, place: &CursorFile) -> (Cursor, Option<u64>) {
+    let printing = cursor.printing.map(Printing::from);
+    for (index, found) in tail.results.iter().enumerate() {
+        // Any other was followed by the next, so it was printed whole.
+        let may_be_torn = found.is_plain
+            && index + 1 == tail.results.len()
+            && printing.is_some_and(|it| ![it.checksum, it.previous].contains(&found.checksum));
+        if may_be_torn || place.lacks_proof(found.result.query, found.result.epoch) {
+            return (cursor, Some(found.at));
+        }
+        pass(&mut cursor, found);
+    }
+    (cursor, [tail.torn_at, tail.hole_at, tail.unfinished_at].into_iter().flatten().min())
+}
+
+/// For a file in which a result may be another program's. After a kill, only the last that was begun is in doubt. If
+/// the file lacks one that the cursor has passed, as after a power cut, only the `marked` places are sure.
+fn believe_cursor(tail: &Tail, marked: Cursor, place: &CursorFile) -> Cursor {
+    let mut cursor = place.cursor().clone();
+    let Some(Printing { query, epoch, checksum, previous }) = cursor.printing.map(Printing::from) else {
+        return cursor;
+    };
+    let find = |checksum| tail.results.iter().find(|found| found.checksum == checksum);
+    match find(checksum) {
+        Some(found) if !place.lacks_proof(query, epoch) => _ = pass(&mut cursor, found),
+        Some(_) => {}
+        None if cursor.next_epoch(query) <= Some(epoch) && find(previous).is_some() => {}
+        None => return marked,
+    }
+    cursor
+}
+
+/// Moves a query past a result, if that is its next.
+fn pass(cursor: &mut Cursor, found: &Found) -> bool {
+    let Printed { query, epoch, size } = found.result;
+    let is_due = cursor.next_epoch(query) == Some(epoch);
+    if is_due {
+        cursor.seek(query, cursor.place_after_epoch(query, epoch, size));
+    }
+    is_due
+}
+
+/// For a `watch` with no cursor. While the file is held, one with a cursor can tell that it shares its output.
+pub fn show_use() -> Option<File> {
+    let file = stdout()
+        .ok()
+        .filter(|it| it.metadata().is_ok_and(|it| it.is_file()))
+        .and_then(|_| File::open(STDOUT).ok())?;
+    fcntl_lock(&file, FlockOperation::NonBlockingLockShared).ok().map(|()| file)
+}
+
+/// See [`show_use`]. Record locks are apart from the kind that [`Lock`] takes, so this keeps nobody out.
+fn is_in_other_use(path: &Path) -> bool {
+    let probe = |file| fcntl_lock(file, FlockOperation::NonBlockingLockExclusive);
+    File::options().write(true).open(path).is_ok_and(|file| probe(file) == Err(Errno::AGAIN))
+}
+
+fn read_tail(mut file: &File, bytes: Range<u64>) -> io::Result<Tail> {
+    file.seek(SeekFrom::Start(bytes.start))?;
+    Tail::read(BufReader::new(file.take(bytes.end - bytes.start)))
 }
 
 fn stdout() -> io::Result<File> {
@@ -105,80 +247,5 @@ fn fingerprint(file: &File, length: u64) -> io::Result<Option<String>> {
     match file.read_exact_at(&mut bytes, length.saturating_sub(FINGERPRINT_BYTES)) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
         read => read.map(|()| Some(hex::encode(&Sha256::digest(bytes)[..16]))),
-    }
-}
-
-/// Reports each whole result, in either form. Returns where an unfinished event starts, if the text ends in one.
-/// Other lines, such as those of standard error, are passed over.
-fn scan(mut text: impl BufRead, mut found: impl FnMut(Printed)) -> io::Result<Option<u64>> {
-    /// A result of which some lines have been read.
-    struct Open {
-        at: u64,
-        result: Printed,
-        lines_left: u64,
-    }
-    let (mut at, mut line, mut open) = (0, Vec::new(), None::<Open>);
-    while text.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-        let place = json_result(&line).or_else(|| lines::read_line(str::from_utf8(&line).ok()?));
-        open = place.and_then(|(result, announced)| {
-            let is_same =
-                |open: &Open| (open.result.query, open.result.epoch) == (result.query, result.epoch);
-            let continued = open.take().filter(|open| is_same(open) && announced == 0);
-            let open = continued.map_or(Open { at, result, lines_left: announced }, |open| Open {
-                lines_left: open.lines_left - 1,
-                ..open
-            });
-            if open.lines_left == 0 {
-                found(open.result);
-            }
-            Some(open).filter(|open| open.lines_left > 0)
-        });
-        at += line.len() as u64;
-        line.clear();
-    }
-    // A power cut can leave zeros.
-    let torn = matches!(line.first(), Some(b'{' | b'#' | b'0'..=b'9' | 0));
-    Ok(open.map(|open| open.at).filter(|_| torn || line.is_empty()).or(torn.then_some(at)))
-}
-
-/// No other event has an epoch.
-fn json_result(line: &[u8]) -> Option<(Printed, u64)> {
-    serde_json::from_slice(line).ok().map(|result| (result, 0))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn output_cut_at_any_byte_gives_its_whole_results_and_where_the_rest_starts() {
-        let events = [
-            ("{\"event\":\"result\",\"query\":0,\"epoch\":7,\"rows\":[]}\n", Some((0, 7, 0))),
-            ("{\"event\":\"stale\",\"query\":0}\n", None),
-            ("2027 fresh query=1 epoch=7 rows=0\n", Some((1, 7, 0))),
-            ("# stale: query 1 has no fresh result\n", None),
-            ("2027 stale query=2 epoch=7 count=5\n", Some((2, 7, 0))),
-            (
-                "2027 fresh query=1 epoch=8 rows=2\n2027 fresh query=1 epoch=8 symbol=A\n\
-                 2027 fresh query=1 epoch=8 symbol=\"B rows=9\"\n",
-                Some((1, 8, 0)),
-            ),
-            (
-                "2027 fresh query=3 epoch=8 size=4 expired=0 added=1\n2027 fresh query=3 epoch=8 seq=1\n",
-                Some((3, 8, 4)),
-            ),
-        ];
-        let (mut before, mut results) = (String::from("cannot reach a relay\n"), Vec::new());
-        for (event, result) in events {
-            for cut in 0..event.len() {
-                let (text, mut found) = (before.clone() + &event[..cut], Vec::new());
-                let torn_at =
-                    scan(text.as_bytes(), |it| found.push((it.query, it.epoch.0, it.size))).unwrap();
-                assert_eq!((&found, torn_at), (&results, (cut > 0).then_some(before.len() as u64)), "{text}");
-            }
-            before += event;
-            results.extend(result);
-        }
-        assert_eq!(scan((before + "somebody's own").as_bytes(), |_| ()).unwrap(), None);
     }
 }

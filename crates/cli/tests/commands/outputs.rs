@@ -1,0 +1,220 @@
+//! What `watch --cursor` makes of files that a crash or another program has had a hand in.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use serde_json::Value;
+use tickproof_core::{Epoch, Query};
+
+use crate::support::{Network, command, results, wait_until};
+
+const COUNT: &str = "SELECT count FROM trades WINDOW 1s";
+const VOLUME: &str = "SELECT volume FROM trades WINDOW 1s";
+
+/// A folder of its own for each case, on one network.
+struct Desk<'a> {
+    network: &'a Network,
+    dir: tempfile::TempDir,
+}
+
+impl<'a> Desk<'a> {
+    fn new(network: &'a Network) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        fs::copy(network.dir().join("feed.toml"), dir.path().join("feed.toml")).unwrap();
+        Self { network, dir }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn append(&self, name: &str) -> File {
+        File::options().create(true).append(true).open(self.path(name)).unwrap()
+    }
+
+    fn text(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    fn watch(&self, args: &[&str], output: impl Into<Stdio>) -> std::process::Child {
+        let args = [&["watch", "--feed", "feed.toml"], args].concat();
+        command(self.dir.path(), &args).stdout(output).spawn().unwrap()
+    }
+
+    fn finish(&self, args: &[&str]) {
+        assert!(self.watch(args, self.append("out")).wait().unwrap().success());
+    }
+
+    /// Kills a run that has passed several results since it last synced, and returns its cursor.
+    fn kill(&self, args: &[&str], output: impl Fn() -> Stdio) -> Value {
+        let place = || serde_json::from_slice::<Value>(&fs::read(self.path("place")).ok()?).ok();
+        let next = |place: &Value| place["queries"][0]["next_epoch"].as_u64();
+        let is_ahead = |place: &Value| {
+            let synced = [&place["output"]["next_epochs"][0], &place["proven"]["places"][0]["next_epoch"]];
+            next(place) > Some(synced.into_iter().find_map(Value::as_u64).unwrap_or(0).max(1) + 3)
+        };
+        loop {
+            let (before, mut child) = (place().as_ref().and_then(next), self.watch(args, output()));
+            wait_until("it is ahead", || place().is_some_and(|it| is_ahead(&it) && next(&it) != before));
+            child.kill().and_then(|()| child.wait()).unwrap();
+            if let Some(place) = place().filter(is_ahead) {
+                return place;
+            }
+        }
+    }
+
+    /// The epochs of the lines that have `column`, which must all be whole.
+    fn assert_each_once(&self, column: &str) {
+        let text = self.text("out");
+        let epoch = |line: &str| -> u64 {
+            assert!(line.ends_with(&format!(" {column}=0")), "{line:?}");
+            line.split(" epoch=").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap()
+        };
+        let epochs = Vec::from_iter(text.lines().filter(|line| line.contains(column)).map(epoch));
+        assert_eq!(epochs, Vec::from_iter(0..epochs.len().max(5) as u64), "each once");
+    }
+
+    fn proven(&self) -> Vec<Value> {
+        let proofs = self.path("proofs");
+        let args = ["verify", "--feed", "feed.toml", "--json", proofs.to_str().unwrap()];
+        self.network.run(&args).succeeds().events()
+    }
+}
+
+const RESUMING: [&str; 5] = ["--cursor", "place", "--from", "0", COUNT];
+
+fn with<'a>(more: &[&'a str]) -> Vec<&'a str> {
+    [&RESUMING[..], more].concat()
+}
+
+#[test]
+fn another_programs_results_are_not_taken_for_its_own() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let place = desk.kill(&RESUMING, || desk.append("out").into());
+    let from = (place["queries"][0]["next_epoch"].as_u64().unwrap() - 1).to_string();
+    desk.finish(&["--from", &from, "--count", "5", VOLUME]);
+    desk.finish(&with(&["--count", "5"]));
+    desk.assert_each_once("count");
+    assert_eq!(desk.text("out").matches("volume").count(), 5);
+}
+
+/// Kills a run, and lets another program print just the results that were due next.
+fn imitate(desk: &Desk<'_>, flags: &[&str]) -> std::process::Child {
+    desk.kill(&RESUMING, || desk.append("out").into());
+    let next = desk.text("out").matches("count").count().to_string();
+    let other = desk.watch(&[&["--from", &next, VOLUME], flags].concat(), desk.append("out"));
+    wait_until("the other prints", || desk.text("out").matches("volume").count() >= 3);
+    other
+}
+
+#[test]
+fn nor_are_they_if_they_follow_its_own_exactly_and_that_program_still_runs() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let mut other = imitate(&desk, &[]);
+    desk.finish(&with(&["--count", "5"]));
+    other.kill().and_then(|()| other.wait()).unwrap();
+    desk.assert_each_once("count");
+}
+
+/// The files are then just as a power cut can leave them, with the cursor behind its own output.
+#[test]
+#[should_panic = "each once"]
+fn known_issue_they_are_if_that_program_came_after_the_kill_and_has_gone() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    imitate(&desk, &["--count", "3"]).wait().unwrap();
+    desk.finish(&with(&["--count", "5"]));
+    desk.assert_each_once("count");
+}
+
+#[test]
+fn a_torn_result_is_printed_again_although_other_text_has_ended_its_line() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    desk.kill(&RESUMING, || desk.append("out").into());
+    let torn = desk.text("out").rfind("count=0").unwrap() + "count=".len();
+    desk.append("out").set_len(torn as u64).unwrap();
+    desk.append("out").write_all(b"error: no room\nrestarting\n").unwrap();
+    desk.finish(&with(&["--count", "2"]));
+    desk.assert_each_once("count");
+    assert!(desk.text("out").contains("\nrestarting\n"));
+}
+
+#[test]
+fn a_hole_is_cut_off_with_the_results_after_it() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let synced = desk.kill(&RESUMING, || desk.append("out").into())["output"]["length"].as_u64().unwrap();
+    let mut bytes = fs::read(desk.path("out")).unwrap();
+    bytes[synced as usize + 10..][..60].fill(0);
+    fs::write(desk.path("out"), bytes).unwrap();
+    desk.finish(&with(&["--count", "6"]));
+    desk.assert_each_once("count");
+    assert!(!desk.text("out").contains('\0'));
+}
+
+#[test]
+fn a_recording_has_no_gap_after_losing_what_was_not_synced() {
+    let network = Network::start(1);
+    for (is_file, leaves_zeros) in [(true, false), (false, false), (false, true)] {
+        let (desk, args) = (Desk::new(&network), with(&["--record", "proofs"]));
+        let output = || if is_file { desk.append("out").into() } else { Stdio::null() };
+        let place = desk.kill(&args, output);
+        let (proofs, synced) = (desk.append("proofs"), place["proven"]["length"].as_u64().unwrap_or(36));
+        let length = proofs.metadata().unwrap().len();
+        proofs.set_len(synced).unwrap();
+        proofs.set_len(if leaves_zeros { length } else { synced }).unwrap();
+        assert!(desk.watch(&[&args[..], &["--count", "6"]].concat(), output()).wait().unwrap().success());
+        let proven = desk.proven();
+        assert_eq!(proven[0]["epoch"], 0);
+        if is_file {
+            desk.assert_each_once("count");
+            assert_eq!(proven.len(), desk.text("out").matches("count").count());
+        }
+    }
+}
+
+#[test]
+fn the_last_results_before_a_lull_are_synced_during_it() {
+    let network = Network::start(1);
+    let (desk, daily) = (Desk::new(&network), "SELECT count FROM trades WINDOW 1s EVERY 24h");
+    let args =
+        ["watch", "--feed", "feed.toml", "--cursor", "place", "--record", "proofs", "--from", "0", daily];
+    let run = crate::support::tickproof(desk.dir.path(), &args);
+    // With a recording, a sync shows in the file.
+    let place = || serde_json::from_slice::<Value>(&fs::read(desk.path("place")).ok()?).ok();
+    wait_until("it has synced", || {
+        place().is_some_and(|it| it["proven"]["places"][0]["next_epoch"].as_u64() > Some(0))
+    });
+    run.killed();
+}
+
+#[test]
+fn an_interval_that_has_had_its_result_is_passed_over_and_keeps_its_number() {
+    let network = Network::start(1);
+    let [start_ns, end_ns] = [0, 2].map(|epoch| network.feed_file().feed.start_ns(Epoch(epoch)));
+    let interval = Query::over("SELECT count FROM trades", start_ns, end_ns).unwrap().text;
+    let args = ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--from", "0", "--count", "1"];
+    for (answers, epoch) in [(1, 0), (0, 1)] {
+        let events = network.run(&[&args[..], &[&interval, COUNT]].concat()).succeeds().events();
+        assert_eq!((results(&events, 0).len(), &results(&events, 1)[0]["epoch"]), (answers, &epoch.into()));
+    }
+}
+
+#[test]
+fn a_new_key_is_saved_although_no_result_shows_it() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    let args = ["--cursor", "place", "--from", "0", "SELECT count FROM trades WINDOW 1s EVERY 24h"];
+    desk.finish(&[&args[..], &["--count", "1"]].concat());
+    network.run(&["keys", "rotate", "--operator", "operator.toml"]).succeeds();
+    network.run(&["watch", "--feed", "feed.toml", "--count", "20", COUNT]).succeeds();
+    let run =
+        crate::support::tickproof(desk.dir.path(), &[&["watch", "--feed", "feed.toml"], &args[..]].concat());
+    wait_until("the key is saved", || desk.text("place").contains("\"lowest_serial\": 2"));
+    run.killed();
+}

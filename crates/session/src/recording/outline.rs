@@ -1,0 +1,62 @@
+//! What a recording's frames claim, with no check of their proofs.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use tickproof_core::Epoch;
+use tickproof_core::codec::{Encoded, Malformed, Reader};
+use tickproof_core::evidence::{MAX_FRAME_BYTES, split_frame};
+use tickproof_core::recording::{DELIVERED, MAGIC, QUERY};
+
+use super::HEADER_BYTES;
+
+/// How far a subscriber's own recording has come, for the run that carries it on.
+#[derive(Debug, Default)]
+pub struct Outline {
+    length: u64,
+    /// The queries of the present part.
+    texts: BTreeMap<u32, Arc<str>>,
+    last_results: HashMap<Arc<str>, Epoch>,
+}
+
+impl Outline {
+    /// Reads the whole headers and frames that `bytes` start with, and returns their length.
+    pub fn read(&mut self, bytes: &[u8]) -> Result<usize, Malformed> {
+        let mut used = 0;
+        while let Some(length) = self.read_next(&bytes[used..])? {
+            used += length;
+            self.length += length as u64;
+        }
+        Ok(used)
+    }
+
+    /// How much has been read, which after an error is where the bad frame starts.
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    /// The epoch of the latest result of the query with this text.
+    pub fn last_result(&self, query: &str) -> Option<Epoch> {
+        self.last_results.get(query).copied()
+    }
+
+    fn read_next(&mut self, bytes: &[u8]) -> Result<Option<usize>, Malformed> {
+        if bytes.starts_with(&MAGIC) {
+            self.texts.clear();
+            return Ok(bytes.get(..HEADER_BYTES).map(<[u8]>::len));
+        }
+        let Some((frame, length)) = split_frame(bytes, MAX_FRAME_BYTES)? else { return Ok(None) };
+        let (&kind, payload) = frame.split_first().ok_or(Malformed("an empty frame"))?;
+        if matches!(kind, QUERY | DELIVERED) {
+            let mut reader = Reader::new(payload);
+            let (id, epoch) = (reader.varint32()?, Epoch::decode(&mut reader)?);
+            if kind == QUERY {
+                self.texts.insert(id, reader.text()?.into());
+            } else if let Some(text) = self.texts.get(&id) {
+                let last = self.last_results.entry(text.clone()).or_insert(epoch);
+                *last = epoch.max(*last);
+            }
+        }
+        Ok(Some(length))
+    }
+}

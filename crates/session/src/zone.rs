@@ -1,0 +1,47 @@
+//! What a time zone does to the results of `ALIGNED TO`.
+
+use std::time::Duration;
+
+use jiff::Timestamp;
+use jiff::fmt::temporal::DateTimeParser;
+use tickproof_core::{Epoch, Feed, Query, QueryError, Timetable};
+
+/// How many changes of clocks are looked at, from the feed's genesis on: a century's.
+const CHANGES: usize = 200;
+
+/// Where a query's results fall, whatever its zone is called: its first, and the one after each change of clocks that
+/// moves them. Each comes with the result before it.
+pub(crate) fn beats(feed: &Feed, query: &Query, timetable: &Timetable) -> Vec<(Option<Epoch>, Epoch)> {
+    let Some(anchor) = &query.anchor else { return Vec::new() };
+    let zone = DateTimeParser::new().parse_time_zone(&anchor.zone).expect("its timetable has read it");
+    let genesis =
+        Timestamp::from_nanosecond(feed.genesis_ns.into()).expect("64 bits of nanoseconds end in 2554");
+    let changes = zone.following(genesis).take(CHANGES);
+    let epochs = changes
+        .filter_map(|change| Some(feed.epoch_ending(change.timestamp().as_nanosecond().try_into().ok()?)));
+    let beat = |epoch: Epoch| {
+        let before = epoch.0.checked_sub(1).and_then(|before| timetable.last_by(Epoch(before)));
+        let after = timetable.first_from(epoch)?;
+        before.is_none_or(|before| after.0 - before.0 != timetable.step()).then_some((before, after))
+    };
+    [Epoch(0)].into_iter().chain(epochs).filter_map(beat).collect()
+}
+
+/// Refuses a `SELECT *` whose windows cover all time except at a change of clocks, where it would lose trades unseen.
+pub(crate) fn check_coverage(feed: &Feed, query: &Query) -> Result<(), QueryError> {
+    let Some(anchor) = query.anchor.as_ref().filter(|_| query.columns.is_empty()) else { return Ok(()) };
+    let timetable = Timetable::new(feed, query)?;
+    let span = |epochs: u64| Duration::from_nanos(epochs * feed.epoch_ns);
+    let gaps =
+        beats(feed, query, &timetable).into_iter().filter_map(|(before, after)| Some(after.0 - before?.0));
+    let longest = span(gaps.max().unwrap_or(0));
+    if (span(timetable.step())..longest).contains(&query.window.duration) {
+        let message = format!(
+            "when this zone's clocks change, two results are {} s apart, and the trades between their windows would be \
+             in neither; use a window that long, a step that divides the change, or an offset such as -05:00",
+            longest.as_secs()
+        );
+        return Err(QueryError::new(&query.text, &anchor.place, message));
+    }
+    Ok(())
+}

@@ -1,0 +1,81 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { Client, query, QueryError, RecordingError, verify } from "../dist/index.js";
+import { startCluster } from "./support/cluster.js";
+import { takeResults } from "./support/events.js";
+
+/** @import { TradesResult } from "../dist/index.js" */
+
+const TRADES = "SELECT * FROM trades WINDOW 1s";
+const COUNT = "SELECT count FROM trades WINDOW 1s";
+
+const cluster = await startCluster(["--relays", "1"], ["--rate", "500", "--symbols", "20"]);
+const { feed } = cluster;
+after(cluster.stop);
+
+/** An interval that has ended. */
+async function interval() {
+  const end = Number((await query(feed, COUNT)).end_ns.slice(0, -6));
+  const times = [end - 1000, end].map((time) => `'${new Date(time).toISOString()}'`);
+  return `SELECT volume FROM trades DURING ${times.join(" TO ")}`;
+}
+
+test("ids stay right past a query that is refused, and an interval that has had its result", async () => {
+  const settlement = await interval();
+  const first = await Client.open(feed, [settlement]);
+  await takeResults(first, 1);
+  first.close();
+
+  const client = await Client.open(feed, [], { cursor: first.cursor() });
+  const lossy = "SELECT * FROM trades WINDOW 8m EVERY 8m ALIGNED TO '00:00 America/New_York'";
+  try {
+    assert.equal(client.subscribe(settlement).id, 0);
+    assert.throws(() => client.subscribe(lossy), QueryError);
+    assert.equal(client.subscribe(COUNT).id, 1);
+    assert.deepEqual(
+      (await takeResults(client, 2)).map((result) => result.query),
+      [1, 1],
+    );
+  } finally {
+    client.close();
+  }
+});
+
+test("a pending result that is named by its query and epoch resumes with its own trades", async () => {
+  const client = await Client.open(feed, [TRADES]);
+  const results = /** @type {TradesResult[]} */ (await takeResults(client, 4));
+  client.close();
+  for (const [index, { epoch, added, expired }] of results.entries()) {
+    const again = await Client.open(feed, [TRADES], { cursor: client.cursor({ query: 0, epoch }) });
+    const [resumed] = /** @type {TradesResult[]} */ (await takeResults(again, 1));
+    again.close();
+    assert.deepEqual(
+      [resumed?.added, resumed?.expired, resumed?.reset],
+      [added, index === 3 ? expired : 0, index === 0 || undefined],
+    );
+  }
+});
+
+test("a receipt that is cut anywhere is refused", async () => {
+  const { receipt = new Uint8Array() } = await query(feed, await interval(), { record: true });
+  assert.equal((await verify(feed, receipt)).length, 1);
+  for (let length = 0; length < receipt.length; length++) {
+    await assert.rejects(verify(feed, receipt.subarray(0, length)), RecordingError);
+  }
+});
+
+test(
+  "an event that a promise gets after it has lost a race comes again",
+  { todo: "a promise cannot learn that it has lost" },
+  async () => {
+    const client = await Client.open(feed, [COUNT], { from: 0 });
+    await takeResults(client, 1);
+    const loser = takeResults(client, 1);
+    await Promise.race([loser, Promise.resolve()]);
+    await loser;
+    const [next] = await takeResults(client, 1);
+    client.close();
+    assert.equal(next?.epoch, 1);
+  },
+);
