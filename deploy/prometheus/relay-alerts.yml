@@ -14,6 +14,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} cannot serve. /readyz says why"
+      - alert: RelayNotReady
+        expr: avg_over_time(tickproof_ready{job="tickproof-relay"}[5m]) < 0.5
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is behind the feed, or otherwise not ready. /readyz says why"
       - alert: RelayFeedStopped
         expr: changes(tickproof_feed_epochs{job="tickproof-relay"}[2m]) == 0
         for: 1m
@@ -39,7 +45,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is short of bandwidth or processor. Add relays"
       - alert: RelayNearlyFull
-        expr: tickproof_relay_subscribers / tickproof_relay_max_subscribers > 0.9
+        expr: >-
+          tickproof_relay_subscribers / tickproof_relay_max_subscribers > 0.9
+          or tickproof_relay_connections / tickproof_relay_max_connections > 0.9
+          or tickproof_relay_capacity_used > 0.72
         for: 15m
         labels: { severity: ticket }
         annotations:

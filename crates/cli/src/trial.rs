@@ -25,11 +25,16 @@ pub enum Failure {
     CannotServe(String),
 }
 
-/// `authority` is PEM to trust for TLS, in place of the system's.
-pub async fn try_relay(file: &FeedFile, address: &str, authority: Option<&[u8]>) -> Result<(), Failure> {
+/// `authority` is PEM to trust for TLS, in place of the system's. Without `datagrams` it takes a connection.
+pub async fn try_relay(
+    file: &FeedFile,
+    address: &str,
+    authority: Option<&[u8]>,
+    datagrams: bool,
+) -> Result<(), Failure> {
     let cannot = |cause: &dyn ToString| Failure::CannotServe(cause.to_string());
     let options = choose_relays(file, Some(&[address.into()])).map_err(|error| cannot(&error))?;
-    let mut client = Client::with(Options { datagrams: true, ..options });
+    let mut client = Client::with(Options { datagrams, ..options });
     authority.map(|pem| client.trust(pem)).transpose().map_err(|error| cannot(&error))?;
     let window_ms = WINDOW_EPOCHS * file.feed.epoch_ns / 1_000_000;
     let query = format!("SELECT count, vwap, high, low FROM trades WINDOW {window_ms}ms");

@@ -53,7 +53,9 @@ impl NodeFile {
     /// Reads the file.
     pub fn load(path: &Path) -> Result<Self> {
         let mut file: Self = read_toml(path)?;
-        check_retention(file.retention_s).with_context(|| path.display().to_string())?;
+        check_retention(file.retention_s)
+            .and(file.addresses.check())
+            .with_context(|| path.display().to_string())?;
         file.data_dir = path.with_file_name("").join(&file.data_dir);
         Ok(file)
     }

@@ -72,7 +72,9 @@ impl Operator {
         }
         // The new node may be the only member by the time that this is repeated.
         self.file.members.insert(new, member.clone());
-        self.tell_leader(&Order::AdmitMember { old, new, member }).await.map(drop)
+        let status = self.tell_leader(&Order::AdmitMember { old, new, member }).await?;
+        ensure!(old < status.unused_node_id, "exchange-{old} is not a member");
+        Ok(())
     }
 
     async fn hand_over(&mut self, old: NodeId, new: NodeId) -> Result<()> {
@@ -154,8 +156,10 @@ impl Operator {
         members.retain(|id, _| voters.contains(id));
         let (mut file, mut feed): (OperatorFile, _) = (files::read_toml(&self.path)?, self.feed_file()?);
         // The operator's own relays may stand in for the members. Only the old list tells, so it is replaced last.
-        if file.members.values().chain(members.values()).any(|member| feed.upstreams.contains(&member.feed)) {
-            feed.upstreams = members.values().map(|member| member.feed.clone()).collect();
+        let is_member =
+            |address: &String| file.members.values().chain(members.values()).any(|it| it.feed == *address);
+        if feed.upstreams.extract_if(.., |address| is_member(address)).count() > 0 {
+            feed.upstreams.splice(..0, members.values().map(|member| member.feed.clone()));
             lock.replace_feed_file(&dir, &feed)?;
         }
         file.members = members;

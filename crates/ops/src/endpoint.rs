@@ -37,7 +37,7 @@ pub struct Endpoint {
 
 struct Pages<R> {
     registry: Registry,
-    ready: R,
+    ready: Arc<R>,
 }
 
 impl Endpoint {
@@ -49,6 +49,11 @@ impl Endpoint {
     ) -> io::Result<Self> {
         let version = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
         registry.register("build", "The version of the program, as a label", version);
+        let ready = Arc::new(ready);
+        let checked = ready.clone();
+        crate::gauge(&mut registry, "ready", "1 while /readyz answers 200", move || {
+            u8::from(checked().is_ok()).into()
+        });
         let listener = std::net::TcpListener::bind(address)?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
@@ -133,6 +138,7 @@ mod tests {
         assert!(get("/healthz").starts_with("HTTP/1.1 200"));
         let reply = get("/readyz");
         assert!(reply.starts_with("HTTP/1.1 503") && reply.ends_with("no epoch yet\n"));
+        assert!(get("/metrics").contains("\ntickproof_ready 0"));
         epochs.store(7, Relaxed);
         assert!(get("/readyz").starts_with("HTTP/1.1 200"));
         assert!(get("/metrics").contains("\ntickproof_epochs_total 7\n"));

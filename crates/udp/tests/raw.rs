@@ -32,7 +32,9 @@ fn is_inside() -> bool {
         test.arg(std::env::current_exe().unwrap()).args(["--exact", std::thread::current().name().unwrap()]);
         assert!(test.status().unwrap().success());
     } else {
-        eprintln!("skipped: raw frames need AF_XDP, user namespaces and iproute2");
+        let reason = "raw frames need AF_XDP, user namespaces and iproute2";
+        assert!(std::env::var_os("TICKPROOF_SKIP_NOTHING").is_none(), "{reason}");
+        eprintln!("skipped: {reason}");
     }
     false
 }

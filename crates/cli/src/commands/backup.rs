@@ -20,13 +20,18 @@ pub struct Args {
 pub async fn run(Args { operator, to }: Args) -> Result<()> {
     let operator = Operator::load(operator)?;
     let Copied { files, missing, gap, kept_log, fork } = operator.backup(&to).await?;
-    outln!("{} has the exchange's log, and {files} more history files", to.display())?;
-    if let Some(kept) = kept_log {
-        outln!(
-            "the earlier log is now {}, since it may hold trades that no history file does",
+    let kept = kept_log.map(|kept| {
+        format!(
+            "\nthe earlier log is now {}, since it may hold trades that no history file does",
             kept.display()
-        )?;
-    }
+        )
+    });
+    // The exit code stands even if nobody reads.
+    let printed = outln!(
+        "{} has the exchange's log, and {files} more history files{}",
+        to.display(),
+        kept.unwrap_or_default()
+    );
     if !gap.is_empty() {
         errln!("warning: the exchange's history has a gap: no member has {}", gap.describe(operator.feed()));
     }
@@ -38,5 +43,5 @@ pub async fn run(Args { operator, to }: Args) -> Result<()> {
         "it lacks {} that no member could give; repeat this when every member serves",
         missing.describe(operator.feed())
     );
-    Ok(())
+    Ok(printed?)
 }

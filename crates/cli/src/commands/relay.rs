@@ -8,14 +8,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+use tickproof_exchange::check_address;
 use tickproof_feed::Credentials;
+use tickproof_feed::wire::endpoint;
 use tickproof_ops::{Endpoint, Registry};
 use tickproof_relay::{Certificate, Config, Relay};
 use tickproof_udp::Interface;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::bad_input;
-use crate::listen::bind;
+use crate::listen::{self, bind};
 use crate::signals;
 
 /// Run a relay: follow a feed, and answer subscribers' queries with proofs
@@ -28,7 +30,7 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// Where subscribers and downstream relays connect
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = listen::parse)]
     pub listen: String,
     /// The relay's secret file from the operator. Without it the relay shares a small allowance with all strangers
     #[arg(long, value_name = "FILE")]
@@ -46,7 +48,7 @@ pub struct Args {
     #[arg(long, value_name = "PORT")]
     feed_port: Option<u16>,
     /// Serve /metrics, /healthz and /readyz here
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = listen::parse)]
     metrics: Option<String>,
     /// Refuse subscribers past this many [default: as many as can be served on time]
     #[arg(long, value_name = "N")]
@@ -106,6 +108,7 @@ impl Args {
     pub fn config(&self) -> Result<Config> {
         let mut config =
             Config::new(tickproof_client::load_feed(&self.feed).map_err(bad_input)?, self.dir.clone());
+        self.upstream.iter().try_for_each(|address| check_address(endpoint(address))).map_err(bad_input)?;
         config.upstreams = self.upstream.clone();
         let credentials = self.credentials.as_ref().map(|path| Credentials::load(path, &config.feed.feed));
         config.credentials = credentials.transpose().map_err(bad_input)?;

@@ -22,7 +22,6 @@ pub struct Args {
 pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
     let Restored { files, missing, gap } = tickproof_exchange::restore(&node, &from).await?;
-    outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
     if !gap.is_empty() {
         errln!("warning: the exchange lacked {} when the backup was made", gap.describe(node.feed()));
     }
@@ -33,6 +32,7 @@ pub async fn run(Args { config, from }: Args) -> Result<()> {
         missing.describe(node.feed()),
         node.data_dir.display()
     );
+    outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
     outln!("Start the nodes while the relays run: they hold what was signed after the backup.")?;
     Ok(())
 }

@@ -101,7 +101,7 @@ fn a_key_that_ends_is_logged_and_a_silent_publisher_is_named() {
 fn status_warns_of_a_node_s_small_disk() {
     let unshare = ["unshare", "--user", "--map-root-user", "--mount"];
     if !Command::new(unshare[0]).args(&unshare[1..]).arg("true").status().is_ok_and(|it| it.success()) {
-        return eprintln!("skipped: it needs unshare and the right to make namespaces");
+        return crate::support::skip("it needs unshare and the right to make namespaces");
     }
     let script = r#"data=${3%/*}/data; cp -a "$data" "$data.first"; mount -t tmpfs -o size=100m none "$data"
         cp -a "$data.first/." "$data"; exec "$0" "$@""#;

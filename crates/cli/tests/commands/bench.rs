@@ -190,7 +190,7 @@ fn cut_off(flags: &[&str]) -> Option<serde_json::Value> {
         .split(' ')
         .chain(["ip tuntap add t mode tun && mount -t sysfs sysfs /sys"]);
     if !std::process::Command::new("unshare").args(trial).status().is_ok_and(|status| status.success()) {
-        eprintln!("skipped: it needs unshare, ip, /dev/net/tun and the right to make namespaces");
+        crate::support::skip("it needs unshare, ip, /dev/net/tun and the right to make namespaces");
         return None;
     }
     let dir = tempfile::tempdir().unwrap();

@@ -53,6 +53,22 @@ fn a_member_refuses_a_retention_of_zero() {
     network.run(&["exchange", "--config", "exchange-0/node.toml"]).refuses("retention_s must be positive");
 }
 
+#[test]
+fn a_malformed_address_is_bad_input() {
+    let network = Network::start(0);
+    let relay = ["relay", "--feed", "feed.toml", "--dir", "own"];
+    for flags in
+        ["--listen 0.0.0.0:a", "--listen 127.0.0.1:0 --metrics 9101", "--listen 127.0.0.1:0 --upstream a"]
+    {
+        network.run(&Vec::from_iter(relay.into_iter().chain(flags.split(' ')))).refuses("address");
+    }
+    let config = network.dir().join("exchange-0/node.toml");
+    let text =
+        fs::read_to_string(&config).unwrap().replace("[addresses]", "[addresses]\nfeed_listen = '7001'");
+    fs::write(&config, text).unwrap();
+    network.run(&["exchange", "--config", "exchange-0/node.toml"]).refuses("is not an address");
+}
+
 /// Nobody reaches the members' feeds, so no history can be fetched.
 #[test]
 fn status_names_a_member_that_lacks_history_and_a_replacement_that_was_given_up() {
@@ -78,6 +94,10 @@ fn status_names_a_member_that_lacks_history_and_a_replacement_that_was_given_up(
 fn two_replacements_that_overlap_both_reach_the_files() {
     let (network, ports) = (Network::brisk(0), &mut Ports::new(None));
     let _successors = [3, 4].map(|number| network.start_successor(number, ports, |config| config));
+    let (mut file, own_relay) = (feed_file(&network), ports.take().unwrap());
+    file.upstreams.push(own_relay.clone());
+    fs::write(network.feed_path(), file.to_string()).unwrap();
+    network.operate(&["members", "replace", "7", "1"]).ends_with(1);
     let lock = lock_folder(&network);
     let first = network.operate(&["members", "replace", "0", "3"]);
     wait_for_warning(&network, "the members are exchange-1, exchange-2, exchange-3,");
@@ -88,8 +108,11 @@ fn two_replacements_that_overlap_both_reach_the_files() {
 
     let operator = Operator::load(network.dir().join("operator.toml")).unwrap();
     assert!(operator.members().keys().eq(&[2, 3, 4]));
-    assert!(operator.members().values().map(|member| &member.feed).eq(&feed_file(&network).upstreams));
-    wait_until("all is well", || network.report()["warnings"].as_array().unwrap().is_empty());
+    let feeds = operator.members().values().map(|member| &member.feed);
+    assert!(feeds.chain([&own_relay]).eq(&feed_file(&network).upstreams));
+    wait_until("only the absent relay is warned of", || {
+        network.report()["warnings"].as_array().unwrap().len() == 1
+    });
 }
 
 /// As after a restore from before a replacement.

@@ -177,7 +177,7 @@ fn a_filling_disk_is_foreseen_and_a_full_one_is_named_to_the_operator_and_to_sub
         command
     };
     if !private().arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: a small disk needs user namespaces");
+        return crate::support::skip("a small disk needs user namespaces");
     }
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     fs::create_dir(network.dir().join("own")).unwrap();
@@ -204,9 +204,9 @@ fn every_metric_has_help_and_the_alerts_name_only_real_ones() {
         assert!(help.len() > 10 && helps.iter().filter(|other| other.1 == *help).count() == 1, "{name}");
     }
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus/relay-alerts.yml");
-    match Command::new("promtool").args(["check", "rules", path]).output() {
+    match Command::new("promtool").args(["test", "rules", &path.replace(".yml", ".test.yml")]).output() {
         Ok(checked) => assert!(checked.status.success(), "{checked:?}"),
-        Err(_) => eprintln!("skipped in part: the rules are checked by promtool"),
+        Err(_) => crate::support::skip("the rules are checked by promtool"),
     }
     let alerts = fs::read_to_string(path).unwrap();
     let words = alerts.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
@@ -243,7 +243,7 @@ fn a_websocket_frame_with_a_reserved_bit_is_answered_with_a_code() {
 #[test]
 fn nginx_as_the_manual_sets_it_up_passes_results_and_cuts_no_slow_query() {
     if Command::new("nginx").arg("-v").output().is_err() {
-        return eprintln!("skipped: it needs nginx");
+        return crate::support::skip("it needs nginx");
     }
     let (network, mut ports) = (Network::start(1), Ports::new(None));
     let (relay, front) = (OwnRelay::start(&network, &[]), ports.take().unwrap());
@@ -280,7 +280,7 @@ fn raw_frames_take_only_the_capability_of_the_systemd_unit_and_give_it_up() {
         let trial = inside().args(["setpriv", "ip", "link", "add", "type", "veth"]).status();
         let has_xdp = fs::read_to_string("/proc/net/protocols").is_ok_and(|all| all.contains("\nXDP "));
         if !has_xdp || !trial.is_ok_and(|status| status.success()) {
-            return eprintln!("skipped: raw frames need AF_XDP, user namespaces, setpriv and iproute2");
+            return crate::support::skip("raw frames need AF_XDP, user namespaces, setpriv and iproute2");
         }
         let mut test = inside();
         test.arg(std::env::current_exe().unwrap()).args(["--exact", std::thread::current().name().unwrap()]);

@@ -1,10 +1,13 @@
 //! `status` and `relays`.
 
+use std::net::UdpSocket;
+use std::time::Duration;
+
 use serde_json::Value;
 use tickproof_lab::cluster::Node;
 use tickproof_lab::liar::Mode;
 
-use crate::support::{Network, wait_until};
+use crate::support::{Network, command, wait_until};
 
 /// The output of `status --json`, once it has ended with `code`.
 fn status(network: &Network, args: &[&str], code: i32) -> Value {
@@ -78,4 +81,29 @@ fn a_real_query_names_the_relays_that_lie_lag_or_cannot_serve() {
             .zip(["it lies", "it lags", "it cannot serve", "none"])
             .all(|(found, due)| found.starts_with(due))
     });
+}
+
+#[test]
+fn a_relay_that_takes_only_datagrams_is_warned_of() {
+    let (network, front) = (Network::start(1), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (address, relay) = (front.local_addr().unwrap().to_string(), network.relay(0).parse().unwrap());
+    front.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    std::thread::spawn(move || {
+        let (mut bytes, mut subscriber) = ([0; 65_536], relay);
+        while let Ok((length, from)) = front.recv_from(&mut bytes) {
+            subscriber = if from == relay { subscriber } else { from };
+            front.send_to(&bytes[..length], if from == relay { subscriber } else { relay }).ok();
+        }
+    });
+    network.operate(&["relays", "add", &address]).succeeds();
+    let report = status(&network, &["--feed", "feed.toml"], 1);
+    assert!(report["nodes"][4]["problem"].as_str().unwrap().starts_with("it cannot serve"), "{report}");
+}
+
+#[test]
+fn a_warning_fails_status_although_nobody_reads_it() {
+    let (network, (reader, writer)) = (Network::start(0), std::io::pipe().unwrap());
+    drop(reader);
+    let mut status = command(network.dir(), &["status", "--feed", "feed.toml", "--warn-days", "1000"]);
+    assert_eq!(status.stdout(writer).output().unwrap().status.code(), Some(1));
 }

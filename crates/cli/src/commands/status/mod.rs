@@ -3,6 +3,7 @@
 mod members;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -115,13 +116,10 @@ pub async fn run(args: Args) -> Result<()> {
         status.try_relays(&file, args.tls_ca.map(read).transpose()?.as_deref()).await;
     }
     status.gather_warnings();
-    if args.json {
-        outln!("{}", serde_json::to_string(&status)?)?
-    } else {
-        status.print()?
-    }
+    let printed = if args.json { outln!("{}", serde_json::to_string(&status)?) } else { status.print() };
+    // The exit code stands even if nobody reads.
     match status.warnings.len() {
-        0 => Ok(()),
+        0 => Ok(printed?),
         1 => bail!("there is a warning"),
         count => bail!("there are {count} warnings"),
     }
@@ -193,16 +191,19 @@ impl Status {
     async fn try_relays(&mut self, file: &FeedFile, authority: Option<&[u8]>) {
         let halted = self.halted;
         let relays = stream::iter(self.nodes.iter_mut().filter(|node| node.role == "relay"));
-        let trial = async |node: &mut Node| match try_relay(file, &node.address, authority).await {
-            // Behind a web proxy, a relay answers only queries.
-            Ok(()) if node.followers.is_none() => node.problem = None,
-            Ok(()) => {}
-            Err(Failure::Lags | Failure::CannotServe(_)) if halted => {}
-            Err(failure) => {
-                let more = node.problem.take().map(|problem| format!("; {problem}"));
-                node.problem = Some(format!("{failure}{}", more.unwrap_or_default()));
-            }
-        };
+        let trial =
+            async |node: &mut Node| match try_relay(file, &node.address, authority, node.followers.is_some())
+                .await
+            {
+                // Behind a web proxy, a relay answers only queries. Those must then come by connection, as a browser's do.
+                Ok(()) if node.followers.is_none() => node.problem = None,
+                Ok(()) => {}
+                Err(Failure::Lags | Failure::CannotServe(_)) if halted => {}
+                Err(failure) => {
+                    let more = node.problem.take().map(|problem| format!("; {problem}"));
+                    node.problem = Some(format!("{failure}{}", more.unwrap_or_default()));
+                }
+            };
         relays.for_each_concurrent(MAX_CALLS, trial).await;
     }
 
@@ -215,7 +216,7 @@ impl Status {
         self.warnings.extend(problems);
     }
 
-    fn print(&self) -> Result<()> {
+    fn print(&self) -> io::Result<()> {
         fn cell(value: Option<impl ToString>) -> String {
             value.map_or("-".into(), |value| value.to_string())
         }
@@ -253,11 +254,11 @@ impl Status {
         });
         table(["NODE", "ADDRESS", "EPOCH", "DEPTH", "FOLLOWERS", "MISSING FILES", "STATE"], rows)?;
         self.gap.iter().try_for_each(|gap| outln!("the history has a gap: no member has {gap}"))?;
-        Ok(self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))?)
+        self.warnings.iter().try_for_each(|warning| outln!("warning: {}", harmless(warning)))
     }
 }
 
-fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> Result<()> {
+fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> io::Result<()> {
     let rows = rows.map(|row| row.map(|cell| harmless(&cell).into_owned()));
     let rows: Vec<[String; N]> = [header.map(String::from)].into_iter().chain(rows).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);

@@ -23,6 +23,13 @@ pub use self::scene::Scene;
 /// How long anything may take before it counts as hung.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Lets a test pass without something that it needs, except under `.ci/run`.
+#[track_caller]
+pub fn skip(reason: &str) {
+    assert!(std::env::var_os("TICKPROOF_SKIP_NOTHING").is_none(), "{reason}");
+    eprintln!("skipped: {reason}");
+}
+
 /// A cluster in a temporary folder.
 pub struct Network {
     cluster: Cluster,
