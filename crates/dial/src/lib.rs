@@ -1,13 +1,14 @@
 //! Connects to a name by racing its addresses (RFC 8305), so that one which drops packets costs only a moment,
 //! and suits connections to their lines.
 
+mod names;
 mod tcp;
 
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -24,9 +25,10 @@ pub async fn connect(address: &str) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-/// The addresses of `host:port`, in the order in which to try them.
+/// The addresses of `host:port`, in the order in which to try them. If the name server is slow or fails, they are those
+/// that it last gave.
 pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
-    Ok(alternate_families(lookup_host(address).await?.collect()))
+    Ok(alternate_families(names::SYSTEM.resolve(address).await?))
 }
 
 /// Starts an attempt on each address in turn, whenever one fails or [`ATTEMPT_DELAY`] passes. The first to succeed

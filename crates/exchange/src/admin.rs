@@ -115,7 +115,7 @@ pub struct NodeStatus {
 impl NodeStatus {
     pub(crate) fn of(shared: &Shared) -> Self {
         let Shared { id, consensus, .. } = shared;
-        let leading = *consensus.leader().borrow() == Some(*id);
+        let leading = consensus.leads();
         let obstacle = shared.door.borrow().as_ref().err().filter(|_| leading).cloned();
         let signed_ns = shared.feed.start_ns(*shared.outlet.signed().borrow());
         let behind_s =

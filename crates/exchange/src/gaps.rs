@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -31,8 +31,11 @@ use crate::shared::Shared;
 /// proportion to its length. The longest is well within the time for which `members replace` waits.
 const LOOK_EVERY: Backoff = Backoff { first: 250 * MS, longest: 30 * SECOND };
 
-/// How long a member has to send one file: the largest, at 16 MB/s.
+/// How long a member has to read one file, before it starts to send it.
 const FILE_TIME: Duration = Duration::from_secs(100);
+
+/// How long the members' feeds have to supply a file, before it is asked for over the members' own links.
+const FEED_TIME: Duration = Duration::from_secs(5);
 
 /// What a member is asked, with each [`FileId`] encoded.
 #[derive(Serialize, Deserialize)]
@@ -89,7 +92,7 @@ pub(crate) async fn fill(shared: &Shared) {
 
 /// Fetches the files at the edges of gaps, and leaves the rest to `filler`. It never ends.
 async fn bridge(Shared { outlet, dialer, .. }: &Shared, others: &BTreeMap<NodeId, Member>, filler: &Filler) {
-    let mut looks = 0u32;
+    let (mut looks, mut moved) = (0u32, (0, Instant::now()));
     loop {
         sleep(Duration::from_nanos(LOOK_EVERY.pause(looks, rand::random()) as u64)).await;
         let Some(view) = outlet.view().filter(|_| outlet.missing_files() > 0) else {
@@ -106,10 +109,34 @@ async fn bridge(Shared { outlet, dialer, .. }: &Shared, others: &BTreeMap<NodeId
                 Err(error) => tracing::warn!(%id, "cannot copy a file from before a gap: {error:#}"),
             }
         }
+        if moved.0 != outlet.missing_files() || looks == 1 {
+            moved = (outlet.missing_files(), Instant::now());
+        } else if moved.1.elapsed() >= FEED_TIME {
+            has_taken |= copy_provable(&view, &mut peers).await;
+        }
         if has_taken {
             filler.look_again();
         }
     }
+}
+
+/// Stores each missing file that the view proves and a member has, as when a firewall closes their feeds to each other.
+async fn copy_provable(view: &Arc<View>, peers: &mut [Peer]) -> bool {
+    let (mut has_taken, archive) = (false, view.archive());
+    for id in archive.missing(view) {
+        if archive.has(id) || archive.is_missing(view, id.prover()) {
+            continue;
+        }
+        let import = |bytes: Bytes| {
+            let view = view.clone();
+            async move { Ok(spawn_blocking(move || view.archive().import(&view, id, &bytes)).await??) }
+        };
+        match seek(peers, id, import).await {
+            Ok(holding) => has_taken |= holding == Holding::Has(()),
+            Err(_) => break,
+        }
+    }
+    has_taken
 }
 
 /// The files that any of the members who answer holds without their provers.

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::ledger::MAX_LIVE_STREAMS;
+use crate::listings::Unsigned;
 use crate::peer::GREETING_TIME;
 use crate::shared::{Door, Shared};
 
@@ -71,7 +72,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
         let acknowledger =
             Acknowledger { shared, door: &door, publisher, writer: open.writer, invalid: &invalid };
         tokio::select! {
-            end = take_rows(&mut link.incoming, &door, open.writer, &invalid) => end,
+            end = take_rows(shared, &mut link.incoming, &door, open.writer, &invalid) => end,
             end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row)) => end,
         }
     };
@@ -184,11 +185,14 @@ async fn open_stream(
 type Invalid = Mutex<Option<(u64, String)>>;
 
 async fn take_rows(
+    shared: &Shared,
     incoming: &mut Incoming,
     door: &Door,
     writer: u64,
     invalid: &Invalid,
 ) -> Result<Infallible, End> {
+    let (mut unsigned, mut signed) = (Unsigned::default(), shared.outlet.signed());
+    let due = || shared.clock.now().and_then(|now| shared.feed.epoch_at(now.reached_ns)).unwrap_or_default();
     loop {
         let rows: Rows = incoming.receive().await?;
         let checked = if rows.trades.len() > MAX_BATCH_BYTES {
@@ -197,7 +201,10 @@ async fn take_rows(
             rows.check()
         };
         match checked {
-            Ok(()) => door.rows.send((writer, rows)).await.map_err(|_| End::Dropped)?,
+            Ok(()) => {
+                shared.listings.admit(&rows, &mut unsigned, &mut signed, due).await;
+                door.rows.send((writer, rows)).await.map_err(|_| End::Dropped)?;
+            }
             // The stream's later batches are ignored, as they follow a gap.
             Err(reason) => drop(invalid.lock().get_or_insert((rows.first_row, reason))),
         }

@@ -23,6 +23,7 @@ use crate::consensus::{Consensus, Folder};
 use crate::files::NodeFile;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
+use crate::open_files::Caps;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::replica::Replica;
@@ -67,6 +68,7 @@ impl Node {
         let NodeFile { id, feed: FeedFile { feed, .. }, ref addresses, ref data_dir, .. } = file;
         let data_lock = fs::create_dir_all(data_dir).and_then(|()| Lock::folder(data_dir));
         let data_lock = data_lock.with_context(|| format!("cannot use {}", data_dir.display()))?;
+        let caps = Caps::of_process();
         let answerer = Answerer::new(&file.tls)?;
         let dialer = Dialer::new(id, options.host.clone(), Caller::new(&file.tls, Identity::Node(id))?);
         let listen = addresses.listen.as_ref().unwrap_or(&addresses.address);
@@ -76,7 +78,7 @@ impl Node {
 
         let halt = Halt::default();
         let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
-        let (outlet, roots) = Outlet::start(&file)?;
+        let (outlet, roots) = Outlet::start(&file, caps.feed)?;
         let shared = Arc::new(Shared {
             id,
             feed,
@@ -87,6 +89,7 @@ impl Node {
             dialer,
             consensus,
             ledger: Arc::default(),
+            listings: Arc::default(),
             outlet: outlet.into(),
             door: watch::Sender::new(Err("starting".into())),
             upstreams: file.own_relays(),
@@ -109,10 +112,11 @@ impl Node {
         };
         let (sealer, sealer_thread) = Sealer::start(surroundings, halt.clone())?;
         let (ledger, agreement) = (shared.ledger.clone(), shared.agreement.clone());
-        let replica = Replica::new(feed, file.vault_key.clone(), ledger, agreement, sealer);
+        let replica =
+            Replica::new(feed, file.vault_key.clone(), ledger, agreement, shared.listings.clone(), sealer);
 
         let mut membership = JoinSet::new();
-        membership.spawn(server::listen(shared.clone(), listener, answerer));
+        membership.spawn(server::listen(shared.clone(), listener, answerer, caps));
         let node = shared.clone();
         membership.spawn(async move {
             let spares = node.dialer.keep_spares(node.consensus.members());

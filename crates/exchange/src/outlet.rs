@@ -25,12 +25,12 @@ pub(crate) struct Outlet {
 
 impl Outlet {
     /// Also returns the nonce roots that relays send.
-    pub(crate) fn start(file: &NodeFile) -> Result<(Self, mpsc::Receiver<Nonce>)> {
+    pub(crate) fn start(file: &NodeFile, connections: usize) -> Result<(Self, mpsc::Receiver<Nonce>)> {
         let ((roots, roots_in), usual) = (mpsc::channel(WAITING_ROOTS), Limits::EXCHANGE);
         let (slots, bytes_per_s) = (file.feed_slots.unwrap_or(usual.slots), file.feed_bytes_per_s);
         let credentials = Credentials::of_member(&file.addresses.feed, &file.vault_key.0);
         let (limits, on_root) =
-            (Limits { slots, bytes_per_s, ..usual }, move |root| _ = roots.try_send(root));
+            (Limits { slots, bytes_per_s, connections, ..usual }, move |root| _ = roots.try_send(root));
         let server = Server::start(&file.feed, &file.data_dir, limits, credentials, on_root)?;
         let (serving, view, signed) = Default::default();
         Ok((Self { server, serving, view, signed }, roots_in))

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Delegation, Digest, Epoch, Feed, Format, Nonce, Seq, Signer};
 use tickproof_forest::{Batch, Checkpoint, PAGE_EPOCHS, SignedEpoch, View};
@@ -16,6 +15,7 @@ use tokio::sync::watch;
 use crate::agreement::{Agreement, Recorded};
 use crate::command::{Command, Outcome, Stamped};
 use crate::ledger::{Ledger, OpenEpoch};
+use crate::listings::Listings;
 use crate::member::NodeId;
 use crate::sealer::{ClosedEpoch, Sealer, SignedPlace};
 use crate::symbols::passed_limit;
@@ -66,8 +66,7 @@ pub(crate) struct Replica {
     signer: Option<Arc<Signer>>,
     /// That of the open epoch.
     format: Format,
-    /// Every symbol that has traded. A snapshot has them in its checkpoint.
-    symbols: FxHashSet<Box<str>>,
+    listings: Arc<Listings>,
     /// The open epoch's trades and roots. They are empty at a page end, so no snapshot holds them.
     trades: Batch,
     nonce_roots: Vec<Nonce>,
@@ -81,6 +80,7 @@ impl Replica {
         vault_key: Secret,
         ledger: Arc<Mutex<Ledger>>,
         agreement: Arc<Agreement>,
+        listings: Arc<Listings>,
         sealer: Sealer,
     ) -> Self {
         let trades = Batch::new(Seq(1));
@@ -92,7 +92,7 @@ impl Replica {
             sealer,
             signer: None,
             format: Format::One,
-            symbols: FxHashSet::default(),
+            listings,
             trades,
             nonce_roots: Vec::new(),
             image: None,
@@ -127,16 +127,21 @@ impl Replica {
             return Ok(Outcome::Refused(format!("epoch {epoch} is not open")));
         }
         for batch in batches {
-            let limit = passed_limit(&batch.rows, self.format, &self.symbols, &self.trades);
+            let (listed, mut new) = (self.listings.symbols.read(), Vec::new());
+            let limit = passed_limit(&batch.rows, self.format, &listed, &self.trades);
             // The ledger is unlocked for the slow part, as the sequencer and the publishers' tasks read it.
             let Some(time_ns) = self.ledger.lock().add(&self.feed, batch, limit) else { continue };
             for trade in batch.rows.submissions() {
                 let (trade, symbols_before) = (trade?, self.trades.symbol_count());
                 self.trades.push(time_ns, &trade);
                 // Only a symbol that is new to the epoch can be new to the feed.
-                if self.trades.symbol_count() > symbols_before && !self.symbols.contains(trade.symbol) {
-                    self.symbols.insert(trade.symbol.into());
+                if self.trades.symbol_count() > symbols_before && !listed.contains(trade.symbol) {
+                    new.push(trade.symbol.into());
                 }
+            }
+            drop(listed);
+            if !new.is_empty() {
+                self.listings.symbols.write().extend(new);
             }
         }
         let mut ledger = self.ledger.lock();
@@ -276,7 +281,7 @@ impl Replica {
     /// Opens the epoch after `view`, empty.
     fn resume_at(&mut self, view: &View) {
         self.format = view.latest().map_or(Format::One, |latest| latest.head.head.format);
-        self.symbols = view.symbols().map(Into::into).collect();
+        *self.listings.symbols.write() = view.symbols().map(Into::into).collect();
         self.trades = Batch::new(Seq(view.latest().map_or(0, |latest| latest.details.trade_count) + 1));
         self.nonce_roots.clear();
     }

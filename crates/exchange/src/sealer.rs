@@ -97,7 +97,12 @@ impl Sealer {
     pub(crate) async fn restore(&self, place: SignedPlace) -> Result<Arc<View>> {
         let (done, view) = oneshot::channel();
         self.queue(Job::Restore(place.into(), done)).await?;
-        view.await.map_err(|_| stopped())
+        if let Ok(view) = view.await {
+            return Ok(view);
+        }
+        // The queue outlasts the thread's own report of the cause, which must come first.
+        self.0.closed().await;
+        Err(stopped())
     }
 
     async fn queue(&self, job: Job) -> Result<()> {

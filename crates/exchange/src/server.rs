@@ -13,25 +13,27 @@ use serde::de::DeserializeOwned;
 use tickproof_publisher::link::{Connection, Link, Outgoing};
 use tickproof_publisher::tls::{Answerer, Identity};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::ledger::MAX_LIVE_STREAMS;
 use crate::member::NodeId;
+use crate::open_files::Caps;
 use crate::peer::{GREETING_TIME, MAX_MESSAGE_BYTES, SPARE_LIFE, Service};
 use crate::shared::Shared;
 use crate::{admin, gaps, ingest, nonce_roots};
 
-/// Handshakes under way. Beyond this the oldest is dropped, so that strangers who connect and say
-/// nothing cannot keep members out.
-const MAX_HANDSHAKES: usize = 512;
-
-/// Only members and the operator are let in beyond this many connections, which is well within a process's open files.
-const MAX_CONNECTIONS: usize = 4096;
-
-/// Those of any other certificate, revoked or not: a publisher's streams, and as many again that are turned away.
+/// The connections of one publisher: its streams, and as many again that wait or are turned away.
 const MAX_CONNECTIONS_EACH: usize = 2 * MAX_LIVE_STREAMS;
+
+/// Those of a revoked publisher or a replaced member, which is let in only to be told so.
+const MAX_CONNECTIONS_REVOKED: usize = 4;
+
+/// How often a connection's certificate is checked against the log. It leaves the time to say why it is refused.
+const RECHECK_EVERY: Duration = Duration::from_secs(10);
+
+/// The addresses that are named in the log for calling with another version.
+const MAX_OUTDATED: usize = 512;
 
 /// A connection is closed once its caller has left data unanswered for this long, so that one that has vanished does not
 /// keep its seat for the quarter of an hour that TCP would allow.
@@ -40,10 +42,10 @@ const UNANSWERED_TIME: Duration = Duration::from_secs(20);
 /// A member's connection that is idle for this long is closed.
 const IDLE_TIME: Duration = Duration::from_secs(3600);
 
-pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer: Answerer) {
+pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer: Answerer, caps: Caps) {
     let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
     let (mut recent, mut outdated) = (VecDeque::new(), BTreeSet::new());
-    let mut seats = HashMap::<Identity, Arc<Semaphore>>::new();
+    let mut seats = HashMap::<Identity, Arc<()>>::new();
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
@@ -52,7 +54,8 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
                     socket.give_up_after(UNANSWERED_TIME);
                     let handshake = async move { (from, answerer.answer(Box::new(socket)).await) };
                     recent.push_back(handshakes.spawn(timeout(GREETING_TIME, handshake)));
-                    if recent.len() > MAX_HANDSHAKES && let Some(oldest) = recent.pop_front() {
+                    // The oldest goes, so that strangers who connect and say nothing cannot keep members out.
+                    if recent.len() > caps.handshakes && let Some(oldest) = recent.pop_front() {
                         oldest.abort();
                     }
                 }
@@ -63,14 +66,16 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener, answerer:
             },
             Some(finished) = handshakes.join_next() => match finished {
                 Ok(Ok((_, Ok((identity, link))))) => {
-                    let own = seats.entry(identity).or_insert_with(|| Semaphore::new(MAX_CONNECTIONS_EACH).into());
-                    let seat = own.clone().try_acquire_owned();
-                    if is_trusted(&shared, identity) || (seat.is_ok() && connections.len() < MAX_CONNECTIONS) {
-                        connections.spawn(serve(shared.clone(), identity, link).map(|()| drop(seat)));
+                    let seat = seats.entry(identity).or_default().clone();
+                    let most = if is_revoked(&shared, identity) { MAX_CONNECTIONS_REVOKED } else { MAX_CONNECTIONS_EACH };
+                    // The map holds one count.
+                    let has_seat = Arc::strong_count(&seat) <= most + 1 && connections.len() < caps.connections;
+                    if has_seat || is_trusted(&shared, identity) {
+                        connections.spawn(serve(shared.clone(), identity, link).map(move |()| drop(seat)));
                     }
                 }
                 Ok(Ok((from, Err(error)))) if error.kind() == io::ErrorKind::Unsupported => {
-                    let is_news = outdated.len() < MAX_HANDSHAKES && outdated.insert(from.ip());
+                    let is_news = outdated.len() < MAX_OUTDATED && outdated.insert(from.ip());
                     if is_news {
                         tracing::warn!(%from, "refused a caller, since {error}");
                     }
@@ -92,11 +97,33 @@ fn is_trusted(shared: &Shared, identity: Identity) -> bool {
     }
 }
 
-async fn serve(shared: Arc<Shared>, identity: Identity, link: Link) {
+/// A node that has not caught up may only be ignorant of a publisher.
+fn is_revoked(shared: &Shared, identity: Identity) -> bool {
     match identity {
-        Identity::Node(id) => drop(serve_member(&shared, id, link).await),
-        Identity::Publisher(id) => ingest::serve(&shared, id, link).await,
-        Identity::Operator => drop(serve_operator(&shared, link).await),
+        Identity::Publisher(id) => {
+            shared.outlet.is_serving() && !shared.ledger.lock().streams.is_admitted(id)
+        }
+        Identity::Node(_) | Identity::Operator => !is_trusted(shared, identity),
+    }
+}
+
+async fn serve(shared: Arc<Shared>, identity: Identity, link: Link) {
+    let served = async {
+        match identity {
+            Identity::Node(id) => drop(serve_member(&shared, id, link).await),
+            Identity::Publisher(id) => ingest::serve(&shared, id, link).await,
+            Identity::Operator => drop(serve_operator(&shared, link).await),
+        }
+    };
+    let revoked = async {
+        while !is_revoked(&shared, identity) {
+            sleep(RECHECK_EVERY).await;
+        }
+        sleep(RECHECK_EVERY).await;
+    };
+    tokio::select! {
+        () = served => {}
+        () = revoked => {}
     }
 }
 

@@ -12,6 +12,7 @@ use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::consensus::Consensus;
 use crate::ledger::Ledger;
+use crate::listings::Listings;
 use crate::member::NodeId;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
@@ -27,6 +28,7 @@ pub(crate) struct Shared {
     pub(crate) consensus: Consensus,
     pub(crate) clock: Clock,
     pub(crate) ledger: Arc<Mutex<Ledger>>,
+    pub(crate) listings: Arc<Listings>,
     pub(crate) agreement: Arc<Agreement>,
     pub(crate) outlet: Arc<Outlet>,
     /// The way to the sequencer, or why this node takes no trades.

@@ -4,11 +4,13 @@
 //! certificate carries that identity's name. So a publisher's certificate cannot replicate.
 
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, io};
 
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -35,6 +37,16 @@ pub const ANY_NODE: &str = "node.tickproof.invalid";
 )]
 pub fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// A time within the dates of every certificate that a feed issues. The log says which are valid, so no clock has a say.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000)))
+    }
 }
 
 /// Whom a certificate was issued to.
@@ -107,7 +119,7 @@ impl Caller {
     /// Fails if the credentials do not parse.
     pub fn new(credentials: &Credentials, identity: Identity) -> io::Result<Self> {
         let (roots, chain, key) = credentials.parse()?;
-        let mut config = ClientConfig::builder_with_provider(provider())
+        let mut config = ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
             .map_err(io::Error::other)?;
@@ -144,7 +156,7 @@ impl Answerer {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider())
             .build()
             .map_err(io::Error::other)?;
-        let mut config = ServerConfig::builder_with_provider(provider())
+        let mut config = ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
             .map_err(io::Error::other)?;
@@ -194,16 +206,18 @@ mod tests {
     use super::*;
 
     /// Those of a node that is its own authority, and also publisher 1.
-    fn credentials() -> Credentials {
+    fn credentials_until(year: i32) -> Credentials {
         let (key, names) =
             (KeyPair::generate().unwrap(), [ANY_NODE.into(), Identity::Publisher(1).certificate_name()]);
-        let certificate = CertificateParams::new(names).unwrap().self_signed(&key).unwrap().pem();
+        let mut params = CertificateParams::new(names).unwrap();
+        params.not_after = rcgen::date_time_ymd(year, 1, 1);
+        let certificate = params.self_signed(&key).unwrap().pem();
         Credentials { authority: certificate.clone(), certificate, key: key.serialize_pem() }
     }
 
     /// What a publisher that speaks `protocol` is told.
     async fn answer_to(protocol: &[u8]) -> io::Result<Reply> {
-        let (credentials, (near, far)) = (credentials(), tokio::io::duplex(1 << 16));
+        let (credentials, (near, far)) = (credentials_until(4096), tokio::io::duplex(1 << 16));
         let (mut caller, answerer) =
             (Caller::new(&credentials, Identity::Publisher(1))?, Answerer::new(&credentials)?);
         let mut config = ClientConfig::clone(caller.connector.config());
@@ -217,6 +231,15 @@ mod tests {
         let (told, answered) = tokio::join!(call, answerer.answer(Box::new(far)));
         assert!(answered.is_err());
         told
+    }
+
+    #[tokio::test]
+    async fn the_machines_clock_has_no_say_in_a_handshake() {
+        // This clock is outside these dates, as one that was reset to 1970 is outside those of a feed's certificates.
+        let (credentials, (near, far)) = (credentials_until(2002), tokio::io::duplex(1 << 16));
+        let caller = Caller::new(&credentials, Identity::Publisher(1)).unwrap();
+        let answerer = Answerer::new(&credentials).unwrap();
+        tokio::try_join!(caller.call(Box::new(near), None), answerer.answer(Box::new(far))).unwrap();
     }
 
     #[tokio::test]

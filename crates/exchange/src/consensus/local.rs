@@ -143,7 +143,7 @@ impl Consensus {
             whole: self.log.is_whole(),
             last: self.last(),
             ballot: self.ballot(),
-            leading: *self.leader.borrow() == Some(self.id),
+            leading: self.leads(),
             members: self.members.borrow().clone(),
             snapshot: (snapshot.last_log_id, snapshot.last_membership.membership().into()),
         }
@@ -174,6 +174,12 @@ impl Consensus {
     /// The last leader that this node heard of.
     pub(crate) fn leader(&self) -> watch::Receiver<Option<NodeId>> {
         self.leader.subscribe()
+    }
+
+    /// Whether this node leads. Its Raft reports a successor only once it has stored that one's vote.
+    pub(crate) fn leads(&self) -> bool {
+        *self.leader.borrow() == Some(self.id)
+            && self.ballot().is_some_and(|ballot| ballot.node_id == self.id)
     }
 
     /// Waits until this node hands over the lead for being slow. Its Raft may learn of the successor much later, since

@@ -152,6 +152,10 @@ impl Streams {
         self.records.revoked.get(&self.accounts.get(&publisher)?.name)
     }
 
+    pub(crate) fn is_admitted(&self, publisher: u64) -> bool {
+        self.accounts.contains_key(&publisher)
+    }
+
     fn account(&self, publisher: u64) -> Result<&Account, String> {
         self.accounts.get(&publisher).ok_or_else(|| "this publisher is unknown or revoked".into())
     }

@@ -398,6 +398,28 @@ fn a_node_that_cannot_store_history_stops_and_keeps_its_log() {
 }
 
 #[test]
+fn a_node_that_cannot_open_its_history_names_the_cause() {
+    /// Makes the signing thread slow to end, as freeing a large forest does.
+    struct SlowToFree;
+    impl Drop for SlowToFree {
+        fn drop(&mut self) {
+            std::thread::sleep(QUIET / 3);
+        }
+    }
+    let cluster = Cluster::init(1, Vec::new());
+    let forest = cluster.data_dir(0).join("forest");
+    fs::remove_dir_all(&forest).unwrap();
+    fs::write(forest, "not a folder").unwrap();
+    let slow = SlowToFree;
+    let options = Options { on_view: Box::new(move |_| _ = &slow), ..Options::default() };
+    let error = cluster.runtime.block_on(async {
+        let node = Node::start(cluster.node_file(0), options).await.unwrap();
+        (node.failure().await.to_string(), node.abort().await).0
+    });
+    assert!(error.contains("os error"), "{error}");
+}
+
+#[test]
 fn another_feeds_data_is_refused_and_left_alone() {
     let (mut cluster, mut other) = (Cluster::start(1), Cluster::start(1));
     cluster.stop(0);

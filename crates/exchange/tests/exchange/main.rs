@@ -4,6 +4,7 @@ mod agreement;
 mod backups;
 mod clocks;
 mod cluster;
+mod crowding;
 mod disks;
 mod distance;
 mod failover;

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use crate::cluster::{Cluster, QUIET};
+use crate::cluster::{Cluster, QUIET, eventually};
 use crate::machine::Disk;
 use crate::pulse::Pulse;
 
@@ -78,4 +78,17 @@ fn trades_are_acknowledged_although_every_write_takes_over_a_second() {
     cluster.stream("a").publish(5);
     cluster.machines.values().for_each(|machine| *machine.sync_delay.lock() = Duration::ZERO);
     cluster.finish(5);
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_does_not_claim_its_successors_term() {
+    let cluster = Cluster::start(3);
+    let [hung, b, c] = cluster.roles();
+    *cluster.machines[&hung].disk.lock() = Disk::Hangs;
+    let successor =
+        eventually("another leads", || [b, c].map(|id| cluster.status(id)).into_iter().find(|it| it.leading));
+    let status = eventually("it hears of that", || {
+        Some(cluster.status(hung)).filter(|it| it.term >= successor.term || !it.leading)
+    });
+    assert!(!status.leading);
 }

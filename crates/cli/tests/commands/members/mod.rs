@@ -1,5 +1,6 @@
 //! Exchange nodes that are far, slow, cut off or damaged, while `publish` and `watch` run.
 
+mod limits;
 mod lines;
 
 use std::fs;

@@ -1,0 +1,81 @@
+//! What one publisher, or a firewall, may not take from the others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tickproof_core::{Price, Qty, Side, Submission};
+use tickproof_exchange::{NodeAddresses, Topology};
+use tickproof_publisher::link::connect_tcp;
+use tickproof_publisher::protocol::Reply;
+use tickproof_publisher::tls::{Caller, Identity};
+use tickproof_publisher::{Publisher, Start, TradeBatch};
+use tokio::time::timeout;
+
+use crate::cluster::{Cluster, EPOCH_MS, eventually, fresh_addresses};
+
+#[test]
+fn a_mass_listing_waits_for_signing_and_another_publishers_new_symbol_does_not() {
+    const BATCHES: u64 = 20;
+    let cluster = Cluster::start(1);
+    let (file, mut other) = (cluster.publisher_file(), cluster.stream("other"));
+    let (mut lister, mut acks) =
+        cluster.runtime.block_on(Publisher::open(&file, "lister", Start::New)).unwrap();
+    let held = cluster.signing[&0].write();
+    for batch in 0..BATCHES {
+        let mut rows = TradeBatch::default();
+        for number in 0..1000 {
+            let symbol = &format!("{batch}-{number}");
+            rows.push(&Submission { symbol, price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" });
+        }
+        cluster.runtime.block_on(lister.send(rows)).unwrap();
+    }
+    other.send(1);
+    drop(held);
+    let mut by_epoch = BTreeMap::<u64, u64>::new();
+    for _ in 0..BATCHES {
+        let ack = cluster.runtime.block_on(acks.next()).unwrap().unwrap();
+        *by_epoch.entry(ack.epoch).or_default() += ack.count;
+    }
+    // A group may slip into the epoch after the one that it was due in.
+    assert!(by_epoch.values().all(|count| *count <= 8192), "{by_epoch:?}");
+    assert!(other.ack().epoch < *by_epoch.last_key_value().unwrap().0);
+}
+
+#[test]
+fn a_revoked_certificate_holds_next_to_no_connections() {
+    let cluster = Cluster::start(1);
+    let name = cluster.status(0).publishers.remove(0);
+    cluster.runtime.block_on(cluster.operator().revoke_publisher(&name)).unwrap();
+    let file = cluster.publisher_file();
+    let caller = Caller::new(&file.tls, Identity::Publisher(file.id)).unwrap();
+    let open = cluster.runtime.block_on(async {
+        let mut links = Vec::new();
+        for _ in 0..40 {
+            let socket = connect_tcp(&cluster.machines[&0].address).await.unwrap();
+            links.push(caller.call(socket, None).await.unwrap());
+        }
+        let stays =
+            links.iter_mut().map(|link| timeout(Duration::from_secs(2), link.incoming.receive::<Reply>()));
+        futures_util::future::join_all(stays).await.iter().filter(|ended| ended.is_err()).count()
+    });
+    assert!(open <= 4, "{open} connections stayed open");
+}
+
+#[test]
+fn a_member_gets_history_back_although_it_cannot_reach_the_others_feeds() {
+    let walled = |_| NodeAddresses { feed_listen: Some(fresh_addresses().feed), ..fresh_addresses() };
+    let (dir, exchange) = (TempDir::new().unwrap(), (0..3).map(walled).collect());
+    tickproof_exchange::init(dir.path(), &Topology { epoch_ms: EPOCH_MS, exchange, ..Topology::default() })
+        .unwrap();
+    let mut cluster = Cluster::of(dir);
+    (0..3).for_each(|id| cluster.restart(id));
+    let rows = cluster.stream("a").during(|| (0..2).for_each(|_| cluster.wait_for_compaction()));
+    cluster.kill(&[1]);
+    let before = cluster.history(1);
+    cluster.wipe(1);
+    cluster.restart(1);
+    let is_back = |now: BTreeMap<_, _>| before.iter().all(|(id, contents)| now.get(id) == Some(contents));
+    eventually("it has its history again", || is_back(cluster.history(1)).then_some(()));
+    cluster.finish(rows);
+}
