@@ -7,6 +7,6 @@
   In another, a starved client left the liar before its first result.
 - **Fix.** The honest relay is frozen until the lie has been rejected, or the query is stale, and the liar lies only once it has served. The same race was in Python's
   test and in the page's, which now keep the honest relays away too. Every assertion stays, and lateness and silence must now also be seen as `stale`.
-- **Test.** RUNS
+- **Test.** The file itself, which then passed 100 runs of 100, four at a time on cores that builds and other tests kept busy.
 - **What failed.** A first trace on cores that ten clusters shared never ended: the honest relay could not keep up either.
 - **Cost.** The file takes about 10 s longer.
