@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
-use tickproof_publisher::{Ack, Published, Publisher, PublisherFile, Start, TradeBatch};
+use tickproof_publisher::{Ack, Mismatch, Published, Publisher, PublisherFile, Start, TradeBatch};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
@@ -116,12 +116,23 @@ impl Outbox {
 
     fn flush(&self, py: Python<'_>) -> PyResult<Vec<Acked>> {
         self.wait(py, |state| state.unacknowledged == 0)?;
-        Ok(std::mem::take(&mut self.shared.state.lock().acks))
+        let state = &mut *self.shared.state.lock();
+        match state.published.as_ref().map(Published::finish) {
+            // A source that repeats the published rows may flush among them.
+            None | Some(Ok(()) | Err(Mismatch::Short { .. })) => Ok(std::mem::take(&mut state.acks)),
+            Some(Err(other)) => Err(mismatch(other)),
+        }
     }
 
     /// Fails if the rows given so far are not at least the published ones.
     fn check_complete(&self) -> PyResult<()> {
         self.shared.state.lock().published.iter().try_for_each(Published::finish).map_err(mismatch)
+    }
+
+    /// Rows that were queued, and are not known to be trades.
+    fn unacknowledged(&self) -> u64 {
+        // After a fork they are the parent's, and so may the lock be.
+        if self.process == process::id() { self.shared.state.lock().unacknowledged } else { 0 }
     }
 
     /// Stops at once.
@@ -202,7 +213,7 @@ impl Shared {
     }
 }
 
-fn mismatch(mismatch: tickproof_publisher::Mismatch) -> PyErr {
+fn mismatch(mismatch: Mismatch) -> PyErr {
     PublishError::new_err(format!(
         "{mismatch}, so nothing was published; send the stream from its first row, or call skip_published() first, \
          or name another stream"

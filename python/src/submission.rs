@@ -1,9 +1,10 @@
 //! Python's values as the fields of a trade.
 
+use std::fmt::Display;
 use std::str::FromStr;
 
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyFloat, PyString};
+use pyo3::types::{PyBool, PyFloat, PyInt, PyString};
 use tickproof_core::{NumberError, Side, Submission};
 use tickproof_publisher::{TradeBatch, check_trade, clean_symbol};
 
@@ -45,7 +46,32 @@ fn text<'a>(value: &'a Bound<'_, PyAny>) -> Option<&'a str> {
     if value.is_none() { Some("") } else { value.cast::<PyString>().ok()?.to_str().ok() }
 }
 
-fn number<T: FromStr<Err = NumberError>>(value: &Bound<'_, PyAny>) -> Result<T, NumberError> {
+fn number<T: FromStr<Err = NumberError> + PartialEq + Display>(
+    value: &Bound<'_, PyAny>,
+) -> Result<T, String> {
+    let shown = as_shown(value).map_err(|error| error.to_string())?;
+    // A narrow float stands both for its shortest digits and for the number that it equals.
+    match narrow_float(value).and_then(|exact| exact.to_string().parse::<T>().ok()) {
+        Some(exact) if exact != shown => Err(format!(
+            "may be {shown} or {exact}; choose the first with astype(str), or the second with astype('float64')"
+        )),
+        _ => Ok(shown),
+    }
+}
+
+/// The value of a NumPy float that has fewer bits than Python's.
+fn narrow_float(value: &Bound<'_, PyAny>) -> Option<f64> {
+    if value.is_instance_of::<PyFloat>()
+        || value.is_instance_of::<PyInt>()
+        || value.is_instance_of::<PyString>()
+    {
+        return None;
+    }
+    let name = value.get_type().name().ok()?;
+    (name == "float32" || name == "float16").then(|| value.extract().ok())?
+}
+
+fn as_shown<T: FromStr<Err = NumberError>>(value: &Bound<'_, PyAny>) -> Result<T, NumberError> {
     if let Ok(float) = value.cast::<PyFloat>() {
         let float = float.value();
         return float.to_string().parse().or_else(|_| {

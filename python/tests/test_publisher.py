@@ -1,10 +1,15 @@
 """Publishing from Python, checked by what a subscriber then verifies."""
 
+import sqlite3
 import subprocess
 import sys
+from collections.abc import Generator
+from contextlib import closing
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
+import numpy
 import pandas
 import pytest
 from network import Network
@@ -88,3 +93,94 @@ def test_a_script_that_forgets_to_close_loses_nothing(network: Network) -> None:
     script = "import sys, tickproof; p = tickproof.Publisher(sys.argv[1], 'open'); p.send([('PY4', 1, 2)])"
     subprocess.run([sys.executable, "-c", script, network.folder / "publisher.toml"], check=True)
     assert published(network, "PY4") == [("1", "2", None, None)]
+
+
+def test_rows_that_have_names_are_read_by_them(network: Network) -> None:
+    frame = pandas.DataFrame({"symbol": ["PY5"], "qty": [2], "price": [9101.5], "Side": ["buy"]})
+    with (
+        closing(sqlite3.connect(":memory:")) as database,
+        Publisher(network.folder / "publisher.toml", "named") as publisher,
+    ):
+        frame.to_sql("fills", database, index=False)
+        database.row_factory = sqlite3.Row
+        sources: list[Any] = [
+            frame,
+            frame.itertuples(),
+            [row for _, row in frame.iterrows()],
+            database.execute("SELECT * FROM fills"),
+            frame.to_records(index=False),
+            frame.to_dict("records"),
+            [pandas.Series(["PY5", 9101.5, 2, "buy"])],
+        ]
+        for rows in sources:
+            publisher.send(rows)
+        with pytest.raises(ValueError, match="price and qty missing"):
+            publisher.send(database.execute("SELECT symbol, qty AS size, price AS px FROM fills"))
+        with pytest.warns(UserWarning, match="aggressor"):
+            publisher.send([{"symbol": "PY5B", "price": 1, "qty": 1, "aggressor": "buy"}])
+    assert published(network, "PY5") == [("9101.5", "2", "buy", None)] * len(sources)
+
+
+def test_a_narrow_float_with_two_readings_is_refused(network: Network) -> None:
+    frame = pandas.DataFrame({"symbol": "PY6", "price": numpy.array([110.5078125], "float32"), "qty": 1})
+    with Publisher(network.folder / "publisher.toml", "narrow") as publisher:
+        sources: list[Any] = [frame, [("PY6", frame.price[0], 1)]]
+        for rows in sources:
+            with pytest.raises(ValueError, match=r"may be 110\.50781 or 110\.5078125"):
+                publisher.send(rows)
+        publisher.send(frame.astype({"price": str}))
+        publisher.send(frame.astype({"price": "float64"}))
+    assert [price for price, *_ in published(network, "PY6")] == ["110.50781", "110.5078125"]
+
+
+def test_a_block_that_is_left_without_an_error_loses_nothing(network: Network) -> None:
+    def leave(stream: str, how: BaseException | None) -> Generator[None, None, None]:
+        with Publisher(network.folder / "publisher.toml", stream) as publisher:
+            publisher.send([(stream, 1, 1)] * 100)
+            if how:
+                raise how
+            yield
+
+    with pytest.raises(SystemExit):
+        next(leave("PY7", SystemExit(0)))
+    unfinished = leave("PY7", None)
+    next(unfinished)
+    unfinished.close()
+    assert len(published(network, "PY7")) == 200
+
+
+def test_a_block_that_an_error_ends_says_that_rows_may_be_missing(tmp_path: Path) -> None:
+    with Network.up(tmp_path, "--relays", "1") as network:
+        publisher = Publisher(network.folder / "publisher.toml", "failed")
+    publisher.send([("PY10", 1, 1)])
+    with pytest.warns(RuntimeWarning, match="1 rows may not"), pytest.raises(KeyError), publisher:
+        raise KeyError
+
+
+def test_flush_does_not_confirm_other_rows_than_the_published_ones(network: Network) -> None:
+    to = network.folder / "publisher.toml"
+    with Publisher(to, "engine") as publisher:
+        publisher.send([("PY8", 1, 1)] * 1000)
+    with Publisher(to, "engine", resume=True) as publisher:
+        for _ in range(10):
+            publisher.send([("PY8", 1, 1)] * 100)
+            publisher.flush()
+    publisher = Publisher(to, "engine", resume=True)
+    for call in [lambda: publisher.send([("PY8", 2, 1)] * 100), publisher.flush, publisher.close]:
+        with pytest.raises(PublishError, match="not the ones"):
+            call()
+
+
+@pytest.mark.xfail(strict=True, reason="published rows are compared only at powers of two and at the last")
+def test_flush_does_not_confirm_a_row_that_differs_between_two_comparisons(network: Network) -> None:
+    to, rows = network.folder / "publisher.toml", [("PY9", 1, 1)] * 10
+    with Publisher(to, "between") as publisher:
+        publisher.send(rows)
+
+    def flush_other_rows(publisher: Publisher) -> None:
+        publisher.send([*rows[:4], ("PY9", 2, 1)])
+        publisher.flush()
+        raise AssertionError("the fifth row is no trade")
+
+    with pytest.raises(PublishError), Publisher(to, "between", resume=True) as publisher:
+        flush_other_rows(publisher)

@@ -3,18 +3,20 @@
 from __future__ import annotations
 
 import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from functools import lru_cache
 from itertools import repeat
 from os import PathLike
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from ._native import Outbox
+from ._native import Outbox, PublishError
 
 if TYPE_CHECKING:
     import pandas
 
 _REQUIRED = ("symbol", "price", "qty")
 _OPTIONAL = ("side", "ref")
+_PARTS = _REQUIRED + _OPTIONAL
 
 
 class Ack(NamedTuple):
@@ -31,8 +33,8 @@ class Publisher:
     """One stream of trades to the exchange that `to`, a publisher.toml, names.
 
     With `resume`, send the stream's rows again from the first: those that the exchange has are compared
-    and skipped. Without it, all rows become new trades. Leaving a `with` block normally waits for every
-    acknowledgement.
+    and skipped. Without it, all rows become new trades. Leaving a `with` block waits for every
+    acknowledgement, unless an error ends it.
     """
 
     def __init__(self, to: str | PathLike[str], stream: str, *, resume: bool = False) -> None:
@@ -46,15 +48,20 @@ class Publisher:
     def send(self, rows: pandas.DataFrame | Iterable[Mapping[str, Any] | Sequence[Any]]) -> list[Ack]:
         """Queues all of `rows` or none, and returns the acknowledgements that have come since the last call.
 
-        A row has `symbol`, `price`, `qty` and optionally `side` and `ref`, by name or in that order. A float
-        that has more than 9 decimals is read at 15 significant digits, so 0.00031099999999999997 is
-        0.000311. A number that still has more is refused, never rounded.
+        A row has `symbol`, `price`, `qty` and optionally `side` and `ref`: by name, in any case, if it has
+        names, and otherwise in that order. A float that has more than 9 decimals is read at 15 significant
+        digits, so 0.00031099999999999997 is 0.000311. A number that still has more is refused, never rounded.
+        So is a float32 that shows one number and equals another.
         """
-        fields = _columns(rows) if hasattr(rows, "columns") else map(_fields, rows)
+        fields = _columns(rows) if hasattr(rows, "columns") else _rows(rows)
         return [Ack(*ack) for ack in self._open.send(fields)]
 
     def flush(self) -> list[Ack]:
-        """Waits until every row is acknowledged, and returns the acknowledgements not yet returned."""
+        """Waits until every row is acknowledged, and returns the acknowledgements not yet returned.
+
+        While a resumed stream is being given its published rows, those are compared at rows 1, 2, 4, 8… and
+        at the last. A flush among them confirms the rows only as far as they have been compared.
+        """
         return [Ack(*ack) for ack in self._open.flush()]
 
     def close(self) -> None:
@@ -73,11 +80,15 @@ class Publisher:
     def __enter__(self) -> Publisher:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind is None:
-            self.close()
-        else:
-            self._abandon()
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        is_success = isinstance(error, SystemExit) and error.code in (None, 0)
+        if error is None or is_success or isinstance(error, GeneratorExit):
+            return self.close()
+        was_open = self._outbox is not None
+        self._abandon()
+        # The error may be caught, or be a framework's way to exit with 0.
+        if was_open and not isinstance(error, PublishError) and (rows := self._open.unacknowledged()):
+            warnings.warn(f"{rows} rows may not have become trades; resume the stream", RuntimeWarning, 2)
 
     def __del__(self) -> None:
         # A script that forgets to close must not lose the rows that are still on their way.
@@ -86,36 +97,75 @@ class Publisher:
             self.close()
 
 
-def _fields(row: Any) -> tuple[Any, ...]:
-    named = row._asdict() if hasattr(row, "_asdict") else row
-    if isinstance(named, Mapping):
-        _require(named)
-        return tuple(map(named.get, _REQUIRED + _OPTIONAL))
-    if isinstance(row, str | bytes) or not len(_REQUIRED) <= len(row) <= len(_REQUIRED + _OPTIONAL):
-        raise ValueError(f"a row is (symbol, price, qty[, side[, ref]]), not {row!r}; send takes many rows")
-    return (*row, None, None)[:5]
+def _rows(rows: Iterable[Any]) -> Iterator[tuple[Any, ...]]:
+    known, keys = None, _PARTS
+    for row in rows:
+        names = _names(row)
+        if names is None:
+            if isinstance(row, str | bytes | Set) or not len(_REQUIRED) <= len(row) <= len(_PARTS):
+                raise ValueError(
+                    f"a row is (symbol, price, qty[, side[, ref]]), not {row!r}; send takes many rows"
+                )
+            yield (*row, None, None)[:5]
+            continue
+        if names != known:
+            known, keys = names, _find(names)
+            # `itertuples` adds the index by itself.
+            _warn_of([name for name in names if name not in keys and name != "Index"])
+        named = row._asdict() if hasattr(row, "_asdict") else row
+        symbol, price, qty, *rest = (None if key is None else named[key] for key in keys)
+        # A frame's row has NaN for a missing value.
+        yield (symbol, price, qty, *(None if isinstance(it, float) and it != it else it for it in rest))
+
+
+def _names(row: Any) -> tuple[Any, ...] | None:
+    """The names of a row's fields, unless it has only their positions."""
+    if type(row) in (tuple, list):
+        return None
+    if hasattr(row, "_asdict"):
+        return tuple(row._asdict())
+    if hasattr(row, "keys"):
+        names = tuple(row.keys())
+        return None if names == tuple(range(len(names))) and not isinstance(row, Mapping) else names
+    fields: tuple[str, ...] | None = getattr(getattr(row, "dtype", None), "names", None)
+    return None if fields and fields == tuple(f"f{at}" for at in range(len(fields))) else fields
 
 
 def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
-    _require(frame.columns)
-    if ignored := [name for name in frame.columns if name not in _REQUIRED + _OPTIONAL]:
-        warnings.warn(f"ignoring the columns {ignored}", stacklevel=3)
+    keys = _find(tuple(frame.columns))
+    _warn_of([name for name in frame.columns if name not in keys])
 
-    def values(name: str) -> Iterable[Any]:
-        if name not in frame.columns:
+    def values(name: Any) -> Iterable[Any]:
+        if name is None:
             return repeat(None, len(frame))
         column = frame[name]
-        # A narrow float is its own shortest digits, and not those of the wide one that equals it.
+        # A narrow float stays one, since widening it would hide its shortest digits.
         is_narrow = column.dtype.kind == "f" and column.dtype.itemsize < 8
-        plain = column.to_numpy(f"f{column.dtype.itemsize}").astype(str) if is_narrow else column
-        listed: list[Any] = plain.tolist()
+        listed = list(column.to_numpy(f"f{column.dtype.itemsize}")) if is_narrow else column.tolist()
         for gap in column.isna().to_numpy().nonzero()[0]:
             listed[gap] = None
         return listed
 
-    return zip(*map(values, _REQUIRED + _OPTIONAL), strict=True)
+    return zip(*map(values, keys), strict=True)
 
 
-def _require(names: Any) -> None:
-    if missing := [name for name in _REQUIRED if name not in names]:
+@lru_cache(maxsize=64)
+def _find(names: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Each part's name among `names`, or None."""
+
+    def find(part: str) -> Any:
+        alike = [name for name in names if isinstance(name, str) and name.strip().lower() == part]
+        found = [name for name in alike if name == part] or alike
+        if len(found) > 1:
+            raise ValueError(f"{part} is named twice, as {found}; drop one")
+        return next(iter(found), None)
+
+    keys = tuple(map(find, _PARTS))
+    if missing := [part for part, key in zip(_REQUIRED, keys, strict=False) if key is None]:
         raise ValueError(f"{' and '.join(missing)} missing among {list(names)}; rename or add the columns")
+    return keys
+
+
+def _warn_of(ignored: list[Any]) -> None:
+    if ignored:
+        warnings.warn(f"ignoring the columns {ignored}", stacklevel=4)
