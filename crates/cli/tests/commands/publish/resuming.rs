@@ -11,7 +11,7 @@ use tickproof_core::{Price, Qty, Side, Submission};
 use tickproof_publisher::{Publisher, PublisherFile, Start, TradeBatch};
 
 use super::check_feed;
-use crate::support::{Ledger, Network, Run, command, wait_until};
+use crate::support::{Ledger, Network, Run, command, preload, wait_until};
 
 fn publish(network: &Network, args: &[&str]) -> Run {
     network.run(&[&["publish", "--to", "publisher.toml"], args].concat())
@@ -213,4 +213,22 @@ fn a_run_whose_acknowledgements_are_no_longer_kept_is_told_how_to_go_on() {
     assert!(resume("acks").ends_with(1).stderr().contains("leave out --acks"));
     let acks = resume("/dev/stdout").succeeds().events();
     assert!(acks.iter().map(|ack| ack["row"].as_u64().unwrap()).eq(3..=2051));
+}
+
+/// Otherwise a power cut could bring the old lines back, to pass for those of the new rows.
+#[test]
+fn nothing_is_published_until_the_emptying_of_acks_is_on_the_disk() {
+    let network = Network::start(0);
+    let ledger = Ledger::new(network.dir(), 1);
+    ledger.publish(&["trades.csv"]).succeeds();
+    let failing = r#"
+        unsafe extern "C" { safe fn close(fd: i32) -> i32; }
+        #[unsafe(no_mangle)] extern "C" fn fsync(_: i32) -> i32 { close(-1) }
+        #[unsafe(no_mangle)] extern "C" fn fdatasync(_: i32) -> i32 { close(-1) }
+    "#;
+    let mut unsynced =
+        command(network.dir(), &["publish", "--to", "publisher.toml", "--acks", "acks.jsonl", "trades.csv"]);
+    Run::start(unsynced.env("LD_PRELOAD", preload(network.dir(), "failing", failing))).ends_with(1);
+    ledger.publish(&["trades.csv"]).succeeds();
+    assert_eq!(seqs(&network, "acks.jsonl"), [2]);
 }

@@ -1,0 +1,11 @@
+# Totals rows were signed
+
+An independent model tester of publishing found it. With `--symbol`, in a report with subtotals, or below one trade, a total became a trade.
+
+**Cause.** Only the symbol was looked at, for four exact words, and only against the sum of all rows.
+
+**Fix.** A row with no side is refused if any field is labelled like a total, no trade had that label, and it sums all rows or the last symbol's. `Subtotal`, `Grand Total` and `TIN Total` need no sum. No rule is exact, so `--no-totals` overrides it.
+
+**Test.** `trade_file::tests::a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not`.
+
+**Cost.** A look at each row's text fields.
