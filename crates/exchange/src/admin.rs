@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tickproof_core::codec::Encoded;
@@ -23,6 +23,21 @@ use crate::vault::WrappedKey;
 
 /// A node this many seconds behind the time is not ready, since what it serves would be stale.
 const BEHIND_S: u64 = 2;
+
+/// How long the members have to report that they are not in doubt.
+const REPORT_TIME: Duration = Duration::from_secs(1);
+
+/// Begins a refusal of a new key that may pass, as when the relays have been heard.
+pub(crate) const NOT_YET: &str = "the key cannot be changed yet";
+
+/// What a new key is to do about signed history that a relay has shown, and that the exchange cannot take back.
+#[derive(PartialEq, Eq)]
+enum OtherHistory {
+    /// The key is refused.
+    Keep,
+    /// The feed goes on without it. Its trades are lost, and its epochs have two heads.
+    GiveUp,
+}
 
 /// Orders that change something are for the leader, and are answered by the [`NodeStatus`] after them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,6 +70,8 @@ pub(crate) enum Order {
     CopyHead(Epoch),
     /// Answered by the node's [`Inventory`].
     Inventory,
+    /// As `Rotate`, with [`OtherHistory::GiveUp`].
+    RotateGivingUp(WrappedKey),
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -123,14 +140,15 @@ impl NodeStatus {
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
         let fork = shared.ledger.lock().fork.clone().map(|(_, reason)| reason);
         let recorded = shared.ledger.lock().recorded;
-        let waiting =
-            consensus.waiting().or(fork).or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
+        let waiting = consensus.waiting().or(fork).or(shared.agreement.doubt.reason());
+        let waiting = waiting.or(shared.agreement.complaint(recorded)).or(obstacle).or(behind);
         let Members { addresses: members, voters, .. } = consensus.members().borrow().clone();
         // Read first: a node that serves has counted its missing files.
         let serving = shared.outlet.is_serving();
         let (next_epoch, missing_files) = (shared.outlet.signed().borrow().0, shared.outlet.missing_files());
         let (term, log_bytes) = (consensus.elections(), consensus.log_bytes() as u64);
         let settled = consensus.is_settled();
+        let shown_serial = shared.shown.lock().values().map(|head| head.serial).max().unwrap_or(0);
         let ledger = shared.ledger.lock();
         let key_serial = ledger.delegation.map_or(0, |key| key.serial);
         Self {
@@ -144,7 +162,7 @@ impl NodeStatus {
             log_bytes,
             missing_files,
             key_serial,
-            unused_key_serial: key_serial.max(shared.shown_serial.load(Ordering::Relaxed)) + 1,
+            unused_key_serial: key_serial.max(shown_serial) + 1,
             key_last_epoch: ledger.delegation.map_or(0, |key| key.last.0),
             members,
             voters,
@@ -162,11 +180,8 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::Status => {}
         Order::AddPublisher { name, id } => commit(shared, Command::AddPublisher { name, id }).await?,
         Order::RevokePublisher { name } => commit(shared, Command::RevokePublisher { name }).await?,
-        Order::Rotate(key) => {
-            // Once committed, a key that does not open or verify would stop every node.
-            Keyring::new(shared.feed, 0).admit(key.signer(&shared.vault_key)?.delegation())?;
-            commit(shared, Command::Rotate(key)).await?;
-        }
+        Order::Rotate(key) => rotate(shared, key, OtherHistory::Keep).await?,
+        Order::RotateGivingUp(key) => rotate(shared, key, OtherHistory::GiveUp).await?,
         Order::AdmitMember { old, new, member } => {
             ensure!(old != new && !shared.ledger.lock().is_retired(new), "exchange-{new} cannot join again");
             shared.consensus.admit_member(old, new, member).await?;
@@ -188,6 +203,28 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
     }
     Ok(Answer::Status(NodeStatus::of(shared).into()))
+}
+
+/// Heads under an earlier key are ignored, so a new key gives up whatever has not been taken back from the relays.
+async fn rotate(shared: &Shared, key: WrappedKey, other: OtherHistory) -> Result<()> {
+    // Once committed, a key that does not open or verify would stop every node.
+    let delegation = *key.signer(&shared.vault_key)?.delegation();
+    Keyring::new(shared.feed, 0).admit(&delegation)?;
+    if shared.ledger.lock().key.as_ref() == Some(&key) {
+        return Ok(());
+    }
+    let fork = shared.ledger.lock().fork.clone();
+    if other == OtherHistory::Keep || (fork.is_none() && !shared.is_withheld.load(Ordering::SeqCst)) {
+        fork.map_or(Ok(()), |(_, reason)| Err(anyhow!("the key was not changed, since {reason}")))?;
+        let is_sound = timeout(REPORT_TIME, shared.agreement.doubt.sound_majority()).await.is_ok();
+        if !is_sound || !shared.agreement.is_current() {
+            let reason = NodeStatus::of(shared).waiting;
+            bail!("{NOT_YET}: {}", reason.as_deref().unwrap_or("most members are not in touch"));
+        }
+    }
+    let unused = NodeStatus::of(shared).unused_key_serial;
+    ensure!(delegation.serial >= unused, "{NOT_YET}: serial {} has been used", delegation.serial);
+    commit(shared, Command::Rotate(key)).await
 }
 
 /// Waits until the open page is signed, unless the feed stands still. Files hold only whole pages, so a restore that

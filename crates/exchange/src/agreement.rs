@@ -16,6 +16,7 @@ use tickproof_publisher::link::Outgoing;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::doubt::Doubt;
 use crate::member::{Members, NodeId};
 use crate::peer::{Dialer, Peer, Service};
 
@@ -41,6 +42,9 @@ struct Heads {
 }
 
 impl Heads {
+    /// What a member in doubt reports: no heads, since a place that no log reaches.
+    const IN_DOUBT: Self = Self { since: u64::MAX, first: 0, digests: VecDeque::new() };
+
     fn end(&self) -> u64 {
         self.first + self.digests.len() as u64
     }
@@ -101,12 +105,13 @@ pub(crate) struct Agreement {
     changed: Notify,
     caught_up: AtomicBool,
     current: AtomicBool,
+    pub(crate) doubt: Doubt,
 }
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
         let (own, others, changed, caught_up, current) = Default::default();
-        Self { id, members, own, others, changed, caught_up, current }
+        Self { id, doubt: Doubt::new(id, members.clone()), members, own, others, changed, caught_up, current }
     }
 
     /// Tells the members that this node has started afresh at index `since` of the log, from the head before `end`.
@@ -140,12 +145,12 @@ impl Agreement {
     /// Whether this node's log is known not to be an old copy that all members share. Until then, members who agree
     /// may all be replaying what was once signed otherwise, so it records nothing as leader.
     pub(crate) fn is_current(&self) -> bool {
-        self.current.load(Ordering::SeqCst)
+        self.current.load(Ordering::SeqCst) && !self.doubt.blocks()
     }
 
-    /// The relays have been heard, by this node as leader.
-    pub(crate) fn declare_current(&self) {
-        self.current.store(true, Ordering::SeqCst);
+    /// The relays have been heard by this node as leader, or have to be.
+    pub(crate) fn set_current(&self, is_current: bool) {
+        self.current.store(is_current, Ordering::SeqCst);
     }
 
     /// All that was logged before this node started has been applied.
@@ -155,15 +160,16 @@ impl Agreement {
 
     /// The log has recorded a head. Only a current leader does that, so a record since this start makes all current.
     pub(crate) fn note_record(&self) {
-        if self.caught_up.load(Ordering::SeqCst) {
-            self.declare_current();
+        self.doubt.note_taking_back(0);
+        if self.caught_up.load(Ordering::SeqCst) && !self.doubt.blocks() {
+            self.set_current(true);
         }
     }
 
     /// The newest head past `recorded` that a majority of each set of voters has built. This node need not be one.
     pub(crate) fn agreed(&self, recorded: Recorded) -> Option<Recorded> {
         let (members, own, others) = (self.members.borrow(), self.own.borrow(), self.others.lock());
-        let all = others.iter().chain([(&self.id, &*own)]);
+        let all = others.iter().chain((!self.doubt.is_own()).then_some((&self.id, &*own)));
         let built: BTreeMap<_, _> = all.filter(|(_, heads)| recorded.leads_to(heads)).collect();
         let newest_of = |heads: &&Heads| {
             let is_agreed = |epoch: &u64| {
@@ -193,6 +199,7 @@ impl Agreement {
         let (mut own, mut known) = (self.own.subscribe(), Heads::default());
         loop {
             let news = own.borrow_and_update().news_for(&known);
+            let news = if self.doubt.is_own() { Heads::IN_DOUBT } else { news };
             outgoing.send(&news).await?;
             known.merge(news);
             timeout(REPORT_EVERY, own.changed()).await.ok();
@@ -215,7 +222,8 @@ impl Agreement {
         // It may have restarted, with another build.
         self.others.lock().remove(&peer.id);
         loop {
-            let news = timeout(SILENCE, link.incoming.receive()).await??;
+            let news: Heads = timeout(SILENCE, link.incoming.receive()).await??;
+            self.doubt.note_report(peer.id, Some(news.since).filter(|since| *since != Heads::IN_DOUBT.since));
             self.others.lock().entry(peer.id).or_default().merge(news);
             self.changed.notify_one();
         }

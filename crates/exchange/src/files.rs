@@ -105,6 +105,9 @@ pub(crate) struct OperatorFile {
     pub(crate) root_key: Secret,
     pub(crate) vault_key: Secret,
     pub(crate) retention_s: Option<u64>,
+    /// The highest that any signing key has been given, as far as this file knows.
+    #[serde(default)]
+    pub(crate) key_serial: u32,
     pub(crate) authority: Authority,
     pub(crate) feed: Feed,
     pub(crate) members: BTreeMap<NodeId, Member>,

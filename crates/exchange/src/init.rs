@@ -71,6 +71,7 @@ pub fn init_with_history(
         root_key,
         vault_key: Secret::random(),
         retention_s: topology.retention_s,
+        key_serial: 1,
         authority: Authority::generate()?,
         feed,
         members: (0..).zip(topology.exchange.iter().map(|node| node.member())).collect(),
@@ -90,7 +91,7 @@ pub fn init_with_history(
         .map(|(id, addresses)| operator.write_node(dir, id, addresses, feed_file.clone()));
     let nodes = nodes.collect::<Result<Vec<_>>>()?;
 
-    let key = operator.new_signing_key(1, Epoch(0), DEFAULT_KEY_LIFE);
+    let key = operator.new_signing_key(1, Epoch(0), now_ns, DEFAULT_KEY_LIFE);
     let forest_dir = nodes[0].data_dir.join(FOREST_DIR);
     let mut forest = Forest::create(&forest_dir, feed, Retention::FOR_EVER)?;
     write_history(&feed, &mut forest, &key.signer(&operator.vault_key)?)?;
@@ -128,9 +129,15 @@ pub fn init_with_history(
 }
 
 impl OperatorFile {
-    /// Makes a key that may sign from epoch `first` until `life` from now.
-    pub(crate) fn new_signing_key(&self, serial: u32, first: Epoch, life: Duration) -> WrappedKey {
-        let until_ns = RealHost.wall_ns().saturating_add(life.as_nanos().try_into().unwrap_or(u64::MAX));
+    /// Makes a key that may sign from epoch `first` until `life` after `now_ns`.
+    pub(crate) fn new_signing_key(
+        &self,
+        serial: u32,
+        first: Epoch,
+        now_ns: u64,
+        life: Duration,
+    ) -> WrappedKey {
+        let until_ns = now_ns.saturating_add(life.as_nanos().try_into().unwrap_or(u64::MAX));
         let last = self.feed.epoch_at(until_ns).unwrap_or_default().max(first);
         let secret = Secret::random();
         let delegation = RootKey::new(&self.root_key.0).delegate(

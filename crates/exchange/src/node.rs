@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use crate::admin::NodeStatus;
 use crate::agreement::Agreement;
 use crate::clock::Clock;
-use crate::consensus::{Consensus, Folder};
+use crate::consensus::{Consensus, Folder, Mark};
 use crate::files::NodeFile;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
@@ -29,7 +29,7 @@ use crate::peer::Dialer;
 use crate::replica::Replica;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
-use crate::{gaps, history, metrics, nonce_roots, sequencer, server, warnings};
+use crate::{clearance, gaps, history, metrics, nonce_roots, sequencer, server, warnings};
 
 /// How a node is started.
 pub struct Options {
@@ -77,7 +77,12 @@ impl Node {
         let folder = Folder::open(data_dir, &feed.id.0, options.host.clone())?;
 
         let halt = Halt::default();
-        let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
+        let consensus = Consensus::open(id, folder.clone(), dialer.clone(), halt.clone())?;
+        let (mark, agreement) = (Mark(folder), Agreement::new(id, consensus.members()));
+        if options.vouch || consensus.has_lost_something() {
+            mark.set()?;
+        }
+        mark.is_set()?.then(|| agreement.doubt.note_mark());
         let (outlet, roots) = Outlet::start(&file, caps.feed)?;
         let shared = Arc::new(Shared {
             id,
@@ -85,7 +90,7 @@ impl Node {
             vault_key: file.vault_key.clone(),
             retention_s: file.retention_s,
             clock: Clock::new(dialer.clone(), consensus.members()),
-            agreement: Agreement::new(id, consensus.members()).into(),
+            agreement: agreement.into(),
             dialer,
             consensus,
             ledger: Arc::default(),
@@ -94,7 +99,8 @@ impl Node {
             door: watch::Sender::new(Err("starting".into())),
             upstreams: file.own_relays(),
             cold_start: Mutex::new(history::HEARING.into()),
-            shown_serial: Default::default(),
+            shown: Mutex::default(),
+            is_withheld: Default::default(),
             warnings: Mutex::default(),
             seats: Default::default(),
         });
@@ -127,7 +133,8 @@ impl Node {
             node.consensus.run(replica, &seeds, options.vouch, || node.clock.now().is_some()).await
         }));
 
-        let mut work = JoinSet::new();
+        let (mut work, node) = (JoinSet::new(), shared.clone());
+        work.spawn(halt.clone().on_error(async move { clearance::run(&node, mark).await }));
         let (data_dir, retention) = (data_dir.clone(), file.retention_s.map(Duration::from_secs));
         let (node, feed_listen) =
             (shared.clone(), addresses.feed_listen.as_ref().unwrap_or(&addresses.feed).clone());

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tickproof_core::{Epoch, Feed, FeedFile, RootKey};
+use tickproof_core::{Feed, FeedFile, RootKey};
 use tickproof_publisher::tls::{Caller, Identity};
 
 use crate::admin::Order;
@@ -71,20 +70,16 @@ impl Operator {
         self.tell_leader(&Order::RevokePublisher { name: name.into() }).await.map(drop)
     }
 
-    /// Switches all nodes, between two epochs, to a new signing key that lasts for `life`. Returns its serial.
-    pub async fn rotate_key(&self, life: Duration) -> Result<u32> {
-        let (_, status) = self.wait_for_leader().await?;
-        let key = self.file.new_signing_key(status.unused_key_serial, Epoch(status.next_epoch), life);
-        Ok(self.tell_leader(&Order::Rotate(key)).await?.key_serial)
-    }
-
-    /// Makes `feed.toml` refuse every signing key below `serial`.
-    pub fn retire_keys_below(&self, serial: u32) -> Result<()> {
-        self.edit_feed_file(|feed| feed.lowest_serial = serial)
-    }
-
     pub(crate) fn dir(&self) -> PathBuf {
         self.path.with_file_name("")
+    }
+
+    /// Changes `operator.toml` as it is now, which other commands may have changed since it was loaded.
+    pub(crate) fn edit_operator_file<T>(&self, edit: impl FnOnce(&mut OperatorFile) -> T) -> Result<T> {
+        let lock = FolderLock::take(&self.dir())?;
+        let mut file = files::read_toml(&self.path)?;
+        let outcome = edit(&mut file);
+        lock.replace_secret(&self.path, &file).map(|()| outcome)
     }
 
     /// The `feed.toml` beside `operator.toml`.

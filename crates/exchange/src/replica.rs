@@ -200,6 +200,7 @@ impl Replica {
         checkpoint: Option<Bytes>,
         epochs: &[Bytes],
     ) -> Result<Outcome> {
+        self.agreement.doubt.note_taking_back(index);
         let checkpoint = checkpoint.as_deref().map(Checkpoint::from_bytes).transpose()?;
         let epochs = epochs.iter().map(|epoch| SignedEpoch::from_bytes(epoch).map(Arc::new));
         let view = self
@@ -272,6 +273,7 @@ impl Replica {
         let view = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new() }).await?;
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
+        self.agreement.doubt.note_taking_back(0);
         self.signer = Some(Arc::new(signer));
         *self.ledger.lock() = ledger;
         self.choose_format();

@@ -1,5 +1,5 @@
 //! Makes a node's data from a backup. What was signed after that is taken back from relays when the restored nodes start
-//! (`history`).
+//! (`doubt`).
 
 use std::fs;
 use std::path::Path;

@@ -1,7 +1,7 @@
 //! What a node's tasks share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tickproof_core::{Feed, Nonce};
@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, watch};
 use crate::agreement::Agreement;
 use crate::clock::Clock;
 use crate::consensus::Consensus;
+use crate::hearing::Shown;
 use crate::ledger::Ledger;
 use crate::listings::Listings;
 use crate::member::NodeId;
@@ -37,8 +38,10 @@ pub(crate) struct Shared {
     pub(crate) upstreams: Vec<String>,
     /// What a leader that started from cold is waiting for, until it is current.
     pub(crate) cold_start: Mutex<String>,
-    /// The latest key under which a relay has shown a head, which a restored log may lack.
-    pub(crate) shown_serial: AtomicU32,
+    /// The newest head that each relay has shown. One that leaves the list, or is erased, cannot take it back.
+    pub(crate) shown: Mutex<Shown>,
+    /// Whether this node leads, and has asked in vain for the history behind one of those.
+    pub(crate) is_withheld: AtomicBool,
     /// What will stop the node unless the operator acts.
     pub(crate) warnings: Mutex<Vec<String>>,
     pub(crate) seats: Seats,

@@ -11,11 +11,12 @@ use tickproof_core::{Epoch, Feed, MS, NEVER, Nanos, Rejection, SECOND};
 use tickproof_dial::Acking;
 use tickproof_forest::PAGE_EPOCHS;
 use tickproof_protocol::RelayList;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::pace::now;
+use crate::wire::web::{self, Socket};
 use crate::wire::{self, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
 
 /// The longest checkpoint or file: a page of the longest epochs.
@@ -39,7 +40,7 @@ pub(crate) struct Source {
 struct State {
     calls: usize,
     failed_at: Nanos,
-    idle: Vec<(Nanos, TcpStream)>,
+    idle: Vec<(Nanos, Socket)>,
 }
 
 /// Counts a call for as long as it lasts.
@@ -115,7 +116,7 @@ impl Source {
     pub async fn talk<T>(
         &self,
         node: &Node,
-        talk: impl AsyncFnOnce(&mut TcpStream) -> Result<T, CallError>,
+        talk: impl AsyncFnOnce(&mut Socket) -> Result<T, CallError>,
     ) -> Result<T, CallError> {
         let (idle, _calling) = {
             let state = &mut *self.state.lock();
@@ -124,32 +125,41 @@ impl Source {
             (state.idle.pop(), Calling(self))
         };
         let talking = async {
-            let mut socket = if let Some((_, socket)) = idle {
-                socket
-            } else {
-                node.connect(&self.address, false).await?
-            };
+            let mut socket = if let Some((_, socket)) = idle { socket } else { self.connect(node).await? };
             let outcome = talk(&mut socket).await?;
             self.state.lock().idle.push((now(), socket));
             Ok(outcome)
         };
         talking.await.inspect_err(|_| self.shun())
     }
+
+    /// A spare source is a listed relay, which may be behind a web server.
+    async fn connect(&self, node: &Node) -> Result<Socket, CallError> {
+        let direct = async { node.connect(&self.address, false).await.map(Socket::Left) };
+        if self.spare {
+            web::either_way(direct, web::connect(&self.address, &node.feed)).await
+        } else {
+            direct.await
+        }
+    }
 }
 
-async fn ask(socket: &mut TcpStream, request: &Request) -> Result<Reply, CallError> {
+pub(crate) async fn ask(socket: &mut Socket, request: &Request) -> Result<Reply, CallError> {
     let limit = match request {
         Request::File(_) | Request::Checkpoint => MAX_DATA_BYTES,
         Request::Epochs(_) => MAX_EPOCH_BYTES,
         _ => 2 * wire::MAX_LIST_BYTES,
     };
     wire::write_frame(socket, &request.frame()).await?;
-    wire::read_reply(&mut Acking(socket), limit).await
+    match socket {
+        Socket::Left(socket) => wire::read_reply(&mut Acking(socket), limit).await,
+        Socket::Right(socket) => wire::read_reply(socket, limit).await,
+    }
 }
 
 /// Calls for the epochs of `range`, and hands each to `take` unchecked. Says whether the node had them all.
 pub async fn read_epochs(
-    socket: &mut TcpStream,
+    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     range: Range<Epoch>,
     mut take: impl FnMut(Epoch, bytes::Bytes),
 ) -> Result<bool, CallError> {
@@ -164,8 +174,8 @@ pub async fn read_epochs(
     Ok(true)
 }
 
-async fn as_stranger(feed: &Feed, address: &str) -> Result<TcpStream, CallError> {
-    wire::connect(address, (feed.id, 0), false, None).await
+async fn as_stranger(feed: &Feed, address: &str) -> Result<Socket, CallError> {
+    wire::connect(address, (feed.id, 0), false, None).await.map(Socket::Left)
 }
 
 /// Asks the exchange node or relay at `address` about itself. Nothing in the answer is checked.
@@ -178,28 +188,12 @@ pub async fn offer_relays(feed: &Feed, address: &str, list: &RelayList) -> Resul
     report(&mut as_stranger(feed, address).await?, &Request::Relays(list.clone())).await
 }
 
-/// The newest checkpoint of the node at `address`, if it has one, still packed.
-pub async fn packed_checkpoint(feed: &Feed, address: &str) -> Result<Option<bytes::Bytes>, CallError> {
-    let socket = &mut as_stranger(feed, address).await?;
-    Ok(if let Reply::Data(packed) = ask(socket, &Request::Checkpoint).await? { Some(packed) } else { None })
-}
-
-/// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack).
-pub async fn packed_epochs(
-    feed: &Feed,
-    address: &str,
-    range: Range<Epoch>,
-) -> Result<Vec<bytes::Bytes>, CallError> {
-    let (mut socket, mut epochs) = (as_stranger(feed, address).await?, Vec::new());
-    read_epochs(&mut socket, range, |_, packed| epochs.push(packed)).await.map(|_| epochs)
-}
-
 /// Unpacks and reads a checkpoint that a node has sent, if it is no longer than `limit`. Nothing is checked.
 pub fn decode<T: Encoded>(packed: &[u8], limit: usize) -> Result<T, Malformed> {
     T::from_bytes(&unpack(packed, limit)?)
 }
 
-pub(crate) async fn report(socket: &mut TcpStream, request: &Request) -> Result<Report, CallError> {
+pub(crate) async fn report(socket: &mut Socket, request: &Request) -> Result<Report, CallError> {
     match ask(socket, request).await? {
         Reply::Report(report) => Ok(*report),
         _ => Err(invalid("the answer is no report").into()),

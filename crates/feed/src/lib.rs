@@ -18,16 +18,17 @@ mod scrub;
 pub mod sender;
 mod serve;
 mod server;
+mod visit;
 pub mod wire;
 
-pub use caller::{
-    MAX_DATA_BYTES, decode, inspect, offer_relays, packed_checkpoint, packed_epochs, read_epochs,
-};
+pub use caller::{MAX_DATA_BYTES, decode, inspect, offer_relays, read_epochs};
 pub use fill::Filler;
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;
 pub use nonces::{Busy, Proofs};
 pub use roster::RELAYS_FILE;
+pub use serve::Arrival;
 pub use server::Server;
+pub use visit::Visit;
 pub use wire::credentials::{Credentials, CredentialsError, Holder};
 pub use wire::{CallError, Fork, PREFIX, Report};

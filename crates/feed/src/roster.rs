@@ -55,9 +55,9 @@ impl Roster {
         self.signed.borrow().as_ref().map_or(0, |list| list.serial)
     }
 
-    /// Where the listed relays serve the feed.
+    /// The relays, as they are listed.
     pub fn relays(&self) -> Vec<String> {
-        self.read(|relays| relays.iter().map(|relay| endpoint(relay).to_owned()).collect())
+        self.read(<[String]>::to_vec)
     }
 
     /// Where `address` stands on the list.

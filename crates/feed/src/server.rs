@@ -115,7 +115,7 @@ impl Server {
         Filler::start(self.node.clone(), self.history.handle(), members.chain(relays).collect(), || {})
     }
 
-    /// Where the relays on the newest list serve the feed.
+    /// The relays on the newest list.
     pub fn relays(&self) -> Vec<String> {
         self.node.roster.relays()
     }

@@ -4,6 +4,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
+use tickproof_feed::wire::UPGRADE;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
 use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
@@ -31,6 +32,7 @@ pub struct WebSocket {
     request: Vec<u8>,
     /// There once the request has been answered.
     protocol: Option<WebSocketContext>,
+    is_feed: bool,
 }
 
 /// Stands in for the socket.
@@ -71,6 +73,11 @@ impl WebSocket {
         self.protocol.as_ref().is_some_and(WebSocketContext::can_write)
     }
 
+    /// Whether the request was for the feed's protocol instead, and has been granted.
+    pub fn is_feed(&self) -> bool {
+        self.is_feed
+    }
+
     /// Appends the last frame, unless one has been sent. Why the relay closes is said in the stream before.
     pub fn close(&mut self, out: &mut Vec<u8>) {
         self.close_with(CloseCode::Normal, "", out);
@@ -93,6 +100,14 @@ impl WebSocket {
         let Some((length, request)) = Request::try_parse(allowed).map_err(invalid)? else {
             return if allowed.len() < MAX_HANDSHAKE_BYTES { Ok(None) } else { Err(invalid("long request")) };
         };
+        if request.headers().get("upgrade").is_some_and(|protocol| protocol == UPGRADE) {
+            self.is_feed = true;
+            write!(
+                out,
+                "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n"
+            )?;
+            return Ok(None);
+        }
         write_response(out, &create_response(&request).map_err(invalid)?).map_err(invalid)?;
         let config = WebSocketConfig::default()
             .read_buffer_size(READ_BYTES)

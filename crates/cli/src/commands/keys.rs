@@ -28,17 +28,25 @@ enum Action {
         /// Also make the feed.toml beside operator.toml refuse all earlier keys, as after a leak
         #[arg(long)]
         retire: bool,
+        /// Go on although a relay has shown signed history that the exchange cannot take back. Its trades are lost
+        #[arg(long)]
+        give_up_other_history: bool,
     },
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
-    let Action::Rotate { operator, days, retire } = args.action;
-    let operator = Operator::load(operator)?;
-    let serial = operator.rotate_key(Duration::from_secs(days * DAY_S)).await?;
+    let Action::Rotate { operator, days, retire, give_up_other_history } = args.action;
+    let (operator, life) = (Operator::load(operator)?, Duration::from_secs(days * DAY_S));
+    let serial = if give_up_other_history {
+        operator.rotate_key_giving_up_other_history(life).await?
+    } else {
+        operator.rotate_key(life).await?
+    };
+    // Before anything is printed, since a closed output ends the command.
+    retire.then(|| operator.retire_keys_below(serial)).transpose()?;
     outln!("key {serial} signs from now on, for up to {days} days")?;
     if retire {
-        operator.retire_keys_below(serial)?;
         outln!("feed.toml now refuses earlier keys: hand it to relays and subscribers")?;
     }
     Ok(())

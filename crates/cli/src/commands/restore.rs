@@ -33,6 +33,8 @@ pub async fn run(Args { config, from }: Args) -> Result<()> {
         node.data_dir.display()
     );
     outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
-    outln!("Start the nodes while the relays run: they hold what was signed after the backup.")?;
+    outln!(
+        "Start the nodes. They wait for every listed relay, since relays hold what was signed after the backup."
+    )?;
     Ok(())
 }

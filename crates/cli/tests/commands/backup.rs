@@ -107,8 +107,10 @@ fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back()
 }
 
 #[test]
-fn status_reports_the_fork_of_an_exchange_that_was_restored_while_its_relay_was_down() {
-    let network = Network::start(1);
+fn status_reports_the_fork_of_an_exchange_that_was_restored_without_a_relay_that_returns() {
+    let network = Network::start(2);
+    network.kill(Node::Relay(1)).unwrap();
+    network.wipe(Node::Relay(1)).unwrap();
     backup(&network);
     let ledger = Ledger::new(network.dir(), 100);
     ledger.publish(&["trades.csv"]).succeeds();
@@ -116,8 +118,15 @@ fn status_reports_the_fork_of_an_exchange_that_was_restored_while_its_relay_was_
     network.pause(Node::Relay(0)).unwrap();
     lose_every_disk_and_restore(&network);
     start_exchange(&network);
+    network.restart(Node::Relay(1)).unwrap();
+    let (paused, advice) = (network.relay(0), format!("no answer from relay {},", network.relay(0)));
+    wait_until("status names the relay", || {
+        network.report()["members"].as_array().unwrap().iter().all(|it| it.to_string().contains(&advice))
+    });
+    network.operate(&["relays", "remove", &paused]).succeeds();
     network.run(&["publish", "--to", "publisher.toml", "trades.csv"]).succeeds();
     network.resume(Node::Relay(0)).unwrap();
+    network.operate(&["relays", "add", &paused]).succeeds();
     wait_until("status shows both heads, and why the exchange has halted", || {
         let mut status = network.run(&["status", "--operator", "operator.toml", "--quick"]);
         let (code, text) = (status.exit_code(), status.stdout());

@@ -18,6 +18,7 @@ mod outputs;
 mod publish;
 mod query;
 mod relay;
+mod restores;
 mod resume;
 mod routes;
 mod status;

@@ -81,7 +81,9 @@ impl Consensus {
         let requests = stream::unfold(incoming, move |mut incoming: Incoming| {
             let (log, is_welcome) = (log.clone(), is_welcome.clone());
             async move {
-                let request = unpacked(&incoming.receive::<Bytes>().await.ok()?)?;
+                let mut request = unpacked(&incoming.receive::<Bytes>().await.ok()?)?;
+                // A leader may have heard of a commit beyond its log, which a restored majority has lost since.
+                request.leader_commit.take_if(|commit| commit.leader_id != *request.vote.leader_id());
                 let has_room = request.entries.is_empty() || log.bytes() < 2 * MAX_LOG_BYTES;
                 (has_room && is_welcome()).then_some((request, incoming))
             }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::folder::{self, Folder};
 use super::local::Consensus;
 use super::log::Log;
+use super::mark::Mark;
 use super::snapshots::Snapshots;
 use super::types::{Entry, SnapshotMeta, Vote};
 use crate::command::Command;
@@ -56,6 +57,7 @@ impl LogCopy {
     pub(crate) async fn install(self, folder: Folder) -> Result<()> {
         let (snapshot, halt) = (self.meta.last_log_id, Halt::default());
         let last = self.entries.last().map(|entry| entry.log_id).or(snapshot).context("it has no history")?;
+        Mark(folder.clone()).set()?;
         Snapshots::open(folder.clone())?.save(self.meta, self.image)?;
         let mut log = Log::open(folder, snapshot, halt.clone())?;
         let write = async {

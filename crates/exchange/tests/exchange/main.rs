@@ -7,6 +7,7 @@ mod cluster;
 mod crowding;
 mod disks;
 mod distance;
+mod doubts;
 mod failover;
 mod gaps;
 mod machine;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tickproof_feed::wire::{MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame};
+use tickproof_feed::wire::{
+    Lack, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, pack, read_frame, write_frame,
+};
 use tickproof_feed::{Config, Credentials, Event, Follower, Limits, Server, inspect};
 use tickproof_forest::View;
 use tokio::io::{AsyncReadExt, copy};
@@ -94,6 +96,7 @@ pub fn relay_with_checkpoint(
                     Request::Hello(_) => continue,
                     Request::Report => &report,
                     Request::Checkpoint => &data,
+                    Request::File(_) => &Reply::Lacking(Lack::Missing).frame(),
                     _ => break,
                 };
                 write_frame(&mut caller, reply).await.ok();

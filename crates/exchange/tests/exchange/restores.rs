@@ -122,7 +122,10 @@ fn silence_only_delays_a_start_and_another_history_that_is_shown_later_halts_the
         cluster.kill(&ALL);
         start_all(&mut cluster);
     }
-    cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    let operator = cluster.operator();
+    let refusal = cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap_err();
+    assert!(refusal.to_string().contains("--give-up-other-history"), "{refusal}");
+    cluster.runtime.block_on(operator.rotate_key_giving_up_other_history(DEFAULT_KEY_LIFE)).unwrap();
     cluster.wait_until_all_serve();
 }
 
@@ -253,7 +256,12 @@ fn a_key_that_gives_a_history_up_is_later_than_any_that_a_relay_has_shown() {
     stalling_relay(&cluster, &listed[0], &hidden);
     start_all(&mut cluster);
     cluster.wait_until_any_says("whose log lacks it");
-    assert_eq!(cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap(), 3);
+    // The operator's file may be as old as the copies.
+    let path = cluster.dir.path().join("operator.toml");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("key_serial = 2", "")).unwrap();
+    let operator = cluster.operator();
+    let rotation = operator.rotate_key_giving_up_other_history(DEFAULT_KEY_LIFE);
+    assert_eq!(cluster.runtime.block_on(rotation).unwrap(), 3);
 }
 
 /// A false checkpoint may have unpacked to gigabytes, and the relay could keep those in memory by stalling on its epochs.

@@ -1,6 +1,7 @@
 //! Small models, of which every interleaving is explored. `floor` shows that there is one committed log, and `heads`,
-//! given that, that there is one signed history.
+//! given that, that there is one signed history. `doubt` shows that it stays one when a majority loses its logs.
 
+mod doubt;
 mod floor;
 mod heads;
 mod roles;

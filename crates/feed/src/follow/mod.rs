@@ -29,6 +29,7 @@ use crate::node::{Node, Standing};
 use crate::nonces::{Busy, Proofs};
 use crate::pace::now;
 use crate::receiver::Receiver;
+use crate::serve::Arrival;
 use crate::server::Server;
 use crate::wire::credentials::Credentials;
 use crate::wire::{KeyedHead, Parcel};
@@ -136,10 +137,9 @@ impl Follower {
         Ok(Self { progress, filler, server, _rebuilder: rebuilder })
     }
 
-    /// Serves a downstream relay's connection, which began with [`crate::PREFIX`]. `already_read` is all that has
-    /// been read from it.
-    pub fn adopt(&self, socket: std::net::TcpStream, already_read: Vec<u8>) {
-        self.server.door.admit(socket, already_read);
+    /// Serves the connection of a downstream relay or an exchange node.
+    pub fn adopt(&self, socket: std::net::TcpStream, arrival: Arrival) {
+        self.server.door.admit(socket, arrival);
     }
 
     /// Serves downstream relays on a listener of their own.

@@ -63,7 +63,8 @@ pub(super) async fn serve(
     socket: TcpStream,
 ) -> io::Result<()> {
     // What stays on this machine takes none of its line.
-    let is_own = caller.is_own() || socket.peer_addr()?.ip() == socket.local_addr()?.ip();
+    let is_here = !matches!(caller, Caller::Proxied) && socket.peer_addr()?.ip() == socket.local_addr()?.ip();
+    let is_own = caller.is_own() || is_here;
     let (class, (rank, share)) =
         (if is_own { Class::OwnHistory } else { Class::History }, gate.standing(caller));
     let mut call = Call { node, gate, class, rank, share, socket, pace: Yielding::new() };

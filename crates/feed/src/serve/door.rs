@@ -26,6 +26,15 @@ const OPENING: usize = 40;
 /// a second after it woke.
 const BACKLOG: i32 = 4096;
 
+/// How a connection has come to a node.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// It began with [`PREFIX`], and this is all that has been read from it.
+    Direct(Vec<u8>),
+    /// Its request for the [upgrade](wire::UPGRADE) has been granted.
+    Upgraded,
+}
+
 pub(crate) struct Door {
     node: Arc<Node>,
     gate: Arc<Gate>,
@@ -60,7 +69,7 @@ impl Door {
         tokio::spawn(async move {
             loop {
                 match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-                    Ok(socket) => door.admit(socket, Vec::new()),
+                    Ok(socket) => door.admit(socket, Arrival::Direct(Vec::new())),
                     Err(_) => sleep(ACCEPT_PAUSE).await,
                 }
             }
@@ -68,18 +77,21 @@ impl Door {
         Ok(())
     }
 
-    /// Serves a connection of which `early` has been read.
-    pub fn admit(self: &Arc<Self>, socket: std::net::TcpStream, early: Vec<u8>) {
+    pub fn admit(self: &Arc<Self>, socket: std::net::TcpStream, arrival: Arrival) {
         let (Ok(peer), door) = (socket.peer_addr(), self.clone()) else { return };
         let task = self.history.spawn(async move {
-            if let Err(error) = door.greet(socket, peer, early).await {
+            if let Err(error) = door.greet(socket, peer, arrival).await {
                 tracing::debug!(%peer, %error, "a feed connection failed");
             }
         });
         self.node.meters.refusals.add(self.waiting.add(peer.ip(), task.abort_handle()).into());
     }
 
-    async fn greet(&self, socket: std::net::TcpStream, peer: SocketAddr, early: Vec<u8>) -> io::Result<()> {
+    async fn greet(&self, socket: std::net::TcpStream, peer: SocketAddr, arrival: Arrival) -> io::Result<()> {
+        let (is_proxied, early) = match arrival {
+            Arrival::Direct(early) => (false, early),
+            Arrival::Upgraded => (true, Vec::new()),
+        };
         socket.set_nonblocking(true)?;
         let (mut socket, mut early) = (TcpStream::from_std(socket)?, Cursor::new(early));
         if !tickproof_dial::suit_far_line(&socket) {
@@ -93,7 +105,13 @@ impl Door {
             Ok(hello) => hello,
             Err(refusal) => return wire::write_frame(&mut socket, &Reply::Refused(refusal).frame()).await,
         };
-        let caller = if hello.certified {
+        let caller = if is_proxied {
+            // Only calls are owed to the exchange. Whoever shields a relay with a web server offers no live feed.
+            if hello.link || hello.certified {
+                return Err(invalid("only a stranger's calls are served through a web server"));
+            }
+            Caller::Proxied
+        } else if hello.certified {
             let challenge = Digest(rand::random());
             wire::write_frame(&mut socket, &Reply::Challenge(challenge).frame()).await?;
             let Request::Answer(answer) = read_request(&mut socket).await? else {

@@ -47,6 +47,8 @@ pub(super) enum Caller {
     Kin,
     Certified(Certificate),
     Stranger,
+    /// A stranger that has come through a web server, whose address says nothing about it.
+    Proxied,
 }
 
 impl Caller {
@@ -127,7 +129,7 @@ impl Gate {
         match caller {
             Caller::Kin => Some((Rank::Home, self.kin.clone())),
             Caller::Certified(certificate) => certified(certificate),
-            Caller::Stranger => None,
+            Caller::Stranger | Caller::Proxied => None,
         }
         .unwrap_or_else(|| (Rank::Stranger, self.strangers.clone()))
     }

@@ -8,5 +8,6 @@ mod room;
 mod stream;
 mod yielding;
 
+pub use door::Arrival;
 pub(crate) use door::Door;
 pub(crate) use links::Links;

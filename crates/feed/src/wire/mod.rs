@@ -11,6 +11,7 @@ mod parcel;
 mod report;
 mod socket;
 mod udp;
+pub(crate) mod web;
 
 pub use codec::KeyedHead;
 pub(crate) use codec::{Field, field};
@@ -26,3 +27,4 @@ pub use socket::{
     CallError, PREAMBLE, PREFIX, SILENCE, connect, endpoint, invalid, read_frame, read_reply, write_frame,
 };
 pub(crate) use udp::{Route, Udp};
+pub use web::UPGRADE;

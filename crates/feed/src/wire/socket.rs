@@ -52,8 +52,7 @@ pub async fn connect(
     let connecting = timeout(CONNECT_TIME, tickproof_dial::connect(endpoint(address)));
     let mut socket = connecting.await.map_err(io::Error::from)??;
     tickproof_dial::suit_far_line(&socket);
-    let hello = Request::Hello(Hello { feed, node, link, certified: credentials.is_some() });
-    write_frame(&mut socket, &[&PREAMBLE[..], &hello.frame()].concat()).await?;
+    write_frame(&mut socket, &opening(Hello { feed, node, link, certified: credentials.is_some() })).await?;
     if let Some(credentials) = credentials {
         let Reply::Challenge(challenge) = read_reply(&mut socket, MAX_REQUEST_BYTES).await? else {
             return Err(invalid("no challenge").into());
@@ -63,6 +62,11 @@ pub async fn connect(
         write_frame(&mut socket, &Request::Answer(Box::new(answer)).frame()).await?;
     }
     Ok(socket)
+}
+
+/// A connection's first bytes.
+pub(super) fn opening(hello: Hello) -> Vec<u8> {
+    [&PREAMBLE[..], &Request::Hello(hello).frame()].concat()
 }
 
 /// The next frame, its length included, unless that is over `limit`. Not cancel-safe.
@@ -103,7 +107,7 @@ pub async fn read_reply(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> 
 
 /// Writes a whole frame.
 pub async fn write_frame(socket: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
-    timeout(time_for(frame.len()), socket.write_all(frame)).await?
+    timeout(time_for(frame.len()), async { socket.write_all(frame).await.and(socket.flush().await) }).await?
 }
 
 /// The error for a peer that breaks the protocol.

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Read, Write};
 
 use mio::net::TcpStream;
 use socket2::SockRef;
+use tickproof_feed::Arrival;
 use tickproof_protocol::PREAMBLE;
 
 use self::tls::Tls;
@@ -61,8 +62,8 @@ pub(crate) enum Received {
     All,
     /// More may wait.
     More,
-    /// The peer is a downstream relay, and has sent this.
-    Feed(Vec<u8>),
+    /// The peer is a downstream relay or an exchange node.
+    Feed(Arrival),
 }
 
 impl Connection {
@@ -117,14 +118,19 @@ impl Connection {
             if earlier.len() < PREAMBLE.len() {
                 return Ok(Received::All);
             } else if earlier.starts_with(&tickproof_feed::PREFIX) {
-                return Ok(Received::Feed(std::mem::take(earlier)));
+                return Ok(Received::Feed(Arrival::Direct(std::mem::take(earlier))));
             }
             std::mem::swap(start, earlier);
             (self.kind, wire) = (Kind::of(start[0], certificate)?, start);
         }
         if let Kind::Layered(layers) = &mut self.kind {
-            let opened = layers.open(wire, buffers);
+            let (opened, is_feed) = (layers.open(wire, buffers), layers.is_feed());
             self.write(&buffers.wire).and(opened)?;
+            if is_feed {
+                // Beside TLS, the feed is served in the clear.
+                let upgraded = (!self.is_encrypted()).then_some(Received::Feed(Arrival::Upgraded));
+                return upgraded.ok_or(ErrorKind::Unsupported.into());
+            }
         } else {
             buffers.plain.extend_from_slice(wire);
         }
@@ -220,6 +226,10 @@ impl Kind {
 }
 
 impl Layers {
+    fn is_feed(&self) -> bool {
+        matches!(&self.framing, Framing::WebSocket(socket) if socket.is_feed())
+    }
+
     /// Unwraps `wire` into `plain`. What the layers themselves must say is left in `buffers.wire`, even on failure.
     fn open(&mut self, wire: &[u8], buffers: &mut Buffers) -> io::Result<()> {
         let mut decrypted = Vec::new();

@@ -32,8 +32,8 @@ pub(super) struct Connections {
     /// Those that the machine has yet to hear the end of.
     failed: Vec<usize>,
     pub handshakes: Handshakes,
-    /// Those that have turned out to be downstream relays', with what they have sent.
-    pub downstream: Vec<(std::net::TcpStream, Vec<u8>)>,
+    /// Those that have turned out to be the feed's.
+    pub downstream: Vec<(std::net::TcpStream, tickproof_feed::Arrival)>,
     batch: Batch,
     buffers: Buffers,
     max_unsent_bytes: usize,
@@ -149,11 +149,11 @@ impl Connections {
         match received {
             Ok(Received::More) => self.ready.push_back(key),
             Ok(Received::All) => {}
-            Ok(Received::Feed(bytes)) => {
+            Ok(Received::Feed(arrival)) => {
                 machine.handle_closed(StreamId(key));
                 let mut socket = self.entries.remove(key).connection.into_socket();
                 self.downstream
-                    .extend(registry.deregister(&mut socket).ok().map(|()| (socket.into(), bytes)));
+                    .extend(registry.deregister(&mut socket).ok().map(|()| (socket.into(), arrival)));
             }
             Err(error) => {
                 tracing::trace!(%error, "a connection ended");

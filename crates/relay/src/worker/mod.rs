@@ -145,7 +145,7 @@ impl<'a> Worker<'a> {
             });
         }
         connections.exchange(machine, &self.shared.config, self.poll.registry(), now);
-        connections.downstream.drain(..).for_each(|(socket, bytes)| self.follower.adopt(socket, bytes));
+        connections.downstream.drain(..).for_each(|(socket, how)| self.follower.adopt(socket, how));
         self.nonces.answer(machine, now);
 
         // While the card is full, updates wait in the machine, which counts that against the link.

@@ -1,0 +1,67 @@
+//! `restore` with real relays, as operators run them.
+
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Command;
+use std::thread;
+
+use serde_json::Value;
+
+use crate::support::{Ledger, Network, PROGRAM, wait_until};
+
+/// A web server that passes requests to `relay`, and whatever they are upgraded to. Returns its address.
+fn web_server(relay: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let serve = move |client: TcpStream| -> io::Result<()> {
+        let mut request = BufReader::new(&client);
+        if !request.fill_buf()?.starts_with(b"GET ") {
+            return (&client).write_all(b"HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n");
+        }
+        let relay = TcpStream::connect(&relay)?;
+        thread::scope(|scope| {
+            scope.spawn(|| (io::copy(&mut &relay, &mut &client), client.shutdown(Shutdown::Both)));
+            io::copy(&mut request, &mut &relay).and(relay.shutdown(Shutdown::Write))
+        })
+    };
+    thread::spawn(move || {
+        for (client, serve) in listener.incoming().flatten().zip(std::iter::repeat(serve)) {
+            thread::spawn(move || serve(client));
+        }
+    });
+    address
+}
+
+#[test]
+fn a_restored_exchange_gets_heads_and_files_from_a_relay_behind_a_web_server() {
+    let network = Network::brisk(1);
+    network.operate(&["relays", "add", &web_server(network.relay(0))]).succeeds();
+    network.operate(&["relays", "remove", &network.relay(0)]).succeeds();
+    network.operate(&["backup", "--to", "backup"]).succeeds();
+    let ledger = Ledger::new(network.dir(), 6000);
+    ledger.publish(&["--rate", "2000", "trades.csv"]).succeeds();
+    ledger.wait_for_end(&mut network.watch(&[0], &[]));
+    network.restore_all("backup");
+    assert_eq!(trades_once_working(&network), 6000);
+    wait_until("every member has every file", || {
+        network.report()["members"].as_array().unwrap().iter().all(|it| it["missing_files"] == 0)
+    });
+}
+
+/// The trades that the members count, once none of them waits for anything.
+fn trades_once_working(network: &Network) -> Value {
+    wait_until("every member works", || {
+        network.report()["members"].as_array().unwrap().iter().all(|member| member["problem"].is_null())
+    });
+    network.report()["members"][0]["trades"].clone()
+}
+
+#[test]
+fn a_rotation_retires_old_keys_even_if_nobody_reads_its_output() {
+    let network = Network::start(0);
+    let (_, closed) = io::pipe().unwrap();
+    let args = ["keys", "rotate", "--retire", "--operator", "operator.toml"];
+    Command::new(PROGRAM).args(args).current_dir(network.dir()).stdout(closed).status().unwrap();
+    let feed = std::fs::read_to_string(network.feed_path()).unwrap();
+    assert!(feed.contains("lowest_serial = 2"), "{feed}");
+}

@@ -1,0 +1,175 @@
+//! Ends this node's [doubt](crate::doubt), on evidence and never on silence.
+//!
+//! Either a majority that is not in doubt runs beside it, whose logs hold all that was committed. Or every relay has
+//! answered, the log has the newest head of each, and this node has every file that any of them will give. The files
+//! cannot wait: relays count their retention in epochs, so signing an outage's epochs makes them delete what they hold.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use tickproof_feed::Visit;
+use tickproof_forest::FileId;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::consensus::Mark;
+use crate::hearing::{Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking};
+use crate::shared::Shared;
+
+/// The pause between two looks at what is still to be done.
+const POLL: Duration = Duration::from_millis(50);
+
+/// Once no file has come for this long, the relays are asked whether they have any of the rest.
+const STALL_TIME: Duration = Duration::from_secs(2);
+
+/// Relays that are asked that at once. Each that has a file answers by sending it.
+const ASKED_AT_ONCE: usize = 8;
+
+/// Returns only if the disk fails.
+pub(crate) async fn run(shared: &Shared, mark: Mark) -> Result<()> {
+    let doubt = &shared.agreement.doubt;
+    // A word from before that may be of a disk that was lost since.
+    while !shared.consensus.has_floor() {
+        sleep(POLL).await;
+    }
+    loop {
+        doubt.until_own(true).await;
+        let taken_back_at = tokio::select! {
+            () = doubt.until_own(false) => continue,
+            () = doubt.sound_majority() => doubt.taken_back_at(),
+            held = hold_what_relays_hold(shared) => held?,
+        };
+        let mark = mark.clone();
+        spawn_blocking(move || mark.clear()).await??;
+        doubt.clear(taken_back_at);
+    }
+}
+
+/// Gives the index in the log at which history was last taken back before that was so.
+async fn hold_what_relays_hold(shared: &Shared) -> Result<u64> {
+    while !shared.outlet.is_serving() {
+        sleep(POLL).await;
+    }
+    // This node's list may be old, and only a relay that it does not name may have the newer.
+    let lists_by = Instant::now() + HEARING_TIME;
+    let mut heard = BTreeSet::from_iter(hear_relays(shared, true).await.into_keys());
+    sleep_until(lists_by).await;
+    loop {
+        let (relays, taken_back_at) = (known_relays(shared), shared.agreement.doubt.taken_back_at());
+        let silent = Vec::from_iter(relays.difference(&heard).cloned());
+        if !silent.is_empty() {
+            wait_because(shared, of_silence(shared, &silent));
+            heard.extend(hear_relays(shared, true).await.into_keys());
+        } else if let Some(reason) = lacking(shared, &relays).await? {
+            wait_because(shared, reason);
+        } else if relays == known_relays(shared) && taken_back_at == shared.agreement.doubt.taken_back_at() {
+            tracing::info!("every relay is heard, and this node holds what they hand over");
+            return Ok(taken_back_at);
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// What this node still lacks of what these relays hold, if anything.
+async fn lacking(shared: &Shared, relays: &BTreeSet<String>) -> Result<Option<String>> {
+    if let Some(reason) = lacking_head(shared, relays).await {
+        return Ok(Some(reason));
+    }
+    let files = lacking_files(shared, relays).await?;
+    // An older head can be compared only once its file has come.
+    Ok(files.or(lacking_head(shared, relays).await))
+}
+
+fn wait_because(shared: &Shared, reason: String) {
+    if shared.agreement.doubt.set_reason(&reason) {
+        tracing::warn!(reason, "signing nothing yet");
+    }
+}
+
+fn of_silence(shared: &Shared, silent: &[String]) -> String {
+    let (relays, them) = if silent.len() == 1 { ("relay", "it") } else { ("relays", "them") };
+    format!(
+        "no answer from {relays} {}, which may hold trades that this node's log lacks, as after a restore. Start \
+         {them}, or {}",
+        silent.join(", "),
+        how_to_give_up(shared, &silent[0])
+    )
+}
+
+fn how_to_give_up(shared: &Shared, relay: &str) -> String {
+    if shared.upstreams.iter().any(|own| own == relay) {
+        format!("give up what only {relay} holds by taking it from `upstreams` in each node.toml")
+    } else {
+        format!("give up what only {relay} holds with `tickproof relays remove {relay}`")
+    }
+}
+
+/// Says so unless this node has signed every head that these relays have shown. The leader sees to that (`history`).
+async fn lacking_head(shared: &Shared, relays: &BTreeSet<String>) -> Option<String> {
+    let shown = shared.shown.lock().clone();
+    for (relay, head) in shown.iter().filter(|(relay, _)| relays.contains(*relay)) {
+        if compare(shared, head).await != Finding::Nothing {
+            return Some(of_lacking(relay, head));
+        }
+    }
+    None
+}
+
+/// Says so unless each of these relays denies having every file that this node lacks and could check. `gaps` fetches
+/// the files.
+async fn lacking_files(shared: &Shared, relays: &BTreeSet<String>) -> Result<Option<String>> {
+    const FETCHING: &str = "fetching the history that relays hold, before it can expire there";
+    let view = shared.outlet.view().context("this node serves without any history")?;
+    let missing = || {
+        let view = view.clone();
+        spawn_blocking(move || BTreeSet::from_iter(view.archive().missing(&view)))
+    };
+    let lacked = missing().await?;
+    if !lacked.is_empty() {
+        if !is_stalled(shared).await {
+            return Ok(Some(FETCHING.into()));
+        }
+        let provable = Vec::from_iter(lacked.iter().copied().filter(|id| !lacked.contains(&id.prover())));
+        if let Some(relay) = holder(shared, relays, &provable).await {
+            return Ok(Some(format!(
+                "{FETCHING}. Relay {relay} has neither handed over nor denied some of it. If that lasts, {}",
+                how_to_give_up(shared, &relay)
+            )));
+        }
+        // A file that has come meanwhile proves others, which nobody was asked for.
+        if missing().await? != lacked {
+            return Ok(Some(FETCHING.into()));
+        }
+    }
+    spawn_blocking(move || view.archive().sync_imported()).await?.context("cannot store history")?;
+    Ok(None)
+}
+
+/// Waits for the count of missing files to change, and says if it does not.
+async fn is_stalled(shared: &Shared) -> bool {
+    let (before, until) = (shared.outlet.missing_files(), Instant::now() + STALL_TIME);
+    while Instant::now() < until {
+        sleep(POLL).await;
+        if shared.outlet.missing_files() != before {
+            return false;
+        }
+    }
+    true
+}
+
+/// A relay that has not denied having each of these files.
+async fn holder(shared: &Shared, relays: &BTreeSet<String>, files: &[FileId]) -> Option<String> {
+    let ask = |relay: String| async move {
+        let lacks_all = async { Visit::start(&shared.feed, &relay).await?.lacks_all(files).await };
+        (!lacks_all.await.unwrap_or(false)).then_some(relay)
+    };
+    let mut answers = stream::iter(relays.clone()).map(ask).buffered(ASKED_AT_ONCE);
+    while let Some(answer) = answers.next().await {
+        if answer.is_some() {
+            return answer;
+        }
+    }
+    None
+}

@@ -1,0 +1,46 @@
+//! The file by which a node remembers that its log is in [doubt](crate::doubt).
+
+use std::fs;
+
+use anyhow::{Context, Result};
+
+use super::folder::Folder;
+use super::local::Consensus;
+
+const MARK_FILE: &str = "doubt";
+
+/// Only its presence counts, so damage cannot remove it.
+#[derive(Clone)]
+pub(crate) struct Mark(pub(crate) Folder);
+
+impl Mark {
+    pub(crate) fn is_set(&self) -> Result<bool> {
+        let path = self.0.path.join(MARK_FILE);
+        path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
+    }
+
+    pub(crate) fn set(&self) -> Result<()> {
+        self.0.replace(MARK_FILE, &())
+    }
+
+    pub(crate) fn clear(&self) -> Result<()> {
+        if !self.is_set()? {
+            return Ok(());
+        }
+        let path = self.0.path.join(MARK_FILE);
+        let removed = fs::remove_file(&path).and_then(|()| self.0.sync());
+        removed.with_context(|| format!("cannot remove {}", path.display()))
+    }
+}
+
+impl Consensus {
+    /// Whether the disk is known to be empty or damaged, and has not caught up since.
+    pub(crate) fn has_lost_something(&self) -> bool {
+        !self.log.is_whole()
+    }
+
+    /// Whether the node knows how far the other members' logs go.
+    pub(crate) fn has_floor(&self) -> bool {
+        self.raft.get().is_some()
+    }
+}

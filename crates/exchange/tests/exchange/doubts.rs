@@ -1,0 +1,335 @@
+//! Members that were restored or vouched for sign nothing before they hold what the relays hold.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tickproof_core::Epoch;
+use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
+use tickproof_feed::wire::{
+    Lack, MAX_LIST_BYTES, PREAMBLE, Reply, Request, connect, read_frame, write_frame,
+};
+use tickproof_feed::{Config, Follower, MAX_DATA_BYTES, inspect, offer_relays};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+use tickproof_protocol::RelayList;
+use tokio::io::AsyncReadExt;
+
+use crate::cluster::{Cluster, eventually, fresh_addresses};
+use crate::relay::stuck_relay;
+
+pub const ALL: [NodeId; 3] = [0, 1, 2];
+
+/// A relay that always follows the feed, behind a front at its listed address that can withhold.
+pub struct Fronted {
+    follower: Follower,
+    pub listed: String,
+    inner: String,
+    pub is_silent: Arc<AtomicBool>,
+    /// Whether it is too busy for any file.
+    withholds_files: Arc<AtomicBool>,
+}
+
+impl Fronted {
+    fn start(cluster: &Cluster, listed: &str) -> Self {
+        let (file, inner) = (cluster.feed_file(), fresh_addresses().address);
+        let (feed, config) = (file.feed.id, Config::new(file, cluster.dir.path().join(listed)));
+        let follower = Follower::start(config, |_| {}).unwrap();
+        follower.listen(TcpListener::bind(&inner).unwrap()).unwrap();
+        let (is_silent, withholds_files) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
+        let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind(listed)).unwrap();
+        let (relay, silent, withholds) = (inner.clone(), is_silent.clone(), withholds_files.clone());
+        let serve = async move |mut caller: tokio::net::TcpStream| -> anyhow::Result<()> {
+            anyhow::ensure!(!silent.load(Ordering::SeqCst));
+            let mut relay = connect(&relay, (feed, 0), false, None).await?;
+            caller.read_exact(&mut [0; PREAMBLE.len()]).await?;
+            loop {
+                let frame = read_frame(&mut caller, MAX_LIST_BYTES).await?;
+                let (own_reply, replies) = match Request::decode(&frame)? {
+                    Request::Hello(hello) => (hello.certified.then(|| Reply::Challenge(feed)), 0),
+                    Request::Answer(_) => (None, 0),
+                    Request::File(_) if withholds.load(Ordering::SeqCst) => {
+                        (Some(Reply::Lacking(Lack::Busy)), 0)
+                    }
+                    Request::Epochs(range) => (None, range.end.0 - range.start.0),
+                    _ => (None, 1),
+                };
+                write_frame(&mut caller, &own_reply.map(|reply| reply.frame()).unwrap_or_default()).await?;
+                write_frame(&mut relay, if replies > 0 { &frame } else { &[] }).await?;
+                for _ in 0..replies {
+                    let reply = read_frame(&mut relay, MAX_DATA_BYTES).await?;
+                    write_frame(&mut caller, &reply).await?;
+                    if let Reply::Lacking(_) = Reply::decode(&reply)? {
+                        break;
+                    }
+                }
+            }
+        };
+        cluster.runtime.spawn(async move {
+            while let Ok((caller, _)) = listener.accept().await {
+                let serve = serve.clone();
+                tokio::spawn(async move { serve(caller).await });
+            }
+        });
+        Self { follower, listed: listed.into(), inner, is_silent, withholds_files }
+    }
+}
+
+/// An exchange with five trades in its backup.
+pub struct Scene {
+    pub cluster: Cluster,
+    pub relay: Fronted,
+    pub backup: PathBuf,
+}
+
+impl Scene {
+    /// `others` are listed too, and are the test's to run.
+    pub fn start(others: &[String]) -> Self {
+        let listed = fresh_addresses().address;
+        let mut cluster = Cluster::init(3, [others, std::slice::from_ref(&listed)].concat());
+        let (relay, backup) = (Fronted::start(&cluster, &listed), cluster.dir.path().join("backup"));
+        ALL.into_iter().for_each(|id| cluster.restart(id));
+        cluster.stream("before").publish(5);
+        cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
+        Self { cluster, relay, backup }
+    }
+
+    /// Cuts all members apart, and kills `lost` once the relay has all that was signed.
+    pub fn lose(&mut self, lost: &[NodeId]) {
+        self.cluster.join_only(&[]);
+        self.lose_as_cut(lost);
+    }
+
+    fn lose_as_cut(&mut self, lost: &[NodeId]) {
+        let Self { cluster, relay, .. } = self;
+        cluster.assert_halted();
+        let (feed, last) =
+            (cluster.feed_file().feed, *cluster.witness.lock().heads.last_key_value().unwrap().0);
+        eventually("the relay has the feed", || {
+            let report = cluster.runtime.block_on(inspect(&feed, &relay.inner)).ok()?;
+            report
+                .newest
+                .filter(|(_, it)| it.head.epoch == Epoch(last) && relay.follower.missing_files() == 0)
+        });
+        cluster.kill(lost);
+        cluster.heal();
+        lost.iter().for_each(|id| cluster.wipe(*id));
+    }
+
+    /// Starts these erased members from the backup.
+    pub fn restore(&mut self, members: &[NodeId]) {
+        let Self { cluster, backup, .. } = self;
+        for id in members {
+            cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(*id), backup)).unwrap();
+            cluster.restart(*id);
+        }
+    }
+
+    /// Hands a new list to the node at each of these addresses.
+    fn list(&self, relays: &[&str], holders: &[String]) {
+        let (cluster, relays) = (&self.cluster, relays.iter().map(|relay| relay.to_string()).collect());
+        let (feed, root) = (cluster.feed_file().feed, cluster.operator().root_key());
+        let list = RelayList::sign(&feed, &root, 1, relays);
+        for holder in holders {
+            cluster.runtime.block_on(offer_relays(&feed, holder, &list)).unwrap();
+        }
+    }
+
+    /// Publishes five more trades, of which one member never hears. Returns the other two, and that one.
+    fn leave_one_behind(&mut self) -> [NodeId; 3] {
+        let roles @ [_, _, behind] = self.cluster.roles();
+        self.cluster.isolate(&[behind]);
+        self.cluster.stream("after").publish(5);
+        roles
+    }
+}
+
+/// A relay that got no further than the present.
+fn stale_relay(cluster: &Cluster, address: &str) -> tickproof_feed::Server {
+    let next = cluster.witness.lock().heads.len() as u64 + 10;
+    cluster.witness.lock().wanted = Some((next, None));
+    stuck_relay(
+        cluster,
+        address,
+        eventually("it is signed", || cluster.witness.lock().wanted.as_mut()?.1.take()),
+    )
+}
+
+#[test]
+fn a_silent_relay_is_waited_for_through_restarts_although_a_stale_one_answers() {
+    let stale = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&stale));
+    let _stale = stale_relay(&scene.cluster, &stale);
+    scene.cluster.stream("after").publish(5);
+    scene.lose(&ALL);
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    let Scene { mut cluster, relay, .. } = scene;
+    let reason = format!("no answer from relay {},", relay.listed);
+    ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, &reason));
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, &reason));
+    cluster.assert_halted();
+
+    relay.is_silent.store(false, Ordering::SeqCst);
+    cluster.wait_until_all_serve();
+    // The doubt is over for good, so silence halts no later restart.
+    relay.is_silent.store(true, Ordering::SeqCst);
+    cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    cluster.finish(10);
+}
+
+#[test]
+fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_have_answered() {
+    let mut scene = Scene::start(&[]);
+    let (stale, later) =
+        (fresh_addresses().address, Fronted::start(&scene.cluster, &fresh_addresses().address));
+    let members = scene.cluster.feed_file().upstreams;
+    scene.list(&[&stale], &members);
+    scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
+    let _stale = stale_relay(&scene.cluster, &stale);
+    scene.cluster.stream("after").publish(5);
+    scene.relay = later;
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    let (cluster, feed) = (&scene.cluster, scene.cluster.feed_file().feed);
+    let list =
+        RelayList::sign(&feed, &cluster.operator().root_key(), 2, vec![stale, scene.relay.listed.clone()]);
+    for (id, member) in ALL.into_iter().zip(&members) {
+        eventually("it serves", || cluster.status(id).serving.then_some(()));
+        cluster.runtime.block_on(offer_relays(&feed, member, &list)).unwrap();
+    }
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn a_dead_relay_is_given_up_by_taking_it_off_the_list() {
+    let dead = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&dead));
+    scene.cluster.stream("after").publish(5);
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, &format!("relays remove {dead}")));
+    scene.list(&[&scene.relay.listed], &scene.cluster.feed_file().upstreams);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
+    let mut scene = Scene::start(&[]);
+    let trades =
+        FileId { kind: Kind::Trades, page: scene.cluster.stream("after").publish(5).epoch / PAGE_EPOCHS };
+    scene.cluster.wait_for_compaction();
+    scene.lose(&ALL);
+    scene.relay.withholds_files.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    let Scene { cluster, relay, .. } = scene;
+    let signed = cluster.witness.lock().heads.len();
+    ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "has neither handed over nor denied"));
+    assert_eq!(cluster.witness.lock().heads.len(), signed);
+
+    relay.withholds_files.store(false, Ordering::SeqCst);
+    eventually("the feed moves", || (cluster.witness.lock().heads.len() > signed).then_some(()));
+    assert!(ALL.into_iter().filter(|id| cluster.history(*id).contains_key(&trades)).count() >= 2);
+    cluster.finish(10);
+}
+
+#[test]
+fn a_survivor_that_is_behind_signs_nothing_with_two_restored_members() {
+    let mut scene = Scene::start(&[]);
+    let [a, b, _] = scene.leave_one_behind();
+    scene.lose(&[a, b]);
+    scene.restore(&[a, b]);
+    scene.cluster.finish(10);
+}
+
+/// Heartbeats outrun entries, so it may know of a commit that no log holds any more.
+#[test]
+fn nor_does_one_that_has_heard_of_commits_beyond_its_log() {
+    let mut scene = Scene::start(&[]);
+    let [a, b, survivor] = scene.cluster.roles();
+    let paused = scene.cluster.pause(survivor);
+    scene.cluster.stream("after").publish(5);
+    scene.cluster.wait_for_compaction();
+    scene.cluster.cut(&[a, b], &[a, b]);
+    scene.lose_as_cut(&[a, b]);
+    drop(paused);
+    scene.restore(&[a, b]);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn nor_with_one_that_was_restored_and_one_that_is_empty() {
+    let mut scene = Scene::start(&[]);
+    let [a, b, _] = scene.leave_one_behind();
+    scene.lose(&[a, b]);
+    scene.restore(&[a]);
+    scene.cluster.restart(b);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn nor_with_one_that_was_falsely_vouched_for() {
+    let mut scene = Scene::start(&[]);
+    let [a, b, _] = scene.leave_one_behind();
+    scene.lose(&[a, b]);
+    scene.cluster.launch(a, true);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn a_member_that_is_restored_or_erased_beside_a_sound_majority_waits_for_no_relay() {
+    let mut scene = Scene::start(&[]);
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
+    for id in [0, 1] {
+        scene.cluster.kill(&[id]);
+        scene.cluster.wipe(id);
+        if id == 0 {
+            scene.restore(&[id])
+        } else {
+            scene.cluster.restart(id)
+        }
+        scene.cluster.wait_until_all_serve();
+    }
+    scene.cluster.kill(&[2]);
+    scene.cluster.finish(5);
+}
+
+#[test]
+fn a_new_key_waits_for_the_relays_and_then_follows_the_lost_one() {
+    let mut scene = Scene::start(&[]);
+    let (operator, path) = (scene.cluster.operator(), scene.cluster.dir.path().join("operator.toml"));
+    let as_old_as_the_backup = std::fs::read(&path).unwrap();
+    scene.cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    scene.cluster.stream("after").publish(5);
+    scene.lose(&ALL);
+    std::fs::write(&path, as_old_as_the_backup).unwrap();
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    let Scene { cluster, relay, .. } = scene;
+    let rotation = cluster.runtime.spawn(async move { operator.rotate_key(DEFAULT_KEY_LIFE).await });
+    ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "no answer from relay"));
+    assert!(!rotation.is_finished());
+    relay.is_silent.store(false, Ordering::SeqCst);
+    assert_eq!(cluster.runtime.block_on(rotation).unwrap().unwrap(), 3);
+    cluster.finish(10);
+}
+
+#[test]
+fn serials_and_the_lowest_that_counts_rise_although_no_relay_remembers_them() {
+    let mut scene = Scene::start(&[]);
+    let (operator, runtime) = (scene.cluster.operator(), scene.cluster.runtime.clone());
+    let rotate = || runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    assert_eq!([rotate(), rotate()], [2, 3]);
+    operator.retire_keys_below(2).unwrap();
+    scene.lose(&ALL);
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
+    scene.restore(&ALL);
+    ALL.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "no answer from relay"));
+    scene.list(&[], &scene.cluster.feed_file().upstreams);
+    assert_eq!(rotate(), 4);
+    operator.retire_keys_below(1).unwrap();
+    assert_eq!(scene.cluster.feed_file().lowest_serial, 2);
+}

@@ -1,0 +1,61 @@
+//! An exchange node's calls on a relay, which reach it wherever subscribers do.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tickproof_core::{Epoch, Feed};
+use tickproof_forest::FileId;
+
+use crate::caller::{MAX_DATA_BYTES, ask, read_epochs, report};
+use crate::wire::web::{self, Socket};
+use crate::wire::{self, CallError, Lack, Reply, Report, Request};
+
+/// Files that are asked for before the first answer is read.
+const FILES_AT_ONCE: usize = 64;
+
+/// A connection to a relay, as a stranger. The relay closes one that is idle for [`wire::SILENCE`]. Nothing that it
+/// says is checked.
+pub struct Visit {
+    socket: Socket,
+    /// What it says about itself.
+    pub report: Report,
+}
+
+impl Visit {
+    /// Calls the relay that is listed as `address`.
+    pub async fn start(feed: &Feed, address: &str) -> Result<Self, CallError> {
+        let greet = |mut socket: Socket| async move {
+            Ok(Self { report: report(&mut socket, &Request::Report).await?, socket })
+        };
+        let direct =
+            async { greet(Socket::Left(wire::connect(address, (feed.id, 0), false, None).await?)).await };
+        web::either_way(direct, async { greet(web::connect(address, feed).await?).await }).await
+    }
+
+    /// Its newest checkpoint, if it has one, still packed.
+    pub async fn packed_checkpoint(&mut self) -> Result<Option<Bytes>, CallError> {
+        let reply = ask(&mut self.socket, &Request::Checkpoint).await?;
+        Ok(if let Reply::Data(packed) = reply { Some(packed) } else { None })
+    }
+
+    /// The epochs of `range` that it holds, up to the first that it lacks, still [packed](wire::Signed::pack).
+    pub async fn packed_epochs(&mut self, range: Range<Epoch>) -> Result<Vec<Bytes>, CallError> {
+        let mut epochs = Vec::new();
+        read_epochs(&mut self.socket, range, |_, packed| epochs.push(packed)).await.map(|_| epochs)
+    }
+
+    /// Whether it denies having each of these files. Being busy is no denial.
+    pub async fn lacks_all(mut self, files: &[FileId]) -> Result<bool, CallError> {
+        for files in files.chunks(FILES_AT_ONCE) {
+            let requests = Vec::from_iter(files.iter().flat_map(|id| Request::File(*id).frame()));
+            wire::write_frame(&mut self.socket, &requests).await?;
+            for _ in files {
+                let reply = wire::read_reply(&mut self.socket, MAX_DATA_BYTES).await?;
+                if !matches!(reply, Reply::Lacking(Lack::Expired | Lack::Missing)) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+}

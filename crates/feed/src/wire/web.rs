@@ -1,0 +1,131 @@
+//! Reaches a relay behind a web server, which passes on only HTTP and what a request is upgraded to.
+
+use std::io;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures_util::future::{Either as First, select};
+use tickproof_core::Feed;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use tokio_rustls::rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme, crypto};
+use tokio_util::either::Either;
+
+use super::messages::Hello;
+use super::socket::{CallError, SILENCE, endpoint, invalid, opening, write_frame};
+
+/// The protocol in the `Upgrade` header. After the answer 101, the connection is one of the feed's from its first byte.
+pub const UPGRADE: &str = "tickproof-feed";
+
+/// How long the direct way is tried alone. A web server may wait for more, and not refuse it.
+const HEAD_START: Duration = Duration::from_millis(250);
+
+/// The longest answer to the request.
+const MAX_ANSWER_BYTES: usize = 16 << 10;
+
+/// A connection for calls.
+pub(crate) type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// The outcome of `direct`, unless `web` succeeds sooner or alone.
+pub(crate) async fn either_way<T>(
+    direct: impl Future<Output = Result<T, CallError>>,
+    web: impl Future<Output = Result<T, CallError>>,
+) -> Result<T, CallError> {
+    let (mut direct, web) = (pin!(direct), pin!(web));
+    let first = match timeout(HEAD_START, &mut direct).await {
+        Ok(outcome) => First::Left((outcome, web)),
+        Err(_) => select(direct, web).await,
+    };
+    match first {
+        First::Left((Ok(reached), _)) | First::Right((Ok(reached), _)) => Ok(reached),
+        First::Left((Err(error), web)) => web.await.or(Err(error)),
+        First::Right((Err(_), direct)) => direct.await,
+    }
+}
+
+/// Opens a connection for calls through the web server at a listed address, and says hello as a stranger.
+pub(crate) async fn connect(address: &str, feed: &Feed) -> Result<Socket, CallError> {
+    let mut socket = timeout(SILENCE, upgrade(address)).await.map_err(io::Error::from)??;
+    write_frame(&mut socket, &opening(Hello { feed: feed.id, node: 0, link: false, certified: false }))
+        .await?;
+    Ok(socket)
+}
+
+async fn upgrade(address: &str) -> io::Result<Socket> {
+    let (server, is_tls) = (endpoint(address), endpoint(address) != address);
+    let socket = tickproof_dial::connect(server).await?;
+    let mut socket = if is_tls {
+        let host = server.rsplit_once(':').map_or(server, |(host, _)| host).trim_matches(['[', ']']);
+        Socket::Right(
+            TLS.connect(ServerName::try_from(host.to_owned()).map_err(invalid)?, socket).await?.into(),
+        )
+    } else {
+        Socket::Left(socket)
+    };
+    let request =
+        format!("GET / HTTP/1.1\r\nHost: {server}\r\nConnection: Upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n");
+    socket.write_all(request.as_bytes()).await?;
+    socket.flush().await?;
+    // The relay says nothing more before the hello.
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"\r\n\r\n") {
+        if answer.len() > MAX_ANSWER_BYTES || socket.read_buf(&mut answer).await? == 0 {
+            break;
+        }
+    }
+    if answer.starts_with(b"HTTP/1.1 101") { Ok(socket) } else { Err(invalid("the upgrade was refused")) }
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly and everywhere")]
+static TLS: LazyLock<TlsConnector> = LazyLock::new(|| {
+    let provider = crypto::ring::default_provider();
+    let anybody = Anybody(provider.signature_verification_algorithms.supported_schemes());
+    let config = ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+    let config = config.expect("ring supports the default versions").dangerous();
+    Arc::new(config.with_custom_certificate_verifier(Arc::new(anybody)).with_no_client_auth()).into()
+});
+
+/// TLS is only the way in. The feed is public and signed, and a direct call checks no certificate either.
+#[derive(Debug)]
+struct Anybody(Vec<SignatureScheme>);
+
+impl ServerCertVerifier for Anybody {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Ok(HandshakeSignatureValid::assertion())
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.clone()
+    }
+}
