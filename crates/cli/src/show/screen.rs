@@ -39,6 +39,8 @@ enum State {
     Fresh,
     Stale,
     Ended,
+    /// It has had its last result, so no event will tell when that grows old.
+    Done,
 }
 
 impl Screen {
@@ -80,6 +82,11 @@ impl Screen {
             Event::Ended { .. } => panel.state = State::Ended,
             _ => {}
         }
+    }
+
+    /// Notes that a query has had its last result.
+    pub fn finish(&mut self, query: usize) {
+        self.panels[query].state = State::Done;
     }
 
     /// Replaces the last drawing on standard output.
@@ -129,11 +136,15 @@ impl Panel {
             State::Waiting => style("waiting").dim(),
             State::Fresh => style("fresh").green(),
             State::Stale => style("STALE").red().bold(),
+            State::Done => style("done").dim(),
             State::Ended => style("ENDED").red().bold(),
         };
         let mut lines = vec![style(format!("[{number}] {}", self.query)).bold().to_string()];
         let Some((answer, relay)) = &self.last else {
-            lines.extend([format!("{state}  no result yet"), String::new()]);
+            lines.extend([
+                format!("{state}  no result{}", if matches!(self.state, State::Done) { "" } else { " yet" }),
+                String::new(),
+            ]);
             return lines;
         };
         let (table, total, noun) = match answer.content() {

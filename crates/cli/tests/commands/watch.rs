@@ -1,10 +1,11 @@
 //! `watch` and `verify`.
 
 use std::fs;
+use std::process::Command;
 
 use serde_json::Value;
 
-use crate::support::{Ledger, Network, QUERIES, results};
+use crate::support::{Ledger, Network, PROGRAM, QUERIES, Run, results};
 
 #[test]
 fn from_and_count_pick_a_run_of_past_results() {
@@ -50,4 +51,19 @@ fn a_bad_query_or_relay_is_pointed_at() {
     watch("SELECT average FROM trades WINDOW 1s").refuses("         ^^^^^^^");
     watch("SELECT vwap FROM trades WINDOW 150ms").refuses("^^^^^");
     network.watch(&[], &["--relay", "127.0.0.1"]).refuses("expected HOST:PORT");
+}
+
+#[test]
+fn a_terminal_calls_no_result_fresh_once_its_query_is_done() {
+    let network = Network::start(1);
+    let line = format!("{PROGRAM} watch --feed feed.toml --count 3 'SELECT count FROM trades WINDOW 1s'");
+    let mut terminal = Command::new("script");
+    terminal.current_dir(network.dir()).env("TERM", "xterm").env("NO_COLOR", "1").args([
+        "-qec",
+        &line,
+        "/dev/null",
+    ]);
+    let shown = Run::start(&mut terminal).succeeds().stdout();
+    let state = shown.lines().rfind(|line| line.contains("verified to")).unwrap();
+    assert!(state.contains("done  1 row"), "{state:?}");
 }

@@ -76,6 +76,13 @@ impl Display {
         Ok(Stdout.write_all(out).and_then(|()| Stdout.flush()).inspect(|()| out.clear())?)
     }
 
+    /// See [`Screen::finish`].
+    pub fn finish(&mut self, query: usize) {
+        if let Self::Live { screen, .. } = self {
+            screen.finish(query);
+        }
+    }
+
     /// Completes when the screen should be drawn again.
     pub async fn wants_refresh(&self) {
         match self {

@@ -143,14 +143,15 @@ impl Watch {
             }
             None => overrule(&mut cursor),
         }
+        let mut display = Display::new(args.json, &args.queries);
         for (number, query) in args.queries.iter().enumerate() {
             client.subscribe_from(query, cursor.start(number, from)).map_err(bad_input)?;
             if cursor.is_answered(number) {
                 errln!("query {number} has had its one result");
+                display.finish(number);
             }
         }
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
-        let display = Display::new(args.json, &args.queries);
         Ok(Self { client, display, cursor, bookmark, record, owed, ended: 0 })
     }
 
@@ -174,6 +175,9 @@ impl Watch {
                 let announce =
                     |text: &[u8]| self.bookmark.iter_mut().try_for_each(|it| it.announce(query, epoch, text));
                 self.display.show(event, overlap, &self.client, announce)?;
+                if self.owed[query] == 0 || self.cursor.is_answered(query) {
+                    self.display.finish(query);
+                }
                 self.bookmark
                     .iter_mut()
                     .try_for_each(|bookmark| bookmark.advance(query, after, lowest_serial))
