@@ -1,11 +1,19 @@
 //! Logs, which go to standard error.
 
 use std::io::{self, IsTerminal};
+use std::sync::OnceLock;
 
 use anyhow::Result;
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::EitherWriter;
 
 use crate::exit::BadInput;
+
+/// A server's lines that may wait to be written. Further ones are dropped.
+const WAITING_LINES: usize = 16_384;
+
+static DETACHED: OnceLock<NonBlocking> = OnceLock::new();
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
@@ -27,7 +35,8 @@ pub struct Args {
 
 pub fn start(args: &Args) -> Result<()> {
     let filter = EnvFilter::try_new(&args.log).map_err(|error| BadInput(format!("--log: {error}")))?;
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let writer = || DETACHED.get().cloned().map_or_else(|| EitherWriter::A(io::stderr()), EitherWriter::B);
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     let logs = logs.log_internal_errors(false).with_ansi(io::stderr().is_terminal());
     if args.log_json {
         logs.json().flatten_event(true).init();
@@ -35,4 +44,13 @@ pub fn start(args: &Args) -> Result<()> {
         logs.init();
     }
     Ok(())
+}
+
+/// From now on a thread of its own writes the logs, so that a hung disk or a full pipe holds up no server. Dropping the
+/// result gives the last lines a second to be written.
+pub fn detach() -> WorkerGuard {
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(WAITING_LINES).thread_name("logs");
+    let (writer, guard) = queue.finish(io::stderr());
+    DETACHED.set(writer).ok();
+    guard
 }

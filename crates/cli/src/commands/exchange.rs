@@ -6,7 +6,7 @@ use anyhow::Result;
 use tickproof_exchange::{Node, NodeFile, Options};
 
 use crate::exit::bad_input;
-use crate::{allocator, signals};
+use crate::{allocator, logging, signals};
 
 /// Run one exchange node
 #[derive(clap::Args)]
@@ -23,6 +23,7 @@ pub struct Args {
 // Signing and serving the feed have threads of their own. These replicate and take trades.
 #[tokio::main(worker_threads = 4)]
 pub async fn run(Args { config, vouch }: Args) -> Result<()> {
+    let _logs = logging::detach();
     let stop = signals::stop()?;
     let file = NodeFile::load(&config).map_err(bad_input)?;
     let node = Node::start(file, Options { vouch, on_view: Box::new(allocator::suit), ..Options::default() })

@@ -205,6 +205,7 @@ fn serve_metrics(address: &str, relay: &Relay) -> Result<Endpoint> {
 pub async fn run(args: Args) -> Result<()> {
     let config = args.config()?;
     drop_net_raw()?;
+    let _logs = crate::logging::detach();
     let listener = bind(&args.listen)?;
     let relay = Relay::start(config, listener)?;
     tracing::info!(address = %relay.address(), "relay listening");

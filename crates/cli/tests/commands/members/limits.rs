@@ -1,4 +1,4 @@
-//! A node whose process may open few files.
+//! A node whose process may open few files, or cannot write its log.
 
 use std::net::TcpStream;
 
@@ -38,5 +38,21 @@ fn more_callers_than_a_node_may_open_files_do_not_stop_it() {
     crate::support::wait_until("pages end", || status().next_epoch > epoch + 100);
     goes_on(&mut scene);
     assert!(network.exited().is_empty());
+    scene.finish();
+}
+
+#[test]
+fn servers_work_although_their_standard_error_is_stuck() {
+    let pipes = tempfile::tempdir().unwrap();
+    let script =
+        r#"mkfifo "$0" && exec 2<>"$0"; dd if=/dev/zero of="$0" oflag=nonblock 2>/dev/null; exec "$@""#;
+    let launcher =
+        |name| ["sh", "-c", script, pipes.path().join(name).to_str().unwrap()].map(String::from).to_vec();
+    let network = Network::with(|spec| {
+        (spec.exchange, spec.relays) = (1, 1);
+        (spec.exchange_launchers, spec.relay_launcher) = (vec![launcher("exchange")], launcher("relay"));
+    });
+    let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));
+    goes_on(&mut scene);
     scene.finish();
 }
