@@ -155,6 +155,8 @@ def test_a_block_that_an_error_ends_says_that_rows_may_be_missing(tmp_path: Path
     publisher.send([("PY10", 1, 1)])
     with pytest.warns(RuntimeWarning, match="1 rows may not"), pytest.raises(KeyError), publisher:
         raise KeyError
+    with pytest.raises(PublishError, match="closed before"):
+        publisher.close()
 
 
 def test_flush_does_not_confirm_other_rows_than_the_published_ones(network: Network) -> None:
@@ -169,6 +171,8 @@ def test_flush_does_not_confirm_other_rows_than_the_published_ones(network: Netw
     for call in [lambda: publisher.send([("PY8", 2, 1)] * 100), publisher.flush, publisher.close]:
         with pytest.raises(PublishError, match="not the ones"):
             call()
+    with pytest.raises(PublishError, match="closed before"):
+        publisher.close()
 
 
 @pytest.mark.xfail(strict=True, reason="published rows are compared only at powers of two and at the last")

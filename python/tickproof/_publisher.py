@@ -39,6 +39,7 @@ class Publisher:
 
     def __init__(self, to: str | PathLike[str], stream: str, *, resume: bool = False) -> None:
         self._outbox: Outbox | None = None
+        self._was_cut_short = False
         self._outbox = self._open = Outbox(to, stream, resume)
 
     def skip_published(self) -> int:
@@ -68,10 +69,16 @@ class Publisher:
         """Flushes and ends the stream. Fails if a resumed stream was given fewer rows than it had."""
         if outbox := self._outbox:
             try:
+                self._was_cut_short = True
                 outbox.flush()
                 outbox.check_complete()
+                self._was_cut_short = False
             finally:
                 self._abandon()
+        elif self._was_cut_short:
+            raise PublishError(
+                "the publisher was closed before every row was acknowledged; resume the stream"
+            )
 
     def _abandon(self) -> None:
         self._outbox = None
@@ -84,10 +91,13 @@ class Publisher:
         is_success = isinstance(error, SystemExit) and error.code in (None, 0)
         if error is None or is_success or isinstance(error, GeneratorExit):
             return self.close()
-        was_open = self._outbox is not None
+        if self._outbox is None:
+            return None
         self._abandon()
+        rows = self._open.unacknowledged()
+        self._was_cut_short = rows > 0
         # The error may be caught, or be a framework's way to exit with 0.
-        if was_open and not isinstance(error, PublishError) and (rows := self._open.unacknowledged()):
+        if rows and not isinstance(error, PublishError):
             warnings.warn(f"{rows} rows may not have become trades; resume the stream", RuntimeWarning, 2)
 
     def __del__(self) -> None:
