@@ -1,3 +1,4 @@
+mod known_issues;
 mod resuming;
 mod whole_lines;
 

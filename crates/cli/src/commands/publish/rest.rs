@@ -7,14 +7,11 @@ use std::time::Duration;
 /// How long it is watched. Its time of change cannot stand in for that, since a file server has a clock of its own.
 const REST: Duration = Duration::from_secs(1);
 
-/// Whether no process here has it open for writing, and it stays as it was `before`.
+/// Whether it stays as it was `before`, and no process here then has it open for writing.
 pub fn is_at_rest(file: &File, before: &Metadata) -> bool {
     let state = |metadata: &Metadata| (metadata.len(), metadata.modified().ok());
-    let is_still = || !has_writer(file) && file.metadata().is_ok_and(|now| state(&now) == state(before));
-    is_still() && {
-        thread::sleep(REST);
-        is_still()
-    }
+    thread::sleep(REST);
+    !has_writer(file) && file.metadata().is_ok_and(|now| state(&now) == state(before))
 }
 
 /// The kernel refuses a read lease while anyone has the file open for writing. It answers only the file's owner and root.

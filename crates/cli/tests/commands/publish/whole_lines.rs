@@ -48,9 +48,8 @@ fn a_last_line_without_its_end_counts_only_once_its_writer_has_closed_the_file()
         assert!(status.code() == Some(3) && stdout.ends_with(b"\nTIN,1,2,,\n"));
     }
     assert!(by_path(&["--finished"]).succeeds().stdout().ends_with("TIN,1,25,,\n"));
-    // Another test's child may hold the writer's descriptor for a moment, between its fork and its exec.
     drop(writer);
-    crate::support::wait_until("the file is taken for finished", || redirected(dir.path()).status.success());
+    assert!(redirected(dir.path()).status.success());
     assert!(by_path(&[]).succeeds().stdout().ends_with("TIN,1,25,,\n"));
 }
 
