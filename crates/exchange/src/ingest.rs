@@ -65,6 +65,10 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
     drop(place);
     let invalid = Mutex::new(None);
     let session = async {
+        let members = other_members(shared);
+        if !members.is_empty() {
+            tell_members(&mut link.outgoing, &members).await?;
+        }
         let (Summary { rows, fingerprint, trail }, last_seen_seq) =
             open_stream(shared, publisher, &open, link).await?;
         let (next_row, evidence) = (rows + 1, Evidence { trail, last_seen_seq });
@@ -73,7 +77,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
             Acknowledger { shared, door: &door, publisher, writer: open.writer, invalid: &invalid };
         tokio::select! {
             end = take_rows(shared, &mut link.incoming, &door, open.writer, &invalid) => end,
-            end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row)) => end,
+            end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row), members) => end,
         }
     };
     tokio::select! {
@@ -91,20 +95,30 @@ async fn wait_to_lead(shared: &Shared, outgoing: &mut Outgoing, may_stay: bool) 
             Ok(door) => return Ok(door),
             Err(reason) => shared.consensus.waiting().unwrap_or(reason),
         };
-        let members = shared
-            .consensus
-            .members()
-            .borrow()
-            .addresses
-            .values()
-            .map(|member| member.address.clone())
-            .collect();
-        outgoing.send(&Reply::Waiting { reason, members }).await?;
+        outgoing.send(&Reply::Waiting { reason, members: other_members(shared) }).await?;
         if !may_stay {
             return Err(End::Dropped);
         }
         timeout(4 * KEEPALIVE, doors.changed()).await.ok();
     }
+}
+
+fn other_members(shared: &Shared) -> Vec<String> {
+    let members = shared.consensus.members();
+    let members = members.borrow();
+    members
+        .addresses
+        .iter()
+        .filter(|(id, _)| **id != shared.id)
+        .map(|(_, member)| member.address.clone())
+        .collect()
+}
+
+/// Tells a publisher where else to call if this leader is lost.
+async fn tell_members(outgoing: &mut Outgoing, members: &[String]) -> io::Result<()> {
+    outgoing
+        .send(&Reply::Waiting { reason: "it leads, and has not answered".into(), members: members.into() })
+        .await
 }
 
 async fn answer_survey(
@@ -222,9 +236,19 @@ struct Acknowledger<'a> {
 impl Acknowledger<'_> {
     /// Acknowledges from `row` on, as epochs are signed and offered to relays. A refusal comes only
     /// after the acknowledgement of every row before it.
-    async fn run(&self, outgoing: &mut Outgoing, mut row: u64) -> Result<Infallible, End> {
+    async fn run(
+        &self,
+        outgoing: &mut Outgoing,
+        mut row: u64,
+        mut told: Vec<String>,
+    ) -> Result<Infallible, End> {
         let mut signed = self.shared.outlet.signed();
         loop {
+            let members = other_members(self.shared);
+            if members != told {
+                tell_members(outgoing, &members).await?;
+                told = members;
+            }
             let end = signed.borrow_and_update().0;
             let acks: Vec<_> = {
                 let ledger = self.shared.ledger.lock();

@@ -18,6 +18,8 @@ pub struct TradeBatch {
 
 impl TradeBatch {
     /// Appends a trade. If it fails [`check_trade`], the exchange refuses the batch and all after it.
+    ///
+    /// The symbol is signed byte for byte, so pass another program's through [`clean_symbol`](crate::clean_symbol).
     pub fn push(&mut self, trade: &Submission<'_>) {
         self.trades.put_blob(trade.symbol.as_bytes());
         // Varints of billionths are hardly shorter, and slow for every node to decode.

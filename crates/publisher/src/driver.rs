@@ -129,6 +129,9 @@ impl Driver {
                         heard = Instant::now();
                         acks.into_iter().try_for_each(|ack| self.deliver(ack))?;
                     }
+                    Ok(Reply::Waiting { members, .. }) => {
+                        members.iter().for_each(|member| self.search.note(member, "no answer".into()));
+                    }
                     Ok(Reply::Refused(reason)) => return Err(PublishError::Refused(reason)),
                     Ok(other) => return Ok(Some(io::Error::other(format!("unexpected {other:?}")))),
                     Err(cause) => return Ok(Some(cause)),

@@ -108,11 +108,12 @@ impl Ack {
 /// A node's message to a publisher.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// This node takes no trades at present. It keeps the request in case that changes.
+    /// This node takes no trades at present. It keeps the request in case that changes. The leader sends it too, before
+    /// it opens a stream and whenever the members change.
     Waiting {
         /// Why not, for a person to read.
         reason: String,
-        /// The addresses of the members, which may have changed since `publisher.toml` was written.
+        /// The addresses of the other members, which may have changed since `publisher.toml` was written.
         members: Vec<String>,
     },
     /// This node leads, and wants the [`Open`] again. That shows that the request is not left over from a

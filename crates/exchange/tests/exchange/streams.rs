@@ -121,6 +121,34 @@ fn a_publisher_s_last_trade_outlives_its_stream() {
 }
 
 #[test]
+fn a_publisher_that_knows_only_the_leader_outlasts_it() {
+    let mut cluster = Cluster::start(3);
+    let [leader, _, _] = cluster.roles();
+    let file =
+        PublisherFile { nodes: vec![cluster.machines[&leader].address.clone()], ..cluster.publisher_file() };
+    let mut stream = cluster.open(&file, "a", Start::New);
+    cluster.stop(leader);
+    stream.publish(1);
+}
+
+#[test]
+fn a_running_publisher_learns_of_new_members() {
+    let mut cluster = Cluster::start(3);
+    let ([leader, b, c], mut operator, mut stream) =
+        (cluster.roles(), cluster.operator(), cluster.stream("a"));
+    for (old, new) in [(b, 3), (c, 4)] {
+        cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+        cluster.restart(new);
+        cluster.runtime.block_on(operator.replace_member(old, new)).unwrap();
+        cluster.kill(&[old]);
+    }
+    (0..2).for_each(|_| _ = stream.publish(1));
+    cluster.wait_until_all_serve();
+    cluster.kill(&[leader]);
+    stream.publish(1);
+}
+
+#[test]
 fn a_batch_that_silences_its_own_line_gets_through() {
     let cluster = Cluster::start(1);
     let mut stream = cluster.open(&behind_a_queue(&cluster, Duration::from_secs(1)), "a", Start::New);
