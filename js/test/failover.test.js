@@ -62,6 +62,15 @@ for (const [index, mode] of MODES.entries()) {
   });
 }
 
+for (const mode of ["lag", "stall"]) {
+  test(`a relay that begins to ${mode} is left while an honest one is in reach`, async () => {
+    const number = MODES.indexOf(mode) + 1;
+    cluster.order(number, "honest");
+    const events = await failOver(number, () => cluster.order(number, mode));
+    assert.ok(events.every(({ event }) => event !== "rejected"));
+  });
+}
+
 test("a killed relay is left", async () => {
   await failOver(KILLED, () => cluster.signal(KILLED, "SIGKILL"));
 });

@@ -44,7 +44,7 @@ pub struct Copied {
     pub files: u64,
     /// Those that it lacks although some member may have them.
     pub missing: FileSet,
-    /// Those that have not expired, and that every member has said it lacks.
+    /// Those that every member has said it lacks, unless they had expired before any backup here could copy them.
     pub gap: FileSet,
     /// Where the folder's earlier log was put, since it may hold trades that nothing else there does.
     pub kept_log: Option<PathBuf>,
@@ -126,7 +126,8 @@ impl Operator {
             let (view, proven_pages) =
                 (forest.view(), filed.map_or(0, |at| at.epoch().next().0 / PAGE_EPOCHS));
             let held = view.archive().files();
-            let gone = self.complete(&view, nodes, &Gone::read(dir, &feed), &mut copied).await?;
+            let gone =
+                self.complete(&view, nodes, &Gone::read(dir, &feed).unwrap_or_default(), &mut copied).await?;
             // An interrupted run may have left files unsynced.
             let synced = view.archive().sync_imported().and_then(|()| sync_files(&dir.join(FOREST_DIR)));
             synced.with_context(|| format!("cannot write in {}", dir.display()))?;
@@ -227,6 +228,7 @@ async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>], earlier: &Gone)
     let (mut files, mut gone, mut expired) = (0, Gone::default(), BTreeSet::new());
     // Files that some member may have. They are no gap, so nothing before them is taken on a member's word.
     let mut unsure = FileSet::default();
+    let stored = FileSet::from_iter(view.archive().files());
     // They come newest first, so whatever follows an expired one of its kind has expired too.
     for id in view.archive().missing(view) {
         // A copy that cannot be stored ends the search, and the backup with it.
@@ -243,13 +245,14 @@ async fn fetch_missing(view: &View, nodes: &mut [OrderLink<'_>], earlier: &Gone)
         };
         let said = || earlier.expired.contains(id).then_some(Holding::Expired);
         match holding.or_else(said).or_else(|| earlier.gap.contains(id).then_some(Holding::Lacks)) {
-            Some(Holding::Has(stored)) => {
-                stored.with_context(|| format!("cannot store {id}"))?;
+            Some(Holding::Has(written)) => {
+                written.with_context(|| format!("cannot store {id}"))?;
                 files += 1;
             }
             Some(Holding::Expired) => {
                 expired.insert(id.kind);
-                gone.expired.insert(id);
+                // One that was stored and is damaged was the last copy, and its loss is reported.
+                if stored.contains(id) { &mut gone.gap } else { &mut gone.expired }.insert(id);
             }
             Some(Holding::Lacks) => gone.gap.insert(id),
             None => unsure.insert(id),

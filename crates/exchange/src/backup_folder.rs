@@ -33,10 +33,9 @@ pub(crate) struct Gone {
 }
 
 impl Gone {
-    /// Without a sound record, no file's absence is excused.
-    pub(crate) fn read(dir: &Path, feed: &Feed) -> Self {
-        let bytes = fs::read(dir.join(GONE_FILE)).unwrap_or_default();
-        unwrap(&feed.id.0, &bytes).ok().flatten().unwrap_or_default()
+    /// The folder's record, if it has a sound one.
+    pub(crate) fn read(dir: &Path, feed: &Feed) -> Option<Self> {
+        unwrap(&feed.id.0, &fs::read(dir.join(GONE_FILE)).ok()?).ok()?
     }
 
     pub(crate) fn write(&self, dir: &Path, feed: &Feed) -> Result<()> {

@@ -17,6 +17,8 @@ pub struct Inventory {
     pub held: FileSet,
     /// The other files within its retention.
     pub missing: FileSet,
+    /// Every file that the feed has finished.
+    finished: FileSet,
 }
 
 impl Inventory {
@@ -24,12 +26,13 @@ impl Inventory {
         let view = shared.outlet.view().filter(|_| shared.outlet.is_serving()).context("starting")?;
         let retention_s = shared.retention_s;
         let list = move || {
-            let (mut due, archive) = (FileSet::default(), view.archive());
+            let ([mut due, mut finished], archive) = (<[FileSet; 2]>::default(), view.archive());
             for kind in [Kind::Page, Kind::Trades] {
                 due.insert_pages(kind, archive.oldest(kind)..view.end().0 / PAGE_EPOCHS);
+                finished.insert_pages(kind, 0..view.end().0 / PAGE_EPOCHS);
             }
             let missing = FileSet::from_iter(archive.missing(&view));
-            Self { retention_s, held: due.without(&missing), missing }
+            Self { retention_s, held: due.without(&missing), missing, finished }
         };
         Ok(spawn_blocking(list).await?)
     }
@@ -37,6 +40,14 @@ impl Inventory {
     /// The missing files that none of `members` holds. If those are all the members, this is a gap in the history.
     pub fn gap<'a>(&self, members: impl IntoIterator<Item = &'a Self>) -> FileSet {
         members.into_iter().fold(self.missing.clone(), |gap, member| gap.without(&member.held))
+    }
+
+    /// The same, and the expired files that none of them holds.
+    pub(crate) fn unheld<'a>(&'a self, members: impl IntoIterator<Item = &'a Self>) -> FileSet {
+        members
+            .into_iter()
+            .chain([self])
+            .fold(self.finished.clone(), |rest, member| rest.without(&member.held))
     }
 
     /// The missing files that one of `members` holds, and that this one has yet to fetch.

@@ -74,7 +74,8 @@ impl Operator {
 
     /// The history of the member at `address`.
     pub async fn inventory(&self, address: &str) -> Result<Inventory> {
-        self.link(address).ask(&Order::Inventory).await
+        let answer = self.link(address).ask(&Order::Inventory).await;
+        answer.context("it does not say what history it holds, which takes a release as new as this command")
     }
 
     pub(crate) async fn status_at(&self, address: &str) -> Result<NodeStatus> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::addresses::NodeAddresses;
@@ -33,7 +33,7 @@ impl Operator {
     pub async fn prepare_member(&self, addresses: &NodeAddresses) -> Result<NodeFiles> {
         addresses.check()?;
         let (dir, (_, status)) = (self.dir(), self.wait_for_leader().await?);
-        let longest = self.inventories(&status).await.into_values().max_by_key(Inventory::keeps_s);
+        let longest = self.inventories(&status).await?.into_values().max_by_key(Inventory::keeps_s);
         let retention_s = longest.context("no member has said what history it keeps")?.retention_s;
         let _lock = FolderLock::take(&dir)?;
         let mut file: OperatorFile = files::read_toml(&self.path)?;
@@ -57,7 +57,7 @@ impl Operator {
     /// first, and fetches the history afterwards.
     pub async fn replace_lost_member(&mut self, old: NodeId, new: NodeId) -> Result<()> {
         let (_, status) = self.wait_for_leader().await?;
-        if self.inventories(&status).await.contains_key(&old) {
+        if self.inventories(&status).await?.contains_key(&old) {
             return self.replace_member(old, new).await;
         }
         self.admit(old, new).await?;
@@ -85,27 +85,34 @@ impl Operator {
     }
 
     /// The histories of those of `leader`'s members that serve.
-    async fn inventories(&self, leader: &NodeStatus) -> BTreeMap<NodeId, Inventory> {
+    async fn inventories(&self, leader: &NodeStatus) -> Result<BTreeMap<NodeId, Inventory>> {
         let ask = leader.members.iter().map(async |(id, member)| {
-            self.status_at(&member.address).await.ok().filter(|status| status.id == *id)?;
-            Some((*id, self.inventory(&member.address).await.ok()?))
+            let serves =
+                async || self.status_at(&member.address).await.is_ok_and(|it| it.id == *id && it.serving);
+            if !serves().await {
+                return Ok(None);
+            }
+            match self.inventory(&member.address).await {
+                Err(_) if !serves().await => Ok(None),
+                answer => answer.map(|it| Some((*id, it))).with_context(|| format!("exchange-{id}")),
+            }
         });
-        join_all(ask).await.into_iter().flatten().collect()
+        Ok(try_join_all(ask).await?.into_iter().flatten().collect())
     }
 
     /// Waits until `new` holds every file that a member does, since a snapshot holds no trades. A silent member that is
-    /// `leaving` is taken to hold all that `new` lacks.
+    /// `leaving` is taken to hold all that `new` does not, since it may keep more.
     async fn wait_for_history(&self, new: NodeId, leaving: Option<NodeId>) -> Result<()> {
         let (mut fewest, mut progressed, mut was_sure) = (u64::MAX, Instant::now(), Instant::now());
         while progressed.elapsed() < FETCH_TIME {
             let (_, status) = self.wait_for_leader().await?;
             let (mut others, leaving) =
-                (self.inventories(&status).await, leaving.filter(|old| status.voters.contains(old)));
+                (self.inventories(&status).await?, leaving.filter(|old| status.voters.contains(old)));
             if let Some(own) = others.remove(&new) {
-                let (gap, arrears) = (own.gap(others.values()), own.arrears(others.values()));
+                let (gap, arrears) = (own.unheld(others.values()), own.arrears(others.values()));
                 let silent = leaving.filter(|old| !others.contains_key(old));
-                if let Some(old) = leaving {
-                    check_retention(new, &own, old, &others)?;
+                if let Some(old) = leaving.and_then(|old| others.get_key_value(&old)) {
+                    check_retention((new, &own), old)?;
                 }
                 match silent.filter(|_| !gap.is_empty()) {
                     None if arrears.is_empty() => return Ok(()),
@@ -169,20 +176,13 @@ impl Operator {
     }
 }
 
-/// Fails if `new` would delete history that `old` keeps. A silent `old` is taken to keep as much as any of the `others`.
-fn check_retention(
-    new: NodeId,
-    own: &Inventory,
-    old: NodeId,
-    others: &BTreeMap<NodeId, Inventory>,
-) -> Result<()> {
-    let longest = others.get_key_value(&old).or(others.iter().max_by_key(|(_, other)| other.keeps_s()));
-    let Some((id, other)) = longest.filter(|(_, other)| other.keeps_s() > own.keeps_s()) else {
-        return Ok(());
-    };
+/// Fails if `new` would delete history that `old` keeps.
+fn check_retention((new, own): (NodeId, &Inventory), (old, other): (&NodeId, &Inventory)) -> Result<()> {
     let remedy =
         other.retention_s.map_or("remove retention_s".into(), |it| format!("set retention_s = {it}"));
-    bail!(
-        "exchange-{new} keeps less history than exchange-{id} does; {remedy} in its node.toml, restart it and repeat this"
-    )
+    ensure!(
+        own.keeps_s() >= other.keeps_s(),
+        "exchange-{new} keeps less history than exchange-{old} does; {remedy} in its node.toml, restart it and repeat this"
+    );
+    Ok(())
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tickproof_feed::RELAYS_FILE;
+use tickproof_forest::{Archive, Kind};
 
 use crate::backup_folder::{Gone, LOST_AND_FOUND, lock, open_forest, read_log, store};
 use crate::consensus::Folder;
@@ -22,7 +23,7 @@ pub struct Restored {
     pub files: u64,
     /// Those within the node's retention that the backup should hold, and that are absent or damaged.
     pub missing: FileSet,
-    /// Those that the exchange itself lacked when the backup was made.
+    /// Those that were expired or lost before the backup was made.
     pub gap: FileSet,
 }
 
@@ -43,12 +44,14 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     }
     if let Some(forest) = open_forest(dir, &feed, &log)? {
         let (archive, gone) = (forest.archive(), Gone::read(from, &feed));
+        let gone = gone.unwrap_or_else(|| presumed_gone(node, archive));
         archive.set_retention(node.retention());
         let lacking = FileSet::from_iter(archive.missing(&forest.view())).without(&gone.expired);
+        let gap = lacking.within(&gone.gap).without(&FileSet::from_iter(archive.files()));
         restored = Restored {
             files: archive.files().filter(|id| archive.has(*id)).count() as u64,
-            missing: lacking.without(&gone.gap),
-            gap: lacking.within(&gone.gap),
+            missing: lacking.without(&gap),
+            gap,
         };
     }
     let relays = from.join(RELAYS_FILE);
@@ -58,4 +61,14 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     }
     log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
     Ok(restored)
+}
+
+/// For a backup without a record. Under a retention, its oldest files went on expiring while it was made.
+fn presumed_gone(node: &NodeFile, archive: &Archive) -> Gone {
+    let mut gone = Gone::default();
+    for kind in [Kind::Page, Kind::Trades].into_iter().filter(|_| node.retention_s.is_some()) {
+        let oldest = archive.files().filter(|id| id.kind == kind).map(|id| id.page).min();
+        gone.gap.insert_pages(kind, 0..oldest.unwrap_or(0));
+    }
+    gone
 }

@@ -33,7 +33,7 @@ pub async fn run(Args { operator, to }: Args) -> Result<()> {
         kept.unwrap_or_default()
     );
     if !gap.is_empty() {
-        errln!("warning: the exchange's history has a gap: no member has {}", gap.describe(operator.feed()));
+        errln!("warning: the backup has a gap: no member has {}", gap.describe(operator.feed()));
     }
     if let Some(reason) = fork {
         bail!("it lacks the trades of another history: {reason}");

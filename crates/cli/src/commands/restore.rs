@@ -23,7 +23,7 @@ pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
     let Restored { files, missing, gap } = tickproof_exchange::restore(&node, &from).await?;
     if !gap.is_empty() {
-        errln!("warning: the exchange lacked {} when the backup was made", gap.describe(node.feed()));
+        errln!("warning: the backup has a gap: it was made without {}", gap.describe(node.feed()));
     }
     ensure!(
         missing.is_empty(),

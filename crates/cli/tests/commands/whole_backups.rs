@@ -32,6 +32,16 @@ fn holds(network: &Network, folder: &str, id: FileId) -> bool {
         .is_ok()
 }
 
+/// Publishes some trades, and backs up until the folder has them in a file, and not only in its log.
+fn publish_and_file(network: &Network, folder: &str) -> FileId {
+    let trades = publish(network);
+    wait_until("the backup has the file", || {
+        backup(network, folder).succeeds();
+        holds(network, folder, trades)
+    });
+    trades
+}
+
 fn copy(network: &Network, from: impl AsRef<Path>, to: impl AsRef<Path>) {
     copy_folder(&network.dir().join(from), &network.dir().join(to)).unwrap();
 }
@@ -57,16 +67,14 @@ fn a_folder_with_files_of_a_history_that_was_given_up_is_refused() {
     let network = Network::brisk(0);
     backup(&network, "backup").succeeds();
     copy(&network, "backup", "early");
-    let trades = publish(&network);
-    network.pass_pages(3);
-    backup(&network, "backup").succeeds();
+    let trades = publish_and_file(&network, "backup");
     // As if that run had ended just before it replaced the log.
     fs::copy(network.dir().join("early/log"), network.dir().join("backup/log")).unwrap();
 
     network.restore_all("early");
     network.wait_ready().unwrap();
-    backup(&network, "other").succeeds();
-    network.pass_pages(8);
+    publish_and_file(&network, "other");
+    network.pass_pages(4);
     assert!(backup(&network, "backup").ends_with(1).stderr().contains("use a new folder"));
     assert!(holds(&network, "backup", trades));
 }
@@ -107,9 +115,7 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
 #[test]
 fn a_restore_from_part_of_a_backup_says_so() {
     let network = Network::brisk(0);
-    publish(&network);
-    network.pass_pages(3);
-    backup(&network, "whole").succeeds();
+    publish_and_file(&network, "whole");
     network.kill_together(&MEMBERS).unwrap();
     assert!(network.restore(0, "whole").succeeds().stderr().is_empty());
 
@@ -132,6 +138,15 @@ fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
     let network =
         Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
     network.pass_pages(8);
+    wait_until("the backup has a file", || {
+        backup(&network, "expired").succeeds();
+        let forest = Forest::create(
+            network.dir().join("expired/forest"),
+            network.feed_file().feed,
+            Retention::FOR_EVER,
+        );
+        forest.unwrap().archive().files().any(|id| id.kind == Kind::Trades)
+    });
     assert!(backup(&network, "expired").succeeds().stderr().is_empty());
 
     // With a longer retention, what has expired is a gap.
@@ -149,17 +164,43 @@ fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
     });
     network.kill_together(&MEMBERS).unwrap();
     assert!(network.restore(0, "expired").succeeds().stderr().is_empty());
-    assert!(network.restore(0, "gap").succeeds().stderr().contains("the exchange lacked"));
+    assert!(network.restore(0, "gap").succeeds().stderr().contains("has a gap"));
+
+    // Earlier releases left no record of what had expired.
+    fs::remove_file(network.dir().join("expired/gone")).unwrap();
+    assert!(network.restore(0, "expired").ends_with(1).stderr().contains("not whole"));
+    let config = network.dir().join("exchange-0/node.toml");
+    fs::write(&config, format!("retention_s = 60\n{}", fs::read_to_string(&config).unwrap())).unwrap();
+    assert!(network.restore(0, "expired").succeeds().stderr().contains("has a gap"));
+}
+
+#[test]
+fn damage_to_a_file_that_only_the_backup_holds_is_reported() {
+    let network =
+        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(10));
+    let trades = publish_and_file(&network, "backup");
+    let forest =
+        Forest::create(network.dir().join("backup/forest"), network.feed_file().feed, Retention::FOR_EVER);
+    let archive = forest.unwrap().archive().clone();
+    let (path, range) = archive.place(trades).unwrap();
+    let mut pack = fs::read(&path).unwrap();
+    pack[range.start as usize] ^= 1;
+    fs::write(path, pack).unwrap();
+    network.pass_pages(20);
+    assert!(backup(&network, "backup").succeeds().stderr().contains("no member has 1 history file"));
+    let config = network.dir().join("exchange-0/node.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("retention_s = 10\n", "")).unwrap();
+    assert!(network.restore(0, "backup").ends_with(1).stderr().contains("it lacks 1 history file"));
 }
 
 /// The backup begins with a page of 3.2 s, and so is still waiting for its end when the leader fails.
 #[test]
 fn a_backup_outlasts_its_leader() {
     let network = Network::start(0);
+    let trades = publish_and_file(&network, "first");
     for is_frozen in [false, true] {
-        let (trades, leader, folder) =
-            (publish(&network), network.leader().unwrap(), &format!("{is_frozen}"));
-        network.pass_pages(2);
+        let (leader, folder) = (network.leader().unwrap(), &format!("{is_frozen}"));
+        network.pass_pages(1);
         let backing_up = backup(&network, folder);
         std::thread::sleep(std::time::Duration::from_secs(1));
         if is_frozen { network.pause(leader) } else { network.kill(leader) }.unwrap();

@@ -44,12 +44,12 @@ fn start_successor(cluster: &mut Cluster) {
     cluster.restart(NEW);
 }
 
-/// Backs up into one folder. Returns how many files it reports missing, and those that it holds.
-fn back_up(cluster: &Cluster) -> (u64, BTreeSet<FileId>) {
+/// Backs up into one folder. Returns how many files it reports as missing and as a gap, and those that it holds.
+fn back_up(cluster: &Cluster) -> ([u64; 2], BTreeSet<FileId>) {
     let dir = cluster.dir.path().join("backup");
     let copied = cluster.runtime.block_on(cluster.operator().backup(&dir)).unwrap();
     let copy = Forest::create(dir.join("forest"), cluster.feed_file().feed, Retention::FOR_EVER).unwrap();
-    (copied.missing.len() + copied.gap.len(), copy.archive().files().collect())
+    ([copied.missing.len(), copied.gap.len()], copy.archive().files().collect())
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn a_backup_takes_no_word_while_a_member_is_dead_or_refuses() {
     assert!(!back_up(&cluster).1.contains(&FIRST_PAGE), "it took a word while a member refused");
     release(&cluster, keeper);
     let (missing, files) = back_up(&cluster);
-    assert_eq!((missing, files.contains(&FIRST_PAGE)), (0, true));
+    assert_eq!((missing, files.contains(&FIRST_PAGE)), ([0, 0], true));
 }
 
 /// These members keep a second of history, and any other keeps all.
@@ -113,14 +113,23 @@ fn with_a_retention_at(members: &[NodeId]) -> Cluster {
 fn a_backup_takes_a_file_for_expired_only_if_every_member_says_so() {
     let mut cluster = with_a_retention_at(&[0, 1, 2]);
     let (missing, files) = back_up(&cluster);
-    assert_eq!((missing, files.contains(&FileId { kind: Kind::Trades, page: 0 })), (0, false));
+    assert_eq!((missing, files.contains(&FileId { kind: Kind::Trades, page: 0 })), ([0, 0], false));
     cluster.kill(&[2]);
     let again =
         cluster.runtime.block_on(cluster.operator().backup(&cluster.dir.path().join("backup"))).unwrap();
     let first = FileSet::from_iter([FileId { kind: Kind::Trades, page: 0 }]);
     assert!(again.missing.within(&first).is_empty(), "the dead member has said that it expired");
     fs::remove_dir_all(cluster.dir.path().join("backup")).unwrap();
-    assert!(back_up(&cluster).0 > 0, "the dead member might have had them");
+    assert!(matches!(back_up(&cluster).0, [(1..), 0]), "the dead member might have had them");
+}
+
+#[test]
+fn a_dead_member_is_not_taken_to_keep_as_little_as_the_others() {
+    let mut cluster = with_a_retention_at(&[0, 1]);
+    cluster.kill(&[2]);
+    start_successor(&mut cluster);
+    let refusal = cluster.runtime.block_on(cluster.operator().replace_member(2, NEW)).unwrap_err();
+    assert!(refusal.to_string().contains("may hold the only copy"), "{refusal}");
 }
 
 #[test]
@@ -139,7 +148,7 @@ fn a_backup_does_not_wait_for_a_successor_that_was_given_up() {
     cluster.runtime.block_on(replacing).unwrap_err();
     drop(stalled);
     cluster.kill(&[NEW]);
-    assert_eq!(back_up(&cluster).0, 0);
+    assert_eq!(back_up(&cluster).0, [0, 0]);
     assert!(cluster.status(0).members.contains_key(&NEW) && !cluster.status(0).voters.contains(&NEW));
 }
 
@@ -149,5 +158,5 @@ fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_on
     let [older, lost] = [0, 1].map(|page| FileId { kind: Kind::Trades, page });
     cluster.damage(2, lost);
     let (missing, files) = back_up(&cluster);
-    assert_eq!((missing, files.contains(&older)), (1, true));
+    assert_eq!((missing, files.contains(&older)), ([0, 1], true));
 }

@@ -80,7 +80,7 @@ fn problem(
                 format!("it has yet to fetch {}, so erase no other member", arrears.describe(feed))
             })
         }
-        Some(Err(error)) => Some(format!("it does not say what history it holds: {error:#}")),
+        Some(Err(error)) => Some(format!("{error:#}")),
         None => status.waiting.is_none().then(|| "it does not serve yet".into()),
     };
     let unsettled = (status.serving && !status.settled)
