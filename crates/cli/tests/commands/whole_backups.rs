@@ -139,7 +139,8 @@ fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
         Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
     network.pass_pages(8);
     wait_until("the backup has a file", || {
-        backup(&network, "expired").succeeds();
+        fs::remove_dir_all(network.dir().join("expired")).ok();
+        assert!(backup(&network, "expired").succeeds().stderr().is_empty());
         let forest = Forest::create(
             network.dir().join("expired/forest"),
             network.feed_file().feed,
@@ -147,7 +148,6 @@ fn history_that_is_gone_everywhere_fails_no_backup_and_no_restore() {
         );
         forest.unwrap().archive().files().any(|id| id.kind == Kind::Trades)
     });
-    assert!(backup(&network, "expired").succeeds().stderr().is_empty());
 
     // With a longer retention, what has expired is a gap.
     network.kill_together(&MEMBERS).unwrap();
