@@ -6,7 +6,7 @@ import { Link } from "./link.js";
 import { Module } from "./module.js";
 import { checkOptions, type From, fromText, OPTIONS, type Options } from "./options.js";
 import type { Stats } from "./stats.js";
-import { type Query, Verifier } from "./verifier.js";
+import { type NumberedCursor, type Query, Verifier } from "./verifier.js";
 
 /** How long reading goes ahead of the timers and the application, so that a long proof holds up neither. */
 const READ_AHEAD_MS = 50;
@@ -38,7 +38,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   /** Until it is closed. */
   #verifier: Verifier | undefined;
   /** What is still asked for after closing. */
-  #last: { cursor: Cursor; recording: Uint8Array<ArrayBuffer> } | undefined;
+  #last: { cursor: NumberedCursor; recording: Uint8Array<ArrayBuffer> } | undefined;
   readonly #links = new Map<number, Link>();
   readonly #queries: Map<number, Query>;
   /** For each `SELECT *`: the epoch of its very first result, if that has been taken here, and of its last. */
@@ -63,7 +63,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     checkOptions(options, OPTIONS);
     const { prefer, signal, record = false, keepOpen = false } = options;
     const relays = options.relays?.length === 0 ? undefined : options.relays;
-    const [from, cursor] = [fromText(options.from), JSON.stringify(options.cursor)];
+    const [from, cursor] = [fromText(options.from), JSON.stringify(options.cursor ?? undefined)];
     const module = await Module.load(options.wasm);
     signal?.throwIfAborted();
     const client = new Client(
@@ -96,7 +96,8 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   /** Ends a query. No further event is about it. */
   unsubscribe(id: number): void {
     if (this.#verifier && this.#queries.delete(id)) this.#verifier.unsubscribe(id);
-    if (this.#verifier) this.#taken.delete(id);
+    // Only a query that the client was opened with keeps its place.
+    if (this.#verifier && id >= this.#verifier.queries.length) this.#taken.delete(id);
     this.#schedule();
   }
 
@@ -118,8 +119,8 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    * Given only by `query` and `epoch`, a `SELECT *` result that is not the last one taken resumes with `expired` 0.
    */
   cursor(pending?: Result | Pick<Result, "query" | "epoch">): Cursor {
-    const cursor = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
-    const place = pending && cursor.queries[[...this.#queries.keys()].indexOf(pending.query)];
+    const [cursor, ids] = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
+    const place = pending && cursor.queries[ids.indexOf(pending.query)];
     if (place) {
       const taken = this.#taken.get(pending.query);
       place.next_epoch = pending.epoch;

@@ -16,8 +16,8 @@ export interface Options {
   prefer?: string;
   /** Where results begin, if not at the present. A cursor's place comes first. */
   from?: From;
-  /** From `Client.cursor()`. */
-  cursor?: Cursor;
+  /** From `Client.cursor()`, or null before a first run. */
+  cursor?: Cursor | null;
   /** Keeps the proofs, for `Client.takeRecording()`. */
   record?: boolean;
   /** Lets the iteration go on while there is no query. */

@@ -11,6 +11,9 @@ export type Action =
   | { kind: "send"; link: number; bytes: Uint8Array<ArrayBuffer> }
   | { kind: "close"; link: number };
 
+/** With the id of each of its queries, if this client has followed it. */
+export type NumberedCursor = [Cursor, (number | null)[]];
+
 /** A query that a client answers. */
 export interface Query {
   /** What its events have as `query`. A client counts from 0. */
@@ -78,8 +81,8 @@ export class Verifier {
     this.#calls.unsubscribe(this.#id, query, this.#clock.now());
   }
 
-  cursor(): Cursor {
-    return JSON.parse(this.#module.text(this.#calls.cursor(this.#id))) as Cursor;
+  cursor(): NumberedCursor {
+    return JSON.parse(this.#module.text(this.#calls.cursor(this.#id))) as NumberedCursor;
   }
 
   stats(): Stats {

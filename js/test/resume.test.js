@@ -57,6 +57,19 @@ test("a pending result that is named by its query and epoch resumes with its own
   }
 });
 
+test("a pending result is not skipped once its query is unsubscribed", async () => {
+  const client = await Client.open(feed, [COUNT], { from: 0 });
+  const [pending] = await takeResults(client, 1);
+  client.subscribe(TRADES, 5);
+  client.unsubscribe(0);
+  client.close();
+  assert.deepEqual(
+    client.cursor(pending).queries.map((place) => place.next_epoch),
+    [5, 0],
+  );
+  (await Client.open(feed, [COUNT], { cursor: null })).close();
+});
+
 test("a receipt that is cut anywhere is refused", async () => {
   const { receipt = new Uint8Array() } = await query(feed, await interval(), { record: true });
   assert.equal((await verify(feed, receipt)).length, 1);

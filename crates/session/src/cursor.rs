@@ -225,6 +225,11 @@ impl Cursor {
         }
     }
 
+    /// For each query in the order of the JSON, its number if this run has followed it.
+    pub fn numbers(&self) -> impl Iterator<Item = Option<usize>> {
+        self.queries.keys().copied().map(Some).chain(self.resting.iter().map(|entry| entry.ended))
+    }
+
     /// A query's text.
     pub fn text(&self, query: usize) -> Option<&str> {
         self.queries.get(&query).map(|entry| entry.text.as_str())

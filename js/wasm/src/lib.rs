@@ -126,12 +126,13 @@ pub extern "C" fn unsubscribe(client: u32, query: u32, now_ms: f64) {
     });
 }
 
-/// The output is the place after the last event that was polled.
+/// The output is a pair: the place after the last event that was polled, and [`Cursor::numbers`].
 #[unsafe(no_mangle)]
 pub extern "C" fn cursor(client: u32) -> bool {
     with(client, |Client { subscriber, cursor, .. }| {
         cursor.retire_keys(subscriber.lowest_serial());
-        attempt(|_, output| Ok(write!(output, "{cursor}")?))
+        let numbers = serde_json::Value::from_iter(cursor.numbers());
+        attempt(|_, output| Ok(write!(output, "[{cursor},{numbers}]")?))
     })
 }
 

@@ -178,6 +178,22 @@ fn a_recording_has_no_gap_after_losing_what_was_not_synced() {
     }
 }
 
+/// Nothing tells `watch` when its reader makes a result durable.
+#[test]
+#[should_panic = "a gap"]
+fn known_issue_a_reader_that_passes_after_can_be_ahead_of_the_recording() {
+    let network = Network::start(1);
+    let (desk, args) = (Desk::new(&network), with(&["--record", "proofs"]));
+    desk.finish(&[&args[..], &["--count", "2"]].concat());
+    let place = desk.kill(&args, Stdio::null);
+    desk.append("proofs").set_len(place["proven"]["length"].as_u64().unwrap()).unwrap();
+    let kept = format!("0={}", place["queries"][0]["next_epoch"].as_u64().unwrap() - 1);
+    desk.finish(&[&args[..], &["--after", &kept, "--count", "2"]].concat());
+    let mut verify = crate::support::tickproof(desk.dir.path(), &["verify", "--feed", "feed.toml", "proofs"]);
+    verify.exit_code();
+    assert!(!verify.stderr().contains("results are missing"), "a gap");
+}
+
 #[test]
 fn the_last_results_before_a_lull_are_synced_during_it() {
     let network = Network::start(1);
