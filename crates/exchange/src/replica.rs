@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use crate::agreement::{Agreement, Recorded};
 use crate::command::{Command, Outcome, Stamped};
 use crate::ledger::{Ledger, OpenEpoch};
-use crate::listings::Listings;
+use crate::listings::{LastTraded, Listings};
 use crate::member::NodeId;
 use crate::sealer::{ClosedEpoch, Sealer, SignedPlace};
 use crate::symbols::passed_limit;
@@ -135,8 +135,11 @@ impl Replica {
                 let (trade, symbols_before) = (trade?, self.trades.symbol_count());
                 self.trades.push(time_ns, &trade);
                 // Only a symbol that is new to the epoch can be new to the feed.
-                if self.trades.symbol_count() > symbols_before && !listed.contains(trade.symbol) {
-                    new.push(trade.symbol.into());
+                if self.trades.symbol_count() > symbols_before {
+                    match listed.get(trade.symbol) {
+                        Some(last) => last.set(epoch),
+                        None => new.push((trade.symbol.into(), LastTraded::new(epoch))),
+                    }
                 }
             }
             drop(listed);
@@ -283,7 +286,8 @@ impl Replica {
     /// Opens the epoch after `view`, empty.
     fn resume_at(&mut self, view: &View) {
         self.format = view.latest().map_or(Format::One, |latest| latest.head.head.format);
-        *self.listings.symbols.write() = view.symbols().map(Into::into).collect();
+        *self.listings.symbols.write() =
+            view.symbols().map(|name| (name.into(), LastTraded::new(view.end()))).collect();
         self.trades = Batch::new(Seq(view.latest().map_or(0, |latest| latest.details.trade_count) + 1));
         self.nonce_roots.clear();
     }

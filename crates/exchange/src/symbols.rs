@@ -5,13 +5,10 @@ use tickproof_core::{Format, MAX_EPOCH_SYMBOLS, MAX_SYMBOLS};
 use tickproof_forest::Batch;
 use tickproof_publisher::protocol::Rows;
 
+use crate::listings::Symbols;
+
 /// The limit that `rows` would pass, if any, in a feed that has `listed` and in the open epoch `trades`.
-pub(crate) fn passed_limit(
-    rows: &Rows,
-    format: Format,
-    listed: &FxHashSet<Box<str>>,
-    trades: &Batch,
-) -> Option<String> {
+pub(crate) fn passed_limit(rows: &Rows, format: Format, listed: &Symbols, trades: &Batch) -> Option<String> {
     let pass = |room: usize, is_known: &dyn Fn(&str) -> bool| {
         let names = rows.submissions().map_while(Result::ok).map(|trade| trade.symbol);
         rows.count as usize > room
@@ -19,7 +16,7 @@ pub(crate) fn passed_limit(
     };
     // Format 1 had one limit for both, and its log must give the trades that it gave then.
     let most = if format == Format::One { MAX_EPOCH_SYMBOLS } else { MAX_SYMBOLS };
-    if pass(most - listed.len(), &|name| listed.contains(name)) {
+    if pass(most - listed.len(), &|name| listed.contains_key(name)) {
         return Some(format!("its {most} symbols"));
     }
     pass(MAX_EPOCH_SYMBOLS - trades.symbol_count(), &|name| trades.has_symbol(name))
@@ -65,10 +62,11 @@ impl EpochSymbols {
 
 #[cfg(test)]
 mod tests {
-    use tickproof_core::{Price, Qty, Seq, Side, Submission};
+    use tickproof_core::{Epoch, Price, Qty, Seq, Side, Submission};
     use tickproof_publisher::TradeBatch;
 
     use super::*;
+    use crate::listings::LastTraded;
 
     fn trade(symbol: &str) -> Submission<'_> {
         Submission { symbol, price: Price(1), qty: Qty(1), side: Side::Unknown, reference: "" }
@@ -82,7 +80,11 @@ mod tests {
 
     #[test]
     fn only_a_new_symbol_past_a_limit_is_refused() {
-        let names = |count: usize| FxHashSet::from_iter((1..count).map(|number| number.to_string().into()));
+        let names = |count: usize| {
+            Symbols::from_iter(
+                (1..count).map(|number| (number.to_string().into(), LastTraded::new(Epoch(0)))),
+            )
+        };
         let (fits, passes, mut open) =
             (rows(&["1", "new", "new"]), rows(&["1", "new", "newer"]), Batch::new(Seq(1)));
         for (format, most) in [(Format::One, MAX_EPOCH_SYMBOLS), (Format::Two, MAX_SYMBOLS)] {
@@ -91,7 +93,7 @@ mod tests {
             assert_eq!(passed_limit(&passes, format, &listed, &open), Some(format!("its {most} symbols")));
         }
         let listed = names(MAX_EPOCH_SYMBOLS);
-        listed.iter().for_each(|name| open.push(0, &trade(name)));
+        listed.keys().for_each(|name| open.push(0, &trade(name)));
         assert_eq!(passed_limit(&fits, Format::Two, &listed, &open), None);
         assert!(passed_limit(&passes, Format::Two, &listed, &open).unwrap().contains("one epoch"));
     }

@@ -15,12 +15,18 @@ use tokio::time::timeout;
 use crate::cluster::{Cluster, EPOCH_MS, eventually, fresh_addresses};
 
 #[test]
-fn a_mass_listing_waits_for_signing_and_another_publishers_new_symbol_does_not() {
-    const BATCHES: u64 = 20;
+fn a_mass_of_new_or_idle_symbols_waits_for_signing_and_another_publishers_new_symbol_does_not() {
     let cluster = Cluster::start(1);
-    let (file, mut other) = (cluster.publisher_file(), cluster.stream("other"));
-    let (mut lister, mut acks) =
-        cluster.runtime.block_on(Publisher::open(&file, "lister", Start::New)).unwrap();
+    assert_paced(&cluster, "first");
+    cluster.wait_for_compaction();
+    assert_paced(&cluster, "second");
+}
+
+/// Publishes one trade in each of the same 20,000 symbols, beside another stream.
+fn assert_paced(cluster: &Cluster, name: &str) {
+    const BATCHES: u64 = 20;
+    let (file, mut other) = (cluster.publisher_file(), cluster.stream(&format!("beside-{name}")));
+    let (mut lister, mut acks) = cluster.runtime.block_on(Publisher::open(&file, name, Start::New)).unwrap();
     let held = cluster.signing[&0].write();
     for batch in 0..BATCHES {
         let mut rows = TradeBatch::default();
@@ -38,7 +44,7 @@ fn a_mass_listing_waits_for_signing_and_another_publishers_new_symbol_does_not()
         *by_epoch.entry(ack.epoch).or_default() += ack.count;
     }
     // A group may slip into the epoch after the one that it was due in.
-    assert!(by_epoch.values().all(|count| *count <= 8192), "{by_epoch:?}");
+    assert!(by_epoch.values().all(|count| *count <= 8192), "{name}: {by_epoch:?}");
     assert!(other.ack().epoch < *by_epoch.last_key_value().unwrap().0);
 }
 
