@@ -5,5 +5,5 @@
 - **Fix.** The whole update is measured as it is written. If it passes 24 MiB beyond what its first epoch alone would take, its epochs are halved. Only what passes a frame with one epoch is refused,
   and writing stops there.
 - **Test.** `core/tests/proofs/frames.rs`, with a small frame, and the second sweep of `cuts.rs`.
-- **Not taken.** Counting every lane when choosing how many results to send would make a catch-up of 1,000 symbols one update for each result, and still bound nothing.
+- **What failed.** Halving alone gave 15 of 50 results in 20 s on a busy machine, since each update was begun four times. So while the first window leaves, an update also has at most 16,384 results times lanes.
 - **Cost.** An update that is too large is begun a few times.

@@ -24,6 +24,12 @@ pub trait Disk: Send + Sync + 'static {
         file.write_all(bytes)
     }
 
+    /// Writes within a file, or past its end.
+    #[cfg(unix)]
+    fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        std::os::unix::fs::FileExt::write_all_at(file, bytes, offset)
+    }
+
     /// Makes what was written to a file survive a loss of power.
     fn sync(&self, _path: &Path, file: &File) -> io::Result<()> {
         file.sync_data()

@@ -21,6 +21,8 @@ use crate::wire::{self, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, inva
 
 /// The longest checkpoint or file: a page of the longest epochs.
 pub const MAX_DATA_BYTES: usize = PAGE_EPOCHS as usize * MAX_EPOCH_BYTES;
+/// Far more than packing shortens the lanes of a checkpoint by.
+const MAX_CHECKPOINT_RATIO: usize = 64;
 /// How long a call runs alone before another source is asked too. It doubles with each call that is running, since
 /// the caller's own line may be what is slow.
 const HEAD_START: Duration = Duration::from_secs(5);
@@ -190,7 +192,9 @@ pub async fn offer_relays(feed: &Feed, address: &str, list: &RelayList) -> Resul
 
 /// Unpacks and reads a checkpoint that a node has sent, if it is no longer than `limit`. Nothing is checked.
 pub fn decode<T: Encoded>(packed: &[u8], limit: usize) -> Result<T, Malformed> {
-    T::from_bytes(&unpack(packed, limit)?)
+    // Each lane has digests, which do not compress. So a false one costs its sender a share of the memory that it takes.
+    let plausible = (2 * MAX_EPOCH_BYTES).saturating_add(packed.len().saturating_mul(MAX_CHECKPOINT_RATIO));
+    T::from_bytes(&unpack(packed, limit.min(plausible))?)
 }
 
 pub(crate) async fn report(socket: &mut Socket, request: &Request) -> Result<Report, CallError> {

@@ -22,7 +22,7 @@ mod visit;
 pub mod wire;
 
 pub use caller::{MAX_DATA_BYTES, decode, inspect, offer_relays, read_epochs};
-pub use fill::Filler;
+pub use fill::{Filler, Prospect};
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;
 pub use nonces::{Busy, Proofs};

@@ -1,7 +1,7 @@
 //! What all the tasks of one exchange node or relay share.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,6 +10,7 @@ use tickproof_forest::View;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 
+use crate::fill::Work;
 use crate::limits::Limits;
 use crate::meters::Meters;
 use crate::nonces::Batcher;
@@ -33,6 +34,8 @@ pub(crate) struct Node {
     pub views: watch::Sender<Option<Arc<View>>>,
     /// Signals a view that does not follow on from the last, and so may lack files.
     pub gap: Notify,
+    /// What a relay's filler knows. An exchange node has none here.
+    pub filling: OnceLock<Arc<Work>>,
     pub standing: Mutex<Standing>,
 }
 
@@ -62,6 +65,7 @@ impl Node {
             line: Mutex::new(Line::new(limits.bytes_per_s)),
             views: watch::Sender::new(None),
             gap: Notify::new(),
+            filling: OnceLock::new(),
             standing: Mutex::default(),
         }
     }

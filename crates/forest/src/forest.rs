@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tickproof_core::proof::node::PAGE_EPOCHS;
 use tickproof_core::{Epoch, Feed, Format, Keyring, Nonce, Signer};
 
+use crate::outages::Outages;
 use crate::state::State;
 use crate::store::Writer;
 use crate::{
@@ -19,6 +20,7 @@ pub struct Forest {
     view: Arc<View>,
     /// The next epoch, if its body has come ahead of its head.
     prepared: Option<Draft>,
+    outages: Option<Outages>,
     writer: Writer,
 }
 
@@ -57,6 +59,7 @@ impl Forest {
         let (state, latest) = checkpoint.open(keyring)?;
         self.writer.flush();
         self.view = Arc::new(View::start(self.archive().clone(), state, Some(latest)));
+        self.note_outage(true);
         self.archive().expire(&self.view);
         Ok(self.view())
     }
@@ -64,7 +67,18 @@ impl Forest {
     fn start(view: View) -> Result<Self, ForestError> {
         view.archive.expire(&view);
         view.archive.check_from(view.pages())?;
-        Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view), prepared: None })
+        Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view), prepared: None, outages: None })
+    }
+
+    /// From now on, pages in which the exchange seems to have been down do not count towards the retention.
+    pub fn spare_outages(&mut self) {
+        self.outages = Some(Outages::since(&self.view));
+    }
+
+    fn note_outage(&mut self, has_jumped: bool) {
+        if let Some(pages) = self.outages.as_mut().and_then(|outages| outages.pass(&self.view, has_jumped)) {
+            self.archive().leave_uncounted(pages);
+        }
     }
 
     /// The newest view.
@@ -119,6 +133,7 @@ impl Forest {
     fn adopt(&mut self, view: View) -> Arc<View> {
         self.view = Arc::new(view);
         if self.view.end().0.is_multiple_of(PAGE_EPOCHS) {
+            self.note_outage(false);
             self.writer.write(self.view());
         }
         self.view()

@@ -22,6 +22,7 @@ mod links;
 mod market;
 mod moment;
 mod names;
+mod outages;
 mod prove;
 mod signed_body;
 mod signed_epoch;

@@ -221,6 +221,11 @@ impl View {
         epochs.get((epoch % PAGE_EPOCHS) as usize)
     }
 
+    /// What the newest head shows the digest of a finished page's file to be.
+    pub(crate) fn page_digest(&self, page: u64) -> Result<Digest, Unavailable> {
+        Ok(if page + 1 == self.pages() { self.state.page } else { self.page(page + 1)?.header.previous })
+    }
+
     pub(crate) fn page(&self, page: u64) -> Result<Arc<PageFile>, Unavailable> {
         self.recent_page(page)
             .map_or_else(|| self.archive.page_file(page), |recent| Ok(recent.finished.file.clone()))

@@ -18,6 +18,8 @@ impl EpochBytes {
     pub fn of(view: &View) -> Self {
         let [trades, pages] = [Kind::Trades, Kind::Page].map(|kind| {
             let (files, bytes) = view.archive().usage(kind);
+            // An outage's files come on top of the retention, so the others bear their size.
+            let files = files.saturating_sub(view.archive().uncounted_files(kind));
             bytes as f64 / (files.max(1) * PAGE_EPOCHS) as f64
         });
         Self { trades, pages }

@@ -62,6 +62,8 @@ impl Health {
         self.disk_is_full = free < SPARE_BYTES + 2 * epoch_bytes.history(PAGE_EPOCHS, kept) as u64;
         if self.disk_is_full {
             self.faults.push(format!("its disk is full: {advice}"));
+        } else if let Some(error) = view.archive().write_failure() {
+            self.faults.push(format!("it cannot store history: {error}"));
         } else if free < growth {
             // Rounded, so that the log does not repeat it with every page.
             let (hours, needed) = (DISK_NOTICE.as_secs() / 3600, ByteSize(growth.next_power_of_two()));

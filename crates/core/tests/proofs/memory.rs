@@ -1,8 +1,11 @@
 //! What a subscriber's memory follows: never a false proof's length many times over, nor symbols that have left its window.
 
+use std::io::{self, Read};
+
 use tickproof_core::Epoch;
 use tickproof_core::codec::Put;
 use tickproof_core::evidence::{Method, Update};
+use tickproof_forest::{FileId, Kind};
 
 use crate::history::{EPOCHS, FIRST, history, trades};
 use crate::random;
@@ -54,6 +57,28 @@ fn paths_that_name_one_leaf_millions_of_times_take_little_memory() {
     proof.extend([3, 0].repeat(FALSE_BYTES / 2 - 1));
     let query = "SELECT symbol, close FROM trades GROUP BY symbol WINDOW 10s";
     assert_cheap(&World::new(&history(), EPOCHS), query, Method::Table, &proof);
+}
+
+#[test]
+fn a_false_history_file_of_any_length_takes_little_memory() {
+    let world = World::new(&history(), EPOCHS);
+    let view = world.views.last().unwrap();
+    let (archive, page) = (view.archive(), FileId { kind: Kind::Page, page: 1 });
+    // A header that lists millions of lanes.
+    let mut listing = [&(1 << 31 | 16u32 << 20).to_le_bytes()[..], &[1], &[0; 39], &[1]].concat();
+    listing.put_varint(15 << 20);
+    listing.resize(4 + (16 << 20), 0);
+    let memory = allocation_counter::measure(|| {
+        assert!(archive.import(view, page, &listing).is_err());
+        for id in [page, FileId { kind: Kind::Trades, ..page }] {
+            let genuine = archive.export(id).unwrap();
+            archive.vet(view, id, &genuine[..]).unwrap();
+            for kept in [0, 4, 300, genuine.len() / 2, genuine.len()] {
+                assert!(archive.vet(view, id, genuine[..kept].chain(io::repeat(127))).is_err());
+            }
+        }
+    });
+    assert!(memory.bytes_max < 1 << 20, "{} bytes", memory.bytes_max);
 }
 
 /// Contracts expire, and a board may run for months.

@@ -49,6 +49,8 @@ pub(super) struct Context {
     /// The receiver's window bounds what waits here.
     pub done: mpsc::UnboundedSender<Done>,
     pub progress: Arc<Progress>,
+    /// Since when upstreams have said that they lack this relay's newest head, and none has shown a head for that epoch.
+    pub unshown_since: Mutex<Option<(Epoch, Nanos)>>,
 }
 
 impl Context {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use tickproof_core::{Epoch, Keyring, Rejection, SignedHead};
+use tickproof_core::{Epoch, Keyring, Nanos, Rejection, SECOND, SignedHead};
 use tickproof_forest::{Checkpoint, ForestError, SignedEpoch};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
@@ -12,10 +12,24 @@ use tokio::time::timeout;
 use super::context::{Context, Done};
 use super::rebuild::Job;
 use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs, report};
+use crate::pace::now;
 use crate::wire::{Fork, KeyedHead, Lack, Reply, Request, Signed};
 
 /// How long a call for epochs may take. Those that it has brought by then count.
 const FETCH_TIME: Duration = Duration::from_secs(10);
+/// How long upstreams must lack a relay's newest head, with none showing one, before it goes on without that check.
+const UNSHOWN_TIME: Nanos = 3 * SECOND;
+
+/// What an upstream shows of the way from a relay's newest head to its checkpoint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Shown {
+    /// It has that head too, or keeps none so old, or the relay has none.
+    Enough,
+    /// No upstream has that epoch any more.
+    Lost,
+    /// It has another head, or cannot say yet.
+    Nothing,
+}
 
 pub(super) async fn fetch(context: Arc<Context>, from: usize, range: Range<Epoch>) {
     let done = context.done.clone();
@@ -68,9 +82,8 @@ async fn try_jump(
     oldest: Epoch,
     held: Option<SignedHead>,
 ) -> Result<Option<Arc<SignedEpoch>>, Rejection> {
-    if let Some(held) = held
-        && !shares_history(context, from, held).await?
-    {
+    let shown = show_head(context, from, held).await?;
+    if shown == Shown::Nothing {
         return Ok(None);
     }
     let Ok(Reply::Data(packed)) = context.sources[from].call(&context.node, &Request::Checkpoint).await
@@ -78,25 +91,40 @@ async fn try_jump(
         return Ok(None);
     };
     let checkpoint: Checkpoint = decode(&packed, MAX_DATA_BYTES)?;
-    if checkpoint.epoch() < oldest {
+    // It may have lacked the head only because it was behind, and have come to another since.
+    if checkpoint.epoch() < oldest
+        || (shown == Shown::Lost && show_head(context, from, held).await? == Shown::Nothing)
+    {
         return Ok(None);
     }
     let ((done, jumped), jobs) = (oneshot::channel(), jobs.lock().await);
     let _ = jobs.send(Job::Jump(checkpoint, done));
     match jumped.await {
-        Ok(Ok(view)) => Ok(view.latest().cloned()),
+        Ok(Ok(view)) => {
+            if let Some(held) = held.filter(|_| shown == Shown::Lost) {
+                let epoch = held.head.epoch.0;
+                tracing::warn!(
+                    epoch,
+                    "no upstream has this relay's last epoch, so it goes on without comparing it"
+                );
+            }
+            Ok(view.latest().cloned())
+        }
         Ok(Err(ForestError::Rejected(rejection))) => Err(rejection),
         _ => Ok(None),
     }
 }
 
-/// Whether an upstream has the head `held` too, or can no longer say. A checkpoint does not show what led to it.
-async fn shares_history(context: &Context, from: usize, held: SignedHead) -> Result<bool, Rejection> {
+/// Asks an upstream for the head `held`. A checkpoint does not show what led to it.
+async fn show_head(context: &Context, from: usize, held: Option<SignedHead>) -> Result<Shown, Rejection> {
+    let Some(held) = held else { return Ok(Shown::Enough) };
     let epoch = held.head.epoch;
     let other: SignedEpoch =
         match context.sources[from].call(&context.node, &Request::Epochs(epoch..epoch.next())).await {
             Ok(Reply::Epoch(_, packed)) => Signed::unpack(&packed)?,
-            reply => return Ok(matches!(reply, Ok(Reply::Lacking(Lack::Expired)))),
+            Ok(Reply::Lacking(Lack::Expired)) => return Ok(Shown::Enough),
+            Ok(Reply::Lacking(Lack::Missing)) => return Ok(note_unshown(context, epoch)),
+            _ => return Ok(Shown::Nothing),
         };
     if other.epoch() != epoch {
         return Err(Rejection::OutOfPlace { expected: epoch, got: other.epoch() });
@@ -105,5 +133,13 @@ async fn shares_history(context: &Context, from: usize, held: SignedHead) -> Res
         KeyedHead::of(&other).verify(&mut Keyring::new(context.node.feed, held.head.serial))?;
         let _ = context.done.send(Done::Fork(from, Box::new(Fork { held, other: other.head })));
     }
-    Ok(other.head.head == held.head)
+    *context.unshown_since.lock() = None;
+    Ok(if other.head.head == held.head { Shown::Enough } else { Shown::Nothing })
+}
+
+fn note_unshown(context: &Context, epoch: Epoch) -> Shown {
+    let mut unshown = context.unshown_since.lock();
+    let (_, since) = unshown.filter(|(of, _)| *of == epoch).unwrap_or((epoch, now()));
+    *unshown = Some((epoch, since));
+    if now() < since + UNSHOWN_TIME { Shown::Nothing } else { Shown::Lost }
 }

@@ -23,7 +23,7 @@ use tickproof_ops::{Registry, gauge};
 use tokio::sync::mpsc;
 
 use crate::caller::Source;
-use crate::fill::Filler;
+use crate::fill::{Filler, Prospect};
 use crate::limits::Limits;
 use crate::node::{Node, Standing};
 use crate::nonces::{Busy, Proofs};
@@ -105,9 +105,10 @@ impl Follower {
         if upstreams.is_empty() {
             return Err(StartError::NoUpstreams);
         }
-        let forest = Forest::open(&dir, file.feed, retention)
+        let mut forest = Forest::open(&dir, file.feed, retention)
             .and_then(|opened| opened.map_or_else(|| Forest::create(&dir, file.feed, retention), Ok))
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
+        forest.spare_outages();
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
@@ -124,11 +125,18 @@ impl Follower {
         let on_event = Arc::new(on_event);
         let tell = on_event.clone();
         let filler = Filler::start(node.clone(), history, sources.clone(), move || tell(Event::Filled));
+        _ = node.filling.set(filler.work());
         let keyring = Keyring::new(file.feed, file.lowest_serial).sharing(Arc::default());
         let (latest, floor) = (latest.map(|latest| latest.head), floor.map(|floor| floor.1));
         let receiver = Receiver::new(keyring.clone(), sources.len(), latest, floor, now());
-        let context =
-            Arc::new(Context { node: node.clone(), sources, on_event, done, progress: progress.clone() });
+        let context = Arc::new(Context {
+            node: node.clone(),
+            sources,
+            on_event,
+            done,
+            progress: progress.clone(),
+            unshown_since: Default::default(),
+        });
         let (rebuilder, jobs) = Rebuilder::start(forest, keyring, context.clone())?;
         server
             .live
@@ -154,8 +162,8 @@ impl Follower {
         self.server.node.nonces.offer(&nonces, done)
     }
 
-    /// Fetches a missing file before any other. False if the upstreams have said that it has expired.
-    pub fn want(&self, id: FileId) -> bool {
+    /// Fetches a missing file before any other, and says what to expect.
+    pub fn want(&self, id: FileId) -> Prospect {
         self.filler.want(id)
     }
 

@@ -98,6 +98,8 @@ pub struct Receiver {
     fetching: Option<usize>,
     /// From when a checkpoint may be sought. `None` while one is.
     may_jump_at: Option<Nanos>,
+    /// The least that it has been behind since its last checkpoint came. Another would be no nearer by the time it came.
+    nearest: u64,
     stuck: bool,
     wake_at: Nanos,
     outputs: VecDeque<Output>,
@@ -134,6 +136,7 @@ impl Receiver {
             progressed_at: now,
             fetching: None,
             may_jump_at: Some(now),
+            nearest: 0,
             stuck: false,
             wake_at: now,
             outputs: VecDeque::new(),
@@ -233,7 +236,7 @@ impl Receiver {
         self.may_jump_at = Some(now + RETRY);
         if let Some(latest) = latest {
             self.chain.restart_at(latest);
-            (self.stuck, self.progressed_at) = (false, now);
+            (self.stuck, self.progressed_at, self.nearest) = (false, now, u64::MAX);
             self.follow(None, now);
         }
     }

@@ -20,7 +20,7 @@ const DRIP: Nanos = 500 * MS;
 const MOVE_AFTER_EPOCHS: u64 = 4;
 /// A relay further behind than this fetches epochs as history.
 const LIVE_EPOCHS: u64 = 32;
-/// One this far behind starts over from a checkpoint, and fetches the gap as files.
+/// One that falls this far behind starts over from a checkpoint, and fetches the gap as files.
 const JUMP_BEYOND_EPOCHS: u64 = 20 * PAGE_EPOCHS;
 /// The same for one that holds nothing, and so has no subscribers whose windows the gap would break.
 const NEW_JUMP_BEYOND_EPOCHS: u64 = 4 * PAGE_EPOCHS;
@@ -105,7 +105,9 @@ impl Receiver {
         let (room, announced) = (self.chain.room(), self.announced());
         let (next, behind) = (room.start, announced.0.saturating_sub(room.start.0));
         let held = self.chain.held();
-        let far = behind > if held.is_some() { JUMP_BEYOND_EPOCHS } else { NEW_JUMP_BEYOND_EPOCHS };
+        self.nearest = self.nearest.min(behind);
+        let far =
+            behind - self.nearest > if held.is_some() { JUMP_BEYOND_EPOCHS } else { NEW_JUMP_BEYOND_EPOCHS };
         let declined = self.upstreams.iter().any(|upstream| upstream.declined_at >= self.progressed_at);
         if (far || self.stuck || behind > 0 && declined && now >= self.progressed_at + RETRY)
             && self.may_jump_at.take_if(|at| *at <= now).is_some()

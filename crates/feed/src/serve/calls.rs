@@ -9,7 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Nanos, nanos};
 use tickproof_dial::TcpInfo;
-use tickproof_forest::{Unavailable, View};
+use tickproof_forest::{FileId, Unavailable, View};
 use tickproof_protocol::Allowance;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::gate::{Caller, Gate, Share};
 use super::yielding::Yielding;
+use crate::fill::Work;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::sender::{Class, OWED_COPIES, Rank};
@@ -74,7 +75,8 @@ pub(super) async fn serve(
         call.share.requests.pass(1 + frame.len() / 1024).await;
         match Request::decode(&frame).map_err(invalid)? {
             Request::File(id) => {
-                _ = call.give(Bulk::File, move |view| data(view.archive().export(id).map_err(lack)?)).await?
+                let filling = node.filling.get().cloned();
+                _ = call.give(Bulk::File, move |view| file(view, id, filling.as_deref())).await?
             }
             Request::Checkpoint => {
                 _ = call
@@ -146,8 +148,8 @@ impl Call<'_> {
                     move || charged(&mut free_at, *READING_CORES, || read(&view).map(|reply| reply.frame()));
                 (Some(transfer), spawn_blocking(read).await?)
             }
-            (Ok(_), None) => (None, Err(Lack::Missing)),
-            (Err(_), _) => (None, Err(Lack::Busy)),
+            (Ok(_), None) if self.node.filling.get().is_some() => (None, Err(Lack::Missing)),
+            _ => (None, Err(Lack::Busy)),
         };
         match frame {
             Ok(frame) => self.write_bulk(bulk, &frame).await.map(|()| true),
@@ -200,6 +202,17 @@ fn thread_time() -> Nanos {
 
 fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
     Ok(Reply::Data(pack(&bytes)))
+}
+
+/// A file, or whether to wait for it. An exchange node's `Missing` is final, whereas a relay, which is `filling`, says that
+/// for as long as it hopes to fetch the file.
+fn file(view: &View, id: FileId, filling: Option<&Work>) -> Result<Reply, Lack> {
+    let is_gone = || filling.is_some_and(|filling| filling.is_gone(id));
+    data(
+        view.archive()
+            .export(id)
+            .map_err(|unavailable| if is_gone() { Lack::Expired } else { lack(unavailable) })?,
+    )
 }
 
 fn lack(unavailable: Unavailable) -> Lack {

@@ -21,6 +21,7 @@ pub use messages::{
 };
 pub use parcel::{
     Assembly, Label, MAX_EPOCH_BYTES, MAX_REST_BYTES, Packed, Parcel, Piece, Portion, Signed, pack, unpack,
+    unpacking,
 };
 pub use report::{Fork, Report};
 pub use socket::{

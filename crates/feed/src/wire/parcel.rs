@@ -49,6 +49,11 @@ pub fn unpack(packed: &[u8], limit: usize) -> Result<Vec<u8>, Malformed> {
     zstd::bulk::decompress(packed, length).map_err(|_| UNREADABLE)
 }
 
+/// Undoes [`pack`] bit by bit, however much that gives.
+pub fn unpacking(packed: &[u8]) -> Result<impl std::io::Read, Malformed> {
+    zstd::Decoder::with_buffer(packed).map_err(|_| UNREADABLE)
+}
+
 fn unpacked_len(packed: &[u8]) -> Result<usize, Malformed> {
     let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
     stated.and_then(|stated| stated.try_into().ok()).ok_or(UNREADABLE)

@@ -1,12 +1,13 @@
 //! Checkpoints, filling in behind, and bad disks.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tickproof_core::{Digest, Epoch};
-use tickproof_feed::{Limits, inspect, read_epochs, wire};
+use tickproof_feed::{Limits, Prospect, inspect, read_epochs, wire};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention, Unavailable};
 
 use crate::rig::{Exchange, Fault, Market, Proxy, Relay, eventually, listener};
@@ -91,8 +92,9 @@ fn a_disk_with_every_file_damaged_or_gone_is_repaired() {
     let relay = Relay::of(&exchange, &[]);
     comes_to_hold_everything(&relay, &exchange);
     let dir = relay.stop();
-    for (index, entry) in fs::read_dir(&dir).unwrap().enumerate() {
-        let path = entry.unwrap().path();
+    // The packs sort first. In the order of some file systems, both would only have a bit flipped.
+    let paths = BTreeSet::from_iter(fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()));
+    for (index, path) in (1..).zip(paths) {
         let mut bytes = fs::read(&path).unwrap();
         let middle = bytes.len() / 2;
         match index % 3 {
@@ -185,10 +187,10 @@ fn history_that_has_expired_upstream_is_said_to_be_gone() {
     relay.passes(&exchange, 0);
     let file = |kind, page| FileId { kind, page };
     for gone in [file(Kind::Trades, 4), file(Kind::Page, 2), file(Kind::Trades, 0)] {
-        eventually("it is given up", || !relay.follower.want(gone));
+        eventually("it is given up", || relay.follower.want(gone) == Prospect::Gone);
     }
     eventually("what is kept has come", || relay.view().epoch(Epoch(7 * PAGE_EPOCHS)).is_ok());
-    assert!(relay.follower.want(file(Kind::Trades, 7)));
+    assert_ne!(relay.follower.want(file(Kind::Trades, 7)), Prospect::Gone);
     assert_eq!(relay.view().epoch(Epoch(0)), Err(Unavailable::Missing(file(Kind::Trades, 0))));
 }
 
@@ -207,7 +209,7 @@ fn an_altered_file_is_not_stored() {
     liar.set(Fault::AlterHistory);
     let relay = Relay::in_folder(&exchange, &[&liar.address], dir);
     eventually("the lie was repeated", || {
-        assert!(relay.follower.want(id), "it has not expired");
+        assert_ne!(relay.follower.want(id), Prospect::Gone, "it has not expired");
         relay.metric("lies") >= 30.0
     });
     assert_eq!(relay.view().archive().place(id), None);

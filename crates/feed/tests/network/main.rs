@@ -7,3 +7,4 @@ mod nonces;
 mod relay_list;
 mod rig;
 mod upstreams;
+mod waits;

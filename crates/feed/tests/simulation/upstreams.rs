@@ -487,6 +487,17 @@ fn following_starts_anew_when_the_followed_upstream_sends_what_there_is_no_room_
 }
 
 #[test]
+fn after_a_checkpoint_that_was_long_on_its_way_epochs_are_fetched_unless_the_gap_grows() {
+    let exchange = history(1500);
+    let mut relay = Relay::new(&exchange);
+    relay.hears(0, beat(&exchange.epochs[800]));
+    relay.receiver.handle_jumped(Some(exchange.epochs[31].head), 0);
+    relay.waits(600).hears(0, beat(&exchange.epochs[1400]));
+    assert_eq!((relay.jumps.len(), &relay.fetches[..]), (1, &[0][..]));
+    assert_eq!(relay.hears(0, beat(&exchange.epochs[1499])).jumps.len(), 2);
+}
+
+#[test]
 fn after_a_checkpoint_only_what_continues_from_it_is_taken() {
     let exchange = history(200);
     let (other, mut relay) = (forked(&exchange, 100).epochs, Relay::new(&exchange));

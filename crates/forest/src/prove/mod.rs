@@ -33,6 +33,8 @@ use crate::{Unavailable, Unproven, View};
 const TARGET_BYTES: usize = 256 << 10;
 /// The most results times lanes in one update, which bounds what its leaving edges take.
 const MAX_LANE_RESULTS: u64 = 1024;
+/// The same where only the leaving edge has every lane, of which few are cut at each result.
+const MAX_LEAVING_LANE_RESULTS: u64 = 16 * MAX_LANE_RESULTS;
 /// Missed updates with a step of at least this many epochs are proven one by one, as they would have been sent.
 /// With a shorter step, one walk of the trees is smaller.
 const REPLAYED_STEP: u64 = 5;

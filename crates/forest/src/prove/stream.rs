@@ -5,9 +5,9 @@ use tickproof_core::proof::plan::{Plan, Scope};
 use tickproof_core::proof::schedule::Schedule;
 use tickproof_core::{Cursor, Epoch};
 
-use super::MAX_LANE_RESULTS;
 use super::held::Held;
 use super::lanes::Lanes;
+use super::{MAX_LANE_RESULTS, MAX_LEAVING_LANE_RESULTS};
 use crate::{PAGE_EPOCHS, View};
 
 /// Streams with equal keys get the same bytes from one view, if they are bundled alike and under the same id.
@@ -100,8 +100,7 @@ impl Stream {
     /// What bringing it up to the view will take.
     pub fn estimate(&self, view: &View) -> Estimate {
         let (plan, end, joins) = (&self.plan, view.state.end, self.known < self.schedule.first);
-        let leaves_lanes = plan.scope(true) == Scope::Every && self.schedule.shaping_first(self.known) > 0;
-        let every = if plan.grouped || leaves_lanes { view.state.lanes() } else { 1 };
+        let every = if plan.grouped || self.leaves_every_lane() { view.state.lanes() } else { 1 };
         let lanes = plan.symbols.as_ref().map_or(every, |symbols| symbols.len()) as u64;
         let epochs = end.saturating_sub(self.known);
         let lane_bytes = match () {
@@ -119,6 +118,11 @@ impl Stream {
         size_of::<Self>()
             + 12 * self.plan.symbols.as_ref().map_or(0, |names| names.len())
             + self.held.heap_bytes()
+    }
+
+    /// Whether its first window opens every lane, and has yet to leave.
+    fn leaves_every_lane(&self) -> bool {
+        self.plan.scope(true) == Scope::Every && self.schedule.shaping_first(self.known) > 0
     }
 
     /// Whether its next update must prove a long window anew.
@@ -139,8 +143,10 @@ impl Stream {
             .as_ref()
             .map_or(if plan.filter.has_bounds() { 1 } else { every }, |symbols| symbols.len());
         // Only a head says how many lanes there are, and it is the anchor of every query that this bounds.
-        let results =
-            (MAX_LANE_RESULTS / lanes.max(1) as u64).clamp(1, plan.max_results(view.state.lanes() as u32));
+        let leaving = if self.leaves_every_lane() { view.state.lanes() } else { 1 };
+        let results = (MAX_LANE_RESULTS / lanes.max(1) as u64)
+            .min(MAX_LEAVING_LANE_RESULTS / leaving as u64)
+            .clamp(1, plan.max_results(view.state.lanes() as u32));
         let furthest =
             schedule.last_end(*known).map_or(schedule.first, |last| last + results * schedule.step);
         furthest.min(self.renewal().unwrap_or(u64::MAX))

@@ -40,6 +40,8 @@ pub struct Archive {
     syncing: Mutex<()>,
     /// Imported files that are not synced yet, with their sizes.
     imported: Mutex<Vec<(FileId, usize)>>,
+    /// Why the last file could not be written, if so.
+    write_failure: Mutex<Option<String>>,
     open_pages: Cache<u64, Arc<Blocks>>,
     open_trades: Cache<u64, Arc<TradesFile>>,
     pub(super) loaded: LoadedPages<PageFile>,
@@ -58,6 +60,7 @@ impl Archive {
             feed,
             syncing: Mutex::default(),
             imported: Mutex::default(),
+            write_failure: Mutex::default(),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),
             open_trades: Cache::new(MAX_OPEN_FILES / 2),
             loaded: LoadedPages::new(),
@@ -79,6 +82,20 @@ impl Archive {
         self.shelf.lock().usage(kind)
     }
 
+    /// How many of those files are of an [outage](crate::Forest::spare_outages).
+    pub fn uncounted_files(&self, kind: Kind) -> u64 {
+        self.shelf.lock().uncounted_files(kind)
+    }
+
+    pub(crate) fn leave_uncounted(&self, pages: Range<u64>) {
+        self.shelf.lock().leave_uncounted(pages);
+    }
+
+    /// Why the last file that it tried to store could not be written, if so.
+    pub fn write_failure(&self) -> Option<String> {
+        self.write_failure.lock().clone()
+    }
+
     /// Changes how much is kept, from the next page's end on.
     pub fn set_retention(&self, retention: Retention) {
         let mut shelf = self.shelf.lock();
@@ -88,7 +105,7 @@ impl Archive {
         );
     }
 
-    /// Rises whenever a file may have become [missing](Self::missing), other than by a jump.
+    /// Rises whenever a file may have become [missing](Self::missing), other than by a jump or as its page leaves memory.
     pub fn losses(&self) -> u64 {
         self.shelf.lock().losses
     }
@@ -141,9 +158,17 @@ impl Archive {
         Some((path, range))
     }
 
-    /// Reads the `piece`th [`SCRUB_BYTES`] of a file, and returns how many there were. After any damage that is 0,
+    /// Reads the `piece`th [`SCRUB_BYTES`] of a file from the disk, and returns how many there were. After any damage that is 0,
     /// and the file is [missing](Self::missing).
     pub fn scrub(&self, id: FileId, piece: usize) -> usize {
+        // A copy in the page cache says nothing of the disk.
+        if piece == 0 {
+            self.blocks(id).iter().for_each(Blocks::uncache);
+        }
+        self.read_piece(id, piece)
+    }
+
+    fn read_piece(&self, id: FileId, piece: usize) -> usize {
         let read = self.blocks(id).and_then(|blocks| {
             let [start, end] = [piece, piece + 1].map(|piece| blocks.len().min(piece * SCRUB_BYTES));
             self.checked(id, blocks.read_around(start..end, &mut Vec::new()).map(|_| end - start))
@@ -251,11 +276,17 @@ impl Archive {
 
     /// Stores a file, and leaves it for a [`sync`](Self::sync).
     pub(super) fn write(&self, id: FileId, contents: &[u8]) -> io::Result<()> {
+        let written = self.write_to_pack(id, contents);
+        *self.write_failure.lock() = written.as_ref().err().map(io::Error::to_string);
+        written
+    }
+
+    fn write_to_pack(&self, id: FileId, contents: &[u8]) -> io::Result<()> {
         let (dir, bytes) = (&self.location.dir, blocks::disk_bytes(contents.len()));
         let (pack, range) = self.shelf.lock().reserve(dir, id, bytes)?;
         let file = File::options().write(true).open(dir.join(pack.to_string()));
         let file = file.inspect_err(|_| self.shelf.lock().abandon(pack, false))?;
-        blocks::write(&file, range.start, &id.to_string(), &self.feed, contents)
+        blocks::write(&*self.location.disk, &file, range.start, &id.to_string(), &self.feed, contents)
             .and_then(|()| pack::enter(&file, id.page, range.clone()))
             .inspect_err(|_| {
                 // No file owns these bytes, so none would free them as it expires.
@@ -304,7 +335,7 @@ impl Archive {
         }
         for id in ids {
             // The kernel forgets a failed write when it drops the file from its cache, so only a read shows that.
-            (0..).take_while(|piece| self.scrub(*id, *piece) == SCRUB_BYTES).count();
+            (0..).take_while(|piece| self.read_piece(*id, *piece) == SCRUB_BYTES).count();
             if self.shelf.lock().damaged.contains(id) {
                 return Err(io::Error::other(format!("{id} did not reach the disk")));
             }
@@ -315,7 +346,7 @@ impl Archive {
     pub(super) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
         let Location { dir, disk } = &self.location;
         let draft = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
-        blocks::write(draft.as_file(), 0, CHECKPOINT, &self.feed, &checkpoint.to_bytes())?;
+        blocks::write(&**disk, draft.as_file(), 0, CHECKPOINT, &self.feed, &checkpoint.to_bytes())?;
         disk.sync(draft.path(), draft.as_file())?;
         draft.persist(dir.join(CHECKPOINT))?;
         disk.sync_folder(dir)
@@ -361,12 +392,24 @@ impl Archive {
         self.loaded.age();
         let pages = view.pages();
         let base = self.find_base(view, pages);
+        self.expire_at(pages, base);
+    }
+
+    /// Deletes from a folder that no forest has open what is past the retention as of its newest file. That takes no room,
+    /// so it goes before anything else is written to a disk that may be full.
+    pub fn expire_stored(location: Location, feed: Feed, retention: Retention) -> io::Result<()> {
+        if retention != Retention::FOR_EVER && location.dir.is_dir() {
+            let archive = Self::open(location, feed, retention)?;
+            let files = Vec::from_iter(archive.files().filter(|id| id.kind == Kind::Trades));
+            let newest = files.into_iter().rfind(|id| archive.blocks(*id).is_ok());
+            newest.inspect(|id| archive.expire_at(id.page + 1, None));
+        }
+        Ok(())
+    }
+
+    fn expire_at(&self, pages: u64, base: Option<(u64, u64)>) {
         let mut shelf = self.shelf.lock();
         shelf.move_on(pages, base);
-        // This page has just left memory, and its write may have failed.
-        let unwritten =
-            |page| !shelf.has(FileId { kind: Kind::Trades, page }) && page >= shelf.oldest(Kind::Trades);
-        shelf.losses += u64::from(pages.checked_sub(3).is_some_and(unwritten));
         let (expired, [pages, trades]) =
             (shelf.expire(), [Kind::Page, Kind::Trades].map(|kind| shelf.oldest(kind)));
         drop(shelf);

@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use tickproof_core::Feed;
 use tickproof_core::codec::Malformed;
+use tickproof_disk::Disk;
 
 use super::damaged;
 
@@ -38,6 +39,7 @@ pub(super) fn disk_bytes(len: usize) -> u64 {
 
 /// Writes `contents` as the file `name`, into `file` from `offset` on.
 pub(super) fn write(
+    disk: &dyn Disk,
     file: &File,
     mut offset: u64,
     name: &str,
@@ -61,7 +63,7 @@ pub(super) fn write(
                 close_block(&mut buffer);
             }
             if buffer.len() == BATCH_BLOCKS * BLOCK_BYTES {
-                file.write_all_at(&buffer, offset)?;
+                disk.write_at(file, &buffer, offset)?;
                 offset += buffer.len() as u64;
                 buffer.clear();
             }
@@ -70,7 +72,7 @@ pub(super) fn write(
     if !buffer.len().is_multiple_of(BLOCK_BYTES) {
         close_block(&mut buffer);
     }
-    file.write_all_at(&buffer, offset)
+    disk.write_at(file, &buffer, offset)
 }
 
 /// An open file.
@@ -105,6 +107,18 @@ impl Blocks {
 
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// Has the kernel forget what it has cached of the file and need not write, so that a read goes to the disk.
+    pub fn uncache(&self) {
+        #[cfg(target_os = "linux")]
+        {
+            // The kernel keeps a run of pages that lies partly outside the range.
+            const RUN_BYTES: u64 = 2 << 20;
+            let start = self.start - self.start % RUN_BYTES;
+            let length = (self.start - start + self.disk_bytes as u64).next_multiple_of(RUN_BYTES);
+            rustix::fs::fadvise(&self.file, start, length.try_into().ok(), rustix::fs::Advice::DontNeed).ok();
+        }
     }
 
     /// Fills `buffer` with at least the contents in `range`, and returns where in it they start.

@@ -10,6 +10,7 @@ mod record;
 mod shelf;
 mod trades_file;
 mod transfer;
+mod vetting;
 mod writer;
 
 pub use archive::{Archive, MAX_OPEN_FILES, SCRUB_BYTES};

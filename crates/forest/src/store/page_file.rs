@@ -1,7 +1,7 @@
 //! A page's file of nodes: its header's length, its header, and then *entries*: the table at the page's start, each
 //! epoch's change to it, the tiles, and each lane's record and ladders.
 
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -16,6 +16,7 @@ use tickproof_core::{Digest, Format, MAX_SYMBOLS, Tag};
 use super::blocks::Blocks;
 use super::loaded::Growing;
 use super::record::Record;
+use super::vetting;
 use super::{Archive, FileId, Kind, damaged};
 use crate::Tree;
 use crate::Unavailable;
@@ -29,6 +30,8 @@ use crate::market::{Tables, tiles_before, tiles_ending};
 const TABLE_ENTRIES: usize = PAGE_EPOCHS as usize + 1;
 /// Added to the header's length in format 2.
 const FORMAT_2: u32 = 1 << 31;
+/// More than a header and the lengths of its entries take: for the market, and for each lane.
+const FRONT_BYTES: (usize, usize) = (64 << 10, 16);
 
 #[derive(Debug)]
 pub(crate) struct PageHeader {
@@ -227,21 +230,28 @@ impl PageFile {
         Self { header, base, ends, loaded, numbered, indices, loaded_bytes: 0.into(), memory: Vec::new() }
     }
 
-    /// The page and the digest that [`Self::build`] gave, from a file's untrusted contents.
-    pub(super) fn digest(bytes: &[u8]) -> Result<(u64, Digest), Malformed> {
-        let reader = &mut Reader::new(bytes);
-        let Front { header, lanes, ends } = Front::decode(reader)?;
-        let (mut parts, mut start) = (vec![&bytes[..bytes.len() - reader.rest().len()]], 0);
+    /// The page and the digest that [`Self::build`] gave, from the untrusted contents of a file of a feed that has
+    /// `listed` lanes by now.
+    pub(super) fn digest(mut contents: impl Read, listed: usize) -> Result<(u64, Digest), Malformed> {
+        let mut front = vetting::read(&mut contents, 4)?;
+        let length = (u32::from_le_bytes(Reader::new(&front).array()?) & !FORMAT_2) as usize;
+        if length > FRONT_BYTES.0 + FRONT_BYTES.1 * listed {
+            return Err(Malformed("a page file is too large"));
+        }
+        front.extend(vetting::read(&mut contents, length)?);
+        let Front { header, lanes, ends } = Front::from_bytes(&front)?;
+        let (mut parts, mut start) = (vec![Digest::of(Tag::PageFile, &front)], 0);
         let (market, mut records) = ends.split_at(header.market_entries());
         let blocks: Vec<&[u32]> = match header.format() {
             Format::One => records.chunks(BLOCK_LANES).collect(),
             Format::Two => lanes.iter().filter_map(|lanes| records.split_off(..2 * lanes.len())).collect(),
         };
         for end in [market].into_iter().chain(blocks).filter_map(|ends| ends.last().copied()) {
-            parts.push(reader.take((end - std::mem::replace(&mut start, end)) as usize)?);
+            let bytes = (end - std::mem::replace(&mut start, end)) as usize;
+            parts.push(vetting::digest(&mut contents, Tag::PageFile, bytes)?);
         }
-        reader.finish()?;
-        Ok((header.page, Tree::new(parts.iter().map(|part| Digest::of(Tag::PageFile, part))).root()))
+        vetting::finish(&mut contents)?;
+        Ok((header.page, Tree::new(parts).root()))
     }
 
     pub(super) fn open(blocks: &Blocks) -> io::Result<Self> {

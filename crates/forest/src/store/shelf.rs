@@ -73,6 +73,8 @@ pub(super) struct Shelf {
     pub pages: u64,
     /// A page that was the first within the retention, and the page from which its tables are rebuilt.
     base: (u64, u64),
+    /// The pages that do not count towards the retention, in order.
+    uncounted: Vec<Range<u64>>,
     pub losses: u64,
 }
 
@@ -95,7 +97,16 @@ impl Shelf {
                 fs::remove_file(entry.path())?;
             }
         }
-        Ok(Self { packs, loose, damaged: BTreeSet::new(), retention, pages: 0, base: (0, 0), losses: 0 })
+        Ok(Self {
+            packs,
+            loose,
+            damaged: BTreeSet::new(),
+            retention,
+            pages: 0,
+            base: (0, 0),
+            uncounted: Vec::new(),
+            losses: 0,
+        })
     }
 
     /// The oldest page whose file of this kind is kept.
@@ -108,7 +119,32 @@ impl Shelf {
     pub fn edge(&self, kind: Kind, pages: u64) -> u64 {
         let Retention { trades_epochs, pages_epochs } = self.retention;
         let epochs = if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs };
-        pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS))
+        let passed =
+            self.uncounted.iter().rev().map(|uncounted| uncounted.start.min(pages)..uncounted.end.min(pages));
+        passed.fold(pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS)), |edge, uncounted| {
+            if edge < uncounted.end { edge.saturating_sub(uncounted.end - uncounted.start) } else { edge }
+        })
+    }
+
+    /// Lets the newest `pages` not count towards the retention.
+    pub fn leave_uncounted(&mut self, pages: Range<u64>) {
+        let edge = self.edge(Kind::Page, self.pages);
+        self.uncounted.retain(|earlier| edge < earlier.end && earlier.end <= pages.start);
+        match self.uncounted.last_mut().filter(|last| last.end == pages.start) {
+            Some(last) => last.end = pages.end,
+            None => self.uncounted.push(pages),
+        }
+    }
+
+    /// How many files of one kind are held that do not count towards the retention.
+    pub fn uncounted_files(&self, kind: Kind) -> u64 {
+        let in_pack = |(id, pack): (&PackId, &Pack)| {
+            let within = |pages: &Range<u64>| {
+                pages.start.max(id.first_page)..pages.end.min(id.first_page + PACK_PAGES)
+            };
+            self.uncounted.iter().flat_map(within).filter(|page| pack.held.has(*page)).count() as u64
+        };
+        self.packs.iter().filter(|(id, _)| id.kind == kind).map(in_pack).sum()
     }
 
     /// Notes that so many `pages` are finished, and the first page within the retention with its `base`, if that is known.

@@ -1,16 +1,19 @@
 //! A page's file of signed epochs: where each one's body starts and ends, then the epochs end to end.
 
-use std::io;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use tickproof_core::codec::{Malformed, Reader};
 use tickproof_core::proof::node::PAGE_EPOCHS;
+use tickproof_core::{Digest, Nonce, Tag};
 
 use super::blocks::Blocks;
-use super::{FileId, Kind, damaged};
-use crate::SignedEpoch;
+use super::{FileId, Kind, damaged, vetting};
+use crate::{MAX_BODY_BYTES, MAX_NONCE_ROOTS, SignedEpoch};
 
 const INDEX_BYTES: usize = 8 * PAGE_EPOCHS as usize;
+/// More than an epoch has before its body.
+const MAX_HEAD_BYTES: usize = 4096 + MAX_NONCE_ROOTS * size_of::<Nonce>();
 
 #[derive(Debug)]
 pub(crate) struct TradesFile {
@@ -46,11 +49,23 @@ impl TradesFile {
         reader.finish().map(|()| epochs)
     }
 
+    /// The digest of each body in a file's untrusted contents, if little else is there.
+    pub(super) fn body_digests(contents: &mut impl Read) -> Result<Vec<Digest>, Malformed> {
+        let mut at = INDEX_BYTES;
+        let bodies = read_index(&vetting::read(contents, INDEX_BYTES)?);
+        let digests = bodies.into_iter().map(|[start, end]| {
+            let head =
+                start.checked_sub(std::mem::replace(&mut at, end)).filter(|head| *head <= MAX_HEAD_BYTES);
+            let body = end.checked_sub(start).filter(|body| *body <= MAX_BODY_BYTES);
+            let (head, body) = head.zip(body).ok_or(Malformed("a wrong index"))?;
+            vetting::read(contents, head).and_then(|_| vetting::digest(contents, Tag::Body, body))
+        });
+        let digests = digests.collect::<Result<_, _>>()?;
+        vetting::finish(contents).map(|()| digests)
+    }
+
     pub(super) fn open(page: u64, blocks: Blocks) -> io::Result<Self> {
-        let index = blocks.read(0..INDEX_BYTES)?;
-        let edges: Vec<usize> =
-            index.as_chunks().0.iter().map(|edge| u32::from_le_bytes(*edge) as usize).collect();
-        Ok(Self { page, blocks, bodies: edges.as_chunks().0.to_vec() })
+        Ok(Self { page, bodies: read_index(&blocks.read(0..INDEX_BYTES)?), blocks })
     }
 
     pub fn id(&self) -> FileId {
@@ -75,6 +90,12 @@ impl TradesFile {
         let start = self.bodies[(epoch % PAGE_EPOCHS) as usize][0] + offset;
         self.blocks.read_around(start..start + len, buffer)
     }
+}
+
+fn read_index(index: &[u8]) -> Vec<[usize; 2]> {
+    let edges: Vec<usize> =
+        index.as_chunks().0.iter().map(|edge| u32::from_le_bytes(*edge) as usize).collect();
+    edges.as_chunks().0.to_vec()
 }
 
 /// Where the body lies of an epoch that ends at `end`.

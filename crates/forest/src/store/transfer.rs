@@ -21,12 +21,7 @@ impl Archive {
         }
         Ok(match id.kind {
             Kind::Page => {
-                let is_newest = id.page + 1 == view.pages();
-                let digest =
-                    if is_newest { view.state.page } else { view.page(id.page + 1)?.header.previous };
-                if PageFile::digest(bytes) != Ok((id.page, digest)) {
-                    return Err(Rejection::WrongRoot.into());
-                }
+                self.vet(view, id, bytes)?;
                 bytes.into()
             }
             Kind::Trades => {
@@ -49,7 +44,7 @@ impl Archive {
             checked => return checked,
         }
         let contents = match id.kind {
-            Kind::Page if PageFile::digest(bytes)?.0 == id.page => bytes,
+            Kind::Page if PageFile::digest(bytes, view.state.lanes())?.0 == id.page => bytes,
             Kind::Page => return Err(Rejection::WrongRoot.into()),
             Kind::Trades => &TradesFile::build(&self.signed_epochs(id.page, bytes)?),
         };

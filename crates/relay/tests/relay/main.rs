@@ -10,3 +10,4 @@ mod peer;
 mod serving;
 mod source;
 mod transports;
+mod waits;

@@ -38,7 +38,7 @@ pub struct Peer {
     asked_at: Instant,
     /// Each one's text and results, by id.
     pub queries: Vec<(String, Vec<Answer>)>,
-    notes: VecDeque<Note>,
+    pub notes: VecDeque<Note>,
     /// The frames of evidence that have moved a query on.
     pub bundles: usize,
     /// The most fragments that a train has had.

@@ -1,21 +1,22 @@
 //! Fetches the history files that a node's archive lacks.
 
-use std::collections::{BTreeSet, HashMap};
+mod fetch;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tickproof_core::{MS, Nanos, SECOND};
-use tickproof_forest::{FileId, ForestError, Kind, View};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, View};
 use tickproof_protocol::Backoff;
 use tokio::sync::Notify;
-use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
+use tokio::task::{AbortHandle, JoinSet};
 
-use crate::caller::{MAX_DATA_BYTES, Source};
+use self::fetch::{Fetcher, Outcome};
+use crate::caller::Source;
 use crate::node::Node;
 use crate::pace::{now, sleep_until};
-use crate::wire::{Lack, Reply, Request, unpack};
 
 /// Files fetched at once. Checking one takes a core, which subscribers need too.
 const MAX_FETCHES: usize = 3;
@@ -26,6 +27,21 @@ const RETRY: [Backoff; 2] =
     [Backoff { first: 100 * MS, longest: 2500 * MS }, Backoff { first: 100 * MS, longest: 300 * SECOND }];
 /// Files that may be wanted ahead of the rest.
 const MAX_WANTED: usize = 4096;
+/// How long a wanted file is awaited before it is [late](Prospect::Late): while no try has failed, and after one has.
+const PATIENCE: [Nanos; 2] = [20 * SECOND, 2 * SECOND];
+/// The newest pages, which a view has in memory and so never lacks.
+const RECENT_PAGES: u64 = 2;
+
+/// What to expect of a missing file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prospect {
+    /// It may come at any moment.
+    Coming,
+    /// It has been wanted for a while. Some upstream may still have it.
+    Late,
+    /// The upstreams have said that they no longer have it, or a file that it is checked by.
+    Gone,
+}
 
 /// Repairs and completes a node's archive until it is dropped: pages and trades, newest first.
 pub struct Filler {
@@ -34,7 +50,7 @@ pub struct Filler {
 }
 
 #[derive(Default)]
-struct Work {
+pub(crate) struct Work {
     state: Mutex<State>,
     stirred: Notify,
 }
@@ -45,25 +61,20 @@ struct State {
     missing: BTreeSet<FileId>,
     /// Those of them that could be checked now, as their provers are here, and that have not been asked for.
     untried: BTreeSet<FileId>,
-    wanted: BTreeSet<FileId>,
+    /// With when each was first wanted.
+    wanted: BTreeMap<FileId, Nanos>,
     fetching: BTreeSet<FileId>,
     setbacks: HashMap<FileId, Setback>,
     /// The archive's count of losses when it was last scanned, which takes time in proportion to its age.
     scanned: Option<u64>,
+    /// The first page that was still in memory at the last look.
+    recent: u64,
 }
 
 struct Setback {
     at: Nanos,
     tries: u32,
-    expired: bool,
-}
-
-enum Outcome {
-    Filled,
-    /// Some source may have it soon.
-    Later,
-    /// No source had it, and all but the spare ones said that it has expired.
-    Expired,
+    outcome: Outcome,
 }
 
 impl Filler {
@@ -77,20 +88,24 @@ impl Filler {
         Self { task: runtime.spawn(run(node, work.clone(), sources, on_filled)).abort_handle(), work }
     }
 
-    /// Fetches `id` before the rest. False if the upstreams have said that it has expired.
-    pub fn want(&self, id: FileId) -> bool {
+    /// Fetches `id` before the rest.
+    pub fn want(&self, id: FileId) -> Prospect {
         let mut state = self.work.state.lock();
-        if state.wanted.len() < MAX_WANTED && state.wanted.insert(id) {
+        if state.is_gone(id) {
+            state.wanted.remove(&id);
+            return Prospect::Gone;
+        }
+        if state.wanted.len() < MAX_WANTED && !state.wanted.contains_key(&id) {
+            state.wanted.insert(id, now());
             self.work.stirred.notify_one();
         }
-        let expired = |id: &FileId| state.setbacks.get(id).is_some_and(|setback| setback.expired);
-        !expired(&id)
-            && !state
-                .missing
-                .range(all(Kind::Page))
-                .rev()
-                .take_while(|page| page.page >= id.page)
-                .any(expired)
+        let patience = PATIENCE[usize::from(state.failures(id).next().is_some())];
+        let is_coming = state.wanted.get(&id).is_some_and(|since| now() < since + patience);
+        if is_coming { Prospect::Coming } else { Prospect::Late }
+    }
+
+    pub(crate) fn work(&self) -> Arc<Work> {
+        self.work.clone()
     }
 
     /// Tells it that files have reached the archive by another way.
@@ -111,6 +126,18 @@ impl State {
         self.missing.contains(&id) && !self.missing.contains(&id.prover())
     }
 
+    /// How the last tries failed: of the file itself, and of the newest of the missing files by which it is checked.
+    fn failures(&self, id: FileId) -> impl Iterator<Item = Outcome> {
+        let provers = (id.prover().page..).zip(self.missing.range(id.prover()..=*all(Kind::Page).end()));
+        let newest =
+            provers.take_while(|(page, prover)| *page == prover.page).last().map(|(_, prover)| *prover);
+        newest.into_iter().chain([id]).filter_map(|id| Some(self.setbacks.get(&id)?.outcome))
+    }
+
+    fn is_gone(&self, id: FileId) -> bool {
+        self.failures(id).any(|outcome| outcome != Outcome::Later)
+    }
+
     fn set_missing(&mut self, missing: BTreeSet<FileId>) {
         self.missing = missing;
         self.setbacks.retain(|id, _| self.missing.contains(id));
@@ -122,9 +149,10 @@ impl State {
     /// The next file to fetch. However many files nobody has, each of the others gets its turn.
     fn pick(&mut self, now: Nanos) -> Option<FileId> {
         let ready = |id: &&FileId| {
-            let rested = |Setback { at, tries, expired }: &Setback| {
-                let pause = RETRY[usize::from(*expired)].pause(*tries, (*at as u32).reverse_bits());
-                now >= at + if *expired || self.wanted.is_empty() { pause } else { pause.min(LOOK_EVERY) }
+            let rested = |Setback { at, tries, outcome }: &Setback| {
+                let expired = *outcome == Outcome::Expired;
+                let pause = RETRY[usize::from(expired)].pause(*tries, (*at as u32).reverse_bits());
+                now >= at + if expired || self.wanted.is_empty() { pause } else { pause.min(LOOK_EVERY) }
             };
             self.is_provable(**id) && !self.fetching.contains(id) && self.setbacks.get(id).is_none_or(rested)
         };
@@ -136,7 +164,7 @@ impl State {
         // Pages are small, and everything older waits for them, so they go before unwanted trades.
         let by_kind =
             || [Kind::Page, Kind::Trades].into_iter().find_map(|kind| untried(kind).or_else(|| again(kind)));
-        let id = *self.wanted.iter().rev().find(ready).or_else(by_kind)?;
+        let id = *self.wanted.keys().rev().find(ready).or_else(by_kind)?;
         self.untried.remove(&id);
         self.fetching.insert(id);
         Some(id)
@@ -147,11 +175,11 @@ impl State {
         let tries = self.setbacks.remove(&id).map_or(0, |last| last.tries + 1);
         if matches!(outcome, Outcome::Filled) {
             self.missing.remove(&id);
+            self.wanted.remove(&id);
             let proven = id.proves().filter(|id| self.missing.contains(id) && !self.fetching.contains(id));
             self.untried.extend(proven);
         } else if self.missing.contains(&id) {
-            self.setbacks
-                .insert(id, Setback { at: now(), tries, expired: matches!(outcome, Outcome::Expired) });
+            self.setbacks.insert(id, Setback { at: now(), tries, outcome: *outcome });
         }
     }
 }
@@ -161,10 +189,22 @@ fn all(kind: Kind) -> RangeInclusive<FileId> {
 }
 
 impl Work {
+    pub fn is_gone(&self, id: FileId) -> bool {
+        self.state.lock().is_gone(id)
+    }
+
     /// Brings the list of missing files up to date.
     fn look(&self, view: &View) {
         let losses = view.archive().losses();
-        let is_due = self.state.lock().scanned.replace(losses) != Some(losses);
+        let recent = (view.end().0 / PAGE_EPOCHS).saturating_sub(RECENT_PAGES);
+        let is_due = {
+            let state = &mut *self.state.lock();
+            // A page that has left memory may have been damaged meanwhile, or never written.
+            let left = std::mem::replace(&mut state.recent, recent)..recent;
+            let mut left = left.flat_map(|page| [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page }));
+            state.scanned.replace(losses) != Some(losses)
+                || left.any(|id| view.archive().is_missing(view, id))
+        };
         let scan = is_due.then(|| view.archive().missing(view));
         let state = &mut *self.state.lock();
         if let Some(missing) = scan {
@@ -177,12 +217,13 @@ impl Work {
                 state.untried.remove(&id);
             }
         }
-        state.wanted.retain(|id| state.missing.contains(id));
+        // One that is held, and cannot be read just now, must become late too.
+        state.wanted.retain(|id, since| state.missing.contains(id) || now() < *since + 2 * PATIENCE[0]);
     }
 }
 
 async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled: impl Fn()) {
-    let mut fetches = JoinSet::new();
+    let (mut fetches, fetcher) = (JoinSet::new(), Arc::new(Fetcher::new(node.clone(), sources)));
     loop {
         if let Some(view) = node.view() {
             work.look(&view);
@@ -191,8 +232,8 @@ async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled
             while fetches.len() < MAX_FETCHES
                 && let Some(id) = state.pick(now())
             {
-                let (node, sources, view) = (node.clone(), sources.clone(), view.clone());
-                fetches.spawn(async move { (id, fetch(&node, &sources, &view, id).await) });
+                let (fetcher, view) = (fetcher.clone(), view.clone());
+                fetches.spawn(async move { (id, fetcher.fetch(&view, id).await) });
             }
         }
         tokio::select! {
@@ -208,34 +249,6 @@ async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled
             () = sleep_until(now() + LOOK_EVERY) => {}
         }
     }
-}
-
-async fn fetch(node: &Node, sources: &[Source], view: &Arc<View>, id: FileId) -> Outcome {
-    let keepers = Vec::from_iter((0..sources.len()).filter(|index| !sources[*index].spare));
-    let expired = &Mutex::new(BTreeSet::new());
-    let attempt = |index: usize| async move {
-        let (source, view) = (&sources[index], view.clone());
-        let packed = match source.call(node, &Request::File(id)).await.ok()? {
-            Reply::Data(packed) => packed,
-            Reply::Lacking(lack) => {
-                expired.lock().extend((lack == Lack::Expired).then_some(index));
-                return None;
-            }
-            _ => Bytes::new(),
-        };
-        let import = move || view.archive().import(&view, id, &unpack(&packed, MAX_DATA_BYTES)?);
-        match spawn_blocking(import).await.ok()? {
-            Ok(()) => Some(Outcome::Filled),
-            Err(ForestError::Rejected(rejection)) => source.blame(node, id, rejection),
-            Err(error) => {
-                tracing::warn!(%id, %error, "cannot store a history file");
-                Some(Outcome::Later)
-            }
-        }
-    };
-    let outcome = Source::first_of(sources, attempt).await;
-    let gone = !keepers.is_empty() && keepers.iter().all(|index| expired.lock().contains(index));
-    outcome.unwrap_or(if gone { Outcome::Expired } else { Outcome::Later })
 }
 
 #[cfg(test)]

@@ -1,0 +1,103 @@
+//! Asks a node's sources for one file, and judges by their answers whether it is still to be had.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tickproof_forest::{FileId, ForestError, PAGE_EPOCHS, View};
+use tokio::task::spawn_blocking;
+
+use super::RECENT_PAGES;
+use crate::caller::{MAX_DATA_BYTES, Source};
+use crate::node::Node;
+use crate::wire::{Lack, Reply, Request, unpack, unpacking};
+
+/// A file that unpacks to more than this is checked as a stream first. A few false bytes can unpack to gigabytes.
+const UNVETTED_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Filled,
+    /// Some source may have it soon.
+    Later,
+    /// No source gave it, and all but the spare ones have said that they do not expect it.
+    Lacking,
+    /// No source gave it, and a majority of those have said that it has expired.
+    Expired,
+}
+
+pub(super) struct Fetcher {
+    node: Arc<Node>,
+    sources: Arc<[Source]>,
+    /// Whether each is an exchange node, once it has said.
+    are_members: Vec<OnceLock<bool>>,
+}
+
+impl Fetcher {
+    pub fn new(node: Arc<Node>, sources: Arc<[Source]>) -> Self {
+        Self { node, are_members: vec![OnceLock::new(); sources.len()], sources }
+    }
+
+    pub async fn fetch(&self, view: &Arc<View>, id: FileId) -> Outcome {
+        let Self { node, sources, .. } = self;
+        let denials = &Mutex::new(vec![None; sources.len()]);
+        // An exchange node may have yet to write the newest pages.
+        let is_written = id.page + RECENT_PAGES < view.end().0 / PAGE_EPOCHS;
+        let attempt = |index: usize| async move {
+            let (source, view) = (&sources[index], view.clone());
+            let packed = match source.call(node, &Request::File(id)).await.ok()? {
+                Reply::Data(packed) => packed,
+                Reply::Lacking(lack) => {
+                    let is_final = lack == Lack::Expired
+                        || (lack == Lack::Missing && is_written && self.is_member(index).await);
+                    denials.lock()[index] = is_final.then_some(lack);
+                    return None;
+                }
+                _ => Bytes::new(),
+            };
+            match spawn_blocking(move || import(&view, id, &packed)).await.ok()? {
+                Ok(()) => Some(Outcome::Filled),
+                Err(ForestError::Rejected(rejection)) => source.blame(node, id, rejection),
+                Err(error) => {
+                    tracing::warn!(%id, %error, "cannot store a history file");
+                    Some(Outcome::Later)
+                }
+            }
+        };
+        let outcome = Source::first_of(sources, attempt).await;
+        let denials = denials.lock();
+        let keepers = sources.iter().zip(&*denials).filter(|(source, _)| !source.spare);
+        outcome.unwrap_or_else(|| judge(&Vec::from_iter(keepers.map(|(_, denial)| *denial))))
+    }
+
+    /// A relay says that a file is missing while it is still fetching that itself.
+    async fn is_member(&self, index: usize) -> bool {
+        let (source, known) = (&self.sources[index], &self.are_members[index]);
+        if known.get().is_none()
+            && !source.spare
+            && let Ok(Reply::Report(report)) = source.call(&self.node, &Request::Report).await
+        {
+            _ = known.set(report.depth == Some(0));
+        }
+        known.get() == Some(&true)
+    }
+}
+
+fn import(view: &View, id: FileId, packed: &[u8]) -> Result<(), ForestError> {
+    let bytes = unpack(packed, UNVETTED_BYTES).or_else(|_| {
+        view.archive().vet(view, id, unpacking(packed)?)?;
+        Ok::<_, ForestError>(unpack(packed, MAX_DATA_BYTES)?)
+    })?;
+    view.archive().import(view, id, &bytes)
+}
+
+/// What follows from each keeper's final denial, if it gave one.
+fn judge(denials: &[Option<Lack>]) -> Outcome {
+    if 2 * denials.iter().filter(|denial| **denial == Some(Lack::Expired)).count() > denials.len() {
+        Outcome::Expired
+    } else if !denials.is_empty() && denials.iter().all(Option::is_some) {
+        Outcome::Lacking
+    } else {
+        Outcome::Later
+    }
+}

@@ -1,0 +1,102 @@
+//! Every wait for history ends, in the file or in the word that it is gone, and a relay that is behind finds its way back.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use tempfile::TempDir;
+use tickproof_core::Epoch;
+use tickproof_feed::{Limits, Prospect};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
+
+use crate::rig::{Exchange, Market, Relay, eventually, listener};
+
+const SHORT: Retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, pages_epochs: 7 * PAGE_EPOCHS };
+const OLD_FILES: [FileId; 2] = [FileId { kind: Kind::Trades, page: 4 }, FileId { kind: Kind::Page, page: 0 }];
+
+fn forgetful_exchange(nodes: usize) -> Exchange {
+    Exchange::new(nodes, Limits::EXCHANGE, Market { retention: SHORT, ..Market::SMALL }, Vec::new())
+}
+
+#[track_caller]
+fn comes_to_expect(relay: &Relay, prospect: Prospect) {
+    for id in OLD_FILES {
+        eventually("it knows what to expect", || relay.follower.want(id) == prospect);
+    }
+}
+
+#[test]
+fn what_expired_before_the_retention_was_raised_is_gone_at_the_end_of_a_chain_too() {
+    let exchange = forgetful_exchange(2);
+    exchange.advance(10 * PAGE_EPOCHS);
+    exchange.view().archive().set_retention(Retention::FOR_EVER);
+    let first = Relay::of(&exchange, &[]);
+    let second = Relay::of(&exchange, &[&first.address]);
+    [&first, &second].into_iter().for_each(|relay| comes_to_expect(relay, Prospect::Gone));
+}
+
+#[test]
+fn with_a_member_down_a_file_is_gone_only_if_it_has_expired_at_a_majority() {
+    for (retention, prospect) in [(SHORT, Prospect::Gone), (Retention::FOR_EVER, Prospect::Late)] {
+        let exchange = forgetful_exchange(3);
+        exchange.advance(10 * PAGE_EPOCHS);
+        exchange.view().archive().set_retention(retention);
+        exchange.kill(2);
+        let first = Relay::of(&exchange, &[]);
+        let second = Relay::of(&exchange, &[&first.address]);
+        [&first, &second].into_iter().for_each(|relay| comes_to_expect(relay, prospect));
+    }
+}
+
+#[test]
+fn a_relay_whose_last_epoch_nobody_has_starts_from_a_checkpoint() {
+    let exchange = forgetful_exchange(2);
+    exchange.advance(PAGE_EPOCHS);
+    let relay = Relay::of(&exchange, &[]);
+    relay.passes(&exchange, 0);
+    let dir = relay.stop();
+    exchange.advance(10 * PAGE_EPOCHS);
+    exchange.view().archive().set_retention(Retention::FOR_EVER);
+    let relay = Relay::in_folder(&exchange, &[], dir);
+    relay.passes(&exchange, 0);
+    assert_eq!((relay.metric("checkpoints"), relay.metric("lies")), (1.0, 0.0));
+}
+
+#[test]
+fn a_page_whose_damage_is_noticed_while_it_is_in_memory_is_fetched_once_it_has_left() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let relay = Relay::of(&exchange, &[]);
+    let grow = || {
+        exchange.advance(PAGE_EPOCHS);
+        relay.passes(&exchange, 0);
+    };
+    (0..4).for_each(|_| grow());
+    let archive = relay.view().archive().clone();
+    let [new, old] = [3, 0].map(|page| FileId { kind: Kind::Page, page });
+    for id in [new, old] {
+        eventually("it is written", || archive.has(id));
+        let (path, range) = archive.place(id).unwrap();
+        fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", range.start).unwrap();
+        assert!(archive.export(id).is_err());
+    }
+    // So the filler has looked since, and found nothing else to fetch.
+    eventually("the old page is replaced", || archive.has(old));
+    (0..2).for_each(|_| grow());
+    eventually("the new page is replaced", || archive.export(new).is_ok());
+}
+
+#[test]
+fn a_relay_that_jumps_over_an_outage_keeps_and_fetches_what_came_before() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    let start = |dir| Relay::start(&exchange.file, listener().0, dir, |config| config.retention = SHORT);
+    exchange.advance(PAGE_EPOCHS + 5);
+    let relay = start(TempDir::new().unwrap());
+    relay.passes(&exchange, 0);
+    let dir = relay.stop();
+    exchange.advance(22 * PAGE_EPOCHS);
+    let relay = start(dir);
+    relay.passes(&exchange, 0);
+    assert_eq!(relay.metric("checkpoints"), 1.0);
+    eventually("it has its last trades", || {
+        [3, 35].iter().all(|epoch| relay.view().epoch(Epoch(*epoch)).is_ok())
+    });
+}

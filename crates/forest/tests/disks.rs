@@ -1,0 +1,153 @@
+//! Disks that fill or rot, and what counts towards the retention.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use tempfile::TempDir;
+use tickproof_core::*;
+use tickproof_disk::Disk;
+use tickproof_forest::*;
+
+const SHORT: Retention = Retention { trades_epochs: 3 * PAGE_EPOCHS, pages_epochs: 3 * PAGE_EPOCHS };
+
+/// While it is full, all but the last byte of a write is stored.
+#[derive(Default)]
+struct Filling(AtomicBool);
+
+impl Disk for Filling {
+    fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let is_full = self.0.load(Relaxed);
+        file.write_all_at(&bytes[..bytes.len() - usize::from(is_full)], offset)?;
+        if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+}
+
+/// Its epochs last a minute, so that every page comes much faster than it passed.
+fn feed() -> Feed {
+    let root_key = RootKey::new(&[1; 32]).public();
+    Feed { id: Digest([2; 32]), root_key, genesis_ns: 0, epoch_ns: 60_000_000_000 }
+}
+
+/// Adds so many pages, with so many symbols trading in each epoch, and waits for their files.
+fn grow(forest: &mut Forest, pages: u64, symbols: u64) {
+    let grant = RootKey::new(&[1; 32]).delegate(&feed(), 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+    let signer = Signer::new(&[3; 32], grant).unwrap();
+    for _ in 0..pages * PAGE_EPOCHS {
+        let epoch = forest.view().end();
+        let mut batch = Batch::new(Seq(1 + 1000 * epoch.0));
+        for symbol in (0..symbols).map(|number| format!("S{number}")) {
+            let trade =
+                Submission { symbol: &symbol, price: Price(5), qty: Qty(1), side: Side::Buy, reference: "" };
+            batch.push(feed().start_ns(epoch), &trade);
+        }
+        forest.extend(batch.index(&feed(), epoch), Vec::new(), &signer).unwrap();
+    }
+    _ = forest.flush();
+}
+
+fn room_taken(dir: &Path) -> u64 {
+    fs::read_dir(dir).unwrap().map(|entry| 512 * entry.unwrap().metadata().unwrap().blocks()).sum()
+}
+
+fn trades(page: u64) -> FileId {
+    FileId { kind: Kind::Trades, page }
+}
+
+#[test]
+fn a_write_that_fails_keeps_no_room() {
+    let (dir, disk) = (TempDir::new().unwrap(), Arc::<Filling>::default());
+    let location = Location { dir: dir.path().into(), disk: disk.clone() };
+    let mut forest = Forest::create(location, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 1, 300);
+    let before = room_taken(dir.path());
+    disk.0.store(true, Relaxed);
+    grow(&mut forest, 6, 300);
+    assert!(room_taken(dir.path()) <= before + (64 << 10), "{} B after {before} B", room_taken(dir.path()));
+    disk.0.store(false, Relaxed);
+    grow(&mut forest, 1, 300);
+    assert_eq!(forest.archive().files().filter(|id| forest.archive().export(*id).is_ok()).count(), 4);
+}
+
+#[test]
+fn a_forest_starts_on_a_full_disk_and_lacks_what_it_cannot_store_again() {
+    let dir = TempDir::new().unwrap();
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 2, 3);
+    let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
+    grow(&mut forest, 1, 3);
+    drop(forest);
+    fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
+    let location = Location { dir: dir.path().into(), disk: Arc::new(Filling(true.into())) };
+    let forest = Forest::open(location, feed(), Retention::FOR_EVER).unwrap().unwrap();
+    assert_eq!([1, 2].map(|page| forest.archive().has(trades(page))), [true, false]);
+}
+
+#[test]
+fn history_expires_with_no_forest_open_and_nothing_written() {
+    let dir = TempDir::new().unwrap();
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 8, 300);
+    let (pack, _) = forest.archive().place(trades(0)).unwrap();
+    drop(forest);
+    // A damaged slot must not pass for a much later page.
+    File::options().write(true).open(&pack).unwrap().write_all_at(&[1], 16 * 900 + 8).unwrap();
+    let before = pack.metadata().unwrap().blocks();
+    let location = Location { dir: dir.path().into(), disk: Arc::new(Filling(true.into())) };
+    Archive::expire_stored(location, feed(), SHORT).unwrap();
+    assert!(2 * pack.metadata().unwrap().blocks() < before);
+    let forest = Forest::open(&dir, feed(), Retention::FOR_EVER).unwrap().unwrap();
+    assert_eq!([4, 5].map(|page| forest.archive().has(trades(page))), [false, true]);
+}
+
+#[test]
+fn an_outage_expires_nothing_whether_it_is_replayed_or_jumped() {
+    for jumps in [false, true] {
+        let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+        let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
+        let (mut relay, keyring) =
+            (Forest::create(&dirs[1], feed(), SHORT).unwrap(), &mut Keyring::new(feed(), 0));
+        relay.spare_outages();
+        let mut oldest_after = |pages, symbols, jumps| {
+            grow(&mut exchange, pages, symbols);
+            let view = exchange.view();
+            if jumps {
+                relay.jump(&view.checkpoint().unwrap(), keyring).unwrap();
+            }
+            while relay.view().end() < view.end() {
+                relay.follow(view.epoch(relay.view().end()).unwrap(), keyring).unwrap();
+            }
+            relay.flush().unwrap();
+            (0..).find(|page| relay.archive().has(trades(*page))).unwrap()
+        };
+        assert_eq!([oldest_after(5, 2, false), oldest_after(20, 0, jumps)], [2, 2]);
+        assert_eq!([oldest_after(2, 2, false), oldest_after(1, 2, false)], [4, 25]);
+    }
+}
+
+/// The bytes that this thread has had read from a disk.
+fn bytes_read() -> Option<u64> {
+    let counts = fs::read_to_string("/proc/thread-self/io").ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("read_bytes: "))?.parse().ok()
+}
+
+#[test]
+fn a_scrub_reads_the_disk_and_not_the_cache() {
+    let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut forest = Forest::create(&dir, feed(), Retention::FOR_EVER).unwrap();
+    grow(&mut forest, 3, 100);
+    let (archive, id) = (forest.archive(), trades(1));
+    let reaches_disk = |read: &dyn Fn()| {
+        let before = bytes_read();
+        read();
+        bytes_read() > before
+    };
+    // Some file systems have no disk, and some kernels do not count.
+    let pack = File::open(archive.place(id).unwrap().0).unwrap();
+    rustix::fs::fadvise(&pack, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let can_tell = reaches_disk(&|| drop(archive.export(id).unwrap()));
+    assert_eq!(reaches_disk(&|| assert!(archive.scrub(id, 0) > 0)), can_tell);
+}

@@ -1,0 +1,59 @@
+//! Queries whose history a relay has yet to fetch.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use tickproof_core::{Epoch, Refusal};
+
+use crate::peer::{Note, Peer, VWAP};
+use crate::source::{Source, wait_until};
+
+#[test]
+fn a_query_that_waits_for_a_file_holds_up_no_other_and_is_soon_refused_for_now() {
+    let mut source = Source::new(10);
+    let forgetful = source.relay(|config| config.keep_trades = Duration::from_secs(5));
+    for _ in 0..10 {
+        source.step(32);
+        forgetful.catch_up(&source);
+    }
+    // One upstream has let the trades go, and the other never says.
+    let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let upstreams = [forgetful.address(), closed].map(|address| address.to_string());
+    let relay = source.relay(|config| config.upstreams = upstreams.into());
+    Peer::held(&source, &relay, VWAP);
+
+    // By datagram, a subscriber has one job at a time.
+    let mut peer = Peer::by_datagram(&source, relay.address());
+    peer.subscribe("SELECT * FROM trades WINDOW 1s", Epoch(20));
+    peer.subscribe(VWAP, source.newest());
+    let first = peer.cursor(1);
+    while peer.cursor(1) == first {
+        source.step(1);
+        peer.read_frame();
+    }
+    let refusal = loop {
+        match peer.notes.pop_front() {
+            Some(note) => break note,
+            None => source.step(1),
+        }
+        peer.read_frame();
+    };
+    assert!(matches!(refusal, Note::Refused(Some(0), Refusal::Busy, _)), "{refusal:?}");
+}
+
+#[test]
+fn a_relay_is_not_ready_while_it_cannot_store_history() {
+    let mut source = Source::new(10);
+    let relay = source.relay(|_| {});
+    relay.catch_up(&source);
+    let (pack, readiness) = (relay.dir.path().join("000000000000.page-0.pack"), relay.readiness());
+    let cannot_store = || readiness().is_err_and(|why| why.contains("cannot store history"));
+    // Something else has the name of its first pack.
+    fs::create_dir(&pack).unwrap();
+    source.step(32);
+    wait_until("it said so", cannot_store);
+    fs::remove_dir(&pack).unwrap();
+    source.step(32);
+    wait_until("it had recovered", || !cannot_store());
+}
