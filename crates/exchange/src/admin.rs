@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Epoch, Keyring};
+use tickproof_feed::Revocation;
 use tickproof_forest::FileId;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -18,6 +19,7 @@ use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
 use crate::member::{Member, Members, NodeId};
 use crate::replica::page_end;
+use crate::revocation::{Publishers, revoke};
 use crate::shared::Shared;
 use crate::vault::WrappedKey;
 
@@ -47,6 +49,7 @@ pub(crate) enum Order {
         name: String,
         id: u64,
     },
+    /// From the command of the release before.
     RevokePublisher {
         name: String,
     },
@@ -72,6 +75,9 @@ pub(crate) enum Order {
     Inventory,
     /// As `Rotate`, with [`OtherHistory::GiveUp`].
     RotateGivingUp(WrappedKey),
+    /// Answered by [`Publishers`].
+    Publishers,
+    Revoke(Vec<Revocation>),
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -81,6 +87,7 @@ pub(crate) enum Answer {
     Status(Box<NodeStatus>),
     Log(Bytes),
     File(Holding),
+    Publishers(Publishers),
     Relays(Option<(u64, Vec<u8>)>),
     Head(Option<[u8; 32]>),
     Inventory(Inventory),
@@ -180,6 +187,8 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         Order::Status => {}
         Order::AddPublisher { name, id } => commit(shared, Command::AddPublisher { name, id }).await?,
         Order::RevokePublisher { name } => commit(shared, Command::RevokePublisher { name }).await?,
+        Order::Publishers => return Ok(Answer::Publishers(shared.ledger.lock().streams.numbers())),
+        Order::Revoke(revocations) => revoke(shared, revocations).await?,
         Order::Rotate(key) => rotate(shared, key, OtherHistory::Keep).await?,
         Order::RotateGivingUp(key) => rotate(shared, key, OtherHistory::GiveUp).await?,
         Order::AdmitMember { old, new, member } => {

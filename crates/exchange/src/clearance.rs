@@ -5,12 +5,15 @@
 //! cannot wait: relays count their retention in epochs, so signing an outage's epochs makes them delete what they hold.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
-use tickproof_feed::Visit;
-use tickproof_forest::FileId;
+use tickproof_core::{Epoch, Head, Keyring};
+use tickproof_feed::wire::unpack;
+use tickproof_feed::{MAX_DATA_BYTES, Visit, decode};
+use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, View};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -132,7 +135,11 @@ async fn lacking_files(shared: &Shared, relays: &BTreeSet<String>) -> Result<Opt
             return Ok(Some(FETCHING.into()));
         }
         let provable = Vec::from_iter(lacked.iter().copied().filter(|id| !lacked.contains(&id.prover())));
-        if let Some(relay) = holder(shared, relays, &provable).await {
+        let holder = match holder(shared, relays, &provable).await {
+            None => take_from_within_gaps(shared, relays, &view, &lacked).await,
+            holder => holder,
+        };
+        if let Some(relay) = holder {
             return Ok(Some(format!(
                 "{FETCHING}. Relay {relay} has neither handed over nor denied some of it. If that lasts, {}",
                 how_to_give_up(shared, &relay)
@@ -145,6 +152,47 @@ async fn lacking_files(shared: &Shared, relays: &BTreeSet<String>) -> Result<Opt
     }
     spawn_blocking(move || view.archive().sync_imported()).await?.context("cannot store history")?;
     Ok(None)
+}
+
+/// Stores the newest page of each relay that stopped within a gap. Only that relay's own checkpoint proves it, and it
+/// then proves the files before. Gives a relay that does not answer.
+async fn take_from_within_gaps(
+    shared: &Shared,
+    relays: &BTreeSet<String>,
+    view: &Arc<View>,
+    lacked: &BTreeSet<FileId>,
+) -> Option<String> {
+    let last_page =
+        |end: Epoch| Some(FileId { kind: Kind::Page, page: (end.0 / PAGE_EPOCHS).checked_sub(1)? });
+    // An earlier key may have leaked, or have signed a history that was given up.
+    let (shown, serial) = (shared.shown.lock().clone(), view.latest()?.delegation.serial);
+    let is_within = |head: &Head| {
+        head.serial == serial && last_page(head.epoch.next()).is_some_and(|id| lacked.contains(&id))
+    };
+    for (relay, _) in shown.into_iter().filter(|(relay, head)| relays.contains(relay) && is_within(head)) {
+        let take = async {
+            let packed = Visit::start(&shared.feed, &relay).await?.packed_checkpoint().await?;
+            let (own, mut keyring) = (view.clone(), Keyring::new(shared.feed, serial));
+            let open = move || own.at(Some(&decode(&packed?, MAX_DATA_BYTES).ok()?), &mut keyring).ok();
+            // What is false is no worse than a denial.
+            let Some(its) = spawn_blocking(open).await? else { return Ok(()) };
+            let Some(id) = last_page(its.end()).filter(|id| lacked.contains(id)) else { return Ok(()) };
+            let Some(packed) = Visit::start(&shared.feed, &relay).await?.packed_file(id).await? else {
+                return Ok(());
+            };
+            let import = move || its.archive().import(&its, id, &unpack(&packed, MAX_DATA_BYTES)?);
+            match spawn_blocking(import).await? {
+                Ok(()) => shared.files_came.notify_one(),
+                Err(ForestError::Io(error)) => bail!(error),
+                Err(_) => {}
+            }
+            Ok(())
+        };
+        if take.await.is_err() {
+            return Some(relay);
+        }
+    }
+    None
 }
 
 /// Waits for the count of missing files to change, and says if it does not.

@@ -1,6 +1,6 @@
 //! The configuration files of nodes and of the operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -108,6 +108,9 @@ pub(crate) struct OperatorFile {
     /// The highest that any signing key has been given, as far as this file knows.
     #[serde(default)]
     pub(crate) key_serial: u32,
+    /// The numbers of the publishers that were revoked.
+    #[serde(default)]
+    pub(crate) revoked: BTreeSet<u64>,
     pub(crate) authority: Authority,
     pub(crate) feed: Feed,
     pub(crate) members: BTreeMap<NodeId, Member>,

@@ -31,19 +31,25 @@ pub(crate) fn known_relays(shared: &Shared) -> BTreeSet<String> {
 }
 
 /// Asks the known relays, and gives the genuine head, if any, of each that answers. The newest of each is also kept in
-/// [`Shared::shown`]. This node's list may be old, so it takes theirs meanwhile. If it must `insist` and knows of none,
+/// [`Shared::shown`]. This node's list may be old, so it takes theirs meanwhile, and swaps revocations.
+/// If it must `insist` and knows of none,
 /// it gives them the same time to call: each hands its list to its upstreams.
 pub(crate) async fn hear_relays(shared: &Shared, insist: bool) -> BTreeMap<String, Option<Head>> {
     let (feed, deadline) = (shared.feed, Instant::now() + HEARING_TIME);
+    let server = &shared.outlet.server;
     let ask = |relay: String| async move {
         loop {
             match Visit::start(&feed, &relay).await {
+                Ok(mut visit) => {
+                    let revocations = visit.swap_revocations(server.revocations()).await;
+                    server.offer_revocations(revocations.unwrap_or_default()).await.ok();
+                    return (relay, Some(visit.report));
+                }
                 Err(_) if insist => sleep(REDIAL).await,
-                visit => return (relay, visit.ok().map(|visit| visit.report)),
+                Err(_) => return (relay, None),
             }
         }
     };
-    let server = &shared.outlet.server;
     let (mut asked, mut answers, mut heard) = (BTreeSet::new(), FuturesUnordered::new(), BTreeMap::new());
     loop {
         let relays_changed = server.relays_changed();
@@ -106,7 +112,8 @@ pub(crate) fn of_lacking(relay: &str, head: &Head) -> String {
     format!(
         "relay {relay} holds epoch {}, signed by this exchange, whose log lacks it, as after a restore. It goes on \
          once a relay has handed that history over. If none can, `tickproof keys rotate --give-up-other-history` \
-         signs those epochs a second time, without their trades",
+         signs those epochs a second time, without their trades, and the relays that hold \
+         them must be erased",
         head.epoch
     )
 }

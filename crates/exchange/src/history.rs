@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::command::Command;
 use crate::consensus::Term;
 use crate::hearing::{Finding, REDIAL, compare, hear_relays, known_relays, of_lacking, rank};
+use crate::revocation;
 use crate::shared::Shared;
 
 /// How often the relays are asked while members are in doubt.
@@ -83,13 +84,17 @@ async fn start_from_cold(shared: &Shared, term: Term) -> Result<()> {
     loop {
         shared.agreement.set_current(false);
         let heard = hear_relays(shared, true).await;
+        revocation::commit_known(shared).await?;
         let taken = take_back(shared, term).await?;
         let may_come = doubt.blocks() && known_relays(shared).iter().any(|relay| !heard.contains_key(relay));
         shared.is_withheld.store(taken == Taken::InVain && !may_come, Ordering::SeqCst);
         if taken != Taken::All {
             sleep(REDIAL).await;
         } else if timeout(HEAR_AGAIN, doubt.until_blocks(false)).await.is_ok() {
-            return Ok(());
+            // The members have just heard a relay that this round has not, and it may know of a revocation.
+            if !may_come {
+                return Ok(());
+            }
         } else {
             let members =
                 Vec::from_iter(doubt.blocking().iter().map(|id| format!("exchange-{id}"))).join(", ");
@@ -244,6 +249,7 @@ async fn watch_relays(shared: &Shared, term: Term) -> Result<()> {
     loop {
         sleep(HEAR_EVERY).await;
         let heard = hear_relays(shared, false).await;
+        revocation::commit_known(shared).await?;
         let shown = Vec::from_iter(heard.into_iter().filter_map(|(relay, head)| Some((relay, head?))));
         if shown.is_empty() {
             continue;

@@ -72,6 +72,7 @@ pub fn init_with_history(
         vault_key: Secret::random(),
         retention_s: topology.retention_s,
         key_serial: 1,
+        revoked: Default::default(),
         authority: Authority::generate()?,
         feed,
         members: (0..).zip(topology.exchange.iter().map(|node| node.member())).collect(),

@@ -43,6 +43,7 @@ mod peer;
 mod replacement;
 mod replica;
 mod restore;
+mod revocation;
 mod sealer;
 mod seats;
 mod sequencer;

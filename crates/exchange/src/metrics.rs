@@ -7,6 +7,7 @@ use tickproof_core::Epoch;
 use tickproof_ops::{Endpoint, Registry, counter, gauge};
 
 use crate::admin::NodeStatus;
+use crate::consensus::ELECTION_BITS;
 use crate::shared::Shared;
 
 pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
@@ -19,7 +20,9 @@ pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
     };
     count("exchange_trades", "Trades committed since the genesis", |status| status.trades);
     count("exchange_epochs", "Epochs signed since the genesis", |status| status.next_epoch);
-    count("exchange_elections", "Raft's term", |status| status.term);
+    count("exchange_elections", "Elections since the last restore", |status| {
+        status.term % (1 << ELECTION_BITS)
+    });
     let node = shared.clone();
     let help = "Writes to the replicated log that took 100 ms or more";
     counter(&mut registry, "exchange_slow_writes", help, move || node.consensus.slow_writes());

@@ -101,6 +101,7 @@ impl Node {
             cold_start: Mutex::new(history::HEARING.into()),
             shown: Mutex::default(),
             is_withheld: Default::default(),
+            files_came: Default::default(),
             warnings: Mutex::default(),
             seats: Default::default(),
         });
@@ -130,7 +131,9 @@ impl Node {
         });
         let (node, seeds) = (shared.clone(), file.members.clone());
         membership.spawn(halt.clone().on_error(async move {
-            node.consensus.run(replica, &seeds, options.vouch, || node.clock.now().is_some()).await
+            node.consensus
+                .run(replica, &seeds, options.vouch, &node.agreement.doubt, || node.clock.now().is_some())
+                .await
         }));
 
         let (mut work, node) = (JoinSet::new(), shared.clone());
@@ -148,6 +151,7 @@ impl Node {
                 warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),
                 gaps::fill(&node),
+                gaps::replace_foreign(&node),
             );
             Ok(())
         }));

@@ -65,11 +65,6 @@ impl Operator {
         self.file.write_relay(address, holder, path)
     }
 
-    /// Ends a publisher's connections and refuses its certificate from now on.
-    pub async fn revoke_publisher(&self, name: &str) -> Result<()> {
-        self.tell_leader(&Order::RevokePublisher { name: name.into() }).await.map(drop)
-    }
-
     pub(crate) fn dir(&self) -> PathBuf {
         self.path.with_file_name("")
     }

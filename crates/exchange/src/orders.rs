@@ -155,7 +155,7 @@ impl Operator {
         Ok(join_all(others).await.into_iter().chain([self.link(&leader)]).collect())
     }
 
-    fn link(&self, address: &str) -> OrderLink<'_> {
+    pub(crate) fn link(&self, address: &str) -> OrderLink<'_> {
         OrderLink::new(&self.caller, address)
     }
 }

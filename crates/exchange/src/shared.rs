@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use tickproof_core::{Feed, Nonce};
 use tickproof_publisher::protocol::Rows;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use crate::agreement::Agreement;
 use crate::clock::Clock;
@@ -42,6 +42,8 @@ pub(crate) struct Shared {
     pub(crate) shown: Mutex<Shown>,
     /// Whether this node leads, and has asked in vain for the history behind one of those.
     pub(crate) is_withheld: AtomicBool,
+    /// Signals a file of history that has not come through the feed's filler.
+    pub(crate) files_came: Notify,
     /// What will stop the node unless the operator acts.
     pub(crate) warnings: Mutex<Vec<String>>,
     pub(crate) seats: Seats,

@@ -1,4 +1,4 @@
-//! The operator's newest relay list.
+//! The operator's newest relay list, and its revocations.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use tickproof_protocol::RelayList;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
+use crate::revocations::Revocations;
 use crate::wire::endpoint;
 
 /// The file in a node's folder that holds its relay list.
@@ -28,6 +29,7 @@ pub(crate) struct Roster {
     /// The feed file's, which counts until there is a signed one.
     unsigned: Vec<String>,
     signed: watch::Sender<Option<Arc<RelayList>>>,
+    pub revocations: Revocations,
 }
 
 impl Roster {
@@ -37,7 +39,13 @@ impl Roster {
         let stored = std::fs::read(&path).ok();
         let stored = stored.and_then(|bytes| RelayList::from_bytes(bytes.strip_prefix(MAGIC)?).ok());
         let signed = watch::Sender::new(stored.filter(|list| list.verify(&file.feed).is_ok()).map(Arc::new));
-        Self { feed: file.feed, path, unsigned: file.relays.clone(), signed }
+        Self {
+            feed: file.feed,
+            path,
+            unsigned: file.relays.clone(),
+            signed,
+            revocations: Revocations::open(file.feed, dir),
+        }
     }
 
     pub fn signed(&self) -> Option<Arc<RelayList>> {

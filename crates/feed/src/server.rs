@@ -17,7 +17,7 @@ use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
 use crate::wire::Parcel;
-use crate::wire::credentials::Credentials;
+use crate::wire::credentials::{Credentials, Revocation};
 
 /// The least time between an exchange node's nonce roots.
 const ROOT_GAP: Nanos = 5 * MS;
@@ -130,6 +130,16 @@ impl Server {
     /// Takes a list that verifies and is newer than its own.
     pub fn offer_relays(&self, list: tickproof_protocol::RelayList) {
         self.node.roster.offer(list).ok();
+    }
+
+    /// All that this node has been given.
+    pub fn revocations(&self) -> Vec<Revocation> {
+        self.node.roster.revocations.all()
+    }
+
+    /// Takes and stores those that are new, unless one is false.
+    pub async fn offer_revocations(&self, revocations: Vec<Revocation>) -> io::Result<()> {
+        self.node.roster.revocations.offer(revocations).await
     }
 
     /// The signed list's serial, and the contents of [`RELAYS_FILE`](crate::RELAYS_FILE) for it.

@@ -7,6 +7,7 @@ use tickproof_core::{Epoch, Feed};
 use tickproof_forest::FileId;
 
 use crate::caller::{MAX_DATA_BYTES, ask, read_epochs, report};
+use crate::wire::credentials::Revocation;
 use crate::wire::web::{self, Socket};
 use crate::wire::{self, CallError, Lack, Reply, Report, Request};
 
@@ -32,6 +33,12 @@ impl Visit {
         web::either_way(direct, async { greet(web::connect(address, feed).await?).await }).await
     }
 
+    /// Hands it these revocations, and gives its own. A relay of the release before hangs up.
+    pub async fn swap_revocations(&mut self, known: Vec<Revocation>) -> Result<Vec<Revocation>, CallError> {
+        let reply = ask(&mut self.socket, &Request::Revocations(known)).await?;
+        Ok(if let Reply::Revocations(own) = reply { own } else { Vec::new() })
+    }
+
     /// Its newest checkpoint, if it has one, still packed.
     pub async fn packed_checkpoint(&mut self) -> Result<Option<Bytes>, CallError> {
         let reply = ask(&mut self.socket, &Request::Checkpoint).await?;
@@ -42,6 +49,15 @@ impl Visit {
     pub async fn packed_epochs(&mut self, range: Range<Epoch>) -> Result<Vec<Bytes>, CallError> {
         let mut epochs = Vec::new();
         read_epochs(&mut self.socket, range, |_, packed| epochs.push(packed)).await.map(|_| epochs)
+    }
+
+    /// A file, still packed, unless it denies having that.
+    pub async fn packed_file(&mut self, id: FileId) -> Result<Option<Bytes>, CallError> {
+        match ask(&mut self.socket, &Request::File(id)).await? {
+            Reply::Data(packed) => Ok(Some(packed)),
+            Reply::Lacking(Lack::Expired | Lack::Missing) => Ok(None),
+            _ => Err(wire::invalid("it is busy").into()),
+        }
     }
 
     /// Whether it denies having each of these files. Being busy is no denial.

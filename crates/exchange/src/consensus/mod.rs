@@ -4,6 +4,7 @@ mod answers;
 mod campaign;
 mod copy;
 mod folder;
+mod generation;
 mod handover;
 mod keeper;
 mod local;
@@ -22,6 +23,7 @@ mod types;
 
 pub(crate) use self::copy::LogCopy;
 pub(crate) use self::folder::{Folder, unwrap, wrap};
+pub(crate) use self::generation::ELECTION_BITS;
 pub(crate) use self::local::{Consensus, MAX_LOG_BYTES, NOT_LEADING, Term};
 pub(crate) use self::mark::Mark;
 pub(crate) use self::membership::UNFINISHED;

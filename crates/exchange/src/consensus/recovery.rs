@@ -153,6 +153,29 @@ impl<'a> Survey<'a> {
         }
     }
 
+    /// The standing with the most advanced log, in the last round.
+    pub(super) fn newest(&self) -> Option<&Standing> {
+        self.round.values().max_by_key(|standing| standing.last)
+    }
+
+    /// Whether this node votes, by that log or by its own.
+    pub(super) fn is_voter(&self) -> bool {
+        let id = self.consensus.id;
+        self.newest().into_iter().chain(self.round.get(&id)).any(|it| it.members.voters.contains(&id))
+    }
+
+    /// Says so if only a node that can no longer lead has that log, which nobody else can then get.
+    pub(super) fn deadlock(&self) -> Option<String> {
+        let newest = self.newest()?;
+        let holders =
+            Vec::from_iter(self.round.iter().filter(|(_, it)| it.last == newest.last).map(|(id, _)| *id));
+        let old = holders.first().filter(|_| !holders.iter().any(|id| newest.members.voters.contains(id)))?;
+        Some(format!(
+            "only exchange-{old} has the newest log, and it was replaced, so it cannot lead. After a restore from \
+             before that, stop it, keep a copy of its data, and restore it too"
+        ))
+    }
+
     /// Where this node stood when it last stopped, once all who kept that have handed it back.
     fn left_position(&self) -> Option<Floor> {
         let is_whole =
@@ -162,7 +185,7 @@ impl<'a> Survey<'a> {
 
     /// Has a leader commit this run's boot id. This node takes no entries yet, so a majority without it
     /// then holds an entry that is later than anything its earlier runs voted for or stored.
-    async fn commit_boot(&mut self) -> Option<Floor> {
+    pub(super) async fn commit_boot(&mut self) -> Option<Floor> {
         let leaders = self.round.iter().filter(|(_, standing)| standing.leading);
         let (leader, _) = leaders.max_by_key(|(_, standing)| standing.ballot)?;
         let message = Message::Boot(self.consensus.boot);

@@ -16,11 +16,14 @@ use super::network::Network;
 use super::recovery::Survey;
 use super::timing::Timing;
 use super::types::{LogId, Vote};
+use crate::doubt::Doubt;
 use crate::member::{Member, Members, NodeId};
 use crate::replica::Replica;
 
 /// How often a node that has not caught up looks at its progress.
 const CATCH_UP_POLL: Duration = Duration::from_millis(10);
+
+const CATCHING_UP: &str = "catching up with the other members";
 
 impl Consensus {
     /// Recovers, then replicates into `replica`. Returns only with an error.
@@ -29,10 +32,12 @@ impl Consensus {
         replica: Replica,
         seeds: &BTreeMap<NodeId, Member>,
         vouched: bool,
+        doubt: &Doubt,
         has_time: impl Fn() -> bool,
     ) -> Result<()> {
         let mut survey = Survey::new(self, seeds);
         let floor = survey.first_floor(vouched).await;
+        let floor = self.enter_generation(&mut survey, floor, doubt).await?;
         if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
             self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
         }
@@ -57,7 +62,7 @@ impl Consensus {
 
     /// Lets the node campaign once its log has reached the floor, and serve once it has applied that much.
     async fn catch_up(&self, raft: &Raft, mut survey: Survey<'_>) -> Result<()> {
-        self.wait_because(Some("catching up with the other members".into()));
+        self.wait_because(Some(CATCHING_UP.into()));
         while self.last() < *self.floor.lock() {
             sleep(CATCH_UP_POLL).await;
             // The floor may be an uncommitted entry that its only holder has lost since. Any later
@@ -66,6 +71,7 @@ impl Consensus {
                 && let Ok(floor) = survey.next_round().await
             {
                 *self.floor.lock() = floor.last;
+                self.wait_because(Some(survey.deadlock().unwrap_or(CATCHING_UP.into())));
             }
         }
         if !self.log.is_whole() {

@@ -1,9 +1,10 @@
 //! The one snapshot that a node keeps: the replica as it was at the end of a page.
 
-use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fs, io};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use openraft::RaftSnapshotBuilder;
 use parking_lot::Mutex;
@@ -19,12 +20,17 @@ pub(crate) struct Snapshots {
     /// Locked for the whole of a write.
     folder: Arc<Mutex<Folder>>,
     current: Arc<Mutex<Option<Snapshot>>>,
+    pub(super) was_set_aside: Arc<AtomicBool>,
 }
 
 impl Snapshots {
     pub(super) fn open(folder: Folder) -> Result<Self> {
         let current = folder.read(SNAPSHOT_FILE)?.map(|(meta, snapshot)| Snapshot { meta, snapshot });
-        Ok(Self { folder: Arc::new(Mutex::new(folder)), current: Arc::new(Mutex::new(current)) })
+        Ok(Self {
+            folder: Arc::new(Mutex::new(folder)),
+            current: Arc::new(Mutex::new(current)),
+            was_set_aside: Arc::default(),
+        })
     }
 
     pub(super) fn current(&self) -> Option<Snapshot> {
@@ -44,6 +50,21 @@ impl Snapshots {
             *self.current.lock() = Some(Snapshot { meta, snapshot: image });
         }
         Ok(())
+    }
+
+    pub(super) fn folder(&self) -> Folder {
+        self.folder.lock().clone()
+    }
+
+    /// Keeps the snapshot for the operator, and goes on without one. Blocks.
+    pub(super) fn set_aside(&self) -> Result<()> {
+        let folder = self.folder.lock();
+        let path = folder.path.join(SNAPSHOT_FILE);
+        let moved =
+            folder.keep_damaged(&path).and_then(|()| fs::remove_file(&path)).and_then(|()| folder.sync());
+        *self.current.lock() = None;
+        self.was_set_aside.store(true, Ordering::SeqCst);
+        moved.with_context(|| format!("cannot move {}", path.display()))
     }
 
     pub(super) async fn save_in_background(&self, meta: SnapshotMeta, image: Bytes) -> Result<()> {

@@ -125,6 +125,10 @@ impl Streams {
         self.accounts.values().map(|account| account.name.clone()).collect()
     }
 
+    pub(crate) fn numbers(&self) -> BTreeMap<String, u64> {
+        self.accounts.iter().map(|(id, account)| (account.name.clone(), *id)).collect()
+    }
+
     /// By name, when each publisher last made a trade.
     pub(crate) fn last_trades_ns(&self) -> BTreeMap<String, u64> {
         let last = |id: u64| {

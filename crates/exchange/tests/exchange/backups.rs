@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
-use tickproof_feed::{Config, Follower, inspect, offer_relays};
+use tickproof_feed::{Config, Follower, Visit, inspect, offer_relays};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 
@@ -131,7 +131,17 @@ fn restored_across_a_gap(back_up: impl FnOnce(&Cluster, &Path)) -> (Cluster, Fol
     cluster.wait_for_compaction();
     let page = cluster.stream("before").publish(5).epoch / PAGE_EPOCHS;
     back_up(&cluster, &backup);
+    let next = [FileId { kind: Kind::Page, page: cluster.status(0).next_epoch / PAGE_EPOCHS + 1 }];
     (0..2).for_each(|_| cluster.wait_for_compaction());
+    // In a quiet market it keeps pages beyond its retention, from which the tables of later ones are rebuilt.
+    let mut stream = cluster.stream("gone");
+    let has_let_go =
+        || async { Visit::start(&cluster.feed_file().feed, &address).await?.lacks_all(&next).await };
+    eventually("the relay lets go", || {
+        stream.publish(1);
+        cluster.runtime.block_on(has_let_go()).ok()?.then_some(())
+    });
+    drop(stream);
     lose_the_exchange(&mut cluster, &address);
     restore(&mut cluster, &backup);
     cluster.wait_until_all_serve();

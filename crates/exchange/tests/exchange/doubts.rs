@@ -10,8 +10,8 @@ use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
 use tickproof_feed::wire::{
     Lack, MAX_LIST_BYTES, PREAMBLE, Reply, Request, connect, read_frame, write_frame,
 };
-use tickproof_feed::{Config, Follower, MAX_DATA_BYTES, inspect, offer_relays};
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+use tickproof_feed::{Config, Follower, MAX_DATA_BYTES, Visit, inspect, offer_relays};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 use tokio::io::AsyncReadExt;
 
@@ -22,7 +22,7 @@ pub const ALL: [NodeId; 3] = [0, 1, 2];
 
 /// A relay that always follows the feed, behind a front at its listed address that can withhold.
 pub struct Fronted {
-    follower: Follower,
+    follower: Option<Follower>,
     pub listed: String,
     inner: String,
     pub is_silent: Arc<AtomicBool>,
@@ -30,12 +30,20 @@ pub struct Fronted {
     withholds_files: Arc<AtomicBool>,
 }
 
+fn follow(cluster: &Cluster, listed: &str, inner: &str, retention: Retention) -> Follower {
+    let follower = Follower::start(
+        Config { retention, ..Config::new(cluster.feed_file(), cluster.dir.path().join(listed)) },
+        |_| {},
+    )
+    .unwrap();
+    follower.listen(TcpListener::bind(inner).unwrap()).unwrap();
+    follower
+}
+
 impl Fronted {
     fn start(cluster: &Cluster, listed: &str) -> Self {
-        let (file, inner) = (cluster.feed_file(), fresh_addresses().address);
-        let (feed, config) = (file.feed.id, Config::new(file, cluster.dir.path().join(listed)));
-        let follower = Follower::start(config, |_| {}).unwrap();
-        follower.listen(TcpListener::bind(&inner).unwrap()).unwrap();
+        let (feed, inner) = (cluster.feed_file().feed.id, fresh_addresses().address);
+        let follower = Some(follow(cluster, listed, &inner, Retention::FOR_EVER));
         let (is_silent, withholds_files) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
         let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind(listed)).unwrap();
         let (relay, silent, withholds) = (inner.clone(), is_silent.clone(), withholds_files.clone());
@@ -107,13 +115,17 @@ impl Scene {
             (cluster.feed_file().feed, *cluster.witness.lock().heads.last_key_value().unwrap().0);
         eventually("the relay has the feed", || {
             let report = cluster.runtime.block_on(inspect(&feed, &relay.inner)).ok()?;
-            report
-                .newest
-                .filter(|(_, it)| it.head.epoch == Epoch(last) && relay.follower.missing_files() == 0)
+            report.newest.filter(|(_, it)| it.head.epoch == Epoch(last) && report.missing_files == 0)
         });
         cluster.kill(lost);
         cluster.heal();
         lost.iter().for_each(|id| cluster.wipe(*id));
+    }
+
+    fn restart_relay(&mut self) {
+        let Self { cluster, relay, .. } = self;
+        relay.follower = None;
+        relay.follower = Some(follow(cluster, &relay.listed, &relay.inner, Retention::FOR_EVER));
     }
 
     /// Starts these erased members from the backup.
@@ -332,4 +344,181 @@ fn serials_and_the_lowest_that_counts_rise_although_no_relay_remembers_them() {
     assert_eq!(rotate(), 4);
     operator.retire_keys_below(1).unwrap();
     assert_eq!(scene.cluster.feed_file().lowest_serial, 2);
+}
+
+/// Its snapshot stands for entries at places that the restored members have used for others.
+#[test]
+fn a_member_that_returns_with_a_later_log_than_the_restored_one_joins_the_others() {
+    let mut scene = Scene::start(&[]);
+    let later = scene.cluster.dir.path().join("later");
+    scene.cluster.stream("after").publish(5);
+    (0..3).for_each(|_| scene.cluster.wait_for_compaction());
+    scene.cluster.runtime.block_on(scene.cluster.operator().backup(&later)).unwrap();
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    scene.cluster.wait_until_all_serve();
+
+    let [_, _, member] = scene.cluster.roles();
+    scene.cluster.kill(&[member]);
+    scene.cluster.wipe(member);
+    scene.backup = later;
+    scene.restore(&[member]);
+    scene.cluster.wait_until_all_serve();
+    assert!(scene.cluster.data_dir(member).join("raft/damaged/snapshot").exists());
+    scene.cluster.kill(&ALL);
+    ALL.into_iter().for_each(|id| scene.cluster.restart(id));
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn so_does_one_that_was_stopped_while_another_was_vouched_for() {
+    let mut scene = Scene::start(&[]);
+    let [lost, stopped, _] = scene.leave_one_behind();
+    (0..3).for_each(|_| scene.cluster.wait_for_compaction());
+    scene.lose(&[lost]);
+    scene.cluster.kill(&[stopped]);
+    scene.cluster.launch(lost, true);
+    scene.cluster.wait_until_all_serve();
+    scene.cluster.restart(stopped);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn a_replaced_leader_that_was_left_running_is_named() {
+    let mut scene = Scene::start(&[]);
+    let ([old, a, b], mut operator) = (scene.cluster.roles(), scene.cluster.operator());
+    scene.cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    scene.cluster.restart(3);
+    scene.cluster.runtime.block_on(operator.replace_member(old, 3)).unwrap();
+    scene.cluster.stream("after").publish(5);
+    scene.lose(&[a, b, 3]);
+    scene.restore(&[a, b, 3]);
+    // It may have handed over the lead before its removal reached it, and can then lead again.
+    let is_named = |why: String| why.starts_with(&format!("only exchange-{old} has the newest log"));
+    let is_stuck = eventually("it is named, or its log is taken", || {
+        let status = scene.cluster.status(a);
+        (status.trades == 10).then_some(false).or(status.waiting.is_some_and(is_named).then_some(true))
+    });
+    scene.cluster.kill(&[3]);
+    if is_stuck {
+        scene.cluster.kill(&[old]);
+        scene.cluster.wipe(old);
+        scene.restore(&[old]);
+    }
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore_and_a_restart_of_the_relay() {
+    let mut scene = Scene::start(&[]);
+    let (operator, runtime) = (scene.cluster.operator(), scene.cluster.runtime.clone());
+    runtime.block_on(operator.revoke_publisher("first")).unwrap();
+    scene.lose(&ALL);
+    scene.restart_relay();
+    scene.restore(&ALL);
+    let [leader, _, _] = scene.cluster.roles();
+    assert_eq!(scene.cluster.status(leader).publishers, [""; 0]);
+    scene.cluster.finish(5);
+}
+
+#[test]
+fn one_that_no_relay_remembers_is_reported() {
+    let mut scene = Scene::start(&[]);
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
+    let runtime = scene.cluster.runtime.clone();
+    runtime.block_on(scene.cluster.operator().revoke_publisher("first")).unwrap();
+    scene.lose(&ALL);
+    scene.relay.is_silent.store(false, Ordering::SeqCst);
+    scene.restore(&ALL);
+    let ([leader, _, _], operator) = (scene.cluster.roles(), scene.cluster.operator());
+    let address = scene.cluster.node_file(leader).addresses.address;
+    assert_eq!(runtime.block_on(operator.revived_publishers(&address)).unwrap(), ["first"]);
+    runtime.block_on(operator.revoke_publisher("first")).unwrap();
+    eventually("it is revoked", || {
+        runtime.block_on(operator.revived_publishers(&address)).ok()?.is_empty().then_some(())
+    });
+}
+
+#[test]
+fn a_relay_that_restarts_during_the_outage_still_hands_over_its_open_page() {
+    let mut scene = Scene::start(&[]);
+    let mut stream = scene.cluster.stream("after");
+    eventually("a page has just begun", || {
+        (scene.cluster.status(0).next_epoch % PAGE_EPOCHS < 8).then_some(())
+    });
+    stream.publish(5);
+    scene.lose(&ALL);
+    drop(stream);
+    // It does not wait for a clean stop to store them.
+    let dir = scene.cluster.dir.path().join(&scene.relay.listed);
+    let written = |name| dir.join(name).metadata().and_then(|file| file.modified()).ok();
+    eventually("it stores its open page", || (written("tail.bin") > written("head.bin")).then_some(()));
+    scene.restart_relay();
+    scene.restore(&ALL);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
+    let stopped = fresh_addresses().address;
+    let mut scene = Scene::start(std::slice::from_ref(&stopped));
+    let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
+    scene.relay.follower = None;
+    let retention = Retention { trades_epochs: PAGE_EPOCHS, pages_epochs: PAGE_EPOCHS };
+    scene.relay.follower = Some(follow(&scene.cluster, &listed, &inner, retention));
+    let (cluster, mut stream) = (&scene.cluster, scene.cluster.stream("after"));
+    cluster.wait_for_compaction();
+    let page = stream.publish(5).epoch / PAGE_EPOCHS;
+    let feed = cluster.feed_file().feed;
+    let early = follow(cluster, &stopped, &stopped, Retention::FOR_EVER);
+    let end = eventually("it has them in a file", || {
+        let report =
+            cluster.runtime.block_on(inspect(&feed, &stopped)).ok().filter(|it| it.missing_files == 0)?;
+        Some(report.newest?.1.head.epoch.0 / PAGE_EPOCHS).filter(|end| *end > page + 2)
+    });
+    drop(early);
+    cluster.wait_for_compaction();
+    let later = [FileId { kind: Kind::Page, page: end + 2 }];
+    let has_let_go = || async { Visit::start(&feed, &inner).await?.lacks_all(&later).await };
+    eventually("the other has let a later page go", || {
+        stream.publish(1);
+        cluster.runtime.block_on(has_let_go()).ok()?.then_some(())
+    });
+    drop(stream);
+    scene.lose(&ALL);
+
+    // It has no upstream, or it would jump ahead.
+    let config = Config::new(scene.cluster.feed_file(), scene.cluster.dir.path().join(&stopped));
+    let early =
+        Follower::start(Config { upstreams: vec![fresh_addresses().feed], ..config }, |_| {}).unwrap();
+    early.listen(TcpListener::bind(&stopped).unwrap()).unwrap();
+    scene.restore(&ALL);
+    scene.cluster.wait_until_all_serve();
+    let has_them =
+        |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
+    assert!(ALL.into_iter().filter(has_them).count() >= 2);
+}
+
+#[test]
+fn a_member_that_returns_after_a_false_vouch_replaces_its_files_of_the_lost_history() {
+    let mut cluster = Cluster::start(3);
+    let [lost, stopped, behind] = cluster.roles();
+    cluster.isolate(&[behind]);
+    let first = cluster.status(behind).next_epoch;
+    let page = cluster.stream("lost").publish(5).epoch / PAGE_EPOCHS;
+    (0..2).for_each(|_| cluster.wait_for_compaction());
+    cluster.kill(&[lost, stopped]);
+    cluster.wipe(lost);
+    cluster.heal();
+    cluster.witness.lock().heads.retain(|epoch, _| *epoch < first);
+    cluster.witness.lock().trades.clear();
+    cluster.launch(lost, true);
+    cluster.wait_until_all_serve();
+    let files = [Kind::Page, Kind::Trades].map(|kind| FileId { kind, page });
+    let held = |cluster: &Cluster, id| files.map(|file| cluster.history(id).remove(&file));
+    let others =
+        eventually("they have the page", || Some(held(&cluster, behind)).filter(|it| !it.contains(&None)));
+    assert!(held(&cluster, stopped) != others);
+    cluster.restart(stopped);
+    eventually("it has the others' files", || (held(&cluster, stopped) == others).then_some(()));
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -10,7 +11,7 @@ use tickproof_exchange::{DEFAULT_KEY_LIFE, Host, RealHost, Topology, init, init_
 use tickproof_forest::{Batch, FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::{Publisher, PublisherFile, Start};
 
-use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, QUIET, fresh_addresses};
+use crate::cluster::{Cluster, EPOCH_MS, PATIENCE, QUIET, eventually, fresh_addresses};
 
 fn topology(nodes: usize) -> Topology {
     Topology {
@@ -94,6 +95,19 @@ fn the_signing_key_changes_on_all_nodes_at_one_epoch() {
     serials.dedup();
     assert_eq!(serials, [1, 2]);
     cluster.finish(rows);
+}
+
+#[test]
+fn a_key_lasts_from_the_feeds_time_and_not_the_operators() {
+    let (cluster, life) = (Cluster::start(1), Duration::from_secs(3600));
+    cluster.machines[&0].clock_offset_ns.store(5_000_000_000, Ordering::Relaxed);
+    let feed = cluster.feed_file().feed;
+    let next = eventually("the feed is ahead of the operator", || {
+        let next = cluster.status(0).next_epoch;
+        (feed.start_ns(Epoch(next)) > RealHost.wall_ns() + 4_000_000_000).then_some(next)
+    });
+    cluster.runtime.block_on(cluster.operator().rotate_key(life)).unwrap();
+    assert!(cluster.status(0).key_last_epoch >= next + life.as_millis() as u64 / EPOCH_MS);
 }
 
 #[test]

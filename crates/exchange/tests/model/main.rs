@@ -1,8 +1,10 @@
 //! Small models, of which every interleaving is explored. `floor` shows that there is one committed log, and `heads`,
-//! given that, that there is one signed history. `doubt` shows that it stays one when a majority loses its logs.
+//! given that, that there is one signed history. `doubt` shows that it stays one when a majority loses its logs, and
+//! `generations` that logs from before that do no harm.
 
 mod doubt;
 mod floor;
+mod generations;
 mod heads;
 mod roles;
 mod state;

@@ -6,6 +6,7 @@ mod errands;
 mod floor;
 mod link;
 mod rebuild;
+mod tail;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -17,6 +18,7 @@ pub use context::Event;
 use context::{Context, Progress};
 use driver::Driver;
 use rebuild::Rebuilder;
+use tail::Tail;
 use tickproof_core::{FeedFile, Keyring, Nonce};
 use tickproof_forest::{FileId, Forest, ForestError, Retention};
 use tickproof_ops::{Registry, gauge};
@@ -89,9 +91,16 @@ pub enum StartError {
 pub struct Follower {
     progress: Arc<Progress>,
     filler: Filler,
+    tail: Arc<Tail>,
     // Dropped in this order: the rebuilder ends once the server's threads have.
     server: Server,
     _rebuilder: Rebuilder,
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.tail.store(&self.server.node);
+    }
 }
 
 impl Follower {
@@ -108,6 +117,7 @@ impl Follower {
         let mut forest = Forest::open(&dir, file.feed, retention)
             .and_then(|opened| opened.map_or_else(|| Forest::create(&dir, file.feed, retention), Ok))
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
+        tail::load(&dir, &mut forest);
         forest.spare_outages();
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
@@ -117,6 +127,8 @@ impl Follower {
             floor.into_iter().chain(latest.as_deref().map(KeyedHead::of)).max_by_key(|head| head.epoch());
         server.bind(datagrams);
         latest.iter().for_each(|latest| followers.publish(Parcel::new(latest.clone())));
+        let tail = Tail::new(&dir, forest.view().end());
+        history.spawn(tail.clone().keep(node.clone()));
         history.spawn(floor::store(node.clone(), dir));
 
         let ((done, inbox), progress) = (mpsc::unbounded_channel(), Arc::new(Progress::new()));
@@ -142,7 +154,7 @@ impl Follower {
             .live
             .handle()
             .spawn(Driver::new(context, receiver, jobs, followers, history.clone()).run(inbox));
-        Ok(Self { progress, filler, server, _rebuilder: rebuilder })
+        Ok(Self { progress, filler, tail, server, _rebuilder: rebuilder })
     }
 
     /// Serves the connection of a downstream relay or an exchange node.

@@ -95,6 +95,10 @@ pub(super) async fn serve(
                 call.report().await?;
             }
             Request::Report => call.report().await?,
+            Request::Revocations(offered) => {
+                node.roster.revocations.offer(offered).await?;
+                call.reply(Reply::Revocations(node.roster.revocations.all())).await?;
+            }
             _ => return Err(invalid("a request that only a link carries")),
         }
     }
@@ -102,7 +106,11 @@ pub(super) async fn serve(
 
 impl Call<'_> {
     async fn report(&mut self) -> io::Result<()> {
-        let frame = Reply::Report(Box::new(self.node.report())).frame();
+        self.reply(Reply::Report(Box::new(self.node.report()))).await
+    }
+
+    async fn reply(&mut self, reply: Reply) -> io::Result<()> {
+        let frame = reply.frame();
         self.share.requests.pass(frame.len() / 1024).await;
         wire::write_frame(&mut self.socket, &frame).await
     }

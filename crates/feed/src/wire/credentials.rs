@@ -13,6 +13,7 @@ use super::codec::{Field, fields, variants};
 /// The start of each signed message. No tag of the proof format is a letter, so neither can pass for a head.
 const CERTIFICATE: &[u8] = b"tickproof relay certificate 1\0";
 const ANSWER: &[u8] = b"tickproof relay answer 1\0";
+const REVOCATION: &[u8] = b"tickproof publisher revocation 1\0";
 
 /// Whose relay holds some credentials.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +55,30 @@ pub struct Answer {
     pub(crate) certificate: Certificate,
     pub(crate) server: [String; 2],
     signature: [u8; 64],
+}
+
+/// The root key's word that a publisher may publish no more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The random number in its certificate.
+    pub publisher: u64,
+    #[serde(with = "hex")]
+    signature: [u8; 64],
+}
+
+impl Revocation {
+    /// Signs one.
+    pub fn sign(feed: &Feed, root: &RootKey, publisher: u64) -> Self {
+        Self { publisher, signature: root.sign(&Self::message(feed, publisher)) }
+    }
+
+    pub(crate) fn verify(&self, feed: &Feed) -> Result<(), Rejection> {
+        feed.root_key.verify(&Self::message(feed, self.publisher), &self.signature)
+    }
+
+    fn message(feed: &Feed, publisher: u64) -> Vec<u8> {
+        [REVOCATION, &feed.id.0, &publisher.to_le_bytes()].concat()
+    }
 }
 
 /// Why a file of credentials cannot be used. No message quotes the file, which is secret.
@@ -144,3 +169,4 @@ impl Answer {
 variants!(Holder: 0 Company, 1 Operator);
 fields!(Certificate: address, holder, issued_ms, key, signature);
 fields!(Answer: certificate, server, signature);
+fields!(Revocation: publisher, signature);

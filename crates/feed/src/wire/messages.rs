@@ -9,7 +9,7 @@ use tickproof_forest::FileId;
 use tickproof_protocol::RelayList;
 
 use super::codec::{KeyedHead, fields, frame, unframe, variants};
-use super::credentials::Answer;
+use super::credentials::{Answer, Revocation};
 use super::datagram::Receipt;
 use super::parcel::Label;
 use super::report::Report;
@@ -46,6 +46,8 @@ pub enum Request {
     Report,
     /// Calls for epochs, each in a reply of its own, up to the first that is lacking.
     Epochs(Range<Epoch>),
+    /// Offers revocations, and calls for all that the server has.
+    Revocations(Vec<Revocation>),
 }
 
 /// Who is connecting, and what for.
@@ -88,6 +90,8 @@ pub enum Reply {
     Report(Box<Report>),
     /// Some of a long [`Self::Epoch`], so that other followers and other frames need not wait for all of it.
     Part(Bytes),
+    /// Answers [`Request::Revocations`].
+    Revocations(Vec<Revocation>),
 }
 
 /// Why a server ends a connection.
@@ -155,9 +159,11 @@ pub struct Time {
 }
 
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
-    5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range));
+    5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
+    11 Revocations(revocations));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
-    5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed));
+    5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
+    12 Revocations(revocations));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(Hello: feed, node, link, certified);

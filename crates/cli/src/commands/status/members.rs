@@ -47,6 +47,11 @@ impl Members {
             warnings.extend(silent_publishers(&newest.last_trades_ns, now_ns, warn_silence));
             warnings.extend(unfinished_change(newest, &operator.members().keys().copied().collect()));
         }
+        if let Some((leader, _)) = statuses.iter().find(|(_, it)| it.as_ref().is_ok_and(|it| it.leading)) {
+            warnings.extend(operator.revived_publishers(leader).await.into_iter().flatten().map(|name| {
+                format!("publisher {name} was revoked, and is admitted again: run `tickproof publishers revoke {name}`")
+            }));
+        }
         let row =
             |((address, status), inventory): (&(String, Result<NodeStatus>), &Option<Result<Inventory>>)| {
                 let (answer, files) = (status.as_ref().ok(), inventory.iter().flatten().next());

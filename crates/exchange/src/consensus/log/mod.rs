@@ -44,6 +44,7 @@ enum Work {
     Write(Vec<Record>, IOFlushed<Types>),
     SaveVote(VoteFile, oneshot::Sender<()>),
     Purge(u64),
+    SetAside,
     Stop,
 }
 
@@ -186,6 +187,16 @@ impl Log {
         self.change_vote_file(|file| file.whole = true).await
     }
 
+    /// Keeps the files for the operator, and goes on as an empty disk does. The snapshot must be gone.
+    pub(super) async fn set_aside(&self) -> io::Result<()> {
+        {
+            let memory = &mut *self.memory.lock();
+            *memory = Memory { vote: memory.vote, admissions: memory.admissions + 1, ..Memory::default() };
+            self.queue(Work::SetAside)?;
+        }
+        self.change_vote_file(|file| file.whole = false).await
+    }
+
     /// The last entry, durable or not.
     pub(super) fn last(&self) -> Option<LogId> {
         self.memory.lock().last()
@@ -285,6 +296,13 @@ fn write_behind(
                     remove_in_order(&folder, paths)
                 }));
             }
+            Some(Work::SetAside) => match Scan::read(folder).and_then(|mut scan| {
+                scan.condemn("the log is of an earlier generation".into());
+                scan.into_writer(folder.clone())
+            }) {
+                Ok(empty) => segments = empty,
+                Err(error) => return fail(error),
+            },
             Some(Work::Stop) => break,
             Some(Work::Write(..)) | None => {}
         }

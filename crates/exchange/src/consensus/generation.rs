@@ -1,0 +1,79 @@
+//! Tells apart the logs from before and after a restore.
+//!
+//! Members that go on from old copies write other entries at places that were in use. So their terms leap to a new
+//! *generation*, numbered by the clock, since they cannot know which were used. No two entries then share an id, and
+//! Raft replaces a returning member's entries as it does any leader's that were not committed. It never replaces a
+//! snapshot, so a member of an earlier generation sets its log aside. `tests/model/generations.rs` checks this.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::local::Consensus;
+use super::mark::Mark;
+use super::messages::{Floor, Standing};
+use super::recovery::Survey;
+use super::types::{Ballot, LogId};
+use crate::doubt::Doubt;
+
+/// The bits of a term that count the elections within its generation. All terms then fit a JSON number.
+pub(crate) const ELECTION_BITS: u32 = 20;
+
+/// How long a running majority has to show itself. A leader that has lost its own would keep the asker waiting.
+const BOOT_TIME: Duration = Duration::from_secs(3);
+
+fn generation(entry: Option<LogId>) -> u64 {
+    entry.map_or(0, |entry| entry.leader_id.term >> ELECTION_BITS)
+}
+
+/// Whether `own` snapshot may stand for entries that the log of `other` does not have.
+fn may_conflict(own: &Standing, other: &Standing) -> bool {
+    let is_covered = own
+        .snapshot
+        .0
+        .zip(other.snapshot.0)
+        .is_none_or(|(own, other)| own.leader_id == other.leader_id && own <= other);
+    generation(other.last) > generation(own.last) && !is_covered
+}
+
+impl Consensus {
+    /// Whether this run began with the log of an earlier generation, and went on without it.
+    pub(crate) fn has_set_log_aside(&self) -> bool {
+        self.snapshots.was_set_aside.load(Ordering::SeqCst)
+    }
+
+    /// Readies the log for the generation that the members are in, or starts the next. Raft must not be running.
+    pub(super) async fn enter_generation(
+        &self,
+        survey: &mut Survey<'_>,
+        mut floor: Floor,
+        doubt: &Doubt,
+    ) -> Result<Floor> {
+        if doubt.is_own() && survey.is_voter() {
+            match timeout(BOOT_TIME, survey.commit_boot()).await.ok().flatten() {
+                Some(later) => floor = later,
+                None => {
+                    let used = floor.ballot.max(self.ballot()).map_or(0, |it| it.term >> ELECTION_BITS);
+                    let next = (self.dialer.host.wall_ns() / 1_000_000_000).max(used + 1);
+                    floor.ballot = Some(Ballot { term: next << ELECTION_BITS, node_id: self.id });
+                }
+            }
+        }
+        let own = self.standing();
+        if survey.newest().is_some_and(|newest| may_conflict(&own, newest)) {
+            tracing::warn!(
+                "the other members have gone on from a restore or a --vouch without this node, so it keeps its log in \
+                 raft/damaged and copies theirs"
+            );
+            let snapshots = self.snapshots.clone();
+            doubt.note_mark();
+            spawn_blocking(move || Mark(snapshots.folder()).set().and_then(|()| snapshots.set_aside()))
+                .await??;
+            self.log.set_aside().await?;
+        }
+        Ok(floor)
+    }
+}

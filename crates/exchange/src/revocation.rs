@@ -1,0 +1,67 @@
+//! Revokes publishers so that no restore undoes it.
+//!
+//! The operator signs each revocation and records it in `operator.toml`. The leader hands them to the relays, takes
+//! theirs whenever it hears them, and commits any that its log lacks.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use tickproof_feed::Revocation;
+
+use crate::admin::Order;
+use crate::command::Command;
+use crate::hearing::hear_relays;
+use crate::operator::Operator;
+use crate::shared::Shared;
+
+/// The publishers' numbers by name.
+pub(crate) type Publishers = BTreeMap<String, u64>;
+
+impl Operator {
+    /// Ends a publisher's connections and refuses its certificate from now on, also after a restore.
+    pub async fn revoke_publisher(&self, name: &str) -> Result<()> {
+        let publishers: Publishers = self.ask_leader(&Order::Publishers, |_| true).await?;
+        let id = *publishers.get(name).with_context(|| format!("there is no publisher {name:?}"))?;
+        let revoked = self.edit_operator_file(|file| {
+            file.revoked.insert(id);
+            file.revoked.clone()
+        })?;
+        let sign = |id| Revocation::sign(self.feed(), &self.root_key(), id);
+        self.tell_leader(&Order::Revoke(revoked.into_iter().map(sign).collect())).await.map(drop)
+    }
+
+    /// The publishers that the member at `address` admits although they were revoked, as after a restore that no relay
+    /// could tell of that.
+    pub async fn revived_publishers(&self, address: &str) -> Result<Vec<String>> {
+        if self.file.revoked.is_empty() {
+            return Ok(Vec::new());
+        }
+        let publishers: Publishers = self.link(address).ask(&Order::Publishers).await?;
+        Ok(publishers
+            .into_iter()
+            .filter(|(_, id)| self.file.revoked.contains(id))
+            .map(|(name, _)| name)
+            .collect())
+    }
+}
+
+/// Carries out the operator's order, and tells the relays that answer.
+pub(crate) async fn revoke(shared: &Shared, revocations: Vec<Revocation>) -> Result<()> {
+    shared.outlet.server.offer_revocations(revocations).await?;
+    commit_known(shared).await?;
+    hear_relays(shared, false).await;
+    Ok(())
+}
+
+/// Commits each revocation that this node knows of and its log lacks.
+pub(crate) async fn commit_known(shared: &Shared) -> Result<()> {
+    for Revocation { publisher, .. } in shared.outlet.server.revocations() {
+        let publishers = shared.ledger.lock().streams.numbers();
+        if let Some((name, _)) = publishers.into_iter().find(|(_, id)| *id == publisher) {
+            tracing::info!(name, "revoking a publisher");
+            // A refusal only says that another task came first.
+            shared.consensus.commit(Command::RevokePublisher { name }).await?;
+        }
+    }
+    Ok(())
+}
