@@ -1,7 +1,7 @@
 """The little of docs/protocol.md and docs/feed.md that hearing heads takes."""
 
 FEED_PREAMBLE = b"TPF2"
-FEED_HELLO, FEED_RECEIPT, FEED_BEAT = 0, 2, 3
+FEED_HELLO, FEED_RECEIPT, FEED_BEAT, FEED_DATA = 0, 2, 3, 8
 KEY_BYTES, DIGEST_BYTES, SIGNATURE_BYTES = 32, 32, 64
 
 

@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from audit.check import (
     acknowledged,
+    backups,
     evidence,
     exact,
     freshness,
@@ -31,6 +32,7 @@ OCCASIONS = {
     Promise.ON_TIME: ["owed"],
     Promise.OLD_CLIENT: ["old client"],
     Promise.MENDED: ["stored"],
+    Promise.BACKED_UP: ["backup"],
 }
 """The events without which a promise was not put to the test."""
 _inherited: tuple[History, Tape]
@@ -47,6 +49,7 @@ def judge(history: History) -> Verdict:
     evidence.check_stored(history, verdict)
     evidence.check_shut_out(history, verdict)
     evidence.check_old_client(history, verdict)
+    backups.check(history, verdict)
     leaving.check(history, verdict)
     punctual.check(history, verdict)
     _check_subscribers(history, tape, verdict)

@@ -26,6 +26,7 @@ class Promise(Enum):
     ON_TIME = "results are on time beside a slow or far node, and soon after a cut"
     OLD_CLIENT = "a client of the old release is told to upgrade"
     MENDED = "damaged history is mended"
+    BACKED_UP = "a backup succeeds while most members work"
     PROGRESS = "a healed cluster catches up"
     TESTED = "the run met faults and lies"
 

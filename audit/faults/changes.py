@@ -18,6 +18,7 @@ from audit.record.plan import Plan
 from audit.record.recorder import Recorder
 
 ATTEMPT_S = 20
+BACKUP_S = 60
 SHUT_OUT_S = 3
 """How long a replaced member is left running."""
 
@@ -34,7 +35,7 @@ class Changes:
         self._recorder = recorder
         self._numbers = itertools.count()
         self.backup = plan.cluster / BACKUPS / "exchange"
-        self._turn = threading.Lock()
+        self._turn = threading.RLock()
         """There is one operator, whose commands rewrite the same files."""
 
     def _command(self, *words: str, timeout_s: float = ATTEMPT_S) -> str | None:
@@ -56,9 +57,15 @@ class Changes:
 
     def back_up(self) -> bool:
         """Adds to the same copy each time, also after an attempt that was cut short."""
-        done = self._succeeds("backup", "--to", str(self.backup))
-        self._recorder.log.add("backup", done=done)
+        with self._turn:
+            started = time.time_ns()
+            done = self._succeeds("backup", "--to", str(self.backup), timeout_s=BACKUP_S)
+            self._recorder.log.add("backup", started=started, done=done)
         return done
+
+    def list_relays(self, action: str, addresses: list[str]) -> None:
+        """The action is `add` or `remove`."""
+        self._recorder.wait_for(lambda: self._succeeds("relays", action, *addresses), "a new list")
 
     def relist(self, relays: list[Node]) -> None:
         """Makes these the signed list."""

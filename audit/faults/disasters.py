@@ -1,16 +1,17 @@
-"""Every member loses what it has signed lately, and only the relays or a backup still hold it.
+"""Most members lose what they have signed lately, and only the relays or a backup still hold it.
 
 A restored exchange ends its publishers' streams, and the generator cannot resume. So these come
 after the market, each with a publisher of its own.
 """
 
 import random
+import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from audit.faults import disks, sandbox
+from audit.faults import disks, fronts, sandbox
 from audit.faults.changes import Changes
 from audit.faults.cluster import Node
 from audit.record.recorder import Recorder
@@ -18,27 +19,94 @@ from audit.record.recorder import Recorder
 RATE, SECONDS = 1000, 30
 HAND_OUT_S = 2
 """For the relays to get the last epoch. What none of them holds, nothing can bring back."""
+LATE_S = 6
+"""Twice as long as an ordinary start waits for a relay."""
+KEPT_S = 12
+"""What the relay behind the fronts keeps: more than is signed after its backup."""
 
 
 class Disasters:
-    def __init__(self, nodes: list[Node], recorder: Recorder, changes: Changes) -> None:
+    def __init__(
+        self, nodes: list[Node], recorder: Recorder, changes: Changes, rng: random.Random
+    ) -> None:
         self._members = [node for node in nodes if node.role == "exchange"]
-        self._relays = [node.host for node in nodes if node.role != "exchange"]
+        self._relays = [node for node in nodes if node.role != "exchange"]
         self._recorder = recorder
         self._changes = changes
+        self._rng = rng
 
-    def play(self, rng: random.Random) -> None:
-        plays: list[Callable[[], None]] = [self._restore_a_backup, self._return_to_old_disks]
-        plays += [self._restore_what_no_relay_has]
-        for play in rng.sample(plays, len(plays)):
+    def play(self) -> None:
+        plays: list[Callable[[], None]] = [self._restore_beside_a_survivor, self._restore_by_fronts]
+        plays += [self._return_to_old_disks, self._restore_what_no_relay_has]
+        for play in self._rng.sample(plays, len(plays)):
             play()
         self._recorder.publisher("afterwards", RATE, 1).wait(SECONDS)
 
-    def _restore_a_backup(self) -> None:
-        with self._disaster("restore a backup") as strike:
-            self._recorder.wait_for(self._changes.back_up, "a backup")
-            strike()
-            self._restore()
+    def _restore_beside_a_survivor(self) -> None:
+        """It and one relay are stale, and the other relays are late.
+
+        The key is lost too, and the operator changes it again at any moment.
+        """
+        recorder, rng = self._recorder, self._rng
+        members = rng.sample(self._members, len(self._members))
+        survivors, lost = members[: len(members) // 2], members[len(members) // 2 :]
+        stale = rng.choice([relay for relay in self._relays[:-1] if relay.role == "relay"])
+        late = [relay for relay in self._relays if relay is not stale]
+        with self._disaster("restore beside a survivor") as strike:
+            recorder.wait_for(self._changes.back_up, "a backup")
+            _signal([*survivors, stale], signal.SIGSTOP)
+            recorder.wait_for(self._changes.rotate, "a new key")
+            strike(lost)
+            _signal(late, signal.SIGSTOP)
+            _signal([*survivors, stale], signal.SIGCONT)
+            self._restore(lost)
+            moment_s = rng.uniform(0, 2 * LATE_S)
+
+            def rotate() -> None:
+                time.sleep(moment_s)
+                recorder.wait_for(self._changes.rotate, "a new key after the restore")
+
+            rotation = stale.children.thread(rotate)
+            time.sleep(LATE_S)
+            _signal(late, signal.SIGCONT)
+            rotation.join()
+
+    def _restore_by_fronts(self) -> None:
+        """One relay alone has the last trades, and the outage is longer than it keeps them.
+
+        It is listed twice: behind a web server, and behind a forger.
+        """
+        recorder, hosts = self._recorder, [relay.host for relay in self._relays]
+        with (
+            self._private_relay() as relay,
+            fronts.front(fronts.web_server, relay) as web_server,
+            fronts.front(fronts.forger, relay) as forger,
+            self._disaster("restore through a web server") as strike,
+        ):
+            self._changes.list_relays("add", [web_server, forger])
+            recorder.wait_for(self._changes.back_up, "a backup")
+            for member in self._members:
+                sandbox.cut(f"relays{member.host.group}", member.host, hosts, "both")
+            strike(self._members)
+            for member in self._members:
+                sandbox.mend(f"relays{member.host.group}")
+            time.sleep(KEPT_S)
+            self._restore(self._members)
+            since = time.time_ns()
+            recorder.wait_for(lambda: recorder.prober.members_work(since), "the members to work")
+            self._changes.list_relays("remove", [web_server, forger])
+
+    @contextmanager
+    def _private_relay(self) -> Iterator[str]:
+        """Yields the address of a relay that no subscriber knows."""
+        model = self._relays[0]
+        address, home = model.new_address(), model.disk / "private"
+        argv = [model.argv[0], "relay", "--feed", model.argv[model.argv.index("--feed") + 1]]
+        argv += ["--dir", str(home), "--listen", address, "--keep-trades", f"{KEPT_S}s"]
+        process = model.children.start([*argv, "--threads", "1"], model.home / "private.log")
+        yield address
+        process.kill()
+        process.wait()
 
     def _restore_what_no_relay_has(self) -> None:
         """A backup holds every trade that was acknowledged before it, even just before.
@@ -48,24 +116,29 @@ class Disasters:
         recorder, started, what = self._recorder, time.time_ns(), "restore what no relay has"
         recorder.wait_for(self._changes.back_up, "a backup")  # so that the next is quick
         for member in self._members:
-            sandbox.cut(f"cut{member.host.group}", member.host, self._relays, "both")
+            sandbox.cut(
+                f"cut{member.host.group}", member.host, [it.host for it in self._relays], "both"
+            )
         publisher = recorder.publisher("backed-up", RATE, 1)
         publisher.wait(SECONDS)
         recorder.wait_for(self._changes.back_up, "a backup")
         for member in self._members:
             member.kill()
         dropped = sum(sandbox.mend(f"cut{member.host.group}") for member in self._members)
-        self._restore()
+        self._restore(self._members)
         self._recover(what, started, hit=dropped > 0 and publisher.acknowledged_bytes() > 0)
 
-    def _restore(self) -> None:
-        for member in self._members:
+    def _restore(self, members: list[Node]) -> None:
+        """Also starts them."""
+        for member in members:
             disks.wipe(member.data)
             argv = [member.argv[0], "restore", "--config", member.argv[-1]]
             argv += ["--from", str(self._changes.backup)]
             done = subprocess.run(argv, capture_output=True, text=True, check=False)
             if done.returncode:
                 self._recorder.log.add("stuck", what=f"restore failed: {done.stderr}")
+        for member in members:
+            member.start()
 
     def _return_to_old_disks(self) -> None:
         with self._disaster("old disks everywhere") as strike:
@@ -74,27 +147,29 @@ class Disasters:
             for member in self._members:
                 disks.back_up(member.data, member.backup)
                 member.start()
-            strike()
+            self._recorder.wait_until_whole("the exchange to go on")
+            strike(self._members)
             for member in self._members:
                 disks.restore(member.data, member.backup)
+            for member in self._members:
+                member.start()
 
     @contextmanager
-    def _disaster(self, what: str) -> Iterator[Callable[[], None]]:
-        """Yields what lets more trades be acknowledged, and then stops every member."""
+    def _disaster(self, what: str) -> Iterator[Callable[[list[Node]], None]]:
+        """Yields what lets more trades be acknowledged, and then stops some members at once."""
         recorder, started = self._recorder, time.time_ns()
         publisher = recorder.publisher(what.replace(" ", "-"), RATE, SECONDS, in_disaster=True)
         time.sleep(2)
         sizes = []
 
-        def strike() -> None:
-            recorder.wait_until_whole("the exchange to go on")
+        def strike(members: list[Node]) -> None:
             sizes.append(publisher.acknowledged_bytes())
             time.sleep(4)  # longer than a page
-            for member in self._members:
+            for member in members:
                 others = [other.host for other in self._members if other is not member]
                 sandbox.cut(f"cut{member.host.group}", member.host, others, "both")
             time.sleep(HAND_OUT_S)
-            for member in self._members:
+            for member in members:
                 member.kill()
                 sandbox.mend(f"cut{member.host.group}")
             sizes.append(publisher.acknowledged_bytes())
@@ -104,8 +179,11 @@ class Disasters:
 
     def _recover(self, what: str, started: int, hit: bool) -> None:
         recorder = self._recorder
-        for member in self._members:
-            member.start()
         recorder.log.add("fault", what=what, role="exchange", started=started, hit=hit)
         recorder.wait_until_whole(f"the exchange to recover from: {what}")
         recorder.finish_publishers(after_disaster=True)
+
+
+def _signal(nodes: list[Node], how: signal.Signals) -> None:
+    for node in nodes:
+        node.process.send_signal(how)

@@ -92,7 +92,7 @@ class Schedule:
     def then(self) -> None:
         """The faults that end every publisher's stream."""
         if self._sandboxed:
-            Disasters(self._nodes, self._recorder, self._changes).play(self._rng("disasters"))
+            Disasters(self._nodes, self._recorder, self._changes, self._rng("disasters")).play()
 
     def last(self) -> None:
         """The fault that needs a cluster with no client."""

@@ -29,6 +29,11 @@ class Prober:
     def leader(self) -> str | None:
         return next((m["name"] for m in self.latest["members"] if m["leading"]), None)
 
+    def members_work(self, since_ns: int) -> bool:
+        """Whether a probe begun after `since_ns` found nothing amiss with any member."""
+        probe = self.latest
+        return probe["started"] > since_ns and not any(m["problem"] for m in probe["members"])
+
     def whole(self, since_ns: int, address: str | None = None) -> bool:
         """Whether a probe begun after `since_ns` found that node, or all, with nothing amiss."""
         probe = self.latest

@@ -93,7 +93,9 @@ def _events() -> list[Json]:
     def probe(ms: int, epoch: int | None, problem: str | None) -> Json:
         nodes = [{"role": "exchange", "epoch": epoch, "problem": problem}]
         at = ms * MILLISECOND
-        return {"kind": "probe", "started": at, "at": at + MILLISECOND, "nodes": nodes}
+        members = [{"leading": True, "problem": problem}]
+        times = {"started": at, "at": at + MILLISECOND}
+        return {"kind": "probe", **times, "nodes": nodes, "members": members}
 
     return [
         {"kind": "begin", "at": 0},
@@ -106,6 +108,7 @@ def _events() -> list[Json]:
         {"kind": "verify", "name": CENSUS, "exit_code": 0},
         {"kind": "barred", "name": "desk", "relay": "cut off"},
         {"kind": "replaced", "member": "two", "at": 150 * MILLISECOND},
+        {"kind": "backup", "started": 0, "at": 401 * MILLISECOND, "done": False},
         {"kind": "revoked", "name": "gone", "exit_code": 1},
         {
             "kind": "departure",

@@ -210,6 +210,10 @@ PLANTS: dict[str, tuple[Promise, Plant]] = {
         Promise.SHUT_OUT,
         lambda s: s.event("revoked").update(exit_code=0),
     ),
+    "a backup fails for nothing": (
+        Promise.BACKED_UP,
+        lambda s: s.event("backup").update(at=399 * MILLISECOND),
+    ),
     "no move": (Promise.LEAVES, stay),
     "a late move": (Promise.LEAVES, move_late),
     "a late move after a halt": (Promise.LEAVES, lambda s: move_late(s, 6100, backoff_s=1)),
@@ -312,9 +316,9 @@ class Planted(unittest.TestCase):
         self.assertEqual(verdict.counts["results checked in full"], 17)
 
     def test_a_promise_that_was_not_put_to_the_test_has_not_passed(self) -> None:
-        self.assertIn("19 passed, 0 failed", judged(lambda _: None).report())
+        self.assertIn("20 passed, 0 failed", judged(lambda _: None).report())
         self.assertIn(
-            "18 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
+            "19 passed, 0 failed", judged(lambda s: s.events.remove(s.event("barred"))).report()
         )
 
     def test_sound_variations_pass(self) -> None:
