@@ -8,6 +8,6 @@
 
 **Test.** `doubts::a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_have_answered`.
 
-**Still open.** If every relay that knows the newer list is silent for those 3 s, the nodes cannot know that it exists. The feed halts when that list arrives (`known-issues/relay_added_after_backup_is_silent.py`).
+**Still open.** If every relay that knows the newer list, from its folder or its `feed.toml`, is silent for those 3 s, the nodes cannot know that it exists. The feed halts when that list arrives (`known-issues/relay_added_after_backup_is_silent.py`).
 
 **Cost.** 3 s at each restore.

@@ -60,8 +60,15 @@ async fn a_result_does_not_wait_for_the_long_proofs_behind_it() {
     let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let (view, relays) = (history(&dir).view(), vec![listener.local_addr().unwrap().to_string()]);
     let (feed, upstreams) = (*view.feed(), Vec::new());
-    let file =
-        FeedFile { version: FORMAT_VERSION, feed, lowest_serial: 0, upstreams, relays, list_serial: Some(0) };
+    let file = FeedFile {
+        version: FORMAT_VERSION,
+        feed,
+        lowest_serial: 0,
+        upstreams,
+        relays,
+        list_serial: Some(0),
+        list_signature: None,
+    };
     let (mut client, mut replies) = (Client::direct(Options::new(&file)), Vec::new());
     let mut ends = BTreeMap::new();
     for _ in 0..LONG_QUERIES {

@@ -71,7 +71,13 @@ pub struct FeedFile {
     /// The serial of the signed list that `relays` was copied from, or 0 before the first. Files from release 0.1
     /// do not say.
     pub list_serial: Option<u64>,
+    /// That list's signature, so that a relay which starts from this file can pass the list on.
+    pub list_signature: Option<ListSignature>,
 }
+
+/// The root key's, over a list of relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListSignature(#[serde(with = "hex")] pub [u8; 64]);
 
 /// Why text is no feed file.
 #[derive(Debug, thiserror::Error)]

@@ -34,7 +34,7 @@ mod window;
 pub use answer::{Answer, Change, Content, Row, Rows, Value};
 pub use epoch::Epoch;
 pub use ethnum::I256;
-pub use feed::{FORMAT_VERSION, Feed, FeedFile, FeedFileError};
+pub use feed::{FORMAT_VERSION, Feed, FeedFile, FeedFileError, ListSignature};
 pub use hash::{Digest, Hasher, Tag};
 pub use head::{Details, Format, Head, SignedHead, SignedNode};
 pub use keyring::{Keyring, SignatureCache, VerifiedHead};

@@ -5,6 +5,7 @@
 //! cannot wait: relays count their retention in epochs, so signing an outage's epochs makes them delete what they hold.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,20 +34,29 @@ const ASKED_AT_ONCE: usize = 8;
 /// Returns only if the disk fails.
 pub(crate) async fn run(shared: &Shared, mark: Mark) -> Result<()> {
     let doubt = &shared.agreement.doubt;
-    // A word from before that may be of a disk that was lost since.
-    while !shared.consensus.has_floor() {
-        sleep(POLL).await;
-    }
+    // Until then its log may never reach the floor, and the members' word may be of disks that are lost first.
+    shared.consensus.caught_up().await;
     loop {
         doubt.until_own(true).await;
         let taken_back_at = tokio::select! {
             () = doubt.until_own(false) => continue,
             () = doubt.sound_majority() => doubt.taken_back_at(),
             held = hold_what_relays_hold(shared) => held?,
+            never = announce_once_whole(shared) => match never {},
         };
         let mark = mark.clone();
         spawn_blocking(move || mark.clear()).await??;
         doubt.clear(taken_back_at);
+        shared.outlet.announce_held(|| !doubt.is_own());
+    }
+}
+
+/// A relay that is behind would jump to the history that was taken back, and delete files that only it may hold. So
+/// relays hear of that only once this node lacks no file, or is cleared.
+async fn announce_once_whole(shared: &Shared) -> Infallible {
+    loop {
+        shared.outlet.announce_held(|| shared.outlet.missing_files() == 0);
+        sleep(POLL).await;
     }
 }
 

@@ -82,6 +82,7 @@ pub fn init_with_history(
     let feed_file = FeedFile {
         version: FORMAT_VERSION,
         list_serial: Some(0),
+        list_signature: None,
         feed,
         lowest_serial: 1,
         upstreams,

@@ -20,6 +20,8 @@ pub(crate) struct Outlet {
     pub(crate) server: Server,
     serving: AtomicBool,
     view: Mutex<Option<Arc<View>>>,
+    /// The newest view, if followers have not been told of it.
+    held: Mutex<Option<Arc<View>>>,
     signed: watch::Sender<Epoch>,
 }
 
@@ -32,8 +34,8 @@ impl Outlet {
         let (limits, on_root) =
             (Limits { slots, bytes_per_s, connections, ..usual }, move |root| _ = roots.try_send(root));
         let server = Server::start(&file.feed, &file.data_dir, limits, credentials, on_root)?;
-        let (serving, view, signed) = Default::default();
-        Ok((Self { server, serving, view, signed }, roots_in))
+        let (serving, view, held, signed) = Default::default();
+        Ok((Self { server, serving, view, held, signed }, roots_in))
     }
 
     /// Starts to answer relays.
@@ -45,8 +47,25 @@ impl Outlet {
     }
 
     pub(crate) fn offer(&self, view: Arc<View>) {
-        let end = view.end();
+        self.held.lock().take();
         self.server.publish(view.clone());
+        self.adopt(view);
+    }
+
+    /// Answers calls from `view`, and tells no follower of it before [`announce_held`](Self::announce_held).
+    pub(crate) fn hold(&self, view: Arc<View>) {
+        let mut held = self.held.lock();
+        self.server.answer_from(held.insert(view.clone()).clone());
+        self.adopt(view);
+    }
+
+    pub(crate) fn announce_held(&self, is_due: impl FnOnce() -> bool) {
+        let mut held = self.held.lock();
+        held.take_if(|_| is_due()).into_iter().for_each(|view| self.server.publish(view));
+    }
+
+    fn adopt(&self, view: Arc<View>) {
+        let end = view.end();
         let _freed_after_the_lock = self.view.lock().replace(view);
         // Acknowledgements follow from this, so it comes last.
         self.signed.send_replace(end);

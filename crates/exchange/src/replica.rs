@@ -208,7 +208,12 @@ impl Replica {
         let epochs = epochs.iter().map(|epoch| SignedEpoch::from_bytes(epoch).map(Arc::new));
         let view = self
             .sealer
-            .restore(SignedPlace { index, checkpoint, epochs: epochs.collect::<Result<_, _>>()? })
+            .restore(SignedPlace {
+                index,
+                checkpoint,
+                epochs: epochs.collect::<Result<_, _>>()?,
+                is_taken_back: true,
+            })
             .await?;
         let latest = view.latest().context("no epoch was taken back")?;
         tracing::warn!(epoch = latest.epoch().0, "took back history that only a relay held");
@@ -273,7 +278,10 @@ impl Replica {
         let signer =
             ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault_key)?;
         ledger.delegation = Some(*signer.delegation());
-        let view = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new() }).await?;
+        let view = self
+            .sealer
+            .restore(SignedPlace { index, checkpoint, epochs: Vec::new(), is_taken_back: false })
+            .await?;
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
         self.agreement.doubt.note_taking_back(0);

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tickproof_feed::RELAYS_FILE;
+use tickproof_feed::{RELAYS_FILE, listed_relays};
 use tickproof_forest::{Archive, Kind};
 
 use crate::backup_folder::{Gone, LOST_AND_FOUND, lock, open_forest, read_log, store};
@@ -25,6 +25,8 @@ pub struct Restored {
     pub missing: FileSet,
     /// Those that were expired or lost before the backup was made.
     pub gap: FileSet,
+    /// The relays that the node will wait for, unless one of them has a newer list.
+    pub relays: Vec<String>,
 }
 
 /// Makes the node's data folder, which must be empty, from the backup in `from`. That is only read.
@@ -52,6 +54,7 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
             files: archive.files().filter(|id| archive.has(*id)).count() as u64,
             missing: lacking.without(&gap),
             gap,
+            ..restored
         };
     }
     let relays = from.join(RELAYS_FILE);
@@ -60,7 +63,7 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
         store(&dir.join(RELAYS_FILE), &list)?;
     }
     log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
-    Ok(restored)
+    Ok(Restored { relays: listed_relays(&node.feed, dir), ..restored })
 }
 
 /// For a backup without a record. Under a retention, its oldest files went on expiring while it was made.

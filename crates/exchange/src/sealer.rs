@@ -42,6 +42,8 @@ pub(crate) struct SignedPlace {
     pub(crate) index: u64,
     pub(crate) checkpoint: Option<Checkpoint>,
     pub(crate) epochs: Vec<Arc<SignedEpoch>>,
+    /// Whether it comes from a relay, and not from a snapshot.
+    pub(crate) is_taken_back: bool,
 }
 
 enum Job {
@@ -254,7 +256,12 @@ impl<'a> Worker<'a> {
         let (unsigned, held_back) = Default::default();
         let worker = Self { around, forest, tip: view.tip(), unsigned, held_back };
         around.agreement.start_from(place.index, view.end(), view.head());
-        worker.offer(&view);
+        if place.is_taken_back {
+            (around.on_view)(&view);
+            around.outlet.hold(view);
+        } else {
+            worker.offer(&view);
+        }
         Ok(worker)
     }
 }

@@ -23,6 +23,11 @@ pub(crate) fn stored(list: &RelayList) -> Vec<u8> {
     [MAGIC, &list.to_bytes()].concat()
 }
 
+/// The relays that a node knows of when it starts with this file and folder.
+pub fn listed_relays(file: &FeedFile, dir: &Path) -> Vec<String> {
+    Roster::open(file, dir).relays()
+}
+
 pub(crate) struct Roster {
     feed: Feed,
     path: PathBuf,
@@ -33,12 +38,14 @@ pub(crate) struct Roster {
 }
 
 impl Roster {
-    /// Starts from the list stored in `dir`, if that verifies, or else from the feed file's.
+    /// Starts from the list stored in `dir` or the feed file's: the newer that verifies, or else the file's as it is.
     pub fn open(file: &FeedFile, dir: &Path) -> Self {
         let path = dir.join(RELAYS_FILE);
         let stored = std::fs::read(&path).ok();
         let stored = stored.and_then(|bytes| RelayList::from_bytes(bytes.strip_prefix(MAGIC)?).ok());
-        let signed = watch::Sender::new(stored.filter(|list| list.verify(&file.feed).is_ok()).map(Arc::new));
+        let genuine =
+            stored.into_iter().chain(RelayList::of_file(file)).filter(|list| list.verify(&file.feed).is_ok());
+        let signed = watch::Sender::new(genuine.max_by_key(|list| list.serial).map(Arc::new));
         Self {
             feed: file.feed,
             path,

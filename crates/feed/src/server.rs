@@ -108,6 +108,11 @@ impl Server {
         }
     }
 
+    /// Answers calls from `view`, and fills in its history, without telling followers of it.
+    pub fn answer_from(&self, view: Arc<View>) {
+        self.node.set_view(view);
+    }
+
     /// Fetches whatever the last published view's archive lacks: from `members`, or failing them from listed relays.
     pub fn fill(&self, members: Vec<String>) -> Filler {
         let [members, relays] = [(members, false), (self.relays(), true)]

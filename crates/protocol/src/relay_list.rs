@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::{Feed, FeedFile, Rejection, RootKey, Tag};
+use tickproof_core::{Feed, FeedFile, ListSignature, Rejection, RootKey, Tag};
 
 /// Where a feed's relays listen. It says nothing about their honesty.
 ///
@@ -33,6 +33,21 @@ impl RelayList {
     /// Checks that the feed's root key signed it.
     pub fn verify(&self, feed: &Feed) -> Result<(), Rejection> {
         feed.root_key.verify(&self.message(feed), &self.signature)
+    }
+
+    /// The list that `file` was copied from, if it has the signature. Nothing is checked.
+    pub fn of_file(file: &FeedFile) -> Option<Self> {
+        Some(Self {
+            serial: file.list_serial?,
+            relays: file.relays.clone(),
+            signature: file.list_signature?.0,
+        })
+    }
+
+    /// Makes it the list of `file`.
+    pub fn copy_into(self, file: &mut FeedFile) {
+        (file.relays, file.list_serial) = (self.relays, Some(self.serial));
+        file.list_signature = Some(ListSignature(self.signature));
     }
 
     fn message(&self, feed: &Feed) -> Vec<u8> {

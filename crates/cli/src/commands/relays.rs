@@ -124,7 +124,7 @@ async fn apply(change: &Change, adding: bool) -> Result<()> {
             "the change may not hold; run the command again",
         )?;
         count = relays.len();
-        (file.relays, file.list_serial) = (relays, Some(serial));
+        list.copy_into(file);
         Ok(())
     };
     operator.revise_feed_file(revise).await?;

@@ -21,7 +21,7 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
-    let Restored { files, missing, gap } = tickproof_exchange::restore(&node, &from).await?;
+    let Restored { files, missing, gap, relays } = tickproof_exchange::restore(&node, &from).await?;
     if !gap.is_empty() {
         errln!("warning: the backup has a gap: it was made without {}", gap.describe(node.feed()));
     }
@@ -33,8 +33,8 @@ pub async fn run(Args { config, from }: Args) -> Result<()> {
         node.data_dir.display()
     );
     outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
-    outln!(
-        "Start the nodes. They wait for every listed relay, since relays hold what was signed after the backup."
-    )?;
+    outln!("Relays hold what was signed after the backup. Once started, the node waits for these:")?;
+    relays.iter().try_for_each(|relay| outln!("    {relay}"))?;
+    outln!("If others were listed since, first give one of these the newest feed.toml.")?;
     Ok(())
 }

@@ -6,8 +6,9 @@ use std::process::Command;
 use std::thread;
 
 use serde_json::Value;
+use tickproof_lab::cluster::Node;
 
-use crate::support::{Ledger, Network, PROGRAM, wait_until};
+use crate::support::{Ledger, MEMBERS, Network, PROGRAM, wait_until};
 
 /// A web server that passes requests to `relay`, and whatever they are upgraded to. Returns its address.
 fn web_server(relay: String) -> String {
@@ -64,4 +65,28 @@ fn a_rotation_retires_old_keys_even_if_nobody_reads_its_output() {
     Command::new(PROGRAM).args(args).current_dir(network.dir()).stdout(closed).status().unwrap();
     let feed = std::fs::read_to_string(network.feed_path()).unwrap();
     assert!(feed.contains("lowest_serial = 2"), "{feed}");
+}
+
+#[test]
+fn a_relay_that_was_listed_after_the_backup_is_awaited_although_the_others_have_lost_their_disks() {
+    let network = Network::brisk(2);
+    let added = network.relay(1);
+    network.operate(&["relays", "remove", &added]).succeeds();
+    network.operate(&["backup", "--to", "backup"]).succeeds();
+    network.operate(&["relays", "add", &added]).succeeds();
+    let ledger = Ledger::new(network.dir(), 100);
+    ledger.publish(&["trades.csv"]).succeeds();
+    ledger.wait_for_end(&mut network.watch(&[1], &[]));
+
+    network.kill_together(&[&MEMBERS[..], &[Node::Relay(0)]].concat()).unwrap();
+    network.pause(Node::Relay(1)).unwrap();
+    network.wipe(Node::Relay(0)).and_then(|()| network.restart(Node::Relay(0))).unwrap();
+    for (member, node) in MEMBERS.into_iter().enumerate() {
+        assert!(network.restore(member, "backup").succeeds().stdout().contains(&network.relay(0)));
+        network.restart(node).unwrap();
+    }
+    let advice = format!("no answer from relay {added},");
+    wait_until("the members name it", || network.report()["members"].to_string().contains(&advice));
+    network.resume(Node::Relay(1)).unwrap();
+    assert_eq!(trades_once_working(&network), 100);
 }

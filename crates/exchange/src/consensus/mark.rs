@@ -38,9 +38,4 @@ impl Consensus {
     pub(crate) fn has_lost_something(&self) -> bool {
         !self.log.is_whole()
     }
-
-    /// Whether the node knows how far the other members' logs go.
-    pub(crate) fn has_floor(&self) -> bool {
-        self.raft.get().is_some()
-    }
 }

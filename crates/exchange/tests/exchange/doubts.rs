@@ -238,9 +238,13 @@ fn nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds() {
     scene.relay.withholds_files.store(true, Ordering::SeqCst);
     scene.restore(&ALL);
     let Scene { cluster, relay, .. } = scene;
-    let signed = cluster.witness.lock().heads.len();
+    let (signed, behind) = (cluster.witness.lock().heads.len(), fresh_addresses().address);
+    let _behind = follow(&cluster, &behind, &behind, Retention::FOR_EVER);
     ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, "has neither handed over nor denied"));
     assert_eq!(cluster.witness.lock().heads.len(), signed);
+    // A relay that was moved on would delete its older files.
+    let newest = cluster.runtime.block_on(inspect(&cluster.feed_file().feed, &behind)).unwrap().newest;
+    assert!(newest.is_none_or(|(_, it)| it.head.epoch.0 / PAGE_EPOCHS <= trades.page + 1));
 
     relay.withholds_files.store(false, Ordering::SeqCst);
     eventually("the feed moves", || (cluster.witness.lock().heads.len() > signed).then_some(()));
@@ -521,4 +525,22 @@ fn a_member_that_returns_after_a_false_vouch_replaces_its_files_of_the_lost_hist
     assert!(held(&cluster, stopped) != others);
     cluster.restart(stopped);
     eventually("it has the others' files", || (held(&cluster, stopped) == others).then_some(()));
+}
+
+#[test]
+fn a_member_stays_in_doubt_while_it_has_the_floor_and_not_the_log() {
+    let mut scene = Scene::start(&[]);
+    let [holder, first, behind] = scene.leave_one_behind();
+    // They answer the first to be restored, and send it nothing.
+    let muzzles = [holder, behind].map(|id| scene.cluster.machines[&id].clone());
+    muzzles.iter().for_each(|machine| *machine.muzzle.lock() = Some(Box::new(|| true)));
+    scene.lose(&[first]);
+    scene.restore(&[first]);
+    scene.cluster.wait_for_reason(first, "catching up");
+    scene.cluster.assert_halted();
+    assert!(scene.cluster.data_dir(first).join("raft/doubt").exists());
+    scene.lose(&[holder]);
+    muzzles.iter().for_each(|machine| *machine.muzzle.lock() = None);
+    scene.restore(&[holder]);
+    scene.cluster.finish(10);
 }

@@ -21,6 +21,8 @@ enum Rule {
     TrustTheLeader,
     EmptyDisksAreSound,
     VouchedAreSound,
+    /// A majority's word counts before the node has caught up.
+    ClearAtTheFloor,
     /// Taking history back puts nobody in doubt.
     SurvivorsStaySound,
     /// The doubt ends with the heads.
@@ -34,7 +36,7 @@ struct Node {
     log: u8,
     /// The epochs whose files it has.
     files: u8,
-    /// Whether it has yet to learn how far the others' logs go.
+    /// Whether it has yet to copy the longest of the others' logs.
     is_recovering: bool,
     is_in_doubt: bool,
     /// The newest head that each relay has shown it.
@@ -96,6 +98,10 @@ fn work<const N: usize>(rule: Rule, state: State<N>, i: usize, next: &mut Vec<St
     }
     if node.is_recovering {
         let log = state.nodes.iter().map(|node| node.log).max().unwrap_or(0);
+        // It has the floor, and the log's holder may be lost before it has the log.
+        if rule == Rule::ClearAtTheFloor && state.nodes.iter().filter(|it| !it.is_in_doubt).count() > N / 2 {
+            next.push(state.with(i, Node { is_in_doubt: false, ..node }));
+        }
         return next.push(state.with(i, Node { log, is_recovering: false, ..node }));
     }
     let sources = state.relays.into_iter().chain(state.nodes.map(|node| node.files));
@@ -193,6 +199,7 @@ fn nothing_that_a_relay_holds_is_signed_again_whatever_disks_are_lost() {
         Rule::TrustTheLeader,
         Rule::EmptyDisksAreSound,
         Rule::VouchedAreSound,
+        Rule::ClearAtTheFloor,
         Rule::RotateAtOnce,
     ] {
         assert!(explore::<3>(rule, 1, 3).is_err(), "{rule:?}");

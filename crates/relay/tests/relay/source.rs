@@ -67,6 +67,7 @@ impl Source {
         let file = FeedFile {
             version: FORMAT_VERSION,
             list_serial: Some(0),
+            list_signature: None,
             feed,
             lowest_serial: 0,
             upstreams,

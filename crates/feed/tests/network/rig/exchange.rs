@@ -62,6 +62,7 @@ impl Exchange {
         let file = FeedFile {
             version: FORMAT_VERSION,
             list_serial: Some(0),
+            list_signature: None,
             feed,
             lowest_serial: 1,
             upstreams,

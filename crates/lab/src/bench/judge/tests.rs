@@ -18,6 +18,7 @@ fn run() -> Run {
     let feed = FeedFile {
         version: FORMAT_VERSION,
         list_serial: Some(0),
+        list_signature: None,
         feed,
         lowest_serial: 1,
         upstreams: vec![],
