@@ -16,7 +16,7 @@ const EARLIER_SAMPLES: [Duration; 2] = [Duration::from_secs(30), Duration::from_
 const FEW_SYMBOLS: usize = 32;
 /// Seconds of its budget that a query may use at once, which carries it through a burst of trades.
 const SAVINGS_SECONDS: f64 = 10.0;
-/// Seconds of its budget that a first window that opens every symbol may take.
+/// Seconds of its budget that a first window that opens every symbol may take, or the trades of a fixed interval.
 const FIRST_WINDOW_SECONDS: u64 = 30;
 
 /// What each query may use. Its time is the feed's.
@@ -47,21 +47,34 @@ impl Budget {
         Epoch((spent.ready_at(allowance, 0.0).max(0) as u64).div_ceil(self.epoch_ns).saturating_sub(1))
     }
 
-    /// Declines a query whose updates of the last few epochs would have been past the budget. The refusal is a
-    /// lasting one only if that was also so well before.
-    pub fn weigh(&self, plan: &Plan, view: &View, prover: &mut Prover) -> Result<(), Declined> {
-        self.weigh_first_window(plan, view, prover)?;
+    /// Declines a query whose updates would be past the budget, both of the last few epochs and just after its `first`
+    /// result. The refusal is a lasting one only if that was also so well before. A query that `is_fixed` has no other result.
+    pub fn weigh(
+        &self,
+        plan: &Plan,
+        (first, is_fixed): (Epoch, bool),
+        view: &View,
+        prover: &mut Prover,
+    ) -> Result<(), Declined> {
+        self.weigh_first_window(plan, first, view, prover)?;
+        if is_fixed {
+            return self.weigh_interval(plan, first, view, prover);
+        }
         let small = plan.uses_bars && plan.symbols.as_ref().is_some_and(|names| names.len() <= FEW_SYMBOLS);
         // With a long step, only a list of every match costs what the same query costs at a short one.
         let comparable = plan.step <= SAMPLE_EPOCHS || (plan.lists_trades && plan.step <= plan.window);
         let mut excess = |ago: Duration| {
             let end = view.end().0.checked_sub(ago.as_nanos() as u64 / self.epoch_ns)?;
-            self.excess(plan, end, view, prover)
+            self.excess(plan, end, SAMPLE_EPOCHS, view, prover)
         };
         let Some(needed) = (comparable && !small).then(|| excess(Duration::ZERO)).flatten() else {
             return Ok(());
         };
         let lasts = EARLIER_SAMPLES.into_iter().all(|ago| excess(ago).is_some());
+        let replayed = first.next().0 + SAMPLE_EPOCHS;
+        if replayed < view.end().0 && self.excess(plan, replayed, SAMPLE_EPOCHS, view, prover).is_none() {
+            return Ok(());
+        }
         let reason = format!(
             "this query needs about {needed:.0} bytes a second{}, and this relay's byte budget for one is {}; \
              name fewer symbols, add a condition or select an aggregate",
@@ -71,27 +84,64 @@ impl Budget {
         Err(Declined(if lasts { Refusal::OverLimit } else { Refusal::Busy }, reason))
     }
 
-    /// Declines a query whose first window opens every symbol ever listed, if that is too large.
-    fn weigh_first_window(&self, plan: &Plan, view: &View, prover: &mut Prover) -> Result<(), Declined> {
+    /// Declines a list of the trades in the interval that ends with `last`, if they are too many by those at its end.
+    fn weigh_interval(
+        &self,
+        plan: &Plan,
+        last: Epoch,
+        view: &View,
+        prover: &mut Prover,
+    ) -> Result<(), Declined> {
+        let epochs = plan.window.min(SAMPLE_EPOCHS);
+        let rate =
+            plan.lists_trades.then(|| self.excess(plan, last.next().0, epochs, view, prover)).flatten();
+        let needed = rate.unwrap_or(0.0) * (plan.window * self.epoch_ns) as f64 / SECOND as f64;
+        let most = self.bytes_per_second.saturating_mul(FIRST_WINDOW_SECONDS);
+        if needed <= most as f64 {
+            return Ok(());
+        }
+        let reason = format!(
+            "this interval's trades take about {needed:.0} bytes, and this relay's byte budget allows {most}; \
+             shorten the interval, name fewer symbols, add a condition or select an aggregate"
+        );
+        Err(Declined(Refusal::OverLimit, reason))
+    }
+
+    /// Declines a query whose window that ends with `first` opens every symbol ever listed, if that is too large.
+    fn weigh_first_window(
+        &self,
+        plan: &Plan,
+        first: Epoch,
+        view: &View,
+        prover: &mut Prover,
+    ) -> Result<(), Declined> {
         let Some(latest) = view.latest().filter(|_| plan.scope(true) == Scope::Every && !plan.uses_table())
         else {
             return Ok(());
         };
-        let (mut sample, listed) = (plan.clone(), latest.head.head.lanes as usize);
-        let mut names =
-            Vec::from_iter(view.symbols().step_by(listed.div_ceil(FEW_SYMBOLS)).map(Symbol::from));
-        names.sort_unstable();
-        let (count, schedule) = (names.len().max(1), plan.schedule(latest.epoch()));
-        sample.symbols = Some(names.into());
-        let Ok(mut stream) = Stream::new(sample, schedule.cursor(schedule.start_of(schedule.first), false))
-        else {
-            return Ok(());
+        let (listed, most) = (
+            latest.head.head.lanes as usize,
+            self.bytes_per_second.saturating_mul(FIRST_WINDOW_SECONDS) as usize,
+        );
+        let lane_bytes = |name: &str| {
+            let mut sample = plan.clone();
+            sample.symbols = Some([Symbol::from(name)].into());
+            let schedule = sample.schedule(first);
+            let mut stream =
+                Stream::new(sample, schedule.cursor(schedule.start_of(schedule.first), false)).ok()?;
+            // Its first piece, but for the path: a proof of every lane has next to none.
+            prover
+                .advance_to(view, &mut stream, 0, first.next(), &mut Vec::new())
+                .ok()
+                .map(|_| prover.proof_bytes())
         };
-        let most = self.bytes_per_second.saturating_mul(FIRST_WINDOW_SECONDS) as usize;
-        let (packing, mut out) =
-            (Packing { budget_bytes: most / listed * count, delegation: false }, Vec::new());
-        prover.bundle(view, [(0, &mut stream)], packing, &mut out);
-        if out.len() / count * listed <= most {
+        let mut sampled =
+            Vec::from_iter(view.symbols().step_by(listed.div_ceil(FEW_SYMBOLS)).filter_map(lane_bytes));
+        sampled.sort_unstable();
+        // A few busy symbols do not stand for thousands.
+        let usual = &sampled[..sampled.len() - sampled.len() / 8];
+        let others = usual.iter().sum::<usize>() / usual.len().max(1) * (listed - sampled.len());
+        if sampled.iter().sum::<usize>() + others <= most {
             return Ok(());
         }
         let reason = format!(
@@ -102,11 +152,11 @@ impl Budget {
         Err(Declined(Refusal::OverLimit, reason))
     }
 
-    /// The bytes a second of the sample that ends at `end`, if it can be read and is past the budget.
-    fn excess(&self, plan: &Plan, end: u64, view: &View, prover: &mut Prover) -> Option<f64> {
+    /// The bytes a second of the sample of so many `epochs` that ends at `end`, if it can be read and is past the budget.
+    fn excess(&self, plan: &Plan, end: u64, epochs: u64, view: &View, prover: &mut Prover) -> Option<f64> {
         let mut sample = plan.clone();
-        sample.step = plan.step.min(SAMPLE_EPOCHS);
-        let first = end.checked_sub(SAMPLE_EPOCHS / sample.step * sample.step + 1)?;
+        sample.step = plan.step.min(epochs);
+        let first = end.checked_sub(epochs / sample.step * sample.step + 1)?;
         let cursor =
             sample.schedule(Epoch(first)).cursor(first + 1, sample.uses_table() || !sample.is_board());
         let (mut stream, mut out) = (Stream::new(sample, cursor).ok()?, Vec::new());

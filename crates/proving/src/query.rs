@@ -24,10 +24,12 @@ pub struct OpenQuery {
     pub(crate) is_costly: bool,
     /// Whether it has had no result, and has yet to be tried against the budget.
     pub(crate) is_unweighed: bool,
+    /// Whether it is over a fixed interval, and so has one result.
+    pub(crate) is_fixed: bool,
 }
 
 impl OpenQuery {
-    pub(crate) fn new(stream: Stream, opened: Epoch) -> Self {
+    pub(crate) fn new(stream: Stream, opened: Epoch, is_fixed: bool) -> Self {
         let Cursor { first, known, .. } = stream.cursor();
         let schedule = stream.plan().schedule(first);
         let is_unweighed = known.0 <= schedule.start_of(schedule.first);
@@ -38,6 +40,7 @@ impl OpenQuery {
             spent: TokenBucket::default(),
             is_costly: false,
             is_unweighed,
+            is_fixed,
         }
     }
 

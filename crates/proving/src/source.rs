@@ -143,10 +143,11 @@ impl Source for Proving {
     }
 
     fn open(&mut self, text: &str, cursor: Cursor) -> Result<OpenQuery, Declined> {
-        let plan = text.parse::<Query>().and_then(|query| Plan::new(&self.config.feed, &query));
+        let query = text.parse::<Query>().map_err(Declined::invalid)?;
+        let plan = Plan::new(&self.config.feed, &query);
         let stream = Stream::new(plan.map_err(Declined::invalid)?, cursor).map_err(Declined::invalid)?;
         let declined = self.tamper.as_mut().and_then(|tamper| tamper.declines(stream.plan()));
-        declined.map_or_else(|| Ok(OpenQuery::new(stream, self.end)), Err)
+        declined.map_or_else(|| Ok(OpenQuery::new(stream, self.end, query.interval.is_some())), Err)
     }
 
     fn rewind(&mut self, query: &mut OpenQuery, cursor: Cursor) -> Result<(), Declined> {

@@ -32,7 +32,12 @@ impl Task {
     pub fn run(&self, view: &View, prover: &mut Prover) -> Result<Proved, FileId> {
         let (mut query, mut bundle) = (self.query.clone(), Vec::new());
         if std::mem::take(&mut query.is_unweighed)
-            && let Err(declined) = self.budget.weigh(query.stream.plan(), view, prover)
+            && let Err(declined) = self.budget.weigh(
+                query.stream.plan(),
+                (query.stream.cursor().first, query.is_fixed),
+                view,
+                prover,
+            )
         {
             return Ok(self.decline(declined));
         }

@@ -2,7 +2,7 @@
 
 use tickproof_core::evidence::{Anchor, Bundle, Claim};
 use tickproof_core::proof::table::MAX_BOARD_SYMBOLS;
-use tickproof_core::{Epoch, Series};
+use tickproof_core::{Epoch, MAX_SYMBOLS, Series};
 use tickproof_forest::{Packing, Prover, Room, Stream, Unproven};
 
 use crate::history::trades;
@@ -133,4 +133,33 @@ fn a_relay_refuses_a_board_just_where_a_subscriber_would_reject_it() {
     assert_eq!(serve(&mut world.subscribe(&short, 70), Room::default()), Ok(()));
     let mut client = world.subscribe(&long, 69);
     assert!(client.take_one(&world.views[70], None), "one symbol fewer is served");
+}
+
+/// A known issue, at a smaller scale: each era lists its symbols again, and tables cannot be cut.
+#[test]
+#[should_panic(expected = "TooManyBytes")]
+fn a_board_over_many_eras_fits_a_frame_that_holds_it_over_one() {
+    let crowd = |epoch| (0..17_000).map(move |n| format!("{epoch} X{n} 1 1"));
+    let world = World::new(&trades(&Vec::from_iter([10, 74, 138].into_iter().flat_map(crowd))), 140);
+    let [short, long] =
+        ["1s", "1h"].map(|it| format!("SELECT symbol, count FROM trades GROUP BY symbol WINDOW {it}"));
+    let frame_bytes = 2 * world.subscribe(&short, 139).catch_up(139).updates[0].1;
+    serve(&mut world.subscribe(&long, 139), Room { frame_bytes, ..Room::default() }).unwrap();
+}
+
+/// A known issue, at a smaller scale: a piece has fewer epochs, and never fewer lanes.
+#[test]
+#[should_panic(expected = "TooManyBytes")]
+fn a_board_across_the_upgrade_fits_a_frame_that_holds_some_of_its_lanes() {
+    let lines = (0..64).flat_map(|epoch| (0..60).map(move |n| format!("{epoch} S{n} {} 1", 1 + epoch % 7)));
+    let world = World::upgraded(random::feed(), &trades(&Vec::from_iter(lines)), 70, 64);
+    let query = "SELECT symbol, close FROM trades GROUP BY symbol WINDOW 5s";
+    serve(&mut world.subscribe(query, 69), Room { frame_bytes: 8 << 10, ..Room::default() }).unwrap();
+}
+
+/// A known issue. The ignored test above shows it at its full size.
+#[test]
+#[should_panic(expected = "a board holds fewer")]
+fn a_board_holds_as_many_symbols_as_a_feed() {
+    assert!(Room::default().board_symbols > MAX_SYMBOLS, "a board holds fewer");
 }

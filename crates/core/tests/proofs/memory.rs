@@ -49,6 +49,24 @@ fn a_million_false_rows_take_little_memory() {
     assert_cheap(&World::new(&history(), EPOCHS), query, Method::Table, &proof);
 }
 
+/// A known issue: only the head's lanes bound them, so on a feed of a million symbols they take 257 MB.
+#[test]
+#[should_panic(expected = "times its length")]
+fn false_rows_take_little_memory_on_a_feed_of_many_symbols() {
+    const SYMBOLS: u64 = 20_000;
+    let world = World::new(&trades(&Vec::from_iter((0..SYMBOLS).map(|n| format!("0 X{n} 1 1")))), 101);
+    let mut proof = vec![100, 100];
+    proof.put_varint(SYMBOLS);
+    for lane in 0..SYMBOLS {
+        proof.put_varint(lane);
+        proof.push(0);
+    }
+    let mut client = world.subscribe("SELECT symbol, count FROM trades GROUP BY symbol WINDOW 10s", 100);
+    let update = Update { id: 0, method: Method::Table, from: Epoch(1), to: Epoch(101), proof: &proof };
+    let memory = allocation_counter::measure(|| assert!(client.offer(100, &update).is_err())).bytes_max;
+    assert!(memory < 10 * proof.len() as u64, "it took {} times its length", memory / proof.len() as u64);
+}
+
 #[test]
 fn paths_that_name_one_leaf_millions_of_times_take_little_memory() {
     let mut proof = empty_table();

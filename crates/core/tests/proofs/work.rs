@@ -46,6 +46,18 @@ fn each_lane_allows_more_of_them_up_to_a_limit() {
     }
 }
 
+/// A known issue. Four million take most of a second, and no true proof has been seen with so many.
+#[test]
+#[should_panic(expected = "all were hashed")]
+fn a_query_of_many_lanes_hashes_no_more_of_them_than_a_true_proof_has() {
+    let list = |count: u8, child: Vec<u8>| [node(Tag::List, &[count]), child.repeat(count.into())].concat();
+    let names = Vec::from_iter((0..400).map(|number| format!("'{number}'")));
+    let query = format!("SELECT * FROM trades WHERE symbol IN ({}) WINDOW 10s", names.join(","));
+    let tree = list(64, list(250, list(250, node(Tag::Empty, &[]))));
+    let proof = [&[NAMED | WALKED, 1, b'0', 0][..], &[0; 33], &tree].concat();
+    assert!(rejection(&query, Method::Trees, proof) == TOO_MUCH, "all were hashed");
+}
+
 #[test]
 fn nor_are_millions_of_rungs_all_read() {
     let rungs = node(Tag::Rungs, &[0; MAX_FRAME_BYTES - 1000]);

@@ -129,6 +129,11 @@ impl Prover {
         Ok(proven)
     }
 
+    /// What the updates of its last call take, without the paths through the directory.
+    pub fn proof_bytes(&self) -> usize {
+        self.proofs.len()
+    }
+
     fn clear(&mut self) {
         self.updates.clear();
         self.proofs.clear();

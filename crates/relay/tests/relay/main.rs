@@ -3,6 +3,7 @@
 //! Epochs end when a test says so, so no test depends on the machine's speed.
 
 mod admission;
+mod budgets;
 mod datagrams;
 mod memory;
 mod overload;

@@ -1,7 +1,6 @@
 //! Queries whose history a relay has yet to fetch.
 
 use std::fs;
-use std::net::TcpListener;
 use std::time::Duration;
 
 use tickproof_core::{Epoch, Refusal};
@@ -18,8 +17,7 @@ fn a_query_that_waits_for_a_file_holds_up_no_other_and_is_soon_refused_for_now()
         forgetful.catch_up(&source);
     }
     // One upstream has let the trades go, and the other never says.
-    let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let upstreams = [forgetful.address(), closed].map(|address| address.to_string());
+    let upstreams = [forgetful.address().to_string(), "127.0.0.1:1".into()];
     let relay = source.relay(|config| config.upstreams = upstreams.into());
     Peer::held(&source, &relay, VWAP);
 

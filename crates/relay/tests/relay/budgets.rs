@@ -1,0 +1,65 @@
+//! A query is weighed by what it asks for.
+
+use tickproof_core::{Epoch, Price, Qty, Query, Refusal, Side, Submission};
+
+use crate::peer::{Note, Peer};
+use crate::source::{Source, TestRelay};
+
+const BYTES_PER_SECOND: u64 = 20_000;
+
+fn frugal_relay(source: &Source) -> TestRelay {
+    let relay = source.relay(|config| config.limits.query_bytes_per_second = BYTES_PER_SECOND);
+    relay.catch_up(source);
+    relay
+}
+
+/// Waits for a query's first result.
+fn first_result(source: &Source, relay: &TestRelay, query: &str, first: Epoch) -> Result<(), Note> {
+    let mut peer = Peer::connect(source, relay);
+    peer.subscribe(query, first);
+    while peer.due() == first && peer.notes.is_empty() {
+        peer.read_frame();
+    }
+    peer.notes.pop_front().map_or(Ok(()), Err)
+}
+
+#[test]
+fn the_past_is_not_weighed_by_the_present() {
+    let mut source = Source::new(1);
+    source.step(39);
+    source.trades_per_epoch = 3000;
+    source.step(60);
+    let (relay, feed) = (frugal_relay(&source), source.file.feed);
+    let refusal = |query: &str, first| match first_result(&source, &relay, query, Epoch(first)) {
+        Err(Note::Refused(_, refusal, _)) => Some(refusal),
+        outcome => outcome.map(|()| None).unwrap(),
+    };
+    let receipt = |start, end| {
+        let query =
+            Query::over("SELECT * FROM trades", feed.start_ns(Epoch(start)), feed.start_ns(Epoch(end)));
+        refusal(&query.unwrap().text, end - 1)
+    };
+    assert_eq!([receipt(10, 20), receipt(60, 62), receipt(40, 100)], [None, None, Some(Refusal::OverLimit)]);
+    let replays = [15, 60, 99].map(|first| refusal("SELECT * FROM trades WINDOW 100ms", first));
+    assert_eq!(replays, [None, Some(Refusal::Busy), Some(Refusal::Busy)]);
+}
+
+#[test]
+fn a_first_window_of_every_symbol_is_weighed_without_paths_and_not_by_its_busiest() {
+    let mut source = Source::new(500);
+    source.step(31);
+    let list = |source: &mut Source, numbers: std::ops::Range<u32>| {
+        let names = Vec::from_iter(numbers.map(|number| format!("X{number}")));
+        let trade =
+            |symbol| Submission { symbol, price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" };
+        source.step_with(names.iter().map(|name| trade(name)));
+        source.step(80);
+    };
+    let query = "SELECT symbol, high FROM trades WHERE qty < 333.333 GROUP BY symbol WINDOW 1s EVERY 2s";
+    // An idle lane takes about 100 bytes, and the budget allows 600,000.
+    list(&mut source, 0..4000);
+    assert!(first_result(&source, &frugal_relay(&source), query, source.newest()).is_ok());
+    list(&mut source, 4000..8000);
+    let outcome = first_result(&source, &frugal_relay(&source), query, source.newest());
+    assert!(matches!(outcome, Err(Note::Refused(_, Refusal::OverLimit, _))), "{outcome:?}");
+}
