@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tickproof_core::FeedFile;
 use tickproof_disk::Lock;
-use tickproof_forest::{Location, View};
+use tickproof_forest::{Archive, Location, View};
 use tickproof_ops::Endpoint;
 use tickproof_publisher::tls::{Answerer, Caller, Identity};
 use tokio::net::TcpListener;
@@ -74,6 +74,10 @@ impl Node {
         let listen = addresses.listen.as_ref().unwrap_or(&addresses.address);
         let listener =
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
+        // Opening the log writes, and the disk may be full of history that has expired.
+        let location = Location { dir: data_dir.join(FOREST_DIR), disk: options.host.clone() };
+        Archive::expire_stored(location.clone(), feed, file.retention())
+            .with_context(|| format!("cannot use {}", location.dir.display()))?;
         let folder = Folder::open(data_dir, &feed.id.0, options.host.clone())?;
 
         let halt = Halt::default();
@@ -110,7 +114,7 @@ impl Node {
 
         let surroundings = Surroundings {
             feed,
-            location: Location { dir: data_dir.join(FOREST_DIR), disk: options.host.clone() },
+            location,
             retention: file.retention(),
             agreement: shared.agreement.clone(),
             outlet: shared.outlet.clone(),
