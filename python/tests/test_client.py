@@ -241,7 +241,7 @@ def test_a_lie_is_caught_and_changes_no_result(network: Network, request: pytest
     notices: list[tickproof.Event] = []
     query = "SELECT * FROM trades WHERE symbol = 'LIE' WINDOW 1s"
     trades: list[tickproof.Trade] = []
-    # A subscriber also leaves a relay that is merely late, so the honest one is kept away until the lie.
+    # A subscriber also leaves a relay that is merely late, so keep the honest one away until then.
     honest_pid = network.relay_nodes[0]["pid"]
     request.addfinalizer(lambda: os.kill(honest_pid, signal.SIGCONT))
     os.kill(honest_pid, signal.SIGSTOP)

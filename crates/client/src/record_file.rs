@@ -59,8 +59,10 @@ impl RecordFile {
         };
         lock.held().set_len(kept.length())?;
         lock.held().seek(SeekFrom::End(0))?;
-        // A new file's name must outlast a power cut too.
-        RealDisk.sync_folder(fs::canonicalize(path)?.parent().expect("a file is in a folder"))?;
+        // A new file's name, if it has one, must outlast a power cut too.
+        if let Ok(path) = fs::canonicalize(path) {
+            RealDisk.sync_folder(path.parent().expect("a file is in a folder"))?;
+        }
         Ok((Self { file: lock.held().try_clone()?, lock: Some(lock), unwritten: Vec::new() }, kept))
     }
 

@@ -54,6 +54,28 @@ fn a_place_is_kept_through_another_order_of_columns_and_another_name_of_a_zone()
 }
 
 #[test]
+fn a_query_keeps_its_place_although_one_of_the_same_meaning_is_added_before_it() {
+    let text =
+        |zone| format!("SELECT volume FROM trades WINDOW 1s EVERY 1s ALIGNED TO '09:30 America/{zone}'");
+    let (old, added) = (text("New_York"), text("Chicago"));
+    let mut cursor = Cursor::new(&feed(), &[&old]).unwrap();
+    cursor.anchor(0, Epoch(7));
+    let place = cursor.next_epoch(0).expect("it has begun");
+    assert_eq!(stored_again(&cursor, &[&added, &old]).next_epoch(1), Some(place));
+    let mut later = stored_again(&cursor, &[&added]);
+    later.advance(0, place);
+    let number = later.add(&old).unwrap();
+    assert_eq!(later.next_epoch(number), Some(place));
+}
+
+#[test]
+fn a_recording_may_be_a_file_without_a_name() {
+    let file = tempfile::tempfile().unwrap();
+    let path = format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
+    tickproof_client::RecordFile::open(path.as_ref(), &feed(), false).unwrap();
+}
+
+#[test]
 fn trades_that_would_fall_between_windows_only_at_a_change_of_clocks_are_refused() {
     let text = |select, window, step, zone| {
         format!("SELECT {select} FROM trades WINDOW {window} EVERY {step} ALIGNED TO '00:00 {zone}'")

@@ -27,6 +27,8 @@ pub struct Cursor {
     queries: BTreeMap<usize, Entry>,
     /// Queries that this run does not follow. They keep their places for a run that does.
     resting: VecDeque<Entry>,
+    /// The texts and places of those that this run has taken for a respelling, in case it comes to follow them too.
+    respelt: BTreeMap<String, Place>,
     next_number: usize,
     /// How many queries the run began with.
     first_count: usize,
@@ -152,6 +154,7 @@ impl Cursor {
             lowest_serial: 0,
             queries: BTreeMap::new(),
             resting: VecDeque::new(),
+            respelt: BTreeMap::new(),
             next_number: 0,
             first_count: queries.len(),
             output: None,
@@ -208,9 +211,13 @@ impl Cursor {
         let mut entry = Entry::new(&self.feed, query)?;
         // Two spellings that ran side by side each keep their own place.
         let twin = self.resting.iter().position(|it| it.text == entry.text);
+        if let Some(place) = self.respelt.remove(query).filter(|_| twin.is_none()) {
+            return Ok(self.push(Entry { place, ..entry }));
+        }
         let twin = twin.or_else(|| self.resting.iter().position(|it| it.meaning == entry.meaning));
         if let Some(twin) = twin.and_then(|at| self.resting.remove(at)).filter(|twin| twin.ended.is_none()) {
             entry.place = twin.place;
+            self.respelt.extend((twin.text != entry.text).then_some((twin.text, twin.place)));
         }
         Ok(self.push(entry))
     }

@@ -1,5 +1,7 @@
 //! What a time zone does to the results of `ALIGNED TO`.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use jiff::Timestamp;
@@ -9,11 +11,30 @@ use tickproof_core::{Epoch, Feed, Query, QueryError, Timetable};
 /// How many changes of clocks are looked at, from the feed's genesis on: a century's.
 const CHANGES: usize = 200;
 
+/// How many anchors' beats a thread remembers. A client may have 65,536 queries, with few anchors among them.
+const REMEMBERED: usize = 64;
+
+type Beats = Vec<(Option<Epoch>, Epoch)>;
+
+/// All that beats depend on: the feed's genesis and epochs, and the query's step, time of day and zone.
+type Rhythm = ([u64; 3], u16, String);
+
 /// Where a query's results fall, whatever its zone is called: its first, and the one after each change of clocks that
 /// moves them. Each comes with the result before it.
-pub(crate) fn beats(feed: &Feed, query: &Query, timetable: &Timetable) -> Vec<(Option<Epoch>, Epoch)> {
+pub(crate) fn beats(feed: &Feed, query: &Query, timetable: &Timetable) -> Beats {
+    thread_local!(static KNOWN: RefCell<HashMap<Rhythm, Beats>> = RefCell::default());
     let Some(anchor) = &query.anchor else { return Vec::new() };
-    let zone = DateTimeParser::new().parse_time_zone(&anchor.zone).expect("its timetable has read it");
+    let rhythm = ([feed.genesis_ns, feed.epoch_ns, timetable.step()], anchor.minutes, anchor.zone.clone());
+    KNOWN.with_borrow_mut(|known| {
+        if known.len() > REMEMBERED {
+            known.clear();
+        }
+        known.entry(rhythm).or_insert_with(|| find_beats(feed, &anchor.zone, timetable)).clone()
+    })
+}
+
+fn find_beats(feed: &Feed, zone: &str, timetable: &Timetable) -> Beats {
+    let zone = DateTimeParser::new().parse_time_zone(zone).expect("its timetable has read it");
     let genesis =
         Timestamp::from_nanosecond(feed.genesis_ns.into()).expect("64 bits of nanoseconds end in 2554");
     let changes = zone.following(genesis).take(CHANGES);

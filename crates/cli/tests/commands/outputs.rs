@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::Stdio;
 
+use rustix::fs::XattrFlags;
 use serde_json::Value;
 use tickproof_core::{Epoch, Query};
 
@@ -120,13 +121,31 @@ fn nor_are_they_if_they_follow_its_own_exactly_and_that_program_still_runs() {
     desk.assert_each_once("count");
 }
 
+#[test]
+fn nor_if_that_program_came_after_the_kill_and_has_gone() {
+    let network = Network::start(1);
+    for flags in [&["--count", "3"][..], &["--count", "3", "--cursor", "other"]] {
+        let desk = Desk::new(&network);
+        if rustix::fs::fsetxattr(desk.append("probe"), "user.probe", &[], XattrFlags::empty()).is_err() {
+            return crate::support::skip("it needs extended attributes");
+        }
+        imitate(&desk, flags).wait().unwrap();
+        desk.finish(&with(&["--count", "5"]));
+        desk.assert_each_once("count");
+        assert_eq!(desk.text("out").matches("volume").count(), 3);
+    }
+}
+
 /// The files are then just as a power cut can leave them, with the cursor behind its own output.
 #[test]
 #[should_panic = "each once"]
-fn known_issue_they_are_if_that_program_came_after_the_kill_and_has_gone() {
+fn known_issue_they_are_if_they_came_through_a_pipe_after_the_kill() {
     let network = Network::start(1);
     let desk = Desk::new(&network);
-    imitate(&desk, &["--count", "3"]).wait().unwrap();
+    desk.kill(&RESUMING, || desk.append("out").into());
+    let next = desk.text("out").matches("count").count().to_string();
+    let other = desk.watch(&["--from", &next, "--count", "3", VOLUME], Stdio::piped());
+    desk.append("out").write_all(&other.wait_with_output().unwrap().stdout).unwrap();
     desk.finish(&with(&["--count", "5"]));
     desk.assert_each_once("count");
 }

@@ -81,6 +81,17 @@ fn joined_receipts_show_each_result_under_its_own_query_and_none_may_lack_its_re
         .map(|text| shown.find(text).unwrap());
     assert!(places.is_sorted(), "{shown}");
 
+    // A run of several intervals is no receipt, and may be stopped before one of them.
+    let never = "SELECT volume FROM trades DURING '2100-01-01T00:00:00Z' TO '2100-01-01T00:00:01Z'";
+    let [start_ns, end_ns] =
+        [2, 7].map(|epoch| network.feed_file().feed.start_ns(tickproof_core::Epoch(epoch)));
+    let past = tickproof_core::Query::over("SELECT count FROM trades", start_ns, end_ns).unwrap().text;
+    let mut both = network.run(&["watch", "--feed", "feed.toml", "--record", "both", &past, never]);
+    both.wait_for_line("one is answered", |line| line.contains("count=0"));
+    both.signal(rustix::process::Signal::TERM);
+    both.exit_code();
+    network.run(&["verify", "--feed", "feed.toml", "both"]).succeeds();
+
     // Without the frame that delivers its result.
     let cut = &volume[..volume.len() - 4];
     assert!(

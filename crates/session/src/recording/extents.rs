@@ -76,10 +76,12 @@ impl Extents {
         Ok(())
     }
 
-    /// Call with the places of a part's queries. If all are over fixed intervals, it is a receipt, and owes their results.
-    pub fn end_part(&mut self, places: impl Iterator<Item = usize> + Clone) {
-        if places.clone().all(|place| self.queries[place].query.interval.is_some()) {
-            self.owed.extend(places);
+    /// Call with the places of a part's queries. If it has one, over a fixed interval, it is a receipt, and owes its result.
+    pub fn end_part(&mut self, places: impl Iterator<Item = usize>) {
+        if let [place] = Vec::from_iter(places)[..]
+            && self.queries[place].query.interval.is_some()
+        {
+            self.owed.insert(place);
         }
     }
 

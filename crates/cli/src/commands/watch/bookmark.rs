@@ -12,6 +12,7 @@ use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, Place, Reco
 
 use super::printed::{Mark, OutputFile, Printing};
 use super::tail::checksum;
+use super::writers::Writer;
 use crate::exit::BadInput;
 use crate::show::harmless;
 
@@ -22,6 +23,7 @@ const UNSAVED: &str = "cannot save the cursor";
 pub struct Bookmark {
     file: CursorFile,
     output: Option<OutputFile>,
+    writer: Writer,
     mark_at: Instant,
     /// Whether a query has started since the last mark, which therefore cannot account for its results.
     unmarked: bool,
@@ -48,6 +50,7 @@ impl Bookmark {
         Ok(Self {
             file,
             output,
+            writer: Writer::with_cursor(path),
             mark_at: Instant::now(),
             unmarked: false,
             printing: Printing::default(),
@@ -73,7 +76,10 @@ impl Bookmark {
         let resumes = self.resumes();
         if let Some(mark) = self.file.cursor_mut().output.take() {
             let mut mark: Mark = serde_json::from_value(mark).context("the cursor is damaged")?;
-            if !mark.reconcile(&mut self.file).context("cannot read the last run's output back")? {
+            if !mark
+                .reconcile(&mut self.file, self.writer)
+                .context("cannot read the last run's output back")?
+            {
                 errln!(
                     "the last run was cut short and its output is gone, so its last result may come again"
                 );
@@ -88,7 +94,10 @@ impl Bookmark {
         cursor.resting().for_each(|query| errln!("the cursor also keeps the place of: {}", harmless(query)));
         overrule(cursor);
         cursor.printing = self.output.as_ref().map(|_| self.printing.into());
-        self.mark().context(UNSAVED)
+        self.mark().context(UNSAVED)?;
+        // Only now, since the last run's mark needed the earlier name.
+        self.writer.sign();
+        Ok(())
     }
 
     /// See [`CursorFile::anchor`].

@@ -4,6 +4,7 @@ mod bookmark;
 mod display;
 mod printed;
 mod tail;
+mod writers;
 
 use std::future::poll_fn;
 use std::num::NonZeroU64;
@@ -75,7 +76,7 @@ struct Watch {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let mut stopped = pin!(signals::stop_or_exit()?);
-    let _in_use = args.cursor.is_none().then(printed::show_use);
+    let _in_use = args.cursor.is_none().then(writers::show_use);
     let mut watch = Watch::new(&args)?;
     let interrupted = loop {
         tokio::select! {

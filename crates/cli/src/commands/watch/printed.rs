@@ -5,20 +5,17 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tickproof_client::{Cursor, CursorFile, Epoch, Place};
 use tickproof_disk::Lock;
 
 use super::tail::{Found, Tail};
+use super::writers::{STDOUT, Writer};
 use crate::show::lines::Printed;
 
-/// Leads to standard output's file, under whatever name it has by now.
-const STDOUT: &str = "/proc/self/fd/1";
 /// The bytes before a mark by which its file is recognised.
 const FINGERPRINT_BYTES: u64 = 4096;
 
@@ -117,7 +114,7 @@ impl Mark {
 
     /// Sets the cursor to just after the last result that the marked file holds whole, and cuts off what a crash has
     /// spoilt. Returns false, and changes nothing, if the file has been removed or rewritten.
-    pub fn reconcile(&mut self, place: &mut CursorFile) -> io::Result<bool> {
+    pub fn reconcile(&mut self, place: &mut CursorFile, writer: Writer) -> io::Result<bool> {
         if !self.path.is_file() || self.next_epochs.len() > place.cursor().next_epochs().count() {
             return Ok(false);
         }
@@ -131,7 +128,7 @@ impl Mark {
         for (query, &next_epoch) in self.next_epochs.iter().enumerate().filter(|(_, epoch)| epoch.is_some()) {
             marked.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().flatten() });
         }
-        self.is_shared |= is_in_other_use(&self.path) || !self.is_own(&tail, marked.clone());
+        self.is_shared |= writer.has_company(&self.path) || !self.is_own(&tail, marked.clone());
         let (cursor, cut_at) = match self.is_shared {
             true => (believe_cursor(&tail, marked, place), tail.unfinished_at),
             false => believe_output(&tail, marked, place),
@@ -181,7 +178,10 @@ fn believe_output(tail: &Tail, mut cursor: Cursor, place: &CursorFile) -> (Curso
         // Any other was followed by the next, so it was printed whole.
         let may_be_torn = found.is_plain
             && index + 1 == tail.results.len()
-            && printing.is_some_and(|it| ![it.checksum, it.previous].contains(&found.checksum));
+            && printing.is_some_and(|it| {
+                (it.query, it.epoch) == (found.result.query, found.result.epoch)
+                    && it.checksum != found.checksum
+            });
         if may_be_torn || place.lacks_proof(found.result.query, found.result.epoch) {
             return (cursor, Some(found.at));
         }
@@ -215,21 +215,6 @@ fn pass(cursor: &mut Cursor, found: &Found) -> bool {
         cursor.seek(query, cursor.place_after_epoch(query, epoch, size));
     }
     is_due
-}
-
-/// For a `watch` with no cursor. While the file is held, one with a cursor can tell that it shares its output.
-pub fn show_use() -> Option<File> {
-    let file = stdout()
-        .ok()
-        .filter(|it| it.metadata().is_ok_and(|it| it.is_file()))
-        .and_then(|_| File::open(STDOUT).ok())?;
-    fcntl_lock(&file, FlockOperation::NonBlockingLockShared).ok().map(|()| file)
-}
-
-/// See [`show_use`]. Record locks are apart from the kind that [`Lock`] takes, so this keeps nobody out.
-fn is_in_other_use(path: &Path) -> bool {
-    let probe = |file| fcntl_lock(file, FlockOperation::NonBlockingLockExclusive);
-    File::options().write(true).open(path).is_ok_and(|file| probe(file) == Err(Errno::AGAIN))
 }
 
 fn read_tail(mut file: &File, bytes: Range<u64>) -> io::Result<Tail> {
