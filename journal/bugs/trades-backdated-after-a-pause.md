@@ -5,12 +5,13 @@ Seen once by an independent model tester under load: the whole machine was pause
 **Cause.** Other members' readings were carried forward on the monotonic clock, which does not count such a pause. Two stale readings outvoted the leader's right clock until they were replaced.
 Nonces could be dated early in the same way.
 
-**Fix.** The upper bound of a reading moves on by the greater of the monotonic and the wall clock. The lower bound, which closes epochs, still follows the monotonic clock alone, so a wall clock that jumps
-closes nothing. What waits for its time keeps the moment of its arrival and not a bound, so such a jump delays it only until the next reading.
+**Fix.** An arrival is dated only by readings that were asked for after it. That needs nothing of the leader's monotonic clock but that it does not run fast. While something waits, the leader asks
+every 5 ms, or eight times a round trip, without waiting for earlier answers.
 
-**Test.** `clocks::nor_after_a_pause_that_only_the_wall_clocks_count` steps all wall clocks at once, and failed before.
+**Tests.** `clocks::nor_after_a_pause_that_only_the_wall_clocks_count` and `nor_after_a_pause_that_none_of_the_leaders_clocks_count` both failed before.
 
-**Not taken.** Discarding the readings when the two clocks part: a thread that is descheduled between the two calls looks the same, and having no time drops every publisher's connection.
+**First attempt.** Carrying a reading's upper bound on by the greater of the monotonic and the wall clock passed the first test. But a virtual machine that is paused stops both, and for the 100 ms until
+the next reading its queued trades were early by the whole pause. Discarding readings when the two clocks part has the same hole.
 
-**What remains.** If every clock of the leader's machine stops, nothing on it can tell, until the next readings within 100 ms and a round trip. Only a reading asked for after each trade's arrival would close that,
-at one to two round trips a trade.
+**Cost.** A trade waits for a round trip between members and up to 5 ms before it is stamped, so those from an epoch's last moments go in the next. Acknowledgements are later by that on average:
+about 3 ms side by side, and 210 ms at a round trip of 200. Under load a leader sends each member 200 small questions a second, up from 10.

@@ -12,4 +12,4 @@ Only the last second's readings count, and a newer one that contradicts them dis
 
 **Not taken.** Forgetting the shortest round trip alone cures the first test. It leaves a leader that is slow by less than a round trip, which no reading can expose, backdating by that much.
 
-**Cost.** Stamps are later by up to half a round trip between members, and so are acknowledgements on average: about 0.1 ms side by side, and 100 ms at a round trip of 200.
+**Cost.** Stamps are later than the arrival by up to half a round trip between members. [The wait for them](trades-backdated-after-a-pause.md) costs more.

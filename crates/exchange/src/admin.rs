@@ -143,7 +143,7 @@ impl NodeStatus {
         let obstacle = shared.door.borrow().as_ref().err().filter(|_| leading).cloned();
         let signed_ns = shared.feed.start_ns(*shared.outlet.signed().borrow());
         let behind_s =
-            shared.clock.now().map_or(0, |now| now.reached_ns.saturating_sub(signed_ns) / 1_000_000_000);
+            shared.clock.now().map_or(0, |now_ns| now_ns.saturating_sub(signed_ns) / 1_000_000_000);
         let behind = (behind_s >= BEHIND_S).then(|| format!("the newest signed epoch is {behind_s} s old"));
         let fork = shared.ledger.lock().fork.clone().map(|(_, reason)| reason);
         let recorded = shared.ledger.lock().recorded;

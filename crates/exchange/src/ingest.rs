@@ -206,7 +206,7 @@ async fn take_rows(
     invalid: &Invalid,
 ) -> Result<Infallible, End> {
     let (mut unsigned, mut signed) = (Unsigned::default(), shared.outlet.signed());
-    let due = || shared.clock.now().and_then(|now| shared.feed.epoch_at(now.reached_ns)).unwrap_or_default();
+    let due = || shared.clock.now().and_then(|now_ns| shared.feed.epoch_at(now_ns)).unwrap_or_default();
     loop {
         let rows: Rows = incoming.receive().await?;
         let checked = if rows.trades.len() > MAX_BATCH_BYTES {

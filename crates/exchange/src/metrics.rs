@@ -51,7 +51,7 @@ pub(crate) fn serve(shared: &Arc<Shared>, address: &str) -> Result<Endpoint> {
             shared
                 .clock
                 .now()
-                .map_or(f64::NAN, |now| own_ns.wrapping_sub(now.reached_ns).cast_signed() as f64 / 1e9)
+                .map_or(f64::NAN, |now_ns| own_ns.wrapping_sub(now_ns).cast_signed() as f64 / 1e9)
         },
     );
 

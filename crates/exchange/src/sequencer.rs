@@ -15,7 +15,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::agreement::MAX_UNAGREED_EPOCHS;
-use crate::clock::Time;
 use crate::command::{Command, Outcome, Stamped};
 use crate::consensus::{MAX_LOG_BYTES, Term};
 use crate::ledger::OpenEpoch;
@@ -125,20 +124,6 @@ fn held_bytes(rows: &Rows) -> usize {
     size_of::<Rows>() + rows.trades.len()
 }
 
-/// The time, as it was known just after `read`.
-#[derive(Clone, Copy)]
-struct Moment {
-    read: Instant,
-    time: Time,
-}
-
-impl Moment {
-    /// The latest that true time can have been when something `arrived`.
-    fn latest_ns(self, arrived: Instant) -> u64 {
-        self.time.latest_ns.saturating_sub(self.read.duration_since(arrived).as_nanos() as u64)
-    }
-}
-
 impl Tenure<'_> {
     /// Ends with the reason why this node cannot go on.
     async fn run(shared: &Shared) -> Result<Infallible, String> {
@@ -159,21 +144,22 @@ impl Tenure<'_> {
         let (rows, mut rows_in) = mpsc::channel(QUEUE);
         let (nonce_roots, mut roots_in) = mpsc::channel(QUEUE);
         drop(shared.door.send_replace(Ok(Door { rows, nonce_roots })));
-        let mut waiting = Waiting::default();
+        let (mut waiting, mut readings) = (Waiting::default(), shared.clock.readings());
         let mut moved = Instant::now();
         loop {
             if tenure.in_flight.is_empty() {
                 moved = Instant::now();
             }
-            let now = Moment { read: Instant::now(), time: exchange_time(shared, tenure.open.epoch)? };
-            let now_ns = now.time.reached_ns;
+            readings.mark_unchanged();
+            let now_ns = exchange_time(shared, tenure.open.epoch)?;
             tenure.close_ended_epochs(now_ns).await;
             let end_ns = tenure.end_ns();
-            tenure.stamp(now, &mut waiting);
+            tenure.stamp(now_ns, &mut waiting);
             // Rows queue here only for their time. If they wait for room, so do the publishers.
             let takes_rows = waiting.rows.front().is_none_or(|(arrived, ..)| {
-                waiting.row_bytes < IN_FLIGHT_BYTES && now.latest_ns(*arrived) + TIME_GRID_NS > end_ns
+                waiting.row_bytes < IN_FLIGHT_BYTES && tenure.time_of(*arrived).is_none()
             });
+            let is_waiting = !waiting.rows.is_empty() || !waiting.nonce_roots.is_empty();
             let is_full = tenure.draft.bytes >= ENTRY_BYTES;
             if is_full || tenure.draft.due_ns.is_some_and(|due| due <= now_ns) {
                 tenure.propose_draft().await;
@@ -186,12 +172,14 @@ impl Tenure<'_> {
                     Outcome::Refused(reason) => return Err(reason),
                 },
                 Some(roots) = roots_in.recv(), if waiting.nonce_roots.len() < WAITING_ROOTS => {
-                    waiting.nonce_roots.extend(roots.into_iter().map(|root| (Instant::now(), root)));
+                    let arrived = shared.clock.arrival();
+                    waiting.nonce_roots.extend(roots.into_iter().map(|root| (arrived, root)));
                 }
                 Some((writer, rows)) = rows_in.recv(), if takes_rows => {
                     waiting.row_bytes += held_bytes(&rows);
-                    waiting.rows.push_back((Instant::now(), writer, rows));
+                    waiting.rows.push_back((shared.clock.arrival(), writer, rows));
                 }
+                _ = readings.changed(), if is_waiting => {}
                 // A full draft has been proposed, and more may fit.
                 () = std::future::ready(()), if is_full => {}
                 () = pause(wake_ns.saturating_sub(now_ns), wake_ns == end_ns) => {
@@ -230,18 +218,22 @@ impl Tenure<'_> {
         }
     }
 
-    /// Moves into the draft what the open epoch has room for. Nothing goes in an epoch that may have ended before it
-    /// arrived: a trade would be backdated, and a nonce root would make old results look fresh.
-    fn stamp(&mut self, now: Moment, waiting: &mut Waiting) {
-        let (now_ns, end_ns) = (now.time.reached_ns, self.end_ns());
-        let stamp_ns = |arrived| now.latest_ns(arrived).max(now_ns).next_multiple_of(TIME_GRID_NS);
+    /// The time in the open epoch of what `arrived`, unless that epoch may have ended before then: a trade would be
+    /// backdated, and a nonce root would make old results look fresh.
+    fn time_of(&self, arrived: Instant) -> Option<u64> {
+        let time_ns = self.shared.clock.latest_at(arrived)?.max(self.shared.feed.start_ns(self.open.epoch));
+        Some(time_ns.next_multiple_of(TIME_GRID_NS)).filter(|time_ns| *time_ns < self.end_ns())
+    }
+
+    /// Moves into the draft what belongs in the open epoch, as far as that has room.
+    fn stamp(&mut self, now_ns: u64, waiting: &mut Waiting) {
         if !self.has_room() {
             return;
         }
         while self.draft.bytes < ENTRY_BYTES
-            && let Some((arrived, writer, rows)) = waiting.rows.pop_front_if(|(arrived, _, rows)| {
-                stamp_ns(*arrived) < end_ns
-                    && self.shared.consensus.log_bytes() < MAX_LOG_BYTES
+            && let Some(time_ns) = waiting.rows.front().and_then(|(arrived, ..)| self.time_of(*arrived))
+            && let Some((_, writer, rows)) = waiting.rows.pop_front_if(|(.., rows)| {
+                self.shared.consensus.log_bytes() < MAX_LOG_BYTES
                     && self.symbols.has_room(rows)
                     && self.open.admit_rows(rows)
             })
@@ -249,11 +241,11 @@ impl Tenure<'_> {
             self.symbols.add(&rows);
             waiting.row_bytes -= held_bytes(&rows);
             self.draft.bytes += rows.trades.len();
-            self.draft.batches.push(Stamped { time_ns: stamp_ns(arrived), writer, rows });
+            self.draft.batches.push(Stamped { time_ns, writer, rows });
         }
         while let Some((_, root)) = waiting
             .nonce_roots
-            .pop_front_if(|(arrived, _)| stamp_ns(*arrived) < end_ns && self.open.admit_nonce_root())
+            .pop_front_if(|(arrived, _)| self.time_of(*arrived).is_some() && self.open.admit_nonce_root())
         {
             self.draft.nonce_roots.push(root);
         }
@@ -300,9 +292,9 @@ fn signing_keeps_up(shared: &Shared, open: Epoch) -> bool {
 }
 
 /// The time, or why `open` cannot be worked on.
-fn exchange_time(shared: &Shared, open: Epoch) -> Result<Time, String> {
-    let now = shared.clock.now().ok_or("no majority of the members is in touch with clocks that agree")?;
-    if now.reached_ns + AHEAD_NS < shared.feed.start_ns(open) {
+fn exchange_time(shared: &Shared, open: Epoch) -> Result<u64, String> {
+    let now_ns = shared.clock.now().ok_or("no majority of the members is in touch with clocks that agree")?;
+    if now_ns + AHEAD_NS < shared.feed.start_ns(open) {
         return Err(format!("epoch {open} is next, and by the members' clocks it has not begun"));
     }
     if !shared.agreement.is_current() {
@@ -315,7 +307,7 @@ fn exchange_time(shared: &Shared, open: Epoch) -> Result<Time, String> {
     let ledger = shared.ledger.lock();
     match (ledger.delegation, &ledger.fork) {
         (_, Some((_, reason))) => Err(reason.clone()),
-        (Some(key), _) if key.covers(open) => Ok(now),
+        (Some(key), _) if key.covers(open) => Ok(now_ns),
         _ => Err("the signing key's delegation has ended: run `tickproof keys rotate`".into()),
     }
 }

@@ -74,6 +74,21 @@ fn nor_after_a_pause_that_only_the_wall_clocks_count() {
     cluster.finish(9);
 }
 
+#[test]
+fn nor_after_a_pause_that_none_of_the_leaders_clocks_count() {
+    let cluster = Cluster::start(3);
+    let mut stream = cluster.stream("a");
+    for _ in 0..6 {
+        (0..3).for_each(|id| set_clock(&cluster, id, -200_000_000));
+        let began_ns = RealHost.wall_ns();
+        while stream.publish(1).time_ns < began_ns {}
+        // To the leader, such a pause is a leap of everybody else's time.
+        cluster.roles::<3>()[1..].iter().for_each(|id| set_clock(&cluster, *id, 0));
+        let sent_ns = RealHost.wall_ns();
+        assert!(stream.publish(1).time_ns >= sent_ns);
+    }
+}
+
 fn assert_exact_stamps(cluster: Cluster) {
     let mut stream = cluster.stream("a");
     for _ in 0..20 {
