@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::command::{Command, Outcome};
 use crate::ledger::MAX_LIVE_STREAMS;
-use crate::listings::Unsigned;
+use crate::listings::Pacer;
 use crate::peer::GREETING_TIME;
 use crate::shared::{Door, Shared};
 
@@ -76,7 +76,7 @@ async fn converse(shared: &Shared, publisher: u64, link: &mut Link) -> Result<In
         let acknowledger =
             Acknowledger { shared, door: &door, publisher, writer: open.writer, invalid: &invalid };
         tokio::select! {
-            end = take_rows(shared, &mut link.incoming, &door, open.writer, &invalid) => end,
+            end = take_rows(Pacer::new(shared, publisher), &mut link.incoming, &door, open.writer, &invalid) => end,
             end = acknowledger.run(&mut link.outgoing, open.first_unseen_row.min(next_row), members) => end,
         }
     };
@@ -199,14 +199,12 @@ async fn open_stream(
 type Invalid = Mutex<Option<(u64, String)>>;
 
 async fn take_rows(
-    shared: &Shared,
+    mut pacer: Pacer<'_>,
     incoming: &mut Incoming,
     door: &Door,
     writer: u64,
     invalid: &Invalid,
 ) -> Result<Infallible, End> {
-    let (mut unsigned, mut signed) = (Unsigned::default(), shared.outlet.signed());
-    let due = || shared.clock.now().and_then(|now_ns| shared.feed.epoch_at(now_ns)).unwrap_or_default();
     loop {
         let rows: Rows = incoming.receive().await?;
         let checked = if rows.trades.len() > MAX_BATCH_BYTES {
@@ -216,7 +214,7 @@ async fn take_rows(
         };
         match checked {
             Ok(()) => {
-                shared.listings.admit(&rows, &mut unsigned, &mut signed, due).await;
+                pacer.admit(&rows).await;
                 door.rows.send((writer, rows)).await.map_err(|_| End::Dropped)?;
             }
             // The stream's later batches are ignored, as they follow a gap.

@@ -17,7 +17,7 @@ use tickproof_publisher::{Ack, Acks, Publisher, PublisherFile, Start};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
-use crate::machine::{Disk, Machine, Network};
+use crate::machine::{Disk, Machine, Network, names};
 use crate::platter::Names;
 use crate::witness::{Witness, batch};
 
@@ -260,6 +260,19 @@ impl Cluster {
             })
             .map(|((_, from), (_, to))| (from.address.clone(), to.address.clone()));
         self.network.lock().cut_only(cuts.collect());
+    }
+
+    /// Gets trades into the log of a leader that is cut off, as if the cuts had come just after it had dated them.
+    pub fn send_to_the_cut_off(&self, leader: NodeId, stream: &mut Stream, count: u64) {
+        let row = format!("{}/{}", stream.name, stream.publisher.next_row());
+        let (log, began) = (self.data_dir(leader).join("raft/log-0000000000"), Instant::now());
+        self.network.lock().spare_clocks(true);
+        stream.send(count);
+        // After a stall of the machine it may no longer lead.
+        while !names(&fs::read(&log).unwrap(), &row) && began.elapsed() < QUIET {
+            thread::sleep(Duration::from_millis(1));
+        }
+        self.network.lock().spare_clocks(false);
     }
 
     pub fn heal(&self) {

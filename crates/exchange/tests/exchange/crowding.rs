@@ -9,43 +9,49 @@ use tickproof_exchange::{NodeAddresses, Topology};
 use tickproof_publisher::link::connect_tcp;
 use tickproof_publisher::protocol::Reply;
 use tickproof_publisher::tls::{Caller, Identity};
-use tickproof_publisher::{Publisher, Start, TradeBatch};
+use tickproof_publisher::{Acks, Publisher, PublisherFile, Start, TradeBatch};
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, EPOCH_MS, eventually, fresh_addresses};
 
 #[test]
-fn a_mass_of_new_or_idle_symbols_waits_for_signing_and_another_publishers_new_symbol_does_not() {
+fn a_mass_of_new_or_idle_symbols_waits_for_signing_and_holds_up_no_other_publisher() {
     let cluster = Cluster::start(1);
-    assert_paced(&cluster, "first");
-    cluster.wait_for_compaction();
-    assert_paced(&cluster, "second");
+    let path = cluster.dir.path().join("other.toml");
+    cluster.runtime.block_on(cluster.operator().add_publisher("other", &path)).unwrap();
+    let other = PublisherFile::load(&path).unwrap();
+    for name in ["new", "idle"] {
+        let open =
+            |file: &PublisherFile| cluster.runtime.block_on(Publisher::open(file, name, Start::New)).unwrap();
+        let ((mut lister, mut listed), (mut beside, mut traded)) =
+            (open(&cluster.publisher_file()), open(&other));
+        let held = cluster.signing[&0].write();
+        send_symbols(&cluster, &mut lister, "L", 8, 5000);
+        send_symbols(&cluster, &mut beside, "B", 10, 200);
+        drop(held);
+        let epochs = |acks: &mut Acks, batches| {
+            Vec::from_iter(
+                (0..batches).map(|_| cluster.runtime.block_on(acks.next()).unwrap().unwrap().epoch),
+            )
+        };
+        let (listed, traded) = (epochs(&mut listed, 8), epochs(&mut traded, 10));
+        // A batch may slip into the epoch after the one that it was due in.
+        assert!(listed.windows(3).all(|three| three[0] < three[2]), "{name}: {listed:?}");
+        assert!(traded[9] < listed[7], "{name}: {traded:?} beside {listed:?}");
+        cluster.wait_for_compaction();
+    }
 }
 
-/// Publishes one trade in each of the same 20,000 symbols, beside another stream.
-fn assert_paced(cluster: &Cluster, name: &str) {
-    const BATCHES: u64 = 20;
-    let (file, mut other) = (cluster.publisher_file(), cluster.stream(&format!("beside-{name}")));
-    let (mut lister, mut acks) = cluster.runtime.block_on(Publisher::open(&file, name, Start::New)).unwrap();
-    let held = cluster.signing[&0].write();
-    for batch in 0..BATCHES {
+/// Sends batches in which each trade has a symbol of its own.
+fn send_symbols(cluster: &Cluster, publisher: &mut Publisher, prefix: &str, batches: u64, symbols: u64) {
+    for batch in 0..batches {
         let mut rows = TradeBatch::default();
-        for number in 0..1000 {
-            let symbol = &format!("{batch}-{number}");
+        for number in 0..symbols {
+            let symbol = &format!("{prefix}{batch}-{number}");
             rows.push(&Submission { symbol, price: Price(1), qty: Qty(1), side: Side::Buy, reference: "" });
         }
-        cluster.runtime.block_on(lister.send(rows)).unwrap();
+        cluster.runtime.block_on(publisher.send(rows)).unwrap();
     }
-    other.send(1);
-    drop(held);
-    let mut by_epoch = BTreeMap::<u64, u64>::new();
-    for _ in 0..BATCHES {
-        let ack = cluster.runtime.block_on(acks.next()).unwrap().unwrap();
-        *by_epoch.entry(ack.epoch).or_default() += ack.count;
-    }
-    // A group may slip into the epoch after the one that it was due in.
-    assert!(by_epoch.values().all(|count| *count <= 8192), "{name}: {by_epoch:?}");
-    assert!(other.ack().epoch < *by_epoch.last_key_value().unwrap().0);
 }
 
 #[test]

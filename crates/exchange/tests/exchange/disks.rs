@@ -126,7 +126,7 @@ fn an_entry_in_flight_survives_the_loss_of_its_first_copy() {
     cluster.cut(&[leader], &[late, d, e]);
     cluster.isolate(&[d]);
     cluster.isolate(&[e]);
-    stream.send(5);
+    cluster.send_to_the_cut_off(leader, &mut stream, 5);
     std::thread::sleep(std::time::Duration::from_millis(50));
     cluster.kill(&[first]);
     cluster.wipe(first);

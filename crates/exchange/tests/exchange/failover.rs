@@ -19,7 +19,7 @@ fn the_leader_dies_before_commit() {
     cluster.isolate(&[leader]);
     cluster.isolate(&[b]);
     cluster.isolate(&[c]);
-    stream.send(5);
+    cluster.send_to_the_cut_off(leader, &mut stream, 5);
     stream.assert_unacknowledged();
     cluster.kill(&[leader]);
     cluster.heal();

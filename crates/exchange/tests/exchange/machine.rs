@@ -26,6 +26,9 @@ use crate::platter::{Names, Platter};
 /// What a sync takes. The [`Platter`] says what is durable, so a real one would add only other programs' delays.
 const SYNC_TIME: Duration = Duration::from_millis(1);
 
+/// The only empty message that a member sends, in its TLS record.
+const CLOCK_QUESTION_BYTES: usize = 26;
+
 /// An ending in a hyphen stands for packs of any number.
 pub fn has_ending(path: &Path, ending: &str) -> bool {
     path.to_str()
@@ -44,6 +47,7 @@ pub fn names(bytes: &[u8], address: &str) -> bool {
 #[derive(Default)]
 pub struct Network {
     cuts: BTreeSet<(String, String)>,
+    spares_clocks: bool,
     blocked: Vec<Waker>,
     /// The bytes a second that a member's link carries of what is sent to it, or by it, and when it is next free.
     narrow: BTreeMap<String, (u32, Instant)>,
@@ -53,6 +57,12 @@ impl Network {
     /// Holds up what `from` sends to `to`. As with TCP, it arrives after the healing.
     pub fn cut(&mut self, from: &str, to: &str) {
         self.cuts.insert((from.into(), to.into()));
+    }
+
+    /// While this is on, readings of clocks pass the cuts.
+    pub fn spare_clocks(&mut self, spares: bool) {
+        self.spares_clocks = spares;
+        self.blocked.drain(..).for_each(Waker::wake);
     }
 
     pub fn narrow(&mut self, address: &str, bytes_per_s: u32) {
@@ -80,8 +90,8 @@ impl Network {
         self.blocked.drain(..).for_each(Waker::wake);
     }
 
-    fn poll_open(&mut self, from: &str, to: &str, context: &Context<'_>) -> Poll<()> {
-        if !self.cuts.contains(&(from.into(), to.into())) {
+    fn poll_open(&mut self, from: &str, to: &str, reads_clock: bool, context: &Context<'_>) -> Poll<()> {
+        if reads_clock && self.spares_clocks || !self.cuts.contains(&(from.into(), to.into())) {
             return Poll::Ready(());
         }
         self.blocked.push(context.waker().clone());
@@ -241,7 +251,8 @@ impl Host for Machine {
         Box::pin(async move {
             let (near, far, network) = (self.address.clone(), address.into(), self.network.clone());
             let socket = delay_answers(connect_tcp(address).await?, self.answer_delay.clone());
-            Ok(Box::new(Cable { socket, near, far, network, sending: None }) as Box<dyn Socket>)
+            Ok(Box::new(Cable { socket, near, far, network, sending: None, reads_clock: false })
+                as Box<dyn Socket>)
         })
     }
 }
@@ -321,6 +332,7 @@ struct Cable {
     network: Arc<Mutex<Network>>,
     /// Until the last write has passed a narrow link.
     sending: Option<Pin<Box<Sleep>>>,
+    reads_clock: bool,
 }
 
 impl AsyncRead for Cable {
@@ -329,14 +341,15 @@ impl AsyncRead for Cable {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        ready!(self.network.lock().poll_open(&self.far, &self.near, cx));
+        ready!(self.network.lock().poll_open(&self.far, &self.near, self.reads_clock, cx));
         Pin::new(&mut self.socket).poll_read(cx, buffer)
     }
 }
 
 impl AsyncWrite for Cable {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        ready!(self.network.lock().poll_open(&self.near, &self.far, cx));
+        self.reads_clock = bytes.len() == CLOCK_QUESTION_BYTES;
+        ready!(self.network.lock().poll_open(&self.near, &self.far, self.reads_clock, cx));
         ready!(self.sending.as_mut().map_or(Poll::Ready(()), |sending| sending.as_mut().poll(cx)));
         // In packets, so that connections share a narrow link as TCP's do.
         let is_narrow = !self.network.lock().narrow.is_empty();

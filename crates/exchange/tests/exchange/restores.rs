@@ -192,7 +192,7 @@ fn a_node_that_is_the_last_to_take_history_back_is_not_taken_for_faulty() {
         }
     }));
     cluster.join_only(&[]);
-    stream.send(5);
+    cluster.send_to_the_cut_off(leader, &mut stream, 5);
     stream.assert_unacknowledged();
     drop(stream);
     // After a stall the trades lie in a later epoch. Unless the relay has that one, a restore may rightly keep them.
