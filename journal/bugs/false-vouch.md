@@ -2,8 +2,13 @@
 
 **Found by** an independent model tester of the whole system, from a known issue: the only member with a commit was left stopped, and the others were vouched for.
 
-**Fixed in part.** A vouched node is in doubt (restore-while-relays-silent.md), so all that any relay holds is taken back, also beside a running survivor. The member that was left out can rejoin (newer-backup-breaks-member.md).
+**Fixed in part.** A vouched node is in doubt (restore-while-relays-silent.md), so it hears the relays, also beside a running survivor. With an empty or damaged disk it waits for all of them, and otherwise for 3 s. The member that was left out can rejoin (newer-backup-breaks-member.md).
 
 **Still open, and beyond a fix** where no relay has the trade (`known-issues/false_vouch.py`). To the nodes, a silent member with more is the same as a silent member without. Waiting for it is the default, and `--vouch` exists only to end that wait.
 
-**Test.** `doubts::nor_with_one_that_was_falsely_vouched_for`. **Cost.** A needed `--vouch` waits for every listed relay.
+**Tests.** `doubts::nor_with_one_that_was_falsely_vouched_for` and `a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays`.
+
+**Wrong guess.** At first every vouch waited for all relays. An independent model tester showed that one dead relay then halts the commonest true vouch, for a crash while another member is down (dead-relay-stops-feed-after-vouch).
+A disk that seems whole is no more suspect than at any restart. The test is `doubts::no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it`.
+
+**Cost.** Up to 6 s more at a needed `--vouch`.

@@ -17,4 +17,4 @@ Letting each member hear the relays itself needs no new entry, so members of two
 
 **The script** published before it woke the relays, which a right exchange now waits for. It was rerun with the relays woken by a timer, as was that of rotate-after-restore-reuses-serial.
 
-**Cost.** After a restore or a needed `--vouch`, the feed stands for at least 3 s more, and for as long as any listed relay is down and not removed.
+**Cost.** After a restore or a `--vouch` for an empty disk, the feed stands for at least 3 s more, and for as long as any listed relay is down and not removed.

@@ -3,7 +3,11 @@
 //! Either a majority that is not in doubt runs beside it, whose logs hold all that was committed. Or every relay has
 //! answered, the log has the newest head of each, and this node has every file that any of them will give. The files
 //! cannot wait: relays count their retention in epochs, so signing an outage's epochs makes them delete what they hold.
+//!
+//! A disk that seems whole and is vouched for has the operator's word as its evidence. It gives the relays one round, as
+//! any start from cold does.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,7 +23,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::consensus::Mark;
-use crate::hearing::{Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking};
+use crate::hearing::{Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking, rank};
 use crate::shared::Shared;
 
 /// The pause between two looks at what is still to be done.
@@ -68,6 +72,14 @@ async fn hold_what_relays_hold(shared: &Shared) -> Result<u64> {
     // This node's list may be old, and only a relay that it does not name may have the newer.
     let lists_by = Instant::now() + HEARING_TIME;
     let mut heard = BTreeSet::from_iter(hear_relays(shared, true).await.into_keys());
+    while !shared.agreement.doubt.knows_of_loss() {
+        match lacking_head(shared, &known_relays(shared)).await {
+            Some(reason) => wait_because(shared, reason),
+            // It stays in doubt if history has been taken back meanwhile.
+            None => return Ok(0),
+        }
+        sleep(POLL).await;
+    }
     sleep_until(lists_by).await;
     loop {
         let (relays, taken_back_at) = (known_relays(shared), shared.agreement.doubt.taken_back_at());
@@ -105,7 +117,7 @@ fn of_silence(shared: &Shared, silent: &[String]) -> String {
     let (relays, them) = if silent.len() == 1 { ("relay", "it") } else { ("relays", "them") };
     format!(
         "no answer from {relays} {}, which may hold trades that this node's log lacks, as after a restore. Start \
-         {them}, or {}",
+         {them}, with an empty folder if need be, or {}",
         silent.join(", "),
         how_to_give_up(shared, &silent[0])
     )
@@ -124,7 +136,12 @@ async fn lacking_head(shared: &Shared, relays: &BTreeSet<String>) -> Option<Stri
     let shown = shared.shown.lock().clone();
     for (relay, head) in shown.iter().filter(|(relay, _)| relays.contains(*relay)) {
         if compare(shared, head).await != Finding::Nothing {
-            return Some(of_lacking(relay, head));
+            // The leader may never have been shown it.
+            return Some(format!(
+                "{}. If that is refused, {}",
+                of_lacking(relay, head),
+                how_to_give_up(shared, relay)
+            ));
         }
     }
     None
@@ -174,12 +191,15 @@ async fn take_from_within_gaps(
 ) -> Option<String> {
     let last_page =
         |end: Epoch| Some(FileId { kind: Kind::Page, page: (end.0 / PAGE_EPOCHS).checked_sub(1)? });
-    // An earlier key may have leaked, or have signed a history that was given up.
-    let (shown, serial) = (shared.shown.lock().clone(), view.latest()?.delegation.serial);
+    // A key from before the restored log's own may have leaked, or have signed a history that was given up.
+    let serial = shared.ledger.lock().key.as_ref()?.signer(&shared.vault_key).ok()?.delegation().serial;
     let is_within = |head: &Head| {
-        head.serial == serial && last_page(head.epoch.next()).is_some_and(|id| lacked.contains(&id))
+        head.serial >= serial && last_page(head.epoch.next()).is_some_and(|id| lacked.contains(&id))
     };
-    for (relay, _) in shown.into_iter().filter(|(relay, head)| relays.contains(relay) && is_within(head)) {
+    let mut within = Vec::from_iter(shared.shown.lock().clone());
+    within.retain(|(relay, head)| relays.contains(relay) && is_within(head));
+    within.sort_by_key(|(_, head)| Reverse(rank(head)));
+    for (relay, _) in within {
         let take = async {
             let packed = Visit::start(&shared.feed, &relay).await?.packed_checkpoint().await?;
             let (own, mut keyring) = (view.clone(), Keyring::new(shared.feed, serial));

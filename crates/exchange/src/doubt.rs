@@ -32,6 +32,8 @@ pub(crate) struct Doubt {
 struct State {
     /// Whether this node's disk has the [`Mark`](crate::consensus::Mark).
     is_marked: bool,
+    /// Whether it was vouched for, and has yet to ask the relays.
+    is_vouched: bool,
     /// The index in the log at which history was taken back, or 0 once the exchange has signed since.
     taken_back_at: u64,
     /// The last such index after which this node was cleared.
@@ -43,6 +45,10 @@ struct State {
 
 impl State {
     fn is_in_doubt(&self) -> bool {
+        self.is_vouched || self.knows_of_loss()
+    }
+
+    fn knows_of_loss(&self) -> bool {
         self.is_marked || self.cleared_at < self.taken_back_at
     }
 }
@@ -68,6 +74,15 @@ impl Doubt {
         self.state.lock().reason.replace(reason.into()).is_none_or(|earlier| earlier != reason)
     }
 
+    /// Whether it has more cause for doubt than a `--vouch` for a disk that seems whole.
+    pub(crate) fn knows_of_loss(&self) -> bool {
+        self.state.lock().knows_of_loss()
+    }
+
+    pub(crate) fn note_vouch(&self) {
+        self.state.lock().is_vouched = true;
+    }
+
     pub(crate) fn note_mark(&self) {
         self.state.lock().is_marked = true;
     }
@@ -85,7 +100,8 @@ impl Doubt {
     /// Ends this node's doubt, unless history has been taken back after index `taken_back_at`.
     pub(crate) fn clear(&self, taken_back_at: u64) {
         let state = &mut *self.state.lock();
-        (state.is_marked, state.cleared_at, state.reason) = (false, taken_back_at, None);
+        (state.is_marked, state.is_vouched) = (false, false);
+        (state.cleared_at, state.reason) = (taken_back_at, None);
     }
 
     pub(crate) fn note_report(&self, member: NodeId, since: Option<u64>) {

@@ -83,9 +83,8 @@ impl Node {
         let halt = Halt::default();
         let consensus = Consensus::open(id, folder.clone(), dialer.clone(), halt.clone())?;
         let (mark, agreement) = (Mark(folder), Agreement::new(id, consensus.members()));
-        if options.vouch || consensus.has_lost_something() {
-            mark.set()?;
-        }
+        options.vouch.then(|| agreement.doubt.note_vouch());
+        consensus.has_lost_something().then(|| mark.set()).transpose()?;
         mark.is_set()?.then(|| agreement.doubt.note_mark());
         let (outlet, roots) = Outlet::start(&file, caps.feed)?;
         let shared = Arc::new(Shared {

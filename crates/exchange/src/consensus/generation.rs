@@ -63,15 +63,20 @@ impl Consensus {
             }
         }
         let own = self.standing();
-        if survey.newest().is_some_and(|newest| may_conflict(&own, newest)) {
+        if let Some(newest) = survey.newest().filter(|newest| may_conflict(&own, newest)) {
             tracing::warn!(
                 "the other members have gone on from a restore or a --vouch without this node, so it keeps its log in \
                  raft/damaged and copies theirs"
             );
-            let snapshots = self.snapshots.clone();
-            doubt.note_mark();
-            spawn_blocking(move || Mark(snapshots.folder()).set().and_then(|()| snapshots.set_aside()))
-                .await??;
+            // It has promised nothing in that generation. So once that has signed a page, it has lost nothing that counts.
+            let (snapshots, has_signed) =
+                (self.snapshots.clone(), generation(newest.snapshot.0) == generation(newest.last));
+            if !has_signed {
+                let mark = Mark(snapshots.folder());
+                spawn_blocking(move || mark.set()).await??;
+                doubt.note_mark();
+            }
+            spawn_blocking(move || snapshots.set_aside()).await??;
             self.log.set_aside().await?;
         }
         Ok(floor)

@@ -15,7 +15,7 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 use tokio::io::AsyncReadExt;
 
-use crate::cluster::{Cluster, eventually, fresh_addresses};
+use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
 use crate::relay::stuck_relay;
 
 pub const ALL: [NodeId; 3] = [0, 1, 2];
@@ -481,6 +481,7 @@ fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
         Some(report.newest?.1.head.epoch.0 / PAGE_EPOCHS).filter(|end| *end > page + 2)
     });
     drop(early);
+    cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
     cluster.wait_for_compaction();
     let later = [FileId { kind: Kind::Page, page: end + 2 }];
     let has_let_go = || async { Visit::start(&feed, &inner).await?.lacks_all(&later).await };
@@ -491,12 +492,9 @@ fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
     drop(stream);
     scene.lose(&ALL);
 
-    // It has no upstream, or it would jump ahead.
-    let config = Config::new(scene.cluster.feed_file(), scene.cluster.dir.path().join(&stopped));
-    let early =
-        Follower::start(Config { upstreams: vec![fresh_addresses().feed], ..config }, |_| {}).unwrap();
-    early.listen(TcpListener::bind(&stopped).unwrap()).unwrap();
+    let _early = follow(&scene.cluster, &stopped, &stopped, Retention::FOR_EVER);
     scene.restore(&ALL);
+    scene.cluster.runtime.block_on(scene.cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
     scene.cluster.wait_until_all_serve();
     let has_them =
         |id: &NodeId| scene.cluster.history(*id).contains_key(&FileId { kind: Kind::Trades, page });
@@ -542,5 +540,38 @@ fn a_member_stays_in_doubt_while_it_has_the_floor_and_not_the_log() {
     scene.lose(&[holder]);
     muzzles.iter().for_each(|machine| *machine.muzzle.lock() = None);
     scene.restore(&[holder]);
+    scene.cluster.finish(10);
+}
+
+/// One member is down, another crashes with its disk intact, and the first returns as the third is erased.
+#[test]
+fn no_relay_halts_a_true_vouch_or_the_swap_of_one_disk_after_it() {
+    let Scene { mut cluster, relay, .. } = Scene::start(&[]);
+    let [erased, crashed, down] = cluster.roles();
+    relay.is_silent.store(true, Ordering::SeqCst);
+    cluster.kill(&[down]);
+    cluster.kill(&[crashed]);
+    cluster.launch(crashed, true);
+    cluster.wait_until_all_serve();
+    (0..2).for_each(|_| cluster.wait_for_compaction());
+    cluster.kill(&[erased]);
+    cluster.wipe(erased);
+    [down, erased].into_iter().for_each(|id| cluster.restart(id));
+    cluster.finish(5);
+}
+
+#[test]
+fn a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays() {
+    let mut scene = Scene::start(&[]);
+    let ([_, old, behind], copy) = (scene.cluster.roles(), scene.cluster.dir.path().join("copy"));
+    scene.cluster.kill(&[old]);
+    copy_folder(&scene.cluster.data_dir(old), &copy);
+    scene.cluster.restart(old);
+    scene.cluster.wait_until_all_serve();
+    scene.cluster.isolate(&[behind]);
+    scene.cluster.stream("after").publish(5);
+    scene.lose(&Vec::from_iter(ALL.into_iter().filter(|id| *id != behind)));
+    copy_folder(&copy, &scene.cluster.data_dir(old));
+    scene.cluster.launch(old, true);
     scene.cluster.finish(10);
 }

@@ -1,8 +1,8 @@
 //! Recovering after any members have lost their disks (`doubt.rs`, `clearance.rs`), with relays that answer when they like.
 //!
 //! A log is the number of epochs that it holds, and Raft is taken as right: whoever leads has the longest log of a
-//! majority. A member may lose its disk at any moment, and comes back empty or with any older backup. It may be vouched
-//! for while others are stopped, who later join empty. Each relay may lag or stay silent for any time, and tells the
+//! majority. A member may lose its disk at any moment, and comes back empty or with any older backup. An empty one may be
+//! vouched for while others are stopped, who later join empty. Each relay may lag or stay silent for any time, and tells the
 //! truth. Signing makes relays delete the files that they hold. A majority's word that it is not in doubt is one step.
 
 use rustc_hash::FxHashSet;
@@ -90,7 +90,7 @@ fn work<const N: usize>(rule: Rule, state: State<N>, i: usize, next: &mut Vec<St
             State { losses, lost_since_taking: state.lost_since_taking.map(|lost| lost + 1), ..state };
         next.extend((0..=node.files).map(|backup| state.with(i, lost(backup, true))));
         next.push(state.with(i, lost(0, rule != Rule::EmptyDisksAreSound)));
-        // Its disk may be an old copy, and all but a majority are stopped.
+        // All but a majority are stopped.
         let vouched = Node { is_recovering: false, ..lost(0, rule != Rule::VouchedAreSound) };
         let mut alone = state.with(i, vouched);
         (1..=N / 2).for_each(|step| alone.nodes[(i + step) % N] = lost(0, true));
