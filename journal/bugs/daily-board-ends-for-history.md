@@ -6,4 +6,6 @@
   A relay that has not heard of another's renewal is out of place, and no liar. One that names an earlier start to a subscriber who never renewed still is.
 - **Test.** `core/tests/proofs/retention.rs` serves boards and random queries as late as their windows are kept.
 - **Not taken.** The subscriber could begin anew upon a refusal. That costs a refusal and a round trip for each result, and recordings would have to say where it did.
-- **Cost.** A subscriber of the last release rejects such an update, where it used to be refused. So subscribers upgrade first.
+- **What failed.** An independent model tester found that a subscriber of the last release rejected the renewal for ever, even where a relay only had yet to fetch the window before.
+  A cursor with tables now says that it takes renewals, in a number that older relays ignore. Other cursors are served as they were.
+- **Cost.** A first window's cursor has no room for that. So a relay that served such a subscriber its first window on a stream presumes it, and can be rejected once before the query ends as it used to.

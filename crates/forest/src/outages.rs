@@ -8,9 +8,7 @@ use std::time::{Duration, Instant};
 
 use crate::{PAGE_EPOCHS, View};
 
-/// The most trades in a jump over an outage, which ends a little after it: ten seconds of the busiest feed.
-const MAX_JUMPED_TRADES: u64 = 4_000_000;
-/// The longest such jump, which is a long weekend. Its pages are fetched, and take some hundred megabytes a day.
+/// The longest jump over an outage, which is a long weekend. Its pages are fetched, and take some hundred megabytes a day.
 const MAX_JUMP: Duration = Duration::from_secs(4 * 24 * 3600);
 
 /// Where a forest stood when it last came to a page's end.
@@ -18,25 +16,24 @@ const MAX_JUMP: Duration = Duration::from_secs(4 * 24 * 3600);
 pub(crate) struct Outages {
     at: Instant,
     pages: u64,
-    trades: u64,
+    /// How many of them have trades.
+    traded: u64,
 }
 
 impl Outages {
     pub fn since(view: &View) -> Self {
-        let market = view.state.directory.find(0).map(|(_, leaf)| leaf.totals.sums.count);
-        Self { at: Instant::now(), pages: view.pages(), trades: market.unwrap_or(0) }
+        let traded = view.state.past(view.state.directory.places.of(0)).peaks.pages();
+        Self { at: Instant::now(), pages: view.pages(), traded }
     }
 
-    /// Moves on to a view at a page's end, and returns the pages since the last if they look like an outage.
+    /// Moves on to a view at a page's end, and returns as many of the pages since the last as look like an outage: those
+    /// with no trade, if they came early or were jumped over.
     pub fn pass(&mut self, view: &View, has_jumped: bool) -> Option<Range<u64>> {
         let before = std::mem::replace(self, Self::since(view));
-        let (pages, trades) =
-            (self.pages.checked_sub(before.pages)?, self.trades.checked_sub(before.trades)?);
+        let pages = self.pages.checked_sub(before.pages)?;
+        let empty = pages.checked_sub(self.traded.checked_sub(before.traded)?)?;
         let signed = Duration::from_nanos((pages * PAGE_EPOCHS).saturating_mul(view.feed().epoch_ns));
-        let is_outage = match has_jumped {
-            true => trades <= MAX_JUMPED_TRADES && signed <= MAX_JUMP,
-            false => trades == 0 && self.at - before.at < signed / 2,
-        };
-        (is_outage && before.trades > 0).then_some(before.pages..self.pages)
+        let is_outage = if has_jumped { signed <= MAX_JUMP } else { self.at - before.at < signed / 2 };
+        (is_outage && empty > 0 && before.traded > 0).then_some(before.pages..before.pages + empty)
     }
 }

@@ -128,6 +128,20 @@ fn an_outage_expires_nothing_whether_it_is_replayed_or_jumped() {
     }
 }
 
+#[test]
+fn a_jump_over_pages_with_trades_is_no_outage() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
+    let (mut relay, keyring) =
+        (Forest::create(&dirs[1], feed(), SHORT).unwrap(), &mut Keyring::new(feed(), 0));
+    relay.spare_outages();
+    for pages in [2, 10] {
+        grow(&mut exchange, pages, 1);
+        relay.jump(&exchange.view().checkpoint().unwrap(), keyring).unwrap();
+    }
+    assert_eq!((relay.archive().oldest(Kind::Trades), relay.archive().spares_outage()), (9, false));
+}
+
 /// The bytes that this thread has had read from a disk.
 fn bytes_read() -> Option<u64> {
     let counts = fs::read_to_string("/proc/thread-self/io").ok()?;

@@ -18,8 +18,6 @@ impl EpochBytes {
     pub fn of(view: &View) -> Self {
         let [trades, pages] = [Kind::Trades, Kind::Page].map(|kind| {
             let (files, bytes) = view.archive().usage(kind);
-            // An outage's files come on top of the retention, so the others bear their size.
-            let files = files.saturating_sub(view.archive().uncounted_files(kind));
             bytes as f64 / (files.max(1) * PAGE_EPOCHS) as f64
         });
         Self { trades, pages }
@@ -49,6 +47,13 @@ impl DiskLimit {
 
     /// Shortens both horizons in proportion. They lengthen only as time passes, so nothing is fetched twice.
     pub fn enforce(&mut self, view: &View) {
+        // An outage's files come on top of the retention, and say nothing of what others take. They go first.
+        if view.archive().spares_outage() {
+            if view.archive().bytes_on_disk() > self.bytes {
+                view.archive().forget_outages();
+            }
+            return;
+        }
         let (end, before) = (view.end().0, self.kept);
         let passed = end.saturating_sub(std::mem::replace(&mut self.looked_at, end));
         let share = AIM * self.bytes as f64 / EpochBytes::of(view).history(end, self.wanted);

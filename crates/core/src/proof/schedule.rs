@@ -18,8 +18,14 @@ pub struct Cursor {
     pub known: Epoch,
     /// Whether it holds its lanes, or its tables, as they were then. An update need only say how they changed.
     pub held: bool,
-    /// How many siblings it holds of the paths from those lanes. An update may refer to them.
+    /// How many siblings it holds of the paths from those lanes. An update may refer to them. With tables it is
+    /// [`Self::RENEWABLE`] or 0.
     pub siblings: u32,
+}
+
+impl Cursor {
+    /// Says that a subscriber who holds tables takes a window that is proven anew. One that does not rejects it.
+    pub const RENEWABLE: u32 = 1;
 }
 
 impl Encoded for Cursor {

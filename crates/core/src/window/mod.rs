@@ -76,9 +76,11 @@ impl Subscription {
 
     /// What a relay needs to carry on from here.
     pub fn cursor(&self) -> Cursor {
-        let held = self.held.is_some() || matches!(self.window, Window::Table(_));
+        if matches!(self.window, Window::Table(_)) {
+            return Cursor { siblings: Cursor::RENEWABLE, ..self.schedule.cursor(self.known, true) };
+        }
         let siblings = self.held.as_ref().map_or(0, |held| held.siblings.len() as u32);
-        Cursor { siblings, ..self.schedule.cursor(self.known, held) }
+        Cursor { siblings, ..self.schedule.cursor(self.known, self.held.is_some()) }
     }
 
     /// The epoch of the next result.

@@ -2,8 +2,8 @@
 
 use rand::prelude::*;
 use tickproof_core::evidence::{Method, Update};
-use tickproof_core::{Epoch, Rejection, Trade};
-use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
+use tickproof_core::{Cursor, Epoch, Rejection, Trade};
+use tickproof_forest::{Forest, PAGE_EPOCHS, Prover, Retention, Stream, Unproven};
 
 use crate::history::{EPOCHS, history, trades};
 use crate::properties::Seed;
@@ -81,6 +81,26 @@ fn a_new_relay_fetches_the_pages_that_its_oldest_tables_are_rebuilt_from() {
     let mut clients = [world.subscribe(query, world.last())];
     take_bundles(&view, &mut clients, usize::MAX);
     clients[0].assert_exact();
+}
+
+#[test]
+fn a_window_is_proven_anew_only_for_a_cursor_that_takes_that() {
+    let world = World::new(&history(), EPOCHS);
+    let (dir, newest) = (tempfile::tempdir().unwrap(), world.views.last().unwrap());
+    let mut relay =
+        Forest::restore(dir.path(), RETENTION, &world.views[127].checkpoint().unwrap(), &mut world.keyring())
+            .unwrap();
+    (128..EPOCHS).for_each(|epoch| {
+        _ = relay.follow(newest.epoch(Epoch(epoch)).unwrap(), &mut world.keyring()).unwrap()
+    });
+    let query = "SELECT symbol, close FROM trades GROUP BY symbol WINDOW 1s EVERY 13s";
+    let mut client = world.subscribe(query, 69);
+    let cursor = client.catch_up(69).subscription.cursor();
+    let [renewable, old] = [cursor, Cursor { siblings: 0, ..cursor }].map(|cursor| {
+        let mut stream = Stream::new(client.stream.plan().clone(), cursor).unwrap();
+        Prover::default().advance(&relay.view(), &mut stream, 0, &mut Vec::new())
+    });
+    assert!(renewable == Ok(true) && matches!(old, Err(Unproven::History(_))), "{renewable:?}, {old:?}");
 }
 
 #[test]

@@ -3,12 +3,10 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use tempfile::TempDir;
-use tickproof_core::Epoch;
 use tickproof_feed::{Limits, Prospect};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 
-use crate::rig::{Exchange, Market, Relay, eventually, listener};
+use crate::rig::{Exchange, Market, Relay, eventually};
 
 const SHORT: Retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, pages_epochs: 7 * PAGE_EPOCHS };
 const OLD_FILES: [FileId; 2] = [FileId { kind: Kind::Trades, page: 4 }, FileId { kind: Kind::Page, page: 0 }];
@@ -82,21 +80,4 @@ fn a_page_whose_damage_is_noticed_while_it_is_in_memory_is_fetched_once_it_has_l
     eventually("the old page is replaced", || archive.has(old));
     (0..2).for_each(|_| grow());
     eventually("the new page is replaced", || archive.export(new).is_ok());
-}
-
-#[test]
-fn a_relay_that_jumps_over_an_outage_keeps_and_fetches_what_came_before() {
-    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
-    let start = |dir| Relay::start(&exchange.file, listener().0, dir, |config| config.retention = SHORT);
-    exchange.advance(PAGE_EPOCHS + 5);
-    let relay = start(TempDir::new().unwrap());
-    relay.passes(&exchange, 0);
-    let dir = relay.stop();
-    exchange.advance(22 * PAGE_EPOCHS);
-    let relay = start(dir);
-    relay.passes(&exchange, 0);
-    assert_eq!(relay.metric("checkpoints"), 1.0);
-    eventually("it has its last trades", || {
-        [3, 35].iter().all(|epoch| relay.view().epoch(Epoch(*epoch)).is_ok())
-    });
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use tickproof_core::codec::{Encoded, Put};
 use tickproof_core::evidence::{Anchor, Evidence, Method, SharedPaths, put_frame};
-use tickproof_core::{Epoch, SignedNode};
+use tickproof_core::{Cursor, Epoch, SignedNode};
 
 use super::{Proven, Prover, Stream, TARGET_BYTES};
 use crate::directory::{PathSink, Paths, Wanted};
@@ -205,8 +205,13 @@ impl Prover {
         stream: &mut Stream,
         out: &mut Vec<u8>,
     ) {
+        let Some(places) = update.places.clone() else {
+            if update.method == Method::Table {
+                stream.siblings = Cursor::RENEWABLE;
+            }
+            return self.put_frame(update, out, |_| {});
+        };
         let held = std::mem::take(&mut stream.siblings);
-        let Some(places) = update.places.clone() else { return self.put_frame(update, out, |_| {}) };
         let builds_on = update.is_quiet && held > 0 && self.recall(view, at, update, held).is_some();
         self.wanted.clear();
         self.wanted.extend(self.places[places].iter().zip(0..).map(|(place, leaf)| (*place, Some(leaf))));

@@ -18,6 +18,7 @@ pub use bundle::{Packed, Packing};
 pub use cut::Room;
 pub(crate) use steps::Steps;
 pub use stream::{Estimate, Stream, StreamKey};
+use tickproof_core::Cursor;
 use tickproof_core::evidence::Method;
 use tickproof_core::proof::pass::Pass;
 use tickproof_core::proof::schedule::Schedule;
@@ -137,11 +138,15 @@ impl Prover {
             self.tables.prove(view, &stream.plan, &schedule, to, &mut self.proofs, &self.room)
         };
         // To move its tables takes the window before too. A result needs only its own.
-        let (schedule, method) = if stream.holds && prove(schedule).is_ok() {
-            (schedule, Method::Held)
-        } else {
-            let renewed = Schedule { first: to, ..schedule };
-            prove(renewed).map(|()| (renewed, Method::Table))?
+        let (schedule, method) = match stream.holds.then(|| prove(schedule)) {
+            Some(Ok(())) => (schedule, Method::Held),
+            Some(Err(unproven)) if stream.siblings != Cursor::RENEWABLE => return Err(unproven),
+            _ => {
+                let renewed = Schedule { first: to, ..schedule };
+                prove(renewed)?;
+                stream.siblings = Cursor::RENEWABLE;
+                (renewed, Method::Table)
+            }
         };
         let proof = [start..self.proofs.len(), 0..0];
         self.updates.push(Proven {

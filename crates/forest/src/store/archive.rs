@@ -82,9 +82,14 @@ impl Archive {
         self.shelf.lock().usage(kind)
     }
 
-    /// How many of those files are of an [outage](crate::Forest::spare_outages).
-    pub fn uncounted_files(&self, kind: Kind) -> u64 {
-        self.shelf.lock().uncounted_files(kind)
+    /// Whether it keeps more than its retention, for an [outage](crate::Forest::spare_outages).
+    pub fn spares_outage(&self) -> bool {
+        self.shelf.lock().has_uncounted()
+    }
+
+    /// Keeps no more than its retention from the next page's end on, until another outage.
+    pub fn forget_outages(&self) {
+        self.shelf.lock().count_all();
     }
 
     pub(crate) fn leave_uncounted(&self, pages: Range<u64>) {

@@ -136,15 +136,13 @@ impl Shelf {
         }
     }
 
-    /// How many files of one kind are held that do not count towards the retention.
-    pub fn uncounted_files(&self, kind: Kind) -> u64 {
-        let in_pack = |(id, pack): (&PackId, &Pack)| {
-            let within = |pages: &Range<u64>| {
-                pages.start.max(id.first_page)..pages.end.min(id.first_page + PACK_PAGES)
-            };
-            self.uncounted.iter().flat_map(within).filter(|page| pack.held.has(*page)).count() as u64
-        };
-        self.packs.iter().filter(|(id, _)| id.kind == kind).map(in_pack).sum()
+    /// Whether any page that is kept does not count towards the retention.
+    pub fn has_uncounted(&self) -> bool {
+        self.uncounted.last().is_some_and(|last| self.edge(Kind::Page, self.pages) < last.end)
+    }
+
+    pub fn count_all(&mut self) {
+        self.uncounted.clear();
     }
 
     /// Notes that so many `pages` are finished, and the first page within the retention with its `base`, if that is known.

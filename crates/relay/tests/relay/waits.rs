@@ -55,3 +55,23 @@ fn a_relay_is_not_ready_while_it_cannot_store_history() {
     source.step(32);
     wait_until("it had recovered", || !cannot_store());
 }
+
+#[test]
+fn trades_outlast_an_outage_unless_its_pages_pass_the_limit_on_disk() {
+    for (disk_bytes, is_kept) in [(100_000_000, true), (200_000, false)] {
+        let mut source = Source::with_epochs_of(10_000_000_000, 10);
+        source.step(39);
+        let configure = |config: &mut tickproof_relay::Config| {
+            (config.keep_trades, config.limits.disk_bytes) = (Duration::from_secs(2000), Some(disk_bytes));
+        };
+        let relay = source.relay(configure);
+        relay.catch_up(&source);
+        source.trades_per_epoch = 0;
+        for _ in 0..40 {
+            // Each page comes in far less than half of its time.
+            source.step(32);
+            relay.catch_up(&source);
+        }
+        wait_until("it kept what fits", || relay.view().unwrap().epoch(Epoch(20)).is_ok() == is_kept);
+    }
+}
