@@ -121,6 +121,22 @@ async fn tell_members(outgoing: &mut Outgoing, members: &[String]) -> io::Result
         .await
 }
 
+/// Keeps a publisher from hanging up while its opening waits for slow disks.
+async fn keep_told<T>(outgoing: &mut Outgoing, work: impl Future<Output = T>) -> io::Result<T> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        if let Ok(done) = timeout(4 * KEEPALIVE, &mut work).await {
+            return Ok(done);
+        }
+        outgoing
+            .send(&Reply::Waiting {
+                reason: "it leads, and its commits are slow".into(),
+                members: Vec::new(),
+            })
+            .await?;
+    }
+}
+
 async fn answer_survey(
     shared: &Shared,
     publisher: u64,
@@ -136,7 +152,9 @@ async fn answer_survey(
         let may_open = shared.ledger.lock().streams.may_open(publisher, &open);
         if may_open.is_ok() {
             let command = Command::Open { publisher, open, replaces: None };
-            shared.consensus.commit(command).await.map_err(|_| End::Dropped)?;
+            keep_told(&mut link.outgoing, shared.consensus.commit(command))
+                .await?
+                .map_err(|_| End::Dropped)?;
         }
         shared.ledger.lock().streams.survey(publisher, names)
     };
@@ -162,7 +180,8 @@ async fn open_stream(
     }
     let starts = open.mode == Mode::Resume && shared.ledger.lock().streams.is_unused(publisher, &open.stream);
     let logged = Open { mode: if starts { Mode::New } else { open.mode }, ..open.clone() };
-    let outcome = shared.consensus.commit(Command::Open { publisher, open: logged, replaces }).await;
+    let commit = shared.consensus.commit(Command::Open { publisher, open: logged, replaces });
+    let outcome = keep_told(&mut link.outgoing, commit).await?;
     if let Outcome::Refused(reason) = outcome.map_err(|_| End::Dropped)? {
         return Err(if writer() == replaces { End::Refused(reason) } else { End::Dropped });
     }
@@ -190,7 +209,8 @@ async fn open_stream(
     };
     // A new writer takes the stream's rows as acknowledged, so they must be signed first.
     if open.mode == Mode::Resume && summary.rows > 0 {
-        shared.outlet.signed().wait_for(|end| end.0 > last_epoch).await.map_err(|_| End::Dropped)?;
+        let signed = async { shared.outlet.signed().wait_for(|end| end.0 > last_epoch).await.map(drop) };
+        keep_told(&mut link.outgoing, signed).await?.map_err(|_| End::Dropped)?;
     }
     Ok((summary, last_seen_seq))
 }

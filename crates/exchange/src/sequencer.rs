@@ -280,9 +280,9 @@ async fn pause(ns: u64, exact: bool) {
 const OUT_OF_TOUCH: &str = "this node was elected, but is out of touch with a majority";
 const STUCK: &str = "this node was elected, but what it proposes is not committed and signed in time";
 
-/// A commit waits for up to two writes, and slow disks are no reason to take no trades.
+/// What a commit may take, which can wait for two writes. Slow disks are no reason to take no trades.
 fn commit_time(shared: &Shared) -> Duration {
-    2 * shared.consensus.write_time()
+    2 * shared.consensus.commit_time()
 }
 
 fn signing_keeps_up(shared: &Shared, open: Epoch) -> bool {

@@ -78,6 +78,7 @@ impl Consensus {
     async fn watch_own_pace(&self, raft: &Raft, has_time: impl Fn() -> bool) {
         let (mut applying, mut committing) = (Lag::default(), Lag::default());
         let (mut alone_since, mut blamed_link) = (None, None::<Instant>);
+        let mut timed = None::<(Option<LogId>, Instant)>;
         let slow = Duration::from_millis(SLOW_MS);
         loop {
             // A node that gets too little of a processor is late for every timer. It holds its publishers back,
@@ -92,6 +93,12 @@ impl Consensus {
                 let now = metrics.borrow_watched();
                 (now.cluster_committed.min(self.last()), now.last_applied)
             };
+            // One entry at a time is timed. A quick commit between slow ones lowers the figure only a little.
+            if let Some((_, since)) = timed.take_if(|(last, _)| (*last).min(self.last()) <= committed) {
+                let mut commit_time = self.commit_time.lock();
+                *commit_time = since.elapsed().max(commit_time.mul_f32(0.9));
+            }
+            timed.get_or_insert_with(|| (self.last(), Instant::now()));
             let signing = (applying.observe(committed, applied) >= slow).then_some("signing");
             // A log that is nearly full has been waiting for history to be stored.
             let disk = self.log.stopwatch.delay() >= slow || self.log.bytes() >= MAX_LOG_BYTES / 8 * 7;

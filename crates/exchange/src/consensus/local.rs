@@ -59,6 +59,7 @@ pub(crate) struct Consensus {
     pub(super) keeps_up: AtomicBool,
     /// When each member told this leader that it keeps up, unless it has said otherwise since.
     pub(super) keeping_up: Mutex<BTreeMap<NodeId, Option<Instant>>>,
+    pub(super) commit_time: Mutex<Duration>,
     pub(super) giving_way: watch::Sender<bool>,
     pub(super) brakes: Arc<Brakes>,
 }
@@ -97,6 +98,7 @@ impl Consensus {
             keeper: Mutex::new(Keeper::new(boot)),
             keeps_up: AtomicBool::new(false),
             keeping_up: Mutex::default(),
+            commit_time: Mutex::default(),
             giving_way: watch::Sender::default(),
             brakes: Arc::default(),
         })
@@ -197,9 +199,9 @@ impl Consensus {
         self.log.bytes()
     }
 
-    /// What the log's last write took.
-    pub(crate) fn write_time(&self) -> Duration {
-        self.log.stopwatch.write_time()
+    /// What a commit has lately taken, by whichever disks and lines it needed.
+    pub(crate) fn commit_time(&self) -> Duration {
+        *self.commit_time.lock()
     }
 
     /// Writes to the log that were slow enough to make results late.

@@ -5,12 +5,13 @@
 //! may have promised. `docs/exchange-safety.md` has the argument, and `tests/model` checks it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use futures_util::StreamExt;
-use futures_util::future::{join_all, ready, try_join_all};
+use futures_util::future::{Fuse, FusedFuture, join_all, ready, try_join_all};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 
 use super::local::Consensus;
 use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Ticket, ask};
@@ -133,23 +134,32 @@ impl<'a> Survey<'a> {
     pub(super) async fn first_floor(&mut self, vouched: bool) -> Floor {
         let started = Instant::now();
         self.next_round().await.ok();
+        // A boot id may be waiting for members who are themselves surveying, so the rounds go on beside it.
+        let mut booting = pin!(Fuse::terminated());
         loop {
-            let reason = match self.next_round().await {
+            let round = tokio::select! {
+                round = self.next_round() => round,
+                Some(floor) = &mut booting => return floor,
+            };
+            let reason = match round {
                 Ok(floor) => return floor,
                 Err(reason) => reason,
             };
             if let Some(floor) = self.left_position() {
                 return floor;
             }
-            if let Some(floor) = self.commit_boot().await {
-                return floor;
+            if booting.is_terminated() {
+                booting.set(self.commit_boot().fuse());
+            }
+            tokio::select! {
+                () = tokio::time::sleep(RETRY) => {}
+                Some(floor) = &mut booting => return floor,
             }
             if vouched && started.elapsed() > VOUCH_GRACE && members(&self.round).is_some() {
                 tracing::warn!(reason, "going on only because the operator vouched");
                 return highest(&self.round);
             }
             self.consensus.wait_because(Some(reason));
-            tokio::time::sleep(RETRY).await;
         }
     }
 
@@ -185,12 +195,15 @@ impl<'a> Survey<'a> {
 
     /// Has a leader commit this run's boot id. This node takes no entries yet, so a majority without it
     /// then holds an entry that is later than anything its earlier runs voted for or stored.
-    pub(super) async fn commit_boot(&mut self) -> Option<Floor> {
+    pub(super) fn commit_boot(&self) -> impl Future<Output = Option<Floor>> + use<> {
         let leaders = self.round.iter().filter(|(_, standing)| standing.leading);
-        let (leader, _) = leaders.max_by_key(|(_, standing)| standing.ballot)?;
+        let leader = leaders.max_by_key(|(_, standing)| standing.ballot);
+        let peer = leader.and_then(|(id, _)| self.peers.get(id)).map(Peer::another);
         let message = Message::Boot(self.consensus.boot);
-        let entry: LogId = ask(self.peers.get_mut(leader)?, message, DISK_TIME).await.ok()?;
-        Some(Floor { ballot: Some(entry.leader_id), last: Some(entry) })
+        async move {
+            let entry: LogId = ask(&mut peer?, message, DISK_TIME).await.ok()?;
+            Some(Floor { ballot: Some(entry.leader_id), last: Some(entry) })
+        }
     }
 }
 

@@ -159,6 +159,12 @@ impl Peer {
         Ok(link)
     }
 
+    /// The same member and service, on a connection of its own.
+    pub(crate) fn another(&self) -> Self {
+        let (dialer, address) = (self.dialer.clone(), self.address.clone());
+        Self { dialer, address, link: None, motion: Motion::new(), ..*self }
+    }
+
     /// Whether the member has answered on another connection since `then`.
     pub(crate) fn was_heard_since(&self, then: Instant) -> bool {
         self.dialer.round_trips.last_answer(self.id) > Some(then)

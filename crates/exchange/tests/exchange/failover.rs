@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::cluster::{Cluster, QUIET, eventually};
+use crate::machine::Disk;
 
 #[test]
 fn the_leader_dies_before_commit() {
@@ -152,6 +153,27 @@ fn members_that_are_far_apart_keep_their_publishers_and_fail_over() {
         eventually("trades are taken again", || (cluster.status(b).trades > trades + 5000).then_some(()));
     });
     cluster.finish(rows);
+}
+
+#[test]
+fn a_boot_id_that_cannot_be_committed_holds_up_no_survey() {
+    let mut cluster = Cluster::start(5);
+    let [leader, first, rest @ ..] = cluster.roles::<5>();
+    // The others stay in touch and store nothing, so the leader takes the boot id and cannot commit it.
+    rest.iter().for_each(|id| *cluster.machines[id].disk.lock() = Disk::Hangs);
+    cluster.kill(&[first]);
+    cluster.cut(&[first], &rest[..1]);
+    cluster.restart(first);
+    let began = Instant::now();
+    cluster.wait_for_reason(first, "no answer from");
+    cluster.heal();
+    let is_surveying = |why: &String| why.contains("no answer from") || why.contains("asking the other");
+    eventually("it has a floor", || {
+        cluster.status(first).waiting.filter(is_surveying).is_none().then_some(())
+    });
+    assert!(began.elapsed() < Duration::from_secs(10), "it waited out exchange-{leader}'s answer");
+    rest.iter().for_each(|id| *cluster.machines[id].disk.lock() = Disk::Working);
+    cluster.finish(0);
 }
 
 #[test]

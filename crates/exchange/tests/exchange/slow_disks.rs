@@ -92,3 +92,15 @@ fn a_leader_whose_disk_hangs_does_not_claim_its_successors_term() {
     });
     assert!(!status.leading);
 }
+
+#[test]
+fn trades_are_acknowledged_although_the_only_followers_writes_take_seconds() {
+    let mut cluster = Cluster::start(3);
+    let [_, slow, dead] = cluster.roles();
+    cluster.kill(&[dead]);
+    *cluster.machines[&slow].sync_delay.lock() = Duration::from_millis(1500);
+    cluster.wait_for_reason(slow, "the disk under");
+    cluster.stream("a").publish(5);
+    *cluster.machines[&slow].sync_delay.lock() = Duration::ZERO;
+    cluster.finish(5);
+}

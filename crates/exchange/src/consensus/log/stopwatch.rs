@@ -64,11 +64,6 @@ impl Stopwatch {
         self.state.lock().began.is_some()
     }
 
-    /// What the last write took.
-    pub(crate) fn write_time(&self) -> Duration {
-        self.state.lock().took
-    }
-
     /// What storing the last vote took.
     pub(crate) fn vote_time(&self) -> Duration {
         self.state.lock().vote_took

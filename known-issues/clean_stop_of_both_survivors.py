@@ -1,0 +1,27 @@
+"""One member of three is down, and the other two are both stopped with SIGTERM, and then started.
+
+The control restarts them one at a time.
+"""
+
+import signal
+
+from rig import CONTROL, Rig, main, need, say, until
+
+
+def scene():
+    with Rig() as rig:
+        rig.up().publish(["a"])
+        down, *survivors = rig.members
+        down.kill()
+        rig.publish(["b"])
+        for together in [[node] for node in survivors] if CONTROL else [survivors]:
+            need(until(lambda: all(node.ready() for node in survivors), 20), "two working members")
+            [node.kill(signal.SIGTERM) for node in together]
+            [node.start() for node in together]
+        done = rig.run("publish", "--to", rig.publisher, rig.csv("c.csv", ["c"]), timeout=15)
+        say("publish exits", done.returncode, [node.http("/readyz") for node in survivors])
+        if done.returncode != 0:
+            return "two of three members are up after clean stops, and nothing was signed for 15 s"
+
+
+main(scene)
