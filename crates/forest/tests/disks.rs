@@ -139,7 +139,7 @@ fn a_jump_over_pages_with_trades_is_no_outage() {
         grow(&mut exchange, pages, 1);
         relay.jump(&exchange.view().checkpoint().unwrap(), keyring).unwrap();
     }
-    assert_eq!((relay.archive().oldest(Kind::Trades), relay.archive().spares_outage()), (9, false));
+    assert_eq!((relay.archive().oldest(Kind::Trades), relay.archive().spares_outage(Kind::Page)), (9, false));
 }
 
 /// The bytes that this thread has had read from a disk.

@@ -12,6 +12,8 @@ use tickproof_protocol::{Allowance, TokenBucket};
 const SAMPLE_EPOCHS: u64 = 10;
 /// How long ago the further samples end, which tell a costly query from a burst of trades.
 const EARLIER_SAMPLES: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(300)];
+/// The samples that are spread over a fixed interval.
+const INTERVAL_SAMPLES: usize = 5;
 /// An unfiltered aggregate of this many symbols is small whatever they trade, and is not tried.
 const FEW_SYMBOLS: usize = 32;
 /// Seconds of its budget that a query may use at once, which carries it through a burst of trades.
@@ -84,7 +86,7 @@ impl Budget {
         Err(Declined(if lasts { Refusal::OverLimit } else { Refusal::Busy }, reason))
     }
 
-    /// Declines a list of the trades in the interval that ends with `last`, if they are too many by those at its end.
+    /// Declines a list of the trades in the interval that ends with `last`, if they are too many.
     fn weigh_interval(
         &self,
         plan: &Plan,
@@ -92,10 +94,18 @@ impl Budget {
         view: &View,
         prover: &mut Prover,
     ) -> Result<(), Declined> {
-        let epochs = plan.window.min(SAMPLE_EPOCHS);
-        let rate =
-            plan.lists_trades.then(|| self.excess(plan, last.next().0, epochs, view, prover)).flatten();
-        let needed = rate.unwrap_or(0.0) * (plan.window * self.epoch_ns) as f64 / SECOND as f64;
+        if !plan.lists_trades {
+            return Ok(());
+        }
+        let (end, epochs) = (last.next().0, plan.window.min(SAMPLE_EPOCHS));
+        let window = plan.window.min(end);
+        let mut rates: [f64; INTERVAL_SAMPLES] = std::array::from_fn(|index| {
+            let back = window.saturating_sub(epochs) * index as u64 / (INTERVAL_SAMPLES as u64 - 1);
+            self.excess(plan, end - back, epochs, view, prover).unwrap_or(0.0)
+        });
+        // The median, since a burst does not stand for the rest.
+        rates.sort_by(f64::total_cmp);
+        let needed = rates[INTERVAL_SAMPLES / 2] * (window * self.epoch_ns) as f64 / SECOND as f64;
         let most = self.bytes_per_second.saturating_mul(FIRST_WINDOW_SECONDS);
         if needed <= most as f64 {
             return Ok(());

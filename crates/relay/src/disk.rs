@@ -47,11 +47,11 @@ impl DiskLimit {
 
     /// Shortens both horizons in proportion. They lengthen only as time passes, so nothing is fetched twice.
     pub fn enforce(&mut self, view: &View) {
-        // An outage's files come on top of the retention, and say nothing of what others take. They go first.
-        if view.archive().spares_outage() {
-            if view.archive().bytes_on_disk() > self.bytes {
-                view.archive().forget_outages();
-            }
+        // An outage's files come on top of the retention, so they go first. They say nothing of what others take.
+        let archive = view.archive();
+        if archive.spares_outage(Kind::Page) && archive.bytes_on_disk() > self.bytes {
+            return archive.forget_outages();
+        } else if archive.spares_outage(Kind::Trades) {
             return;
         }
         let (end, before) = (view.end().0, self.kept);
@@ -66,7 +66,7 @@ impl DiskLimit {
         }
         if self.kept != before {
             tracing::debug!(kept = ?self.kept, "the limit on disk sets how much history is kept");
-            view.archive().set_retention(self.kept);
+            archive.set_retention(self.kept);
         }
     }
 }

@@ -82,9 +82,9 @@ impl Archive {
         self.shelf.lock().usage(kind)
     }
 
-    /// Whether it keeps more than its retention, for an [outage](crate::Forest::spare_outages).
-    pub fn spares_outage(&self) -> bool {
-        self.shelf.lock().has_uncounted()
+    /// Whether it keeps more of one kind than its retention, for an [outage](crate::Forest::spare_outages).
+    pub fn spares_outage(&self, kind: Kind) -> bool {
+        self.shelf.lock().has_uncounted(kind)
     }
 
     /// Keeps no more than its retention from the next page's end on, until another outage.

@@ -136,9 +136,9 @@ impl Shelf {
         }
     }
 
-    /// Whether any page that is kept does not count towards the retention.
-    pub fn has_uncounted(&self) -> bool {
-        self.uncounted.last().is_some_and(|last| self.edge(Kind::Page, self.pages) < last.end)
+    /// Whether any file of this kind that is kept does not count towards the retention.
+    pub fn has_uncounted(&self, kind: Kind) -> bool {
+        self.uncounted.last().is_some_and(|last| self.edge(kind, self.pages) < last.end)
     }
 
     pub fn count_all(&mut self) {

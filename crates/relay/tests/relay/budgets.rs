@@ -40,6 +40,7 @@ fn the_past_is_not_weighed_by_the_present() {
         refusal(&query.unwrap().text, end - 1)
     };
     assert_eq!([receipt(10, 20), receipt(60, 62), receipt(40, 100)], [None, None, Some(Refusal::OverLimit)]);
+    assert_eq!(receipt(0, 50), None, "a burst at its end");
     let replays = [15, 60, 99].map(|first| refusal("SELECT * FROM trades WINDOW 100ms", first));
     assert_eq!(replays, [None, Some(Refusal::Busy), Some(Refusal::Busy)]);
 }
