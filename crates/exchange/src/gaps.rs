@@ -76,11 +76,17 @@ impl Holder for Peer {
 }
 
 /// Keeps the node's history complete, from whoever the other members are and the operator's own relays, and failing them
-/// from the listed relays.
+/// from the listed relays. It also tells the feed who the members are.
 pub(crate) async fn fill(shared: &Shared) {
     let (server, mut members) = (&shared.outlet.server, shared.consensus.members());
+    let members_feed_relays = server.upstreams() != shared.upstreams;
     loop {
         let Members { addresses: mut others, voters, .. } = members.borrow_and_update().clone();
+        if members_feed_relays && !voters.is_empty() {
+            // In the order in which a replacement writes them to the feed file.
+            let feeds = others.iter().filter(|(id, _)| voters.contains(id)).map(|(_, member)| &member.feed);
+            server.set_upstreams(feeds.chain(&shared.upstreams).cloned().collect());
+        }
         others.remove(&shared.id);
         let sources = others.values().map(|member| &member.feed).chain(&shared.upstreams).cloned();
         let (relays_changed, filler) = (server.relays_changed(), server.fill(sources.collect()));

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::pace::now;
+use crate::wire::credentials::Credentials;
 use crate::wire::web::{self, Socket};
 use crate::wire::{self, CallError, MAX_EPOCH_BYTES, Reply, Report, Request, invalid, unpack};
 
@@ -33,13 +34,17 @@ const IDLE: Nanos = 1500 * MS;
 
 /// A node to call, and what is known of it.
 pub(crate) struct Source {
-    pub address: String,
+    given: String,
     /// Whether it is asked only after the others, and its word that history has expired does not count.
     pub spare: bool,
     state: Mutex<State>,
 }
 
 struct State {
+    /// Who is said to have taken its place, and whether that is the one to dial.
+    successor: Option<String>,
+    dials_successor: bool,
+    is_linked: bool,
     calls: usize,
     failed_at: Nanos,
     idle: Vec<(Nanos, Socket)>,
@@ -56,7 +61,38 @@ impl Drop for Calling<'_> {
 
 impl Source {
     pub fn new(address: String, spare: bool) -> Self {
-        Self { address, spare, state: Mutex::new(State { calls: 0, failed_at: -NEVER, idle: Vec::new() }) }
+        let (successor, dials_successor, is_linked, calls, idle) = Default::default();
+        let state = State { successor, dials_successor, is_linked, calls, failed_at: -NEVER, idle };
+        Self { given: address, spare, state: Mutex::new(state) }
+    }
+
+    /// The one to dial now.
+    pub fn address(&self) -> String {
+        let state = self.state.lock();
+        state.successor.as_ref().filter(|_| state.dials_successor).unwrap_or(&self.given).clone()
+    }
+
+    /// Whether that is its own address, or its successor's.
+    pub fn is_at(&self, address: &str) -> bool {
+        self.given == address || self.state.lock().successor.as_deref() == Some(address)
+    }
+
+    pub fn set_successor(&self, address: String) {
+        self.state.lock().successor = Some(address);
+    }
+
+    pub fn is_linked(&self) -> bool {
+        self.state.lock().is_linked
+    }
+
+    /// Notes that a link has opened, or has failed or ended. The next then goes to its other address, if it has one.
+    pub fn set_linked(&self, is_linked: bool) {
+        let state = &mut *self.state.lock();
+        state.is_linked = is_linked;
+        if !is_linked && state.successor.is_some() {
+            state.dials_successor = !state.dials_successor;
+            state.idle.clear();
+        }
     }
 
     /// The numbers of `sources` in the order to ask them: sound before shunned, idle before busy, and else by chance.
@@ -103,7 +139,7 @@ impl Source {
 
     /// Notes that `what` it gave has failed its check, and so gives nothing.
     pub fn blame<T>(&self, node: &Node, what: impl Display, rejection: Rejection) -> Option<T> {
-        tracing::warn!(source = self.address, %rejection, "{what} failed its check");
+        tracing::warn!(source = self.address(), %rejection, "{what} failed its check");
         node.meters.lies.add(1);
         self.shun();
         None
@@ -137,9 +173,10 @@ impl Source {
 
     /// A spare source is a listed relay, which may be behind a web server.
     async fn connect(&self, node: &Node) -> Result<Socket, CallError> {
-        let direct = async { node.connect(&self.address, false).await.map(Socket::Left) };
+        let address = self.address();
+        let direct = async { node.connect(&address, false).await.map(Socket::Left) };
         if self.spare {
-            web::either_way(direct, web::connect(&self.address, &node.feed)).await
+            web::either_way(direct, web::connect(&address, &node.feed)).await
         } else {
             direct.await
         }
@@ -188,6 +225,16 @@ pub async fn inspect(feed: &Feed, address: &str) -> Result<Report, CallError> {
 /// Hands a signed list to the node at `address`, and returns its report from after that.
 pub async fn offer_relays(feed: &Feed, address: &str, list: &RelayList) -> Result<Report, CallError> {
     report(&mut as_stranger(feed, address).await?, &Request::Relays(list.clone())).await
+}
+
+/// Shows new credentials to the node at `address`, which from then on takes those that they replace for a stranger's.
+pub async fn show_credentials(
+    feed: &Feed,
+    address: &str,
+    credentials: &Credentials,
+) -> Result<(), CallError> {
+    let socket = wire::connect(address, (feed.id, 0), false, Some(credentials)).await?;
+    report(&mut Socket::Left(socket), &Request::Report).await.map(drop)
 }
 
 /// Unpacks and reads a checkpoint that a node has sent, if it is no longer than `limit`. Nothing is checked.

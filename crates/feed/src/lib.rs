@@ -7,6 +7,7 @@
 mod caller;
 mod fill;
 mod follow;
+mod issues;
 mod limits;
 mod meters;
 mod node;
@@ -22,7 +23,7 @@ mod server;
 mod visit;
 pub mod wire;
 
-pub use caller::{MAX_DATA_BYTES, decode, inspect, offer_relays, read_epochs};
+pub use caller::{MAX_DATA_BYTES, decode, inspect, offer_relays, read_epochs, show_credentials};
 pub use fill::{Filler, Prospect};
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;

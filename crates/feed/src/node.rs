@@ -11,6 +11,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 
 use crate::fill::Work;
+use crate::issues::Issues;
 use crate::limits::Limits;
 use crate::meters::Meters;
 use crate::nonces::Batcher;
@@ -21,13 +22,14 @@ use crate::wire::{self, CallError, Fork, KeyedHead, Report};
 
 pub(crate) struct Node {
     pub feed: Feed,
-    /// The operator's machines, as the feed file names them.
-    pub upstreams: Vec<String>,
+    /// The operator's machines, as the feed file names them until it is known that they have changed.
+    upstreams: Mutex<Vec<String>>,
     /// Random for each start.
     pub id: u64,
     pub credentials: Option<Credentials>,
     pub limits: Limits,
     pub roster: Roster,
+    pub issues: Issues,
     pub meters: Arc<Meters>,
     pub nonces: Batcher,
     pub line: Mutex<Line>,
@@ -55,11 +57,12 @@ impl Node {
     pub fn new(file: &FeedFile, dir: &Path, limits: Limits, credentials: Option<Credentials>) -> Self {
         Self {
             feed: file.feed,
-            upstreams: file.upstreams.clone(),
+            upstreams: Mutex::new(file.upstreams.clone()),
             id: rand::random(),
             credentials,
             limits,
             roster: Roster::open(file, dir),
+            issues: Issues::open(dir),
             meters: Arc::default(),
             nonces: Batcher::default(),
             line: Mutex::new(Line::new(limits.bytes_per_s)),
@@ -91,6 +94,14 @@ impl Node {
         }
     }
 
+    pub fn upstreams(&self) -> Vec<String> {
+        self.upstreams.lock().clone()
+    }
+
+    pub fn set_upstreams(&self, upstreams: Vec<String>) {
+        *self.upstreams.lock() = upstreams;
+    }
+
     /// Where others know this node to be.
     pub fn address(&self) -> Option<&str> {
         self.credentials.as_ref().map(|credentials| &*credentials.certificate.address)
@@ -99,7 +110,7 @@ impl Node {
     /// Its place among the listed relays, or among the operator's own.
     pub fn place(&self) -> Option<usize> {
         let address = self.address()?;
-        self.roster.place(address).or_else(|| self.upstreams.iter().position(|own| own == address))
+        self.roster.place(address).or_else(|| self.upstreams().iter().position(|own| own == address))
     }
 
     pub async fn connect(&self, address: &str, link: bool) -> Result<TcpStream, CallError> {

@@ -120,6 +120,16 @@ impl Server {
         Filler::start(self.node.clone(), self.history.handle(), members.chain(relays).collect(), || {})
     }
 
+    /// The machines that feed the listed relays, in the feed file's order.
+    pub fn upstreams(&self) -> Vec<String> {
+        self.node.upstreams()
+    }
+
+    /// Call when they change. They decide which relays are at home here, and relays learn them.
+    pub fn set_upstreams(&self, upstreams: Vec<String>) {
+        self.node.set_upstreams(upstreams);
+    }
+
     /// The relays on the newest list.
     pub fn relays(&self) -> Vec<String> {
         self.node.roster.relays()

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use futures_util::future::join_all;
 use tickproof_core::FeedFile;
 use tickproof_exchange::{Operator, check_address};
 use tickproof_feed::wire::endpoint;
-use tickproof_feed::{CallError, Holder, Report};
+use tickproof_feed::{CallError, Credentials, Holder, Report, show_credentials};
 use tickproof_protocol::RelayList;
 
 use crate::exit::BadInput;
@@ -75,7 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
                 bail!(BadInput(format!("{} exists already", out.display())));
             }
             apply(&change, true).await?;
-            issue(Issue { operator: change.operator.clone(), out, own: false, relay: relay.clone() })
+            issue(Issue { operator: change.operator.clone(), out, own: false, relay: relay.clone() }).await
         }
         Action::Add(Addition { change, out: None }) => {
             apply(&change, true).await?;
@@ -84,17 +85,25 @@ pub async fn run(args: Args) -> Result<()> {
             )?)
         }
         Action::Remove(change) => apply(&change, false).await,
-        Action::Issue(request) => issue(request),
+        Action::Issue(request) => issue(request).await,
     }
 }
 
-fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
+async fn issue(Issue { operator, out, own, relay }: Issue) -> Result<()> {
     let (operator, address) = (Operator::load(operator)?, endpoint(&relay));
     check_address(address).map_err(|error| BadInput(error.to_string()))?;
     if !own && place(&operator.feed_file()?.relays, &relay).is_none() {
         bail!(BadInput(format!("{relay:?} is not on the list; use `tickproof relays add --out`")));
     }
     operator.issue_credentials(address, if own { Holder::Operator } else { Holder::Company }, &out)?;
+    let (credentials, upstreams) =
+        (Credentials::load(&out, operator.feed())?, operator.feed_file()?.upstreams);
+    let shown = upstreams.iter().map(|upstream| show_credentials(operator.feed(), upstream, &credentials));
+    for (upstream, shown) in upstreams.iter().zip(join_all(shown).await) {
+        if let Err(error) = shown {
+            errln!("warning: {upstream} takes any earlier credentials until it is shown these: {error}");
+        }
+    }
     Ok(outln!("{}\n    secret: move it to {address}, for `tickproof relay --credentials`", out.display())?)
 }
 

@@ -23,4 +23,5 @@ mod restores;
 mod slow_disks;
 mod slow_nodes;
 mod streams;
+mod upstreams;
 mod witness;

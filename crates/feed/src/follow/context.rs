@@ -32,6 +32,8 @@ pub enum Event {
 pub(super) enum Done {
     /// The forest has rebuilt the epochs before this.
     Rebuilt(Epoch),
+    /// The upstreams have changed, and so may the relay's home.
+    Upstreams,
     /// The forest cannot go on from where it is.
     Stuck,
     /// An epoch that the upstream with this number was called for, or the end of the call: whether it gave all.

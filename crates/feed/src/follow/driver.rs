@@ -13,7 +13,7 @@ use super::errands;
 use super::link::{self, News, Outbox};
 use super::rebuild::Job;
 use crate::pace::{now, sleep_until};
-use crate::receiver::{Fault, Output, Receiver};
+use crate::receiver::{Fault, Output, Receiver, home};
 use crate::serve::Links;
 use crate::wire::{MAX_ROOTS, Parcel};
 
@@ -53,16 +53,15 @@ impl Driver {
 
     pub async fn run(mut self, mut done: mpsc::UnboundedReceiver<Done>) {
         let (node, (tell, mut inbox)) = (self.context.node.clone(), mpsc::channel(MAX_QUEUED_NEWS));
-        for (index, source) in self.context.sources.iter().enumerate() {
-            tokio::spawn(link::keep(node.clone(), index, source.address.clone(), tell.clone()));
+        for index in 0..self.context.sources.len() {
+            tokio::spawn(link::keep(node.clone(), self.context.sources.clone(), index, tell.clone()));
         }
-        let (mut lists, mut news, mut wake_at, luck) =
-            (node.roster.watch(), Vec::new(), 0, rand::random::<u32>());
+        let (mut lists, mut news, mut wake_at) = (node.roster.watch(), Vec::new(), 0);
         loop {
             tokio::select! {
                 biased;
                 Ok(()) = lists.changed() => {
-                    self.receiver.set_place(node.place().unwrap_or(luck as usize));
+                    self.take_place();
                     node.roster.signed().into_iter().map(Event::Relays).for_each(&*self.context.on_event);
                 }
                 Some(done) = done.recv() => self.take_done(done),
@@ -77,6 +76,16 @@ impl Driver {
             self.report();
             wake_at = self.receiver.poll_timeout().min(roots_at).min(now() + 100 * MS);
         }
+    }
+
+    /// The upstreams share out the list in their own order, which need not be that of the sources that stand for them.
+    fn take_place(&mut self) {
+        let Context { node, sources, .. } = &*self.context;
+        let (place, upstreams) = (node.place().unwrap_or(node.id as u32 as usize), node.upstreams());
+        let home =
+            upstreams.get(home(place, upstreams.len().max(1))).filter(|_| upstreams.len() == sources.len());
+        let source = home.and_then(|home| sources.iter().position(|source| source.is_at(home)));
+        self.receiver.set_place(source.map_or(place, |source| place - place % sources.len() + source));
     }
 
     fn take_news(&mut self, from: usize, news: News) {
@@ -97,6 +106,7 @@ impl Driver {
     fn take_done(&mut self, done: Done) {
         match done {
             Done::Rebuilt(end) => self.receiver.handle_rebuilt(end),
+            Done::Upstreams => self.take_place(),
             Done::Stuck => self.receiver.handle_stuck(),
             Done::Fetched(from, fetched) => self.receiver.handle_fetched(from, fetched, now()),
             Done::Fork(from, fork) => self.receiver.handle_fork(from, fork, now()),
@@ -132,7 +142,7 @@ impl Driver {
             }
             Output::Time(time) => context.node.nonces.answer(&time.root, time.delegation, time.proof),
             Output::Leave(from, fault) => {
-                tracing::error!(upstream = context.sources[from].address, "leaving an upstream: {fault}");
+                tracing::error!(upstream = context.sources[from].address(), "leaving an upstream: {fault}");
                 context.node.meters.lies.add(matches!(fault, Fault::Lie(_)).into());
                 context.sources[from].shun();
                 self.fetch.take_if(|(source, _)| *source == from).inspect(|(_, call)| call.abort());
@@ -185,7 +195,7 @@ impl Driver {
             (standing.depth, standing.fork) = (receiver.depth(), receiver.fork());
         }
         if let Some(followed) = receiver.followed().filter(|now| self.followed.replace(*now) != Some(*now)) {
-            tracing::info!(upstream = sources[followed].address, "following");
+            tracing::info!(upstream = sources[followed].address(), "following");
         }
     }
 }

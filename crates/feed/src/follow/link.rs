@@ -11,6 +11,7 @@ use tickproof_protocol::Backoff;
 use tokio::io::BufReader;
 use tokio::sync::mpsc;
 
+use crate::caller::Source;
 use crate::node::Node;
 use crate::pace::{Pace, now, sleep_until};
 use crate::receiver::Transmit;
@@ -68,24 +69,34 @@ impl Inbox {
     }
 }
 
-/// Keeps a link to the upstream with this number and address for as long as anybody listens.
-pub(super) async fn keep(node: Arc<Node>, index: usize, address: String, inbox: mpsc::Sender<(usize, News)>) {
-    let (mut failures, mut warn_at) = (0, 0);
+/// Keeps a link to the upstream with this number for as long as anybody listens.
+pub(super) async fn keep(
+    node: Arc<Node>,
+    sources: Arc<[Source]>,
+    index: usize,
+    inbox: mpsc::Sender<(usize, News)>,
+) {
+    let (mut failures, mut warn_at, mut was_itself) = (0, 0, false);
     let inbox = Inbox(index, inbox);
     loop {
-        let dialled_at = now();
-        let outcome = carry(&node, &address, &inbox).await;
+        let (dialled_at, address) = (now(), sources[index].address());
+        let outcome = carry(&node, &sources[index], &address, &inbox).await;
+        sources[index].set_linked(false);
         if inbox.tell(News::Closed).await.is_err() {
             return;
         }
+        // A site's relays may share one list. But a balancer leads elsewhere next time, and the refusal is not signed.
+        let is_itself = matches!(outcome, Err(CallError::Refused(Refusal::Itself)));
         match &outcome {
-            Err(CallError::Refused(Refusal::Itself)) => return,
+            _ if is_itself && was_itself => {}
+            _ if is_itself => tracing::info!(upstream = address, "this upstream leads to the relay itself"),
             Err(error) if now() >= warn_at => {
                 tracing::warn!(upstream = address, %error, "no link to an upstream");
                 warn_at = now() + WARN_EVERY;
             }
             _ => {}
         }
+        was_itself = is_itself;
         failures = if now() > dialled_at + WARN_EVERY { 0 } else { failures };
         let pause =
             REDIAL[usize::from(!matches!(outcome, Err(CallError::Io(_))))].pause(failures, rand::random());
@@ -95,12 +106,12 @@ pub(super) async fn keep(node: Arc<Node>, index: usize, address: String, inbox: 
 }
 
 /// Ends well only if the driver hangs up.
-async fn carry(node: &Node, address: &str, inbox: &Inbox) -> Result<(), CallError> {
+async fn carry(node: &Node, source: &Source, address: &str, inbox: &Inbox) -> Result<(), CallError> {
     let mut socket = node.connect(address, true).await?;
     let Reply::Welcome(welcome) = wire::read_reply(&mut socket, MAX_REQUEST_BYTES).await? else {
         return Err(invalid("no welcome").into());
     };
-    if welcome.stranger && node.upstreams.iter().any(|upstream| upstream == address) {
+    if welcome.stranger && node.upstreams().iter().any(|upstream| upstream == address) {
         let cause = if node.credentials.is_some() {
             "are not for a listed address, or are replaced"
         } else {
@@ -114,6 +125,7 @@ async fn carry(node: &Node, address: &str, inbox: &Inbox) -> Result<(), CallErro
     let udp = (welcome.port != 0).then(|| Udp::bind(SocketAddr::new(any, 0)).ok().map(Arc::new)).flatten();
     let ((frames, mut queued), route) = (mpsc::channel(MAX_QUEUED_FRAMES), Route { remote, local: None });
     let outbox = Outbox { frames, udp: udp.clone().map(|udp| (udp, route)) };
+    source.set_linked(true);
     inbox.tell(News::Linked(welcome.key, nanos(TcpInfo::of(&socket).round_trip), outbox)).await?;
 
     let (reader, mut writer) = socket.split();

@@ -6,6 +6,7 @@ mod errands;
 mod floor;
 mod link;
 mod rebuild;
+mod successors;
 mod tail;
 
 use std::io;
@@ -110,7 +111,8 @@ impl Follower {
         on_event: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Self, StartError> {
         let Config { feed: file, dir, credentials, upstreams, datagrams, retention, limits } = config;
-        let upstreams = if upstreams.is_empty() { file.upstreams.clone() } else { upstreams };
+        let follows_file = upstreams.is_empty();
+        let upstreams = if follows_file { file.upstreams.clone() } else { upstreams };
         if upstreams.is_empty() {
             return Err(StartError::NoUpstreams);
         }
@@ -129,7 +131,7 @@ impl Follower {
         latest.iter().for_each(|latest| followers.publish(Parcel::new(latest.clone())));
         let tail = Tail::new(&dir, forest.view().end());
         history.spawn(tail.clone().keep(node.clone()));
-        history.spawn(floor::store(node.clone(), dir));
+        history.spawn(floor::store(node.clone(), dir.clone()));
 
         let ((done, inbox), progress) = (mpsc::unbounded_channel(), Arc::new(Progress::new()));
         let sources: Arc<[Source]> =
@@ -149,6 +151,9 @@ impl Follower {
             progress: progress.clone(),
             unshown_since: Default::default(),
         });
+        if follows_file {
+            history.spawn(successors::keep(context.clone(), dir));
+        }
         let (rebuilder, jobs) = Rebuilder::start(forest, keyring, context.clone())?;
         server
             .live

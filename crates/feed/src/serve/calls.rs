@@ -94,6 +94,7 @@ pub(super) async fn serve(
                 node.roster.offer(list).map_err(invalid)?;
                 call.report().await?;
             }
+            Request::Upstreams => call.reply(Reply::Upstreams(node.upstreams())).await?,
             Request::Report => call.report().await?,
             Request::Revocations(offered) => {
                 node.roster.revocations.offer(offered).await?;

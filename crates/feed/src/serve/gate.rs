@@ -32,8 +32,8 @@ pub(super) struct Gate {
     /// Those that hold this node's own key: an exchange's other members, or a company's relays at one site.
     kin: Arc<Share>,
     strangers: Arc<Share>,
-    /// The latest certificate seen for each address that was ever listed, and that relay's share.
-    certified: Mutex<HashMap<String, (u64, Arc<Share>)>>,
+    /// The share of each address that has shown a certificate.
+    certified: Mutex<HashMap<String, Arc<Share>>>,
     /// The queues in which history takes turns, a chunk at a time: the machine's own side's, and everyone else's.
     pub turns: [tokio::sync::Mutex<()>; 2],
     /// The queues in which anyone else's files, and likewise epochs and checkpoints, are read and packed. Each holds
@@ -102,10 +102,11 @@ impl Gate {
         } else if certificate.key == own.key {
             Caller::Kin
         } else if own.holder == Holder::Operator && certificate.verify(&self.node.feed).is_ok() {
-            let new = || (0, Share::new(1, CONNECTIONS));
-            let mut certified = self.certified.lock();
-            let (latest, _) = certified.entry(certificate.address.clone()).or_insert_with(new);
-            *latest = certificate.issued_ms.max(*latest);
+            self.certified
+                .lock()
+                .entry(certificate.address.clone())
+                .or_insert_with(|| Share::new(1, CONNECTIONS));
+            self.node.issues.note(certificate);
             Caller::Certified(answer.certificate)
         } else {
             Caller::Stranger
@@ -115,15 +116,17 @@ impl Gate {
     /// What `caller` is owed under the relay list and the certificates seen so far.
     pub fn standing(&self, caller: &Caller) -> (Rank, Arc<Share>) {
         let certified = |certificate: &Certificate| {
-            let (latest, share) = self.certified.lock().get(&certificate.address)?.clone();
+            let share = self.certified.lock().get(&certificate.address)?.clone();
             let is_home = |place| {
-                let upstreams = &self.node.upstreams;
+                let upstreams = self.node.upstreams();
                 !upstreams.is_empty()
                     && Some(&*upstreams[home(place, upstreams.len())]) == self.node.address()
             };
             let is_home = certificate.holder == Holder::Operator
                 || is_home(self.node.roster.place(&certificate.address)?);
-            (latest == certificate.issued_ms)
+            self.node
+                .issues
+                .is_newest(certificate)
                 .then_some((if is_home { Rank::Home } else { Rank::Listed }, share))
         };
         match caller {

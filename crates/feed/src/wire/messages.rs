@@ -48,6 +48,8 @@ pub enum Request {
     Epochs(Range<Epoch>),
     /// Offers revocations, and calls for all that the server has.
     Revocations(Vec<Revocation>),
+    /// Calls for the feed's upstreams, as far as the server knows them.
+    Upstreams,
 }
 
 /// Who is connecting, and what for.
@@ -92,6 +94,8 @@ pub enum Reply {
     Part(Bytes),
     /// Answers [`Request::Revocations`].
     Revocations(Vec<Revocation>),
+    /// Answers [`Request::Upstreams`].
+    Upstreams(Vec<String>),
 }
 
 /// Why a server ends a connection.
@@ -160,10 +164,10 @@ pub struct Time {
 
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
-    11 Revocations(revocations));
+    11 Revocations(revocations), 12 Upstreams);
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
-    12 Revocations(revocations));
+    12 Revocations(revocations), 13 Upstreams(addresses));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(Hello: feed, node, link, certified);

@@ -3,7 +3,9 @@
 use tempfile::TempDir;
 use tickproof_core::{Digest, Feed, RootKey};
 use tickproof_feed::wire::{self, Hello, Receipt, Refusal, Reply, Request};
-use tickproof_feed::{CallError, Credentials, CredentialsError, Holder, Limits, offer_relays};
+use tickproof_feed::{
+    CallError, Credentials, CredentialsError, Holder, Limits, offer_relays, show_credentials,
+};
 use tickproof_protocol::RelayList;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -156,4 +158,22 @@ fn a_file_of_credentials_is_secret_and_says_what_is_wrong_with_it() {
     }
     std::fs::write(&path, exchange.file.to_string()).unwrap();
     assert!(matches!(Credentials::load(&path, feed), Err(CredentialsError::Format(_))));
+}
+
+#[tokio::test]
+async fn replaced_credentials_stay_replaced_after_a_restart() {
+    let exchange = exchange();
+    let [old, new] = [1, 2].map(|issued_ms| exchange.credentials(LISTED, Holder::Company, issued_ms));
+    let start = |dir| {
+        let (port, address) = listener();
+        let own = exchange.credentials(&address, Holder::Operator, 1);
+        Relay::start(&exchange.file, port, dir, |config| config.credentials = Some(own))
+    };
+    let (feed, upstream) = (&exchange.file.feed, start(TempDir::new().unwrap()));
+    show_credentials(feed, &upstream.address, &new).await.unwrap();
+    assert!(link(feed, &upstream.address, &old).await.0);
+    eventually("they are stored", || upstream.dir().join("issued.txt").exists());
+    let upstream = start(upstream.stop());
+    assert!(link(feed, &upstream.address, &old).await.0);
+    assert!(!link(feed, &upstream.address, &new).await.0);
 }

@@ -6,5 +6,7 @@ mod limits;
 mod nonces;
 mod relay_list;
 mod rig;
+mod rivals;
+mod successors;
 mod upstreams;
 mod waits;

@@ -190,3 +190,15 @@ fn a_signed_epoch_that_does_not_rebuild_is_never_shown_or_stored_and_is_reported
     let _folder = relay.stop();
     assert_eq!(archive.bytes_on_disk(), 0);
 }
+
+/// A balancer may lead there for a moment.
+#[test]
+fn an_address_that_once_led_to_the_relay_itself_is_dialled_again() {
+    let (exchange, (socket, own)) = (Exchange::small(1), listener());
+    let balancer = Proxy::new(&own, Fault::None);
+    let relay = Relay::of(&exchange, &[&balancer.address]);
+    relay.follower.listen(socket).unwrap();
+    eventually("it has reached itself", || balancer.connections() > 0);
+    balancer.point_at(&exchange.file.upstreams[0]);
+    relay.passes(&exchange, 2);
+}

@@ -137,6 +137,15 @@ impl Exchange {
         self.inner.loses_roots.store(lose, Relaxed);
     }
 
+    pub fn set_upstreams(&self, upstreams: &[String]) {
+        self.inner
+            .nodes
+            .lock()
+            .iter()
+            .flatten()
+            .for_each(|(server, _)| server.set_upstreams(upstreams.to_vec()));
+    }
+
     pub fn kill(&self, node: usize) {
         let _killed = self.inner.nodes.lock()[node].take();
     }

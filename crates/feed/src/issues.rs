@@ -1,0 +1,60 @@
+//! When each relay's newest credentials were issued, so that those which they replace stay replaced after a restart.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use tickproof_disk::{Readers, RealDisk, replace};
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+
+use crate::wire::credentials::Certificate;
+
+/// On each line a time in milliseconds, and an address.
+const FILE: &str = "issued.txt";
+
+pub(crate) struct Issues {
+    path: PathBuf,
+    newest: Mutex<BTreeMap<String, u64>>,
+    changed: Notify,
+}
+
+impl Issues {
+    /// Starts from those stored in `dir`.
+    pub fn open(dir: &Path) -> Self {
+        let path = dir.join(FILE);
+        let stored = std::fs::read_to_string(&path).unwrap_or_default();
+        let read = |line: &str| {
+            line.split_once(' ').and_then(|(at, address)| Some((address.into(), at.parse().ok()?)))
+        };
+        Self { path, newest: Mutex::new(stored.lines().filter_map(read).collect()), changed: Notify::new() }
+    }
+
+    /// Takes in a certificate that has verified.
+    pub fn note(&self, certificate: &Certificate) {
+        let mut newest = self.newest.lock();
+        if newest.get(&certificate.address).is_none_or(|at| *at < certificate.issued_ms) {
+            newest.insert(certificate.address.clone(), certificate.issued_ms);
+            self.changed.notify_one();
+        }
+    }
+
+    pub fn is_newest(&self, certificate: &Certificate) -> bool {
+        self.newest.lock().get(&certificate.address) == Some(&certificate.issued_ms)
+    }
+
+    /// Stores each change.
+    pub async fn store(&self) {
+        loop {
+            self.changed.notified().await;
+            let lines: String =
+                self.newest.lock().iter().map(|(address, at)| format!("{at} {address}\n")).collect();
+            let path = self.path.clone();
+            if let Ok(Err(error)) =
+                spawn_blocking(move || replace(&RealDisk, &path, lines.as_bytes(), Readers::All)).await
+            {
+                tracing::warn!(%error, path = %self.path.display(), "cannot store which credentials are the newest");
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! A known issue: rivals that keep calling for history take turns with a site that needs it.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tempfile::TempDir;
+use tickproof_feed::wire::{self, Reply, Request};
+use tickproof_feed::{Holder, Limits};
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
+
+use crate::rig::{Exchange, Market, Relay};
+
+#[tokio::test]
+#[should_panic(expected = "rivals have held up its history")]
+async fn a_site_that_has_had_no_history_goes_before_rivals_that_have_had_much() {
+    const FILES: usize = 5;
+    let names = Vec::from_iter((0..9).map(|site| format!("site-{site}:1")));
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, names.clone());
+    // Callers come from 127.0.0.1, and so count as another machine's.
+    let port = TcpListener::bind("127.0.0.2:0").unwrap();
+    let own = exchange.credentials(&port.local_addr().unwrap().to_string(), Holder::Operator, 1);
+    let upstream =
+        Relay::start(&exchange.file, port, TempDir::new().unwrap(), |it| it.credentials = Some(own));
+    exchange.run(true);
+    upstream.passes(&exchange, 1);
+    exchange.advance(PAGE_EPOCHS);
+    upstream.passes(&exchange, 1);
+
+    let served = Arc::new(AtomicUsize::new(0));
+    let fetch = |name: &str, files: usize| {
+        let (credentials, served) = (exchange.credentials(name, Holder::Company, 1), served.clone());
+        let (address, feed) = (upstream.address.clone(), exchange.file.feed.id);
+        async move {
+            let mut socket = wire::connect(&address, (feed, 1), false, Some(&credentials)).await.unwrap();
+            for _ in 0..files {
+                let call = Request::File(FileId { kind: Kind::Trades, page: 0 }).frame();
+                wire::write_frame(&mut socket, &call).await.unwrap();
+                let reply = wire::read_reply(&mut socket, usize::MAX).await.unwrap();
+                served.fetch_add(matches!(reply, Reply::Data(_)).into(), Relaxed);
+            }
+        }
+    };
+    names[1..].iter().for_each(|rival| _ = tokio::spawn(fetch(rival, usize::MAX)));
+    while served.load(Relaxed) < 100 {
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    let before = served.load(Relaxed);
+    fetch(&names[0], FILES).await;
+    let turns = served.load(Relaxed) - before;
+    assert!(turns <= 2 * FILES, "rivals have held up its history: {FILES} files took {turns} turns");
+}
