@@ -72,7 +72,7 @@ and a door that 2% of steady loss kept shut for good (e765273).
 
 ## What is not met
 
-`crates/sim/tests/crowds/known-misses.txt` lists each run that misses a limit. A listed run must still keep every promise, and the test fails if it passes or fails in another way.
+`crates/sim/tests/crowds/known-misses.txt` lists each run that misses a limit. A listed run must still keep every promise, and the test fails if it passes, goes past its [ceiling](bugs/known-misses-hid-failures.md) or fails in another way.
 Only seed 0 is listed, and each run meets one kind of bottleneck, so other seeds show further misses. Three limits are looser on the mixed network than on the far one: a failover, the undisturbed wait, and finding one honest relay (45 s).
 Most cases of overload, the stalling machines and a few others list 1 to 6 relays, and not 60.
 

@@ -76,12 +76,20 @@ pub const WASTED_FRAME_BYTES: usize = 2200;
 pub const LEASE: Nanos = 3 * RENEWAL + RENEWAL / 2;
 /// How long a cookie or a silent connection may take to open a lease, and how long a closed one repels replays.
 pub const OPENING: Nanos = 5 * SECOND;
+/// How long a trial by datagram lasts. Its subscriber has given it up by then, and owes it no farewell.
+pub const TRIAL: Nanos = 2 * OPENING;
 /// What a train aims at. One that passes it by as much again still fits.
 pub const TRAIN_BYTES: usize = Train::capacity(SAFE_DATAGRAM_BYTES) / 2;
 /// The most that is written to a stream in a turn, so that the next lease waits for little.
 pub const TURN_BYTES: usize = 64 << 10;
 /// What a stream's jobs aim at together. Each piece has a cost of its own, and a move loses the one under way.
 pub const PIECE_BYTES: usize = 256 << 10;
+/// A requested update of more than this is proven only while nothing waits long for it.
+pub const COSTLY_BYTES: usize = 4 * SAFE_DATAGRAM_BYTES;
+/// Looking through more queries than this takes as long as a few updates, so no request has that done ahead of them.
+pub const MANY_QUERIES: usize = 1024;
+/// Leases that are sent to a stream for a list of relays that fits no train. Each then takes an open file for 20 s.
+pub const LIST_REFERRALS: Allowance = Allowance { per_second: 50.0, burst: 50.0 };
 /// Jobs that a stream may have at once, so that thousands of first windows do not wait for each other's handovers.
 pub const MAX_JOBS: u8 = 64;
 /// Recent trains kept for their holes: some hundreds of milliseconds of what a thread can send.
@@ -144,6 +152,8 @@ pub const ROUND: usize = 16;
 pub const SURE_LOSSES: usize = 3;
 /// How long a lease that has lost something is not marked. Its own path would otherwise slow the relay for everyone.
 pub const SUSPICION: Nanos = 10 * SECOND;
+/// Suspicion is lifted once one lease in this many loses something within a second. A tenth may be on a bad path.
+pub const WIDESPREAD: usize = 8;
 /// Beyond a round trip, the delay from which a mark on a stream must have been sent again.
 pub const RETRANSMISSION: Nanos = 50 * MS;
 /// How long a catch-up may stay in the queues of the link and of TCP after it has left the machine.

@@ -66,12 +66,15 @@ pub struct KnownRelays {
     serial: Option<u64>,
     /// How many at the front stay whatever is signed, since they may be newer than any list that a relay shows.
     undated: usize,
+    /// Those of them that the signed list lacks.
+    unlisted: Arc<[Arc<str>]>,
 }
 
 impl KnownRelays {
     /// A feed file's relays and its [`list_serial`](FeedFile::list_serial), which newer signed lists replace.
     pub fn new(relays: Arc<[Arc<str>]>, list_serial: Option<u64>) -> Self {
-        Self { undated: list_serial.map_or(relays.len(), |_| 0), serial: list_serial.or(Some(0)), relays }
+        let undated = list_serial.map_or(relays.len(), |_| 0);
+        Self { undated, serial: list_serial.or(Some(0)), ..Self::fixed(relays) }
     }
 
     /// [`Self::new`] for those of `file`.
@@ -81,12 +84,17 @@ impl KnownRelays {
 
     /// These, and never any other.
     pub fn fixed(relays: Arc<[Arc<str>]>) -> Self {
-        Self { relays, serial: None, undated: 0 }
+        Self { relays, serial: None, undated: 0, unlisted: Arc::default() }
     }
 
     /// Their addresses.
     pub fn relays(&self) -> &Arc<[Arc<str>]> {
         &self.relays
+    }
+
+    /// Those that are kept only in case the signed list is older than the feed file. Most likely they were removed.
+    pub fn unlisted(&self) -> &[Arc<str>] {
+        &self.unlisted
     }
 
     /// The serial that a signed list must pass, unless they are fixed.
@@ -101,6 +109,8 @@ impl KnownRelays {
         }
         list.verify(feed)?;
         let kept = &self.relays[..self.undated];
+        self.unlisted =
+            kept.iter().filter(|relay| list.relays.iter().all(|it| **it != ***relay)).cloned().collect();
         let others =
             list.relays.iter().map(|relay| Arc::from(&**relay)).filter(|relay| !kept.contains(relay));
         (self.relays, self.serial) = (kept.iter().cloned().chain(others).collect(), Some(list.serial));

@@ -158,13 +158,13 @@ impl Source for Proving {
     }
 
     #[inline]
-    fn is_quick(&self, query: &OpenQuery) -> bool {
+    fn quick_bytes(&self, query: &OpenQuery) -> Option<usize> {
         if self.tamper.as_ref().is_some_and(|tamper| tamper.takes(&query.stream, query.opened)) {
-            return true;
+            return Some(0);
         }
-        let Some((view, _)) = self.newest.as_ref().filter(|_| !query.is_costly) else { return false };
+        let (view, _) = self.newest.as_ref().filter(|_| !query.is_costly)?;
         let estimate = query.stream.estimate(view);
-        !estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64
+        (!estimate.reads_history && estimate.bytes <= QUICK_BYTES as u64).then_some(estimate.bytes as usize)
     }
 
     #[inline]

@@ -151,7 +151,8 @@ impl Config {
             queries_per_subscriber,
             bytes_per_second: self.limits.bytes_per_second.map(share),
             packets_per_second: share(self.limits.packets_per_second),
-            buffered_bytes: self.limits.buffered_bytes / self.threads / 2,
+            buffered_bytes: self.limits.buffered_bytes / 2,
+            machines: self.threads,
             first_seats: machine::Limits::default().first_seats.div_ceil(self.threads),
             admission,
         }

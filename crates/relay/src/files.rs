@@ -1,8 +1,12 @@
 //! Shares out the files that the process may open.
 
+use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
+use tickproof_delivery::relay::User;
 
 /// Open files kept for history, upstreams, downstream relays and metrics.
 const MAX_OWN_FILES: usize =
@@ -13,12 +17,13 @@ const CONNECTIONS_PER_SPARE: usize = 100;
 /// The files for subscribers' connections.
 pub(crate) struct Files {
     pub max_connections: usize,
-    taken: Arc<()>,
+    taken: Arc<Mutex<HashMap<User, usize>>>,
 }
 
 /// One of the [`Files`], until it is dropped.
 pub(crate) struct File {
-    _taken: Arc<()>,
+    user: User,
+    taken: Arc<Mutex<HashMap<User, usize>>>,
 }
 
 impl Files {
@@ -41,7 +46,23 @@ impl Files {
         self.taken() >= self.max_connections
     }
 
-    pub fn take(&self) -> Option<File> {
-        (!self.are_taken()).then(|| File { _taken: self.taken.clone() })
+    /// Fails if none is left, or `address` has its share.
+    pub fn take(&self, address: IpAddr) -> Option<File> {
+        let (user, mut taken) = (User::of(address), self.taken.lock());
+        User::has_room(self.max_connections, self.taken(), taken.get(&user).copied().unwrap_or(0)).then(
+            || {
+                *taken.entry(user).or_default() += 1;
+                File { user, taken: self.taken.clone() }
+            },
+        )
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        let mut taken = self.taken.lock();
+        if let Some(left) = taken.remove(&self.user).map(|own| own - 1).filter(|left| *left > 0) {
+            taken.insert(self.user, left);
+        }
     }
 }

@@ -69,6 +69,9 @@ impl Listener {
         // Leases never take every file, so it is a crowd of newcomers that has, and that must stay away for long.
         let reason = "this relay has no open files left";
         Reply::Refused { id: None, refusal: Refusal::Congested, reason }.encode(&mut full);
+        // An address that has its share cannot be left to wait in the kernel's queue, where it would hold up the others.
+        let (mut bye, mut over_share): (_, Option<[Instant; 2]>) = (Vec::new(), None);
+        Reply::Bye.encode(&mut bye);
         loop {
             let (workers, now) = (shared.mailboxes.len(), Instant::now());
             let has_time =
@@ -83,13 +86,18 @@ impl Listener {
                 .and_then(|next| Ok((next, self.listener.accept()?)));
             let pause = match accepted {
                 Ok((next, (mut socket, from))) => {
-                    if let Some(file) = shared.files.take() {
+                    if let Some(file) = shared.files.take(from.ip()) {
                         turn = next;
                         shared.mailboxes[turn].post(Mail::Accepted(socket, from.ip(), file));
                     } else {
+                        let since = over_share
+                            .filter(|[_, last]| now - *last < FILE_WAIT)
+                            .map_or(now, |[since, _]| since);
+                        over_share = Some([since, now]);
+                        let may_pass = !shared.files.are_taken() && now - since < FILE_WAIT;
                         shared.turned_away.fetch_add(1, Relaxed);
                         close_in_order(&socket);
-                        let _ = socket.write(&full);
+                        let _ = socket.write(if may_pass { &bye } else { &full });
                     }
                     continue;
                 }

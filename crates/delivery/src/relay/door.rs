@@ -78,14 +78,14 @@ impl<S: Source> Relay<S> {
         now: Nanos,
     ) {
         self.room.share.note_stranger(want, now);
-        let intent = want.intent;
+        let (intent, user) = (want.intent, User::of(path.remote.ip()));
         let stranger = || Stranger { since: now, path, datagram: datagram.into() };
         // One that has only changed its address needs no room.
         let has_lease = self.by_tag.get(&tag).is_some_and(|slot| self.leases[*slot as usize].is_open);
         let outcome = match () {
             () if has_lease => Ok(()),
-            () if intent != Intent::Join && self.is_after_cut() => Err(None),
-            () => self.knock(intent),
+            () if intent != Intent::Join && self.is_after_cut(user) => Err(None),
+            () => self.knock(intent, user),
         };
         match outcome.inspect_err(|_| self.room.note_turned_away(intent, 1.0)) {
             Ok(()) if self.door.len() < MAX_STRANGERS => self.door.push_back(stranger()),
@@ -99,35 +99,36 @@ impl<S: Source> Relay<S> {
         lease.marks.note_catch_up(now);
         // A newcomer is behind for another relay's sake.
         if lease.sent_at > -NEVER {
-            self.load.note_catch_up();
+            self.load.note_catch_up(lease.user);
         }
     }
 
     /// Whether the catch-ups of many of its own leases queue on the link. They go first there too. A stranger's home is
     /// then most likely sending it the same, and a second copy would only lengthen the queues.
-    fn is_recovering(&self) -> bool {
-        self.load.catch_ups() > MANY_BEHIND[0] * self.stats.leases as f64
+    fn is_recovering(&self, stranger: User) -> bool {
+        self.load.catch_ups(stranger) > MANY_BEHIND[0] * self.stats.leases as f64
             && self.rate.gauge().queue() > MARGIN
     }
 
     /// Whether many of its own leases have just come back from a cut. Most strangers have too, and their own homes are
     /// sending them what they ask for.
-    fn is_after_cut(&self) -> bool {
+    fn is_after_cut(&self, stranger: User) -> bool {
         let many = (MANY_BEHIND[0] * self.stats.leases as f64).max(FEW as f64);
-        self.limits.admission && self.load.returns() > many
+        self.limits.admission && self.load.returns(stranger) > many
     }
 
     /// Fails if the load leaves no room for a stranger with this `intent`.
-    fn knock(&mut self, intent: Intent) -> Result<(), TurnedAway> {
+    fn knock(&mut self, intent: Intent, user: User) -> Result<(), TurnedAway> {
         if intent == Intent::Join {
             // Two for each seat that comes, and a few more to see when the next may.
             self.probes.hurry(self.stats.leases as f64 / 8.0 + 2.0 * self.room.pace());
-        } else if self.limits.admission && self.is_recovering() {
+        } else if self.limits.admission && self.is_recovering(user) {
             return Err(None);
         }
         // Probes may have met only a queue in front of the subscribers, which is no reason to keep out one who resumes.
         let may_resume = intent == Intent::Resume && !self.load.is_saturated() && !self.rate.was_limited();
-        if !self.limits.admission || may_resume || self.room.has_seat(intent) {
+        let is_witness = || intent != Intent::Race && self.stats.leases >= FEW && self.voices.lacks(user);
+        if !self.limits.admission || may_resume || self.room.has_seat(intent) || is_witness() {
             return Ok(());
         }
         Err((intent == Intent::Join && self.room.is_full()).then(congested))
@@ -150,7 +151,7 @@ impl<S: Source> Relay<S> {
             (Some(_), None) => Ok(None),
             // The subscriber has a new address, and keeps its rank.
             (Some(slot), Some(_)) => Ok(Some(slot)),
-            (None, None) => self.judge(&want).and_then(|()| {
+            (None, None) => self.judge(&want, user).and_then(|()| {
                 let seat = self.census.check_seat(&self.limits, user, false, want.intent);
                 let seat = seat.or_else(|full| self.must_yield(&want, user, false).map(drop).ok_or(full));
                 seat.map(|()| None).map_err(|full| told(&want, full))
@@ -188,9 +189,10 @@ impl<S: Source> Relay<S> {
     pub(super) fn admit_stream(&mut self, slot: u32, want: &Want<'_>, now: Nanos) -> bool {
         self.room.share.note_stranger(want, now);
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
+        let user = self.leases[slot as usize].user;
         let outcome = match is_backed_up && self.limits.admission {
-            true => self.knock(want.intent).and(Err(None)),
-            false => self.take_seat(want, self.leases[slot as usize].user, true),
+            true => self.knock(want.intent, user).and(Err(None)),
+            false => self.take_seat(want, user, true),
         };
         let outcome = outcome.inspect_err(|_| self.room.note_turned_away(want.intent, CONNECTION_PACKETS));
         match &outcome {
@@ -210,7 +212,7 @@ impl<S: Source> Relay<S> {
     }
 
     fn take_seat(&mut self, want: &Want<'_>, user: User, is_stream: bool) -> Result<(), TurnedAway> {
-        self.judge(want)?;
+        self.judge(want, user)?;
         if self.census.check_seat(&self.limits, user, is_stream, want.intent).is_err()
             && let Some(slot) = self.must_yield(want, user, is_stream)
         {
@@ -236,11 +238,12 @@ impl<S: Source> Relay<S> {
 
     fn open(&mut self, slot: u32) {
         self.leases[slot as usize].is_open = true;
+        self.voices.open(self.leases[slot as usize].user);
         self.stats.leases += 1;
         self.stats.admitted += 1;
     }
 
-    fn judge(&mut self, want: &Want<'_>) -> Result<(), TurnedAway> {
+    fn judge(&mut self, want: &Want<'_>, user: User) -> Result<(), TurnedAway> {
         let (end, joins) = (self.queues.end(), want.intent == Intent::Join);
         if want.feed != self.feed {
             Err(told(want, Declined::invalid("this relay serves another feed")))
@@ -251,7 +254,7 @@ impl<S: Source> Relay<S> {
         } else if end < want.needs {
             Err(None)
         } else {
-            self.knock(want.intent)
+            self.knock(want.intent, user)
         }
     }
 

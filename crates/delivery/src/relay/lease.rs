@@ -1,12 +1,11 @@
 //! What a relay remembers of one subscriber on one transport. It is a cache: a Want makes it again.
 
-use std::num::NonZeroU64;
-
 use tickproof_core::{Epoch, NEVER, Nanos, SECOND};
 use tickproof_protocol::{Holes, MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES, Tag, TokenBucket};
 
 use super::limits::User;
 use super::marks::Marks;
+use super::queries::Queries;
 use super::queues::Filing;
 use super::recent::Kept;
 use super::{JobId, Path, Place, StreamId};
@@ -24,11 +23,14 @@ pub(super) struct Lease<T> {
     pub is_open: bool,
     pub until: Nanos,
     pub filing: Filing,
-    /// In the order of their ids.
-    pub queries: Vec<Served<T>>,
+    pub queries: Queries<T>,
     /// What its queries count as together.
     pub weight: u32,
     pub jobs: u8,
+    /// When it last started one.
+    pub job_at: Nanos,
+    /// The end of the source when one of its first windows was last timed.
+    pub timed_at: Epoch,
     /// Frames that wait for its turn.
     pub outgoing: Vec<u8>,
     /// The serial of the signing key that the subscriber has, or has been sent.
@@ -63,6 +65,8 @@ pub(super) struct ByDatagram {
     pub is_paused: bool,
     /// Whether each train must be asked for, since the subscriber has another home.
     pub is_trial: bool,
+    /// When it was last sent to a stream for the list of relays.
+    pub referred_at: Nanos,
     /// Whether the last train had a long datagram, and has not been reported as lost.
     was_long: bool,
     /// Rises with each loss of long datagrams, and falls with each train that has one.
@@ -80,21 +84,6 @@ pub(super) struct ByStream {
     pub knows_of_drain: bool,
 }
 
-/// One query of a lease.
-pub(super) struct Served<T> {
-    pub id: u32,
-    pub weight: u16,
-    /// Whether it takes part in the bundle that is being proven.
-    pub is_chosen: bool,
-    /// The stream's, or a later epoch in which to try again.
-    pub due: Epoch,
-    /// The number of the job that proves its next update.
-    pub job: Option<NonZeroU64>,
-    /// Where its last update started, and when that left.
-    pub sent: (Epoch, Nanos),
-    pub stream: T,
-}
-
 impl<T: Place> Lease<T> {
     pub fn new(route: Route, user: User, birth: u64, until: Nanos, marks: Marks) -> Self {
         Self {
@@ -104,9 +93,11 @@ impl<T: Place> Lease<T> {
             is_open: false,
             until,
             filing: Filing::default(),
-            queries: Vec::new(),
+            queries: Queries::new(),
             weight: 0,
             jobs: 0,
+            job_at: 0,
+            timed_at: Epoch(0),
             outgoing: Vec::new(),
             key_serial: None,
             list_serial: None,
@@ -120,11 +111,6 @@ impl<T: Place> Lease<T> {
 
     pub fn is_stream(&self) -> bool {
         matches!(self.route, Route::Stream(_))
-    }
-
-    /// Where the query is, or where it would go.
-    pub fn find(&self, id: u32) -> Result<usize, usize> {
-        self.queries.binary_search_by_key(&id, |query| query.id)
     }
 
     /// The packets that it has had in about the last two seconds.
@@ -158,6 +144,7 @@ impl ByDatagram {
             holes: None,
             is_paused: false,
             is_trial: false,
+            referred_at: -NEVER,
             was_long: false,
             long_losses: 0,
         }

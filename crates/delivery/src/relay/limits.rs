@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use tickproof_protocol::Intent;
@@ -18,7 +20,7 @@ pub struct Limits {
     pub streams: usize,
     /// The share of `streams` that is kept for subscribers who resume.
     pub reserve: f64,
-    /// Queries, over the whole census. A long one counts as several.
+    /// Queries, over the whole census. A long one counts as several. There are no more leases than this, either.
     pub queries: usize,
     /// Queries in one lease.
     pub queries_per_subscriber: usize,
@@ -26,8 +28,10 @@ pub struct Limits {
     pub bytes_per_second: Option<u64>,
     /// The most packets a second from this machine, however free the link seems, since networks drop bursts.
     pub packets_per_second: u64,
-    /// Proofs that this machine holds for subscribers who have not taken them yet.
+    /// Proofs that subscribers have not taken yet, over the whole census.
     pub buffered_bytes: usize,
+    /// The machines that share the census. Each is sure of an even part of `buffered_bytes`.
+    pub machines: usize,
     /// Joiners that this machine admits at once while it is idle. More come as fast as their load can be measured.
     pub first_seats: usize,
     /// Whether strangers are kept out for the load's sake. Turn it off only to measure capacity.
@@ -45,6 +49,7 @@ impl Default for Limits {
             bytes_per_second: None,
             packets_per_second: 1_000_000,
             buffered_bytes: 256 << 20,
+            machines: 1,
             first_seats: 128,
             admission: true,
         }
@@ -53,7 +58,10 @@ impl Default for Limits {
 
 /// What the machines of one relay hold together, and for whom.
 #[derive(Debug, Default)]
-pub struct Census(Mutex<Counts>);
+pub struct Census {
+    counts: Mutex<Counts>,
+    buffered_bytes: AtomicUsize,
+}
 
 #[derive(Debug, Default)]
 struct Counts {
@@ -74,14 +82,20 @@ pub struct Held {
 
 /// The addresses that are taken to be one party's: one of IPv4, or a network of IPv6.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct User(IpAddr);
+pub struct User(IpAddr);
 
 impl User {
+    /// The party that has this address.
     pub fn of(address: IpAddr) -> Self {
         Self(match address.to_canonical() {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         })
+    }
+
+    /// Whether one that holds `own` of something may have one more, while `all` of the `limit` are taken.
+    pub fn has_room(limit: usize, all: usize, own: usize) -> bool {
+        own < limit.saturating_sub(all).saturating_mul(SHARES[0])
     }
 }
 
@@ -89,6 +103,12 @@ impl Census {
     /// What is held now.
     pub fn held(&self) -> Held {
         self.lock().all
+    }
+
+    /// Takes in that a machine has `now` so many bytes buffered, where it last said `before`. Returns those of all.
+    pub(super) fn buffered_bytes(&self, before: usize, now: usize) -> usize {
+        let change = now.wrapping_sub(before);
+        self.buffered_bytes.fetch_add(change, Relaxed).wrapping_add(change)
     }
 
     /// Fails if `user` may not have another lease.
@@ -154,7 +174,7 @@ impl Census {
     }
 
     fn lock(&self) -> MutexGuard<'_, Counts> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.counts.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -170,13 +190,11 @@ impl Counts {
         is_stream: bool,
         intent: Intent,
     ) -> Result<(), Declined> {
-        let has_room = |limit: usize, all: u32, own: u32| {
-            (own as usize) < limit.saturating_sub(all as usize).saturating_mul(SHARES[0])
-        };
+        let has_room = |limit: usize, all: u32, own: u32| User::has_room(limit, all as usize, own as usize);
         let reserve = if intent == Intent::Resume { 0.0 } else { limits.reserve.clamp(0.0, 1.0) };
         let streams = limits.streams.saturating_sub((limits.streams as f64 * reserve) as usize);
         let (all, own) = (self.all, self.of(user));
-        if !has_room(limits.subscribers, all.subscribers, own.subscribers) {
+        if !has_room(limits.subscribers.min(limits.queries), all.subscribers, own.subscribers) {
             Err(Declined::busy(format!("this relay is full, at {} subscribers", all.subscribers)))
         } else if is_stream && !has_room(streams, all.streams, own.streams) {
             Err(Declined::busy(format!("this relay is full, at {} connections", all.streams)))

@@ -5,6 +5,8 @@
 
 use tickproof_core::{NEVER, Nanos, SECOND};
 
+use super::limits::User;
+use super::voices::Tally;
 use crate::tuning::{
     BUSY_WAIT, CATCHING_UP, FEW, FULL_LOAD, PROCESSOR_LOAD, SATURATED, SETTLING, SHED_WAIT, SPREAD_LOAD,
 };
@@ -39,9 +41,9 @@ pub(super) struct Load {
     /// The queue that those of the last epoch all met.
     backlog: Nanos,
     /// The catch-ups that have left within [`CATCHING_UP`].
-    catch_ups: f64,
+    catch_ups: Tally,
     /// The leases that have come back from a cut within [`SETTLING`].
-    returns: f64,
+    returns: Tally,
 }
 
 impl Load {
@@ -56,8 +58,8 @@ impl Load {
             Holdup::Rate => (1.0, BUSY_WAIT),
             Holdup::Spread => (SPREAD_LOAD, BUSY_WAIT),
         };
-        self.catch_ups *= 1.0 - weight(passed, CATCHING_UP);
-        self.returns *= 1.0 - weight(passed, SETTLING);
+        self.catch_ups.fade(1.0 - weight(passed, CATCHING_UP));
+        self.returns.fade(1.0 - weight(passed, SETTLING));
         let weight = weight(passed.min(counted), SETTLING / 2);
         self.own += (busy - self.own) * weight;
         self.processor += (f64::from(u8::from(before == Holdup::Processor)) - self.processor) * weight;
@@ -70,27 +72,27 @@ impl Load {
         (self.link, self.noted_at) = (link, now);
     }
 
-    /// Notes a first window that was asked for so long ago.
+    /// Notes a first window that was handed over so long ago. Each lease has one say in an epoch.
     pub fn note_first_window(&mut self, wait: Nanos) {
         let (count, least) = self.first_windows;
         self.first_windows = (count + 1, if count == 0 { wait } else { least.min(wait) });
     }
 
-    pub fn note_catch_up(&mut self) {
-        self.catch_ups += 1.0;
+    pub fn note_catch_up(&mut self, user: User) {
+        self.catch_ups.add(user);
     }
 
-    /// How many have lately been noted.
-    pub fn catch_ups(&self) -> f64 {
-        self.catch_ups
+    /// How many have lately been noted, as far as that bears on a stranger at this address.
+    pub fn catch_ups(&self, stranger: User) -> f64 {
+        self.catch_ups.against(stranger)
     }
 
-    pub fn note_return(&mut self) {
-        self.returns += 1.0;
+    pub fn note_return(&mut self, user: User) {
+        self.returns.add(user);
     }
 
-    pub fn returns(&self) -> f64 {
-        self.returns
+    pub fn returns(&self, stranger: User) -> f64 {
+        self.returns.against(stranger)
     }
 
     /// A few first windows may be slow by themselves.

@@ -3,7 +3,7 @@
 use tickproof_core::{NEVER, Nanos, SECOND};
 use tickproof_protocol::MAX_DATAGRAM_BYTES;
 
-use crate::tuning::{CATCHING_UP, EMPTY_QUEUE, MARGIN, RETRANSMISSION, SUSPICION};
+use crate::tuning::{CATCHING_UP, EMPTY_QUEUE, FEW, MARGIN, RETRANSMISSION, SUSPICION, WIDESPREAD};
 
 const LONG_TRAIN_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 
@@ -24,6 +24,28 @@ impl Sample {
     /// Whether it was lost, while the link's queue added this much.
     pub fn is_lost(&self, queue: Nanos) -> bool {
         self.delay.is_none_or(|delay| delay >= queue + self.lost_from)
+    }
+}
+
+/// What all leases have lost.
+#[derive(Default)]
+pub(super) struct Losses {
+    count: u32,
+    /// The leases that have lost something in this second.
+    losers: usize,
+    second_began: Nanos,
+    /// Until when so many have that their own paths do not explain it. A link that drops the end of each burst hits
+    /// the same leases every time, and would go unseen if they were passed over.
+    widespread_until: Nanos,
+}
+
+impl Losses {
+    /// Call once a second.
+    pub fn next_second(&mut self, leases: usize, now: Nanos) {
+        if std::mem::take(&mut self.losers) > (leases / WIDESPREAD).max(FEW) {
+            self.widespread_until = now + SUSPICION;
+        }
+        self.second_began = now;
     }
 }
 
@@ -140,15 +162,18 @@ impl Marks {
     }
 
     /// Notes a loss, and adds it to the `losses` of all leases.
-    pub fn note_loss(&mut self, losses: &mut u32, now: Nanos) {
-        *losses = losses.wrapping_add(1);
-        self.lost = (now, *losses);
+    pub fn note_loss(&mut self, losses: &mut Losses, now: Nanos) {
+        losses.count = losses.count.wrapping_add(1);
+        losses.losers += usize::from(self.lost.0 < losses.second_began);
+        self.lost = (now, losses.count);
     }
 
     /// Whether its marks would tell of the relay's link, which all `leases` share, and not of its own path. Those that
     /// have lost something most lately are passed over, but never all.
     #[inline]
-    pub fn is_witness(&self, losses: u32, leases: usize, now: Nanos) -> bool {
-        now - self.lost.0 > SUSPICION || losses.wrapping_sub(self.lost.1) as usize >= leases * 3 / 4
+    pub fn is_witness(&self, losses: &Losses, leases: usize, now: Nanos) -> bool {
+        now - self.lost.0 > SUSPICION
+            || now < losses.widespread_until
+            || losses.count.wrapping_sub(self.lost.1) as usize >= leases * 3 / 4
     }
 }

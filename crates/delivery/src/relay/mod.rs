@@ -8,6 +8,7 @@ mod limits;
 mod load;
 mod marks;
 mod probes;
+mod queries;
 mod queues;
 mod rate;
 mod recent;
@@ -17,13 +18,14 @@ mod share;
 mod source;
 mod stats;
 mod turn;
+mod voices;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use branches::prefetch_read_data;
-pub use limits::{Census, Held, Limits};
+pub use limits::{Census, Held, Limits, User};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
@@ -31,18 +33,19 @@ use slab::Slab;
 pub use source::{Asker, Declined, Job, JobId, Path, Place, Source, StreamId, Urgency, Wire};
 pub use stats::{LinkStats, Stats};
 use tickproof_core::{Cursor, Epoch, FRESH_FOR, Feed, MS, Nanos, SECOND};
-use tickproof_protocol::{CookieKey, FeedPrefix, Reply, Tag};
+use tickproof_protocol::{CookieKey, FeedPrefix, Reply, Tag, TokenBucket};
 
 use self::door::Stranger;
 use self::lease::{ByStream, Lease, Route};
-use self::limits::User;
 use self::load::Load;
-use self::marks::Marks;
+use self::marks::{Losses, Marks};
 use self::probes::Probes;
+use self::queries::Queries;
 use self::queues::{Filing, Next, Queue, Queues, Rank};
 use self::rate::Rate;
 use self::recent::Recent;
 use self::room::Room;
+use self::voices::Voices;
 use crate::secret;
 use crate::tuning::{BEHIND, BUSY_WAIT, OPENING};
 
@@ -84,12 +87,16 @@ pub struct Relay<S: Source> {
     rate: Rate,
     load: Load,
     probes: Probes,
+    voices: Voices,
     room: Room,
     /// Leases whose mark may have been lost: since when, with the slot and birth of each.
     doubted: VecDeque<(Nanos, u32, u64)>,
-    /// Counts the losses of all leases.
-    losses: u32,
+    losses: Losses,
     recent: Recent,
+    /// Limits the leases that are sent to a stream for the list of relays.
+    referrals: TokenBucket,
+    /// What the census has been told of `stats.buffered_bytes`.
+    counted_bytes: usize,
     /// Counts leases and jobs.
     numbers: u64,
     is_draining: bool,
@@ -125,10 +132,13 @@ impl<S: Source> Relay<S> {
             rate: Rate::new(&config.limits),
             load: Load::default(),
             probes: Probes::new(config.feed.epoch_ns.cast_signed()),
+            voices: Voices::default(),
             room: Room::new(config.limits.first_seats, now),
             doubted: VecDeque::new(),
-            losses: 0,
+            losses: Losses::default(),
             recent: Recent::default(),
+            referrals: TokenBucket::default(),
+            counted_bytes: 0,
             numbers: 0,
             is_draining: false,
             second_ends: now + random.random_range(0..SECOND),
@@ -235,7 +245,9 @@ impl<S: Source> Relay<S> {
                 Next::Lease(queue) => {
                     self.fetch_ahead();
                     self.queues.pop(queue).map_or(0, |turn| {
-                        if queue == Queue::CatchUps {
+                        if queue != Queue::Live && self.makes_way(turn.slot, queue, now) {
+                            return 0;
+                        } else if queue == Queue::CatchUps {
                             self.note_catch_up(turn.slot, now);
                         }
                         self.serve(turn.slot, wire, now)
@@ -248,6 +260,7 @@ impl<S: Source> Relay<S> {
             spent += packets.max(1);
         };
         self.note_load(!has_more, now);
+        self.limit_memory();
         for (stream, last_words) in self.closing.drain(..) {
             if !last_words.is_empty() {
                 wire.write(stream, &last_words);
@@ -311,6 +324,7 @@ impl<S: Source> Relay<S> {
     fn next_second(&mut self, now: Nanos) {
         self.second_ends = now + SECOND;
         self.rate.next_second(self.stats.leases, now);
+        self.losses.next_second(self.stats.leases, now);
         let slots = self.leases.capacity();
         for _ in 0..slots.div_ceil((OPENING / SECOND) as usize) {
             self.swept = (self.swept + 1) % slots;
@@ -333,10 +347,11 @@ impl<S: Source> Relay<S> {
             .filter_map(|index| lease.take_job(slot, index))
             .for_each(|job| self.source.cancel(job));
         self.stats.buffered_bytes -= std::mem::take(&mut lease.outgoing).len();
-        (lease.queries, lease.filing) = (Vec::new(), Filing::default());
+        (lease.queries, lease.filing) = (Queries::new(), Filing::default());
         if std::mem::take(&mut lease.is_open) {
             let (streams, queries) = (lease.is_stream().into(), std::mem::take(&mut lease.weight));
             self.census.give_back(lease.user, Held { subscribers: 1, streams, queries });
+            self.voices.close(lease.user);
             self.stats.leases -= 1;
         }
     }
@@ -375,5 +390,6 @@ impl<S: Source> Drop for Relay<S> {
     fn drop(&mut self) {
         let slots: Vec<_> = self.leases.iter().map(|(slot, _)| slot as u32).collect();
         slots.into_iter().for_each(|slot| self.close(slot));
+        self.census.buffered_bytes(self.counted_bytes, 0);
     }
 }

@@ -57,8 +57,16 @@ impl Probes {
             .min(self.sent_at + (SECOND as f64 / per_second.clamp(1.0, MARKS_PER_SECOND.into())) as Nanos);
     }
 
-    /// Takes in an echo from the lease in `slot`, and says whether it was a probe's.
-    pub fn echo(&mut self, slot: u32, number: u8, room: &Room, is_dropping: bool, now: Nanos) -> bool {
+    /// Takes in an echo from the lease in `slot`, and says whether it was a probe's. Of its delay, only what is
+    /// `borne_out` counts.
+    pub fn echo(
+        &mut self,
+        (slot, number): (u32, u8),
+        borne_out: impl Fn(Nanos) -> Nanos,
+        room: &Room,
+        is_dropping: bool,
+        now: Nanos,
+    ) -> bool {
         let witness =
             self.witnesses[usize::from(number) % FEW].as_mut().filter(|witness| witness.slot == slot);
         let Some(witness) = witness else { return false };
@@ -76,7 +84,7 @@ impl Probes {
                 let rise = if room.is_besieged() { 0 } else { fall };
                 self.jitter = (self.jitter + (delay - self.jitter).clamp(-fall, rise)).min(MARGIN);
             }
-            self.take_in(delay - self.jitter, is_dropping, now);
+            self.take_in(borne_out(delay) - self.jitter, is_dropping, now);
         }
         true
     }

@@ -7,12 +7,13 @@ use tickproof_protocol::{
     Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, SAFE_DATAGRAM_BYTES, Want,
 };
 
-use super::lease::{Route, Served};
+use super::lease::Route;
 use super::marks::{Marks, Sample};
+use super::queries::Served;
 use super::queues::{Filing, Queue};
 use super::rate::Demand;
-use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId};
-use crate::tuning::{ANSWER_TIME, CLEAR, LEASE, MARGIN, OPENING, RENEWAL, UNPROMPTED};
+use super::{Asker, Declined, Held, Path, Place, Relay, Source, StreamId, User};
+use crate::tuning::{ANSWER_TIME, CLEAR, LEASE, MARGIN, OPENING, RENEWAL, TRIAL, UNPROMPTED};
 
 /// A query counts once more for each this many bytes of its text, which are mostly symbols.
 const BYTES_PER_WEIGHT: usize = 256;
@@ -86,26 +87,29 @@ impl<S: Source> Relay<S> {
         let in_flight = lease.marks.baseline().unwrap_or(0) + self.rate.gauge().queue() + MARGIN / 2;
         // A request that crossed its update on the way needs no answer.
         let has_crossed = |entry: &Entry<'_>| {
-            let sent = lease.find(entry.id).map(|index| lease.queries[index].sent);
+            let sent = lease.queries.find(entry.id).map(|index| lease.queries[index].sent);
             want.holes.is_none()
-                && sent.is_ok_and(|(from, at)| from == entry.cursor.known && now - at < in_flight)
+                && sent.is_some_and(|(from, at)| from == entry.cursor.known && now - at < in_flight)
         };
         let mut lacking: Vec<bool> =
             want.entries.iter().map(|entry| entry.lacking && !has_crossed(entry)).collect();
         let was_sent = |entry: &Entry<'_>| {
             lease
+                .queries
                 .find(entry.id)
-                .is_ok_and(|index| entry.cursor.known < lease.queries[index].stream.cursor().known)
+                .is_some_and(|index| entry.cursor.known < lease.queries[index].stream.cursor().known)
         };
         let is_loss = want.holes.is_some()
             || want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_sent(entry));
         // This goes by where the last update started, so that a lost piece of a catch-up is no new return.
         let was_cut_off = |entry: &Entry<'_>| {
-            let from = lease.find(entry.id).map(|index| lease.queries[index].sent.0);
-            from.is_ok_and(|from| from.0.saturating_sub(entry.cursor.known.0) > self.fresh_epochs)
+            let from = lease.queries.find(entry.id).map(|index| lease.queries[index].sent.0);
+            from.is_some_and(|from| {
+                from < Epoch::MAX && from.0.saturating_sub(entry.cursor.known.0) > self.fresh_epochs
+            })
         };
         if want.entries.iter().zip(&lacking).any(|(entry, lacks)| *lacks && was_cut_off(entry)) {
-            self.load.note_return();
+            self.load.note_return(lease.user);
         }
 
         let Route::Datagrams(route) = &mut lease.route else { return };
@@ -186,7 +190,7 @@ impl<S: Source> Relay<S> {
     /// Takes in all of a Want but its queries.
     fn renew(&mut self, slot: u32, want: &Want<'_>, now: Nanos) {
         let lease = &mut self.leases[slot as usize];
-        lease.until = now + LEASE;
+        lease.until = now + if want.is_trial && !lease.is_stream() { TRIAL } else { LEASE };
         // A stream loses nothing, so what was sent on it counts even if it has not arrived yet.
         if !lease.is_stream() || lease.key_serial.is_none() {
             lease.key_serial = want.has_key.then_some(want.key_serial);
@@ -214,9 +218,9 @@ impl<S: Source> Relay<S> {
     }
 
     fn read_entry(&mut self, slot: u32, entry: &Entry<'_>) {
-        let outcome = match self.leases[slot as usize].find(entry.id) {
-            Ok(index) => self.rewind(slot, index, entry),
-            Err(index) => self.add_query(slot, index, entry),
+        let outcome = match self.leases[slot as usize].queries.find(entry.id) {
+            Some(index) => self.rewind(slot, index, entry),
+            None => self.add_query(slot, entry),
         };
         if let Err(declined) = outcome {
             self.refuse_query(slot, entry.id, &declined);
@@ -238,7 +242,7 @@ impl<S: Source> Relay<S> {
         Ok(())
     }
 
-    fn add_query(&mut self, slot: u32, index: usize, entry: &Entry<'_>) -> Result<(), Declined> {
+    fn add_query(&mut self, slot: u32, entry: &Entry<'_>) -> Result<(), Declined> {
         let (lease, most) = (&mut self.leases[slot as usize], self.limits.queries_per_subscriber);
         if lease.queries.len() >= most {
             return Err(Declined(
@@ -251,18 +255,15 @@ impl<S: Source> Relay<S> {
         let stream = self.source.open(entry.text, entry.cursor).inspect_err(|_| {
             self.census.give_back(lease.user, Held { queries: weight.into(), ..Held::default() });
         })?;
-        if lease.queries.is_empty() {
-            lease.queries.reserve_exact(1);
-        }
         let (id, due, sent) = (entry.id, stream.due(), (Epoch::MAX, -NEVER));
-        lease.queries.insert(index, Served { id, weight, is_chosen: false, due, job: None, sent, stream });
+        lease.queries.push(Served { id, weight, is_chosen: false, due, job: None, sent, stream });
         lease.weight += u32::from(weight);
         Ok(())
     }
 
     pub(super) fn drop_query(&mut self, slot: u32, id: u32) {
         let lease = &mut self.leases[slot as usize];
-        let Ok(index) = lease.find(id) else { return };
+        let Some(index) = lease.queries.find(id) else { return };
         lease.take_job(slot, index).inspect(|job| self.source.cancel(*job));
         let queries = lease.queries.remove(index).weight.into();
         lease.weight -= queries;
@@ -280,12 +281,16 @@ impl<S: Source> Relay<S> {
     pub(super) fn settle_doubts(&mut self, now: Nanos) {
         while let Some((at, slot, birth)) = self.doubted.pop_front_if(|(at, ..)| now - *at >= ANSWER_TIME) {
             let lease = self.leases.get_mut(slot as usize).filter(|lease| lease.birth == birth);
-            lease.and_then(|lease| lease.marks.give_up(at)).inspect(|lost| self.steer(*lost, now));
+            if let Some((user, lost)) = lease.and_then(|lease| Some((lease.user, lease.marks.give_up(at)?))) {
+                self.steer(user, lost, now);
+            }
         }
     }
 
     fn read_echo(&mut self, slot: u32, number: u8, now: Nanos) {
-        if self.probes.echo(slot, number, &self.room, self.rate.gauge().loss() > CLEAR, now) {
+        let user = self.leases[slot as usize].user;
+        let borne_out = |delay| self.voices.borne_out(user, delay, now);
+        if self.probes.echo((slot, number), borne_out, &self.room, self.rate.gauge().loss() > CLEAR, now) {
             return;
         }
         let lease = &mut self.leases[slot as usize];
@@ -296,10 +301,11 @@ impl<S: Source> Relay<S> {
         if sample.is_lost(queue) {
             lease.marks.note_loss(&mut self.losses, now);
         }
-        self.steer(sample, now);
+        self.steer(user, sample, now);
     }
 
-    fn steer(&mut self, sample: Sample, now: Nanos) {
+    fn steer(&mut self, user: User, sample: Sample, now: Nanos) {
+        let Some(sample) = self.voices.weigh(user, sample, self.rate.gauge().queue(), now) else { return };
         // A full processor reads its echoes late or never, and a lower rate would only add to its backlog.
         if self.load.is_processor_full() {
             return;

@@ -68,6 +68,7 @@ impl Room {
         self.usual_load += (self.load - self.usual_load) * forgotten;
         self.settled += (leases - self.settled) * weight(passed, SETTLING);
         self.turned_away *= 1.0 - forgotten;
+        self.share.age(now);
 
         let load = self.load.max(self.usual_load);
         let (few, headroom) = (FEW as f64, FULL_LOAD - load);

@@ -8,6 +8,8 @@ use crate::tuning::RACE_EVERY;
 
 /// How long a racer is remembered, on average. A small relay meets a dozen in that time.
 const MEMORY: Nanos = RACE_EVERY / 4;
+/// With no racer for so long, those before were forged or have gone.
+const FORGOTTEN: Nanos = 5 * RACE_EVERY;
 /// The part of an even share below which a relay asks for more. Chance seldom takes one that low.
 const SPARSE: f64 = 0.6;
 
@@ -29,12 +31,20 @@ impl Share {
         (self.even, self.raced_at) = (self.even * kept + (RACE_EVERY / MEMORY) as f64, now);
     }
 
+    /// Call as time passes.
+    #[inline]
+    pub fn age(&mut self, now: Nanos) {
+        if now - self.raced_at > FORGOTTEN {
+            self.even = 0.0;
+        }
+    }
+
     /// The leases that an even share has.
     pub fn even(&self) -> f64 {
         self.even
     }
 
-    /// Whether anybody has ever raced this relay. Races stop while subscribers are late, so their lack says nothing afterwards.
+    /// Whether anybody has raced this relay within minutes. Races stop while subscribers are late, so a shorter lack says nothing.
     pub fn was_raced(&self) -> bool {
         self.even > 0.0
     }

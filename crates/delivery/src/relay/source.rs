@@ -28,8 +28,8 @@ pub trait Source {
     /// Moves a stream back or ahead to another cursor.
     fn rewind(&mut self, stream: &mut Self::Stream, cursor: Cursor) -> Result<(), Declined>;
 
-    /// Whether a due stream's next update is cheap enough to prove while others wait.
-    fn is_quick(&self, stream: &Self::Stream) -> bool;
+    /// About how many bytes bring a due stream up to date, if that is cheap enough to prove while others wait.
+    fn quick_bytes(&self, stream: &Self::Stream) -> Option<usize>;
 
     /// Hears of the streams that are about to be proven, so that it can have the processor fetch what they need.
     #[inline]

@@ -8,11 +8,15 @@ use tickproof_protocol::{
     Advice, Holes, MAX_DATAGRAM_BYTES, MAX_REPLY_BYTES, Reply, SAFE_DATAGRAM_BYTES, Train,
 };
 
-use super::lease::{Lease, Route, Served};
+use super::lease::{Lease, Route};
 use super::marks::Marks;
+use super::queries::Served;
 use super::queues::{Filing, Queue, Rank};
 use super::{Asker, Declined, Job, JobId, Place, Relay, Source, Urgency, Wire};
-use crate::tuning::{LEASE, MAX_JOBS, PIECE_BYTES, TRAIN_BYTES, TURN_BYTES};
+use crate::tuning::{
+    BUSY_WAIT, COSTLY_BYTES, LIST_REFERRALS, MANY_QUERIES, MARGIN, MAX_JOBS, PIECE_BYTES, RENEWAL,
+    TRAIN_BYTES, TURN_BYTES,
+};
 
 /// The most that a train's frames take, whatever the path. It leaves room for a key and a few notices.
 const TRAIN_ROOM: usize = Train::capacity(SAFE_DATAGRAM_BYTES) - 1024;
@@ -24,12 +28,12 @@ impl<S: Source> Relay<S> {
         let (slot, end) = (job.slot, self.queues.end());
         let Some(lease) = self.leases.get_mut(slot as usize) else { return };
         let is_awaited = |index: &usize| lease.queries[*index].job == NonZeroU64::new(job.number);
-        let Some(index) = lease.find(job.query).ok().filter(is_awaited) else { return };
+        let Some(index) = lease.queries.find(job.query).filter(is_awaited) else { return };
         lease.take_job(slot, index);
         // A first window is not late yet, and must not make others so.
         let is_first = urgency_of(&lease.queries[index], end, self.behind_epochs) == Urgency::FirstWindow;
-        if is_first {
-            self.load.note_first_window(now - (lease.until - LEASE));
+        if is_first && std::mem::replace(&mut lease.timed_at, end) != end {
+            self.load.note_first_window(now - lease.job_at);
         }
         match outcome {
             Err(declined) => self.refuse_query(slot, job.query, &declined),
@@ -96,31 +100,73 @@ impl<S: Source> Relay<S> {
             Route::Stream(_) => (false, false, MAX_JOBS),
             Route::Datagrams(route) => (route.is_paused, route.holes.is_some(), 1),
         };
+        if lease.filing.queue(end).is_some() {
+            return;
+        } else if has_holes
+            || (1..=TRAIN_BYTES).contains(&lease.outgoing.len()) && lease.queries.len() <= MANY_QUERIES
+        {
+            return self.enqueue(slot, queue, now);
+        } else if lease.outgoing.len() > TRAIN_BYTES {
+            // A large piece would hold up many small updates, however little its lease has had before.
+            return self.enqueue(slot, Queue::Bulk, now);
+        } else if !lease.outgoing.is_empty()
+            || (queue == Queue::Repairs && lease.queries.len() > MANY_QUERIES)
+        {
+            return self.enqueue(slot, Queue::Live, now);
+        }
         // One that waits for a job, or for room for one, is filed again when a job ends.
         let can_go = |query: &&Served<S::Stream>| {
             !is_paused
                 && query.job.is_none()
-                && (query.due >= end || lease.jobs < max_jobs || self.source.is_quick(&query.stream))
+                && (query.due >= end
+                    || lease.jobs < max_jobs
+                    || self.source.quick_bytes(&query.stream).is_some())
         };
         let due = lease.queries.iter().filter(can_go).map(|query| query.due).min();
-        if has_holes || (1..=TRAIN_BYTES).contains(&lease.outgoing.len()) {
-            self.enqueue(slot, queue, now);
-        } else if !lease.outgoing.is_empty() {
-            // A large piece would hold up many small updates, however little its lease has had before.
-            self.enqueue(slot, Queue::Bulk, now);
-        } else if due.is_some_and(|due| due.0 + self.behind_epochs < end.0) {
+        if due.is_some_and(|due| due.0 + self.behind_epochs < end.0) {
             self.enqueue(slot, Queue::CatchUps, now);
         } else if due.is_some_and(|due| due < end) {
             self.enqueue(slot, queue, now);
-        } else if let Some(due) = due.filter(|_| lease.filing.queue(end).is_none()) {
+        } else if let Some(due) = due {
             let rank = Rank { slot, birth: lease.birth, usage: lease.usage(now) };
             self.queues.push_for(&mut lease.filing, rank, due);
         }
     }
 
+    /// Call for a lease that has just come to the front of `queue`. If it would take long while others have waited long,
+    /// it goes behind them all, and this says so. Anyone can ask for such an update with one small packet.
+    pub(super) fn makes_way(&mut self, slot: u32, queue: Queue, now: Nanos) -> bool {
+        let has_waited = |queue, wait| self.queues.since(queue).is_some_and(|since| now - since >= wait);
+        // A catch-up is cut to the size of a train, unless one step is larger.
+        let most_bytes = match queue {
+            Queue::Repairs if has_waited(queue, MARGIN) || has_waited(Queue::Live, BUSY_WAIT) => COSTLY_BYTES,
+            Queue::CatchUps if has_waited(queue, BUSY_WAIT) => TRAIN_ROOM,
+            _ => return false,
+        };
+        let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
+        let due = lease.queries.iter().filter(|query| query.due < end && query.job.is_none());
+        let bytes: usize = due.filter_map(|query| self.source.quick_bytes(&query.stream)).sum();
+        if bytes > most_bytes {
+            lease.filing = Filing::default();
+            self.enqueue(slot, Queue::Bulk, now);
+        }
+        bytes > most_bytes
+    }
+
+    /// Whether unsent proofs take more than `bytes` in the whole relay, and more than an even part of that here.
+    fn buffers_more_than(&mut self, bytes: usize) -> bool {
+        let own = self.stats.buffered_bytes;
+        let is_over = own > bytes / self.limits.machines.max(1);
+        if !is_over && own == self.counted_bytes {
+            return false;
+        }
+        let all = self.census.buffered_bytes(std::mem::replace(&mut self.counted_bytes, own), own);
+        is_over && all > bytes
+    }
+
     /// Ends the leases that hold most, while unsent proofs take more memory than they may.
     pub(super) fn limit_memory(&mut self) {
-        while self.stats.buffered_bytes > self.limits.buffered_bytes
+        while self.buffers_more_than(self.limits.buffered_bytes)
             && let Some((slot, _)) = self.leases.iter().max_by_key(|(_, lease)| lease.outgoing.len())
         {
             self.refuse_lease(
@@ -173,6 +219,23 @@ impl<S: Source> Relay<S> {
         self.tell(slot, &Reply::Large(id));
     }
 
+    /// Sends a query to a stream for a while, where a list of relays that fits no train can follow. If that must wait,
+    /// the subscriber's next Want shows that it still lacks the list.
+    fn refer_for_list(&mut self, slot: u32, now: Nanos) {
+        let Lease { route: Route::Datagrams(route), queries, .. } = &mut self.leases[slot as usize] else {
+            return;
+        };
+        if let Some(id) = queries.first().map(|query| query.id)
+            && !route.is_trial
+            && now - route.referred_at > RENEWAL / 2
+            && self.referrals.try_spend(LIST_REFERRALS, 1.0, now)
+        {
+            route.referred_at = now;
+            self.drop_query(slot, id);
+            Reply::Large(id).encode(&mut self.frames);
+        }
+    }
+
     /// The advice for a lease's next bundle. By datagram, a trial, or one with `more` after it, pauses the lease.
     #[inline]
     fn advise(&mut self, slot: u32, more: bool) -> Advice {
@@ -204,9 +267,14 @@ impl<S: Source> Relay<S> {
             Reply::Relays(Box::new(list.clone())).encode(&mut self.frames);
             lease.list_serial = Some(list.serial);
             if !lease.is_stream() && self.frames.len() > TRAIN_ROOM {
+                let fits_alone = self.frames.len() - before <= TRAIN_ROOM;
                 self.frames.truncate(before);
+                if !fits_alone {
+                    self.refer_for_list(slot, now);
+                }
             }
         }
+        let lease = &mut self.leases[slot as usize];
         // A datagram may be lost, so each says it again.
         if self.is_draining && !matches!(&lease.route, Route::Stream(route) if route.knows_of_drain) {
             let reason = "this relay is about to stop";
@@ -222,9 +290,9 @@ impl<S: Source> Relay<S> {
     fn prove(&mut self, slot: u32, now: Nanos) {
         let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
         let (mut quick, mut slow) = (0, 0);
-        for query in &mut lease.queries {
+        for query in lease.queries.iter_mut() {
             let is_due = query.due < end && query.job.is_none();
-            query.is_chosen = is_due && self.source.is_quick(&query.stream);
+            query.is_chosen = is_due && self.source.quick_bytes(&query.stream).is_some();
             quick += usize::from(query.is_chosen);
             slow += usize::from(is_due && !query.is_chosen);
         }
@@ -259,6 +327,9 @@ impl<S: Source> Relay<S> {
         if bytes == 0 || (!lease.is_stream() && self.frames.len() > TRAIN_ROOM) {
             self.frames.truncate(before);
             lease.key_serial = key_serial;
+            if bytes > 0 {
+                lease.count(bytes / MAX_DATAGRAM_BYTES, now);
+            }
             large = self.take_back(slot, &mut refused);
         } else {
             let mut more = false;
@@ -304,16 +375,16 @@ impl<S: Source> Relay<S> {
 
     /// Hands over the most urgent of the `slow` queries that are due and not quick.
     fn start_jobs(&mut self, slot: u32, slow: usize, now: Nanos) {
+        // The heaviest leave half of the memory to the others.
+        let is_short = self.buffers_more_than(self.limits.buffered_bytes / 2);
         let (lease, end) = (&mut self.leases[slot as usize], self.queues.end());
         let (max_jobs, budget_bytes) = match lease.is_stream() {
             true => (MAX_JOBS, (PIECE_BYTES / (slow + usize::from(lease.jobs))).max(TRAIN_BYTES / 2)),
             false => (1, self.rate.train_bytes()),
         };
         let weight = lease.usage(now);
-        // The heaviest leave half of the memory to the others.
-        let must_yield = Rank { slot, birth: lease.birth, usage: weight }.is_bulk()
-            && self.stats.buffered_bytes > self.limits.buffered_bytes / 2;
-        let Lease { queries, jobs, .. } = lease;
+        let must_yield = is_short && Rank { slot, birth: lease.birth, usage: weight }.is_bulk();
+        let Lease { queries, jobs, job_at, .. } = lease;
         for urgency in [Urgency::Live, Urgency::CatchUp, Urgency::FirstWindow] {
             for query in
                 queries.iter_mut().filter(|query| query.due < end && query.job.is_none() && !query.is_chosen)
@@ -324,7 +395,7 @@ impl<S: Source> Relay<S> {
                     query.due = end;
                 } else if urgency_of(query, end, self.behind_epochs) == urgency {
                     self.numbers += 1;
-                    (query.job, *jobs) = (NonZeroU64::new(self.numbers), *jobs + 1);
+                    (query.job, *jobs, *job_at) = (NonZeroU64::new(self.numbers), *jobs + 1, now);
                     let id = JobId { number: self.numbers, slot, query: query.id };
                     self.source.prove_later(
                         Job { id, query: query.id, budget_bytes, urgency, weight },
@@ -344,8 +415,8 @@ impl<S: Source> Relay<S> {
         }
         let is_marked = self.frames.len() <= TURN_BYTES
             && lease.marks.may_mark(self.frames.len(), now)
-            && lease.marks.is_witness(self.losses, self.stats.leases, now)
-            && self.rate.wants_mark(&lease.marks, self.stats.leases, now);
+            && lease.marks.is_witness(&self.losses, self.stats.leases, now)
+            && (self.rate.wants_mark(&lease.marks, self.stats.leases, now) || self.voices.wants(lease.user));
         let (packets, bytes) = match &mut lease.route {
             Route::Datagrams(route) => {
                 let datagram_bytes = route.datagram_bytes();

@@ -58,7 +58,7 @@ pub(super) struct Contact {
     pub round_trip: Nanos,
     /// When it was last asked for something new, or brought something that may be of use.
     pub active_at: Nanos,
-    /// How often it has been asked again for an update that missed the cursor.
+    /// How often it has been asked again, for an update that missed the cursor or for a nonce that was slow.
     pub retries: u8,
     /// The oldest signing key that was accepted when it was first asked.
     pub key_serial: u32,
@@ -136,9 +136,15 @@ impl Contact {
         self.link.as_ref().is_some_and(|link| !link.has_spoken && now - link.opened_at < OPENING)
     }
 
+    /// Whether its lease would last if it were forgotten without a word. A trial sends nothing more, and soon runs out.
+    /// A Bye for each would let relays that answer and then withhold halve a search's pace.
+    pub fn is_owed_bye(&self) -> bool {
+        self.has_lease && !self.is_on_trial()
+    }
+
     /// What it takes to end its lease and its connection.
     pub fn farewell_packets(&self) -> f64 {
-        f64::from(u8::from(self.has_lease) + u8::from(self.link.is_some()))
+        f64::from(u8::from(self.is_owed_bye()) + u8::from(self.link.is_some()))
     }
 
     /// How much of a frame its connection has brought.

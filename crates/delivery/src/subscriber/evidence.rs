@@ -245,6 +245,14 @@ impl Subscriber {
             {
                 self.move_to(origin.contact, self.reason_to_succeed(), now);
             }
+            // The first nonce on a connection has waited for its handshakes.
+            Role::Successor
+                if origin.transport == Transport::Stream && self.contacts[origin.contact].retries == 0 =>
+            {
+                let contact = &mut self.contacts[origin.contact];
+                (contact.retries, contact.active_at) = (1, now);
+                self.ask(origin.contact, now);
+            }
             Role::Successor => self.dismiss(origin.contact, now),
             _ => {}
         }

@@ -1,7 +1,7 @@
 //! The relay that serves the subscriber: what it is told, and how it is taken and left.
 
 use rand::Rng;
-use tickproof_core::{Event, Nanos, QueryId};
+use tickproof_core::{Event, NEVER, Nanos, QueryId};
 use tickproof_protocol::{Backoff, Request};
 
 use super::Subscriber;
@@ -32,6 +32,9 @@ pub(super) struct Home {
     next_repair: [Nanos; 2],
     /// Whether it sends what was not asked for, so that a Want must have been lost.
     pub is_confused: bool,
+    /// How often it has been offered again what it declined, and the pause before the next time.
+    offers: u32,
+    offer_pause: Nanos,
     /// Trains in a row that had to be asked for.
     pulls: u8,
     /// Whether anything from it has verified.
@@ -152,6 +155,7 @@ impl Subscriber {
     /// Call when home has been asked for something that is lacking.
     pub(super) fn await_repair(&mut self, home: usize, now: Nanos) {
         let timeout = self.contacts[home].timeout() + self.home.alarms.queue();
+        let timeout = timeout.max(self.pause_for_own_link(now));
         let pause = self.pause(Backoff { first: timeout, ..PATIENT }, self.home.repairs);
         self.home.note_asked(timeout, pause, now);
     }
@@ -293,6 +297,30 @@ impl Subscriber {
             self.counts.moves += 1;
             self.verifier.notify(Event::Switched { from, to: relay.clone(), reason });
         }
+    }
+
+    /// Since when home has declined a query, if it may take it now and no search can help. No relay can show a result
+    /// that is not due, so the search would only spend what a failover needs.
+    fn awaits_offer(&self, query: &Tracked, home: usize, now: Nanos) -> Option<Nanos> {
+        let AtHome::Declined(since) = query.at_home else { return None };
+        let is_ahead = !query.is_joining && now < self.timetable(now)?.deadline(query.due?);
+        (is_ahead && !query.refused_by.contains(&self.contacts[home].relay)).then_some(since)
+    }
+
+    pub(super) fn offer_at(&self, home: usize, now: Nanos) -> Nanos {
+        let since = self.queries.iter().filter_map(|query| self.awaits_offer(query, home, now)).min();
+        since.map_or(NEVER, |since| since + self.home.offer_pause.max(PATIENT.first))
+    }
+
+    pub(super) fn offer_again(&mut self, now: Nanos) {
+        let Some(home) = self.home() else { return };
+        for index in 0..self.queries.len() {
+            if self.awaits_offer(&self.queries[index], home, now).is_some() {
+                self.queries[index].at_home = AtHome::Unasked;
+            }
+        }
+        self.home.offers = self.home.offers.saturating_add(1);
+        (self.home.offer_pause, self.home.is_outdated) = (self.pause(PATIENT, self.home.offers), true);
     }
 
     /// Marks the queries on home's stream as declined, now that it has closed.

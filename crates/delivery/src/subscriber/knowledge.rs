@@ -31,8 +31,8 @@ impl Subscriber {
     }
 
     pub(super) fn leave_if_unlisted(&mut self, now: Nanos) {
-        if self.home().is_some_and(|home| self.relays.all().all(|relay| *relay != self.contacts[home].relay))
-        {
+        let Some(home) = self.home().map(|home| &self.contacts[home].relay) else { return };
+        if self.relays.is_unlisted(home) || self.relays.all().all(|relay| relay != home) {
             self.plan_to_leave("it is no longer on the operator's list", now);
         }
     }

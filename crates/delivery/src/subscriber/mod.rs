@@ -8,6 +8,7 @@ mod home;
 mod knowledge;
 mod nonces;
 mod options;
+mod own_link;
 mod query;
 mod race;
 mod receive;
@@ -34,6 +35,7 @@ use self::contact::{Contact, Role};
 use self::deadline::Timetable;
 use self::home::Home;
 use self::nonces::Nonces;
+use self::own_link::OwnLink;
 use self::query::Tracked;
 use self::race::Races;
 use self::relays::Relays;
@@ -54,6 +56,7 @@ pub struct Subscriber {
     contacts: Vec<Contact>,
     home: Home,
     search: Search,
+    own_link: OwnLink,
     races: Races,
     nonces: Nonces,
     /// For packets that nothing prompted.
@@ -63,6 +66,8 @@ pub struct Subscriber {
     heard_at: Nanos,
     /// Whether a connection has ever brought anything.
     has_streamed: bool,
+    /// How long the last that was asked for something prompt took to do so.
+    opening: Nanos,
     /// Whether the verifier holds the delegation of its lowest serial.
     has_key: bool,
     /// The relay that the application was last told of, and why it has been left if it has.
@@ -90,12 +95,14 @@ impl Subscriber {
             contacts: Vec::new(),
             home: Home::default(),
             search: Search::default(),
+            own_link: OwnLink::default(),
             races: Races::default(),
             nonces: Nonces::default(),
             budget: TokenBucket::default(),
             datagrams,
             heard_at: -NEVER,
             has_streamed: false,
+            opening: 0,
             has_key: false,
             announced: None,
             left_because: None,

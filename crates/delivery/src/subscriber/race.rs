@@ -73,6 +73,7 @@ impl Subscriber {
     }
 
     pub(super) fn race(&mut self, now: Nanos) {
+        self.leave_if_unlisted(now);
         let Some(home) = self.home().map(|home| &self.contacts[home]) else { return };
         let (relay, has_link, mut transport) = (home.relay.clone(), home.link.is_some(), home.transport);
         let wish = self.wish();
@@ -93,8 +94,8 @@ impl Subscriber {
         let other = match wish {
             Some(Wish::Preferred) => self.relays.prefer.clone(),
             Some(Wish::Datagrams) => Some(relay.clone()),
-            Some(Wish::Leave) => self.relays.next(transport, Some(&relay), now),
-            None if may_race => self.relays.next(transport, Some(&relay), now),
+            Some(Wish::Leave) => self.relays.next(transport, Some(&relay), 0, now),
+            None if may_race => self.relays.next(transport, Some(&relay), 0, now),
             None => None,
         };
         if wish == Some(Wish::Datagrams) {
@@ -117,6 +118,11 @@ impl Subscriber {
         self.contacts[contact].asked =
             Vec::from_iter(self.next_due().filter(|_| wish.is_none()).map(|(_, query)| query));
         self.ask(contact, now);
+    }
+
+    /// Whether another relay is wanted for more than speed.
+    pub(super) fn must_move(&self) -> bool {
+        matches!(self.wish(), Some(Wish::Leave | Wish::Preferred))
     }
 
     /// Why a successor that has answered is taken.

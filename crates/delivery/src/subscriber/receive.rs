@@ -70,6 +70,7 @@ impl Subscriber {
             };
             let round_trip = (now - link.opened_at - for_nonce) / 2;
             if contact.transport == Transport::Stream && contact.role != Role::Rival {
+                self.opening = now - link.opened_at;
                 contact.measure(round_trip);
             }
             self.relays.note_connection(&contact.relay, true);
@@ -131,6 +132,9 @@ impl Subscriber {
         let Some(since) = contact.cookie_since.take_if(|_| counter >= contact.counter) else { return };
         contact.measure(now - since);
         contact.partial = None;
+        if contact.counter == 1 {
+            self.own_link.note_cookie(&contact.relay, now - since, now);
+        }
         if contact.role == Role::Candidate && !self.note_cookie(now - since, now) {
             self.dismiss(index, now);
         } else if self.needs_stream(index, now) {
@@ -249,12 +253,8 @@ impl Subscriber {
             }
             Reply::Relays(list) => {
                 let feed = *self.verifier.keyring().feed();
-                if self.relays.offer(&list, &feed, &mut self.random)?
-                    && self.home().is_some_and(|home| {
-                        self.relays.all().all(|relay| *relay != self.contacts[home].relay)
-                    })
-                {
-                    self.plan_to_leave("it is no longer on the operator's list", now);
+                if self.relays.offer(&list, &feed, &mut self.random)? {
+                    self.leave_if_unlisted(now);
                 }
             }
             Reply::Large(id) => self.read_large(origin.contact, QueryId(id), now),
@@ -359,7 +359,8 @@ impl Subscriber {
     }
 
     /// Deals with something that does not verify. A datagram may have been forged or damaged, and a key may have
-    /// changed on the way, so the first such failure counts as a loss.
+    /// changed on the way, so the first such failure counts as a loss. After the next, only a stream can show whose
+    /// fault it is.
     fn reject(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
         let contact = &mut self.contacts[origin.contact];
         let lacks_key = matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..));
@@ -373,8 +374,7 @@ impl Subscriber {
             contact.failed_at = -NEVER;
         }
         let since = now - contact.failed_at;
-        if origin.transport == Transport::Stream || (since < LEASE && contact.failed_under != contact.counter)
-        {
+        if origin.transport == Transport::Stream {
             if contact.has_old_cursor {
                 return self.leave(origin.contact, "a query has begun anew since it was asked", now);
             }
@@ -383,6 +383,8 @@ impl Subscriber {
             self.verifier.notify(Event::Rejected { relay, rejection });
             self.search.note_answered();
             self.leave(origin.contact, &rejection.to_string(), now);
+        } else if since < LEASE && contact.failed_under != contact.counter {
+            self.retry_by_stream(origin.contact, now);
         } else if since >= LEASE {
             (contact.failed_at, contact.failed_under) = (now, contact.counter);
             if contact.role == Role::Home {
@@ -395,6 +397,21 @@ impl Subscriber {
                 self.counts.repairs += 1;
                 self.send_want(origin.contact, None, now);
             }
+        }
+    }
+
+    fn retry_by_stream(&mut self, index: usize, now: Nanos) {
+        let contact = &mut self.contacts[index];
+        if std::mem::replace(&mut contact.transport, Transport::Stream) == Transport::Stream {
+            return;
+        }
+        match contact.role {
+            Role::Home => {
+                self.home.is_outdated = true;
+                self.plan_race(now);
+            }
+            Role::Candidate if contact.link.is_none() => self.ask_by_stream(index, now),
+            _ => self.dismiss(index, now),
         }
     }
 }

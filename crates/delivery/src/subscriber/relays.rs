@@ -62,6 +62,11 @@ impl Relays {
         self.prefer.iter().chain(self.known.relays().iter())
     }
 
+    /// Whether it is only a last resort, since the operator's list lacks it.
+    pub fn is_unlisted(&self, relay: &Arc<str>) -> bool {
+        self.known.unlisted().contains(relay) && self.prefer.as_ref() != Some(relay)
+    }
+
     /// Adopts a list that the operator signed, if it is newer. Says whether it did.
     pub fn offer(&mut self, list: &RelayList, feed: &Feed, random: &mut SmallRng) -> Result<bool, Rejection> {
         let mut known = self.known.clone();
@@ -84,7 +89,14 @@ impl Relays {
     }
 
     /// The next in turn. It passes over `avoid` unless there is no other, and over liars unless there is no other still.
-    pub fn next(&mut self, transport: Transport, avoid: Option<&Arc<str>>, now: Nanos) -> Option<Arc<str>> {
+    /// An unlisted one has its turn once as many `steps` have failed as there are others.
+    pub fn next(
+        &mut self,
+        transport: Transport,
+        avoid: Option<&Arc<str>>,
+        steps: u32,
+        now: Nanos,
+    ) -> Option<Arc<str>> {
         let listed_turns = self.listed_turns[transport as usize];
         if let Some(prefer) = &self.prefer
             && listed_turns >= LISTED_TURNS
@@ -98,8 +110,11 @@ impl Relays {
         let (list, start) = (self.known.relays(), self.places[transport as usize]);
         let turns =
             (start..start + list.len()).map(|turn| (turn, &list[self.order[turn % list.len()] as usize]));
-        let drawback = |relay: &Arc<str>| (self.is_shunned(relay, now), Some(relay) == avoid);
-        let first_good = turns.clone().find(|(_, relay)| drawback(relay) == (false, false));
+        let is_early = (steps as usize) < list.len() - self.known.unlisted().len();
+        let drawback = |relay: &Arc<str>| {
+            (self.is_shunned(relay, now), is_early && self.is_unlisted(relay), Some(relay) == avoid)
+        };
+        let first_good = turns.clone().find(|(_, relay)| drawback(relay) == (false, false, false));
         let Some((turn, relay)) = first_good.or_else(|| turns.min_by_key(|(_, relay)| drawback(relay)))
         else {
             return self.prefer.clone();

@@ -14,8 +14,8 @@ use super::timers::Survey;
 use super::{Choice, Subscriber};
 use crate::secret;
 use crate::tuning::{
-    ANSWER_TIME, CONNECTION_PACKETS, CROWDED, JOIN_STEP, JOINERS_ROUND, LEASE, LONG_SEARCH_RATE, MARGIN,
-    OPENING, PATIENT, PIECE_TIME, SHORTEST_ROUND, UNPROMPTED,
+    ANSWER_TIME, CONNECTION_PACKETS, CROWDED, FULL_AFTER, JOIN_STEP, JOINERS_ROUND, LEASE, LONG_SEARCH_RATE,
+    MARGIN, OPENING, PATIENT, PIECE_TIME, SHORTEST_ROUND, UNPROMPTED,
 };
 
 /// Between later steps: as fast as the budget allows.
@@ -102,10 +102,16 @@ impl Subscriber {
             }
         };
         let is_patient = self.is_patient(survey, now);
+        // Relays that a crowd has filled would have said so by now, so these are down, and asking them costs nobody.
+        let are_down = search
+            .noticed_at
+            .zip(search.stepped_at)
+            .is_some_and(|(began, at)| search.silence.length(began, at) > FULL_AFTER[0]);
         let pause = match () {
             // A relay that lacks only seats can afford to say so, and a long list must not take for ever.
-            () if is_patient && search.is_answered && !search.is_crowded => {
-                let longest = (JOINERS_ROUND / self.relays.count().max(1) as Nanos).min(PATIENT.longest);
+            () if is_patient && (search.is_answered || are_down) && !search.is_crowded => {
+                let round = if are_down { PATIENT.longest } else { JOINERS_ROUND };
+                let longest = (round / self.relays.count().max(1) as Nanos).min(PATIENT.longest);
                 let least =
                     (cost(self.next_transport(now)).min(2.0) * SECOND as f64 / LONG_SEARCH_RATE) as Nanos;
                 Backoff { longest: longest.max(least), ..PATIENT }.pause(search.patient_steps, search.jitter)
@@ -133,6 +139,8 @@ impl Subscriber {
             },
             () => Backoff::steady(STEP).pause(0, search.jitter),
         };
+        let least = Backoff::steady(self.pause_for_own_link(now)).pause(0, search.jitter);
+        let (first, pause) = (first.max(search.noticed_at.map_or(-NEVER, |at| at + least)), pause.max(least));
         let farewell = self.least_promising(now).map_or(0.0, |worst| self.contacts[worst].farewell_packets());
         let opening = if self.home().is_some() { 1.0 } else { self.packets_for_home(now) };
         let connects_at =
@@ -167,7 +175,7 @@ impl Subscriber {
                     if transport == Transport::Stream { self.search.stream_steps } else { self.search.steps };
                 let avoid = home.map(|home| &home.relay).or(self.announced.as_ref());
                 let avoid = avoid.filter(|_| (steps as usize) < self.relays.count()).cloned();
-                self.relays.next(transport, avoid.as_ref(), now)
+                self.relays.next(transport, avoid.as_ref(), steps, now)
             }
         };
 
@@ -413,9 +421,11 @@ impl Subscriber {
             let bytes = if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 };
             (contact.role != Role::Dismissed, bytes, contact.active_at)
         };
+        // Or each connection would make room just before it could bring anything.
+        let bursts = if self.opens_slowly() { (OPENING / PATIENT.first) as usize } else { 1 };
         others
             .min_by_key(|(_, contact)| promise(contact))
-            .filter(|_| weight >= FIRST_STEPS as usize)
+            .filter(|_| weight >= bursts * FIRST_STEPS as usize)
             .map(|(worst, _)| worst)
     }
 

@@ -158,6 +158,7 @@ impl Subscriber {
     }
 
     pub(super) fn drop_contact(&mut self, contact: usize) {
+        self.contacts[contact].has_lease = self.contacts[contact].is_owed_bye();
         self.dismiss(contact, 0);
         self.contacts.remove(contact);
         if self.contacts.len() <= 1 {

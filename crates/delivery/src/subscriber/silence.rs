@@ -8,6 +8,9 @@ use super::Subscriber;
 use super::contact::{Contact, Role};
 use crate::tuning::{BEHIND, MARGIN, OPENING, PATIENT};
 
+/// How long a connection is given in a silence.
+const SHORT_LIFE: Nanos = PATIENT.first - MARGIN;
+
 /// What one search has heard.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Silence {
@@ -19,6 +22,11 @@ pub(super) struct Silence {
 }
 
 impl Silence {
+    /// How long nothing had been heard at `at`, in a search that `began` then.
+    pub fn length(&self, began: Nanos, at: Nanos) -> Nanos {
+        at - began.max(self.heard_at)
+    }
+
     /// Whether home may still be sending what was missed, so that old updates are no sign that it lags. That lasts for
     /// a tenth of the silence, and a third once home is sending. The longer it was, the more home has to send to each.
     pub fn has_just_ended(&self, now: Nanos) -> bool {
@@ -47,15 +55,22 @@ impl Subscriber {
     pub(super) fn gives_up_at(&self, contact: &Contact) -> Option<Nanos> {
         let opened_at = contact.link.as_ref().filter(|link| !link.has_spoken)?.opened_at;
         let length = self.silent_for(opened_at)?;
-        let life = (length / 8).max(PATIENT.first - MARGIN).max(FRESH_FOR - length);
-        Some(opened_at + life.min(OPENING)).filter(|_| self.search.silence.end.is_none())
+        let life = (length / 8).max(SHORT_LIFE).max(FRESH_FOR - length);
+        Some(opened_at + life.min(OPENING))
+            .filter(|_| self.search.silence.end.is_none() && !self.opens_slowly())
+    }
+
+    /// Whether the last connection took most of that time to bring anything. Distance does that, with a round trip for
+    /// each handshake, and so does a browser that has seen many fail.
+    pub(super) fn opens_slowly(&self) -> bool {
+        self.opening > SHORT_LIFE * 2 / 3
     }
 
     /// How long a subscriber that was being served has searched without hearing anything. A home that waits for
     /// its feed explains that.
     fn silent_for(&self, now: Nanos) -> Option<Nanos> {
-        let since = self.search.noticed_at()?.max(self.search.silence.heard_at);
+        let length = self.search.silence.length(self.search.noticed_at()?, now);
         let was_served = self.home.has_served && !self.queries.iter().all(|query| query.is_joining);
-        (was_served && !self.home.deadline.lacks_epoch).then_some(now - since)
+        (was_served && !self.home.deadline.lacks_epoch).then_some(length)
     }
 }

@@ -14,6 +14,8 @@ enum Timer {
     Stale,
     /// Tells home of changes to the queries.
     Edit,
+    /// Offers home again what it has declined for a reason that may have passed.
+    Offer,
     /// Starts to count how long something has been overdue.
     Notice,
     /// Asks this contact for the holes of a train.
@@ -35,6 +37,8 @@ enum Timer {
 pub(super) struct Survey {
     /// When the first is late.
     pub late_at: Nanos,
+    /// When the first is late that home is serving.
+    pub served_late_at: Nanos,
     /// When the first, or a nonce, is overdue.
     pub overdue_at: Nanos,
     /// When the first is overdue that home serves by datagram.
@@ -63,6 +67,7 @@ impl Subscriber {
             match timer {
                 Timer::Stale => self.verifier.handle_timeout(now),
                 Timer::Edit => self.update_home(now),
+                Timer::Offer => self.offer_again(now),
                 Timer::Notice => self.search.notice(now),
                 Timer::Holes(contact) => self.ask_for_holes(contact, now),
                 Timer::Repair(home) => {
@@ -151,7 +156,13 @@ impl Subscriber {
                 if self.home.has_served || !self.search.is_noticed() {
                     set(Timer::Renew, self.nonces.ask_at().max(paid_at));
                 }
-                let may_race = is_calm && !self.home.deadline.lacks_epoch;
+                if survey.is_declined {
+                    set(Timer::Offer, self.offer_at(home, now));
+                }
+                // A query that home does not serve must not keep the others there.
+                let is_served = now < survey.served_late_at && survey.served_late_at < NEVER;
+                let may_race =
+                    (is_calm || (is_served && self.must_move())) && !self.home.deadline.lacks_epoch;
                 set(Timer::Race, if may_race { self.race_at(now) } else { NEVER });
             }
             match self.search.is_noticed() || home.is_none() {
@@ -178,6 +189,7 @@ impl Subscriber {
     fn survey(&self, now: Nanos) -> Survey {
         let mut survey = Survey {
             late_at: NEVER,
+            served_late_at: NEVER,
             overdue_at: NEVER,
             lost_at: NEVER,
             has_gap: false,
@@ -189,7 +201,11 @@ impl Subscriber {
         let (timetable, (active_at, timeout)) = (self.timetable(now), self.activity());
         for query in &self.queries {
             let overdue_at = query.overdue_at(timetable, active_at, timeout);
-            survey.late_at = survey.late_at.min(query.late_at(timetable));
+            let late_at = query.late_at(timetable);
+            survey.late_at = survey.late_at.min(late_at);
+            if !query.is_joining && matches!(query.at_home, AtHome::Asked(_)) {
+                survey.served_late_at = survey.served_late_at.min(late_at);
+            }
             survey.overdue_at = survey.overdue_at.min(overdue_at);
             survey.is_unstarted |= query.due.is_none();
             survey.is_declined |= matches!(query.at_home, AtHome::Declined(_));

@@ -65,7 +65,7 @@ impl<'a> Worker<'a> {
         let census = shared.census.clone();
         let start = machine::Config { feed: config.feed.feed, limits, census, seed: rand::random() };
         let source = Proving::new(config.proving()).tampered(config.tamper.as_ref().map(|make| make()));
-        let connections = Connections::new(limits.buffered_bytes);
+        let connections = Connections::new(limits.buffered_bytes / limits.machines);
         Self {
             index,
             shared,

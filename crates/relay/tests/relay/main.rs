@@ -9,6 +9,7 @@ mod memory;
 mod overload;
 mod peer;
 mod serving;
+mod shares;
 mod source;
 mod transports;
 mod waits;

@@ -77,14 +77,20 @@ fn a_query_that_outgrows_its_budget_is_delayed_and_never_skipped() {
     let mut held = [Peer::held(&source, &relay, VWAP)];
     source.trades_per_epoch = 2000;
     hold(&mut source, &mut held, 20);
-    wait_until("it was held back", || relay.metric("delayed_total") > 0.0);
-    source.trades_per_epoch = 1;
-    // A relay proves nothing for a reader that has stopped, so it reads while its budget comes back.
-    for _ in 0..600 {
-        hold(&mut source, &mut held, 1);
+    // A relay proves nothing for a reader that has stopped, so it reads while its budget goes and comes back.
+    let mut read = || {
         while rustix::io::ioctl_fionread(&socket).unwrap() > 0 {
             grown.read_frame();
         }
+    };
+    wait_until("it was held back", || {
+        read();
+        relay.metric("delayed_total") > 0.0
+    });
+    source.trades_per_epoch = 1;
+    for _ in 0..600 {
+        hold(&mut source, &mut held, 1);
+        read();
     }
     grown.follow(&source);
     grown.assert_exact(&source);

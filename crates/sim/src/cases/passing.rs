@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Crowd, Setup};
 use crate::judge::{Waits, assert_safe, quantile};
-use crate::net::{Link, Unit};
+use crate::net::{End, Link, Unit};
 use crate::{World, ms};
 
 /// A crowd that has not recovered by then never does.
@@ -185,9 +185,15 @@ pub fn downloads(setup: Setup, count: usize) -> Waits {
     let mut flows = Vec::new();
     for relay in (0..setup.relays).flat_map(|relay| std::iter::repeat_n(relay, count)) {
         let user = crowd.world.join(&[""; 0]);
-        flows.push(crowd.world.net.compete(user, relay));
+        flows.push((user, relay, crowd.world.net.compete(user, relay)));
     }
     crowd.world.run(10_000);
-    assert!(flows.iter().all(|flow| crowd.world.net.downloaded(*flow) > 0), "a download has not started");
+    // The others' queue may drop all of one's first packets, and TCP then backs off for a minute.
+    while let Some((user, relay, flow)) = flows.iter_mut().find(|it| crowd.world.net.downloaded(it.2) == 0) {
+        assert!(crowd.world.now() < Crowd::SETTLED_AT + LONGEST_RECOVERY, "a download has not started");
+        crowd.world.net.reset(*flow, End::User);
+        *flow = crowd.world.net.compete(*user, *relay);
+        crowd.world.run(3000);
+    }
     crowd.waits(10_000)
 }

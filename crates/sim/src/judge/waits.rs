@@ -92,6 +92,11 @@ impl Waits {
         self.epochs.chunks(WINDOW_EPOCHS).map(late_share).collect()
     }
 
+    /// The share of late results that counts as normal.
+    pub fn normal(&self) -> f64 {
+        self.normal
+    }
+
     /// Whether no more were late than is normal.
     pub fn is_normal(&self) -> bool {
         self.late() <= self.normal

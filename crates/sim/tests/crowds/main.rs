@@ -3,6 +3,7 @@
 //! `TICKPROOF_SEED=N` replaces the seed, which also decides what limits the relays in each run. The runs that miss their
 //! limits today are in `known-misses.txt`.
 
+mod collapses;
 mod misses;
 mod overload;
 mod passing;
@@ -22,24 +23,21 @@ const LINKS: &[Limit] = &[Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit
 const LIMITS: &[Limit] = &[Limit::Processor, Limit::Packets, Limit::ShortQueue, Limit::Bytes, Limit::Policer];
 const NO_LIMIT: &[Limit] = &[Limit::None];
 
+fn seed() -> u64 {
+    std::env::var("TICKPROOF_SEED").map_or(0, |seed| seed.parse().expect("a number"))
+}
+
 /// Runs a case in each of the four settings. They take `limits` in turn, from a place that differs with the test.
 #[track_caller]
 fn each(subscribers: usize, limits: &[Limit], case: impl Fn(Setup) + Sync + std::panic::RefUnwindSafe) {
-    let seed: u64 = std::env::var("TICKPROOF_SEED").map_or(0, |seed| seed.parse().expect("a number"));
+    let seed = seed();
     let test = std::thread::current().name().unwrap_or_default().to_owned();
     let settings = [(Paths::Far, true), (Paths::Far, false), (Paths::Mixed, true), (Paths::Mixed, false)];
     let complaints = in_parallel(settings.into_iter().enumerate(), |(turn, (paths, datagrams))| {
         let limit = limits[(seed as usize + test.len() + turn) % limits.len()];
         let setup = Setup { paths, datagrams, limit, relays: 60, subscribers, load: 0.5, symbols: 200, seed };
-        let failure = std::panic::catch_unwind(|| case(setup)).err().map(|panic| {
-            let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
-            text.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default()
-        });
         let transport = if datagrams { "datagram" } else { "stream" };
-        misses::complaint(
-            &format!("{test} {paths:?} {transport} {limit:?}, seed {seed}: "),
-            failure.as_deref(),
-        )
+        misses::complaints(&format!("{test} {paths:?} {transport} {limit:?}, seed {seed}: "), || case(setup))
     });
     let complaints: Vec<_> = complaints.into_iter().flatten().collect();
     assert!(complaints.is_empty(), "\n{}", complaints.join("\n"));

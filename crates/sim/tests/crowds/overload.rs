@@ -5,10 +5,11 @@ use tickproof_delivery::relay::Limits;
 use tickproof_sim::cases::overload::{self, Overload};
 use tickproof_sim::cases::passing::aftermath;
 use tickproof_sim::cases::{Crowd, Limit, Setup};
-use tickproof_sim::judge::{Waits, quantile};
+use tickproof_sim::judge::{Waits, assert_safe, quantile};
 use tickproof_sim::net::Paths;
 use tickproof_sim::{Activity, World, ms};
 
+use crate::misses::{at_most, few_late};
 use crate::{LIMITS, LINKS, NO_LIMIT, each};
 
 const NO_QUERY: [&str; 0] = [];
@@ -128,15 +129,19 @@ fn readers_stop_huge_queries_come_and_connections_say_nothing() {
             world.net.connect(silent, relay);
             world.run(4);
         }
-        assert_normal(&crowd.waits(27_000));
+        few_late("late while they are stopped", &crowd.waits(27_000));
         readers.iter().for_each(|user| crowd.world.set_activity(*user, Activity::Reading));
-        assert_normal(&crowd.waits(10_000));
-        for user in readers.into_iter().chain([huge]) {
-            assert!(
-                crowd.world.users[user].results(0).last().is_some_and(|last| last.fresh),
-                "reader {user} is not fresh"
-            );
+        few_late("late while they catch up", &crowd.waits(10_000));
+        let is_fresh =
+            |world: &World, user: &usize| world.users[*user].results(0).last().is_some_and(|last| last.fresh);
+        let mut seconds = 11;
+        while let Some(user) = readers.iter().chain([&huge]).find(|user| !is_fresh(&crowd.world, user)) {
+            assert!(seconds < 120, "reader {user} is not fresh");
+            crowd.world.run(1000);
+            seconds += 1;
         }
+        assert_safe(&crowd.world);
+        at_most("seconds until the readers are fresh", seconds.into(), 11.0);
     });
 }
 
@@ -148,11 +153,12 @@ fn a_dead_sites_subscribers_land_on_two_survivors_near_capacity_with_no_cascade(
         (0..2).for_each(|relay| crowd.world.switch_off(relay));
         let everyone = crowd.settled();
         let aftermath = aftermath(&mut crowd, everyone);
-        assert!(aftermath.recovery <= ms(6000) && aftermath.stuck + aftermath.refused == 0, "{aftermath:?}");
+        assert!(aftermath.stuck + aftermath.refused == 0, "{aftermath:?}");
+        at_most("seconds to recover", aftermath.recovery.as_secs_f64(), 6.0);
         let has_staled =
             |user: &&usize| crowd.world.users[**user].stales(0).iter().any(|at| *at > Crowd::SETTLED_AT);
         let stale = stayers.iter().filter(has_staled).count();
-        assert!(stale <= stayers.len() / 100, "{stale} of those who stayed turned stale");
+        at_most("stayers who turned stale", stale as f64, (stayers.len() / 100) as f64);
     });
 }
 

@@ -1,11 +1,14 @@
 //! Trouble ends when its cause does.
 
+use std::time::Duration;
+
 use tickproof_sim::cases::passing::{self, Aftermath, aftermath};
 use tickproof_sim::cases::{Crowd, Limit, Setup};
 use tickproof_sim::judge::{Waits, quantile};
 use tickproof_sim::net::{End, Overheard, Paths};
 use tickproof_sim::{Activity, World, ms};
 
+use crate::misses::at_most;
 use crate::{LIMITS, LINKS, NO_LIMIT, each};
 
 const CROWD: usize = 1800;
@@ -15,7 +18,8 @@ const BOTH_WAYS: (bool, bool) = (true, true);
 #[track_caller]
 fn assert_recovers(aftermath: Aftermath, most_ms: u64) {
     let Aftermath { recovery, refused, stuck, burst } = aftermath;
-    assert!(recovery <= ms(most_ms) && refused + stuck == 0 && burst <= 8.0, "{aftermath:?}");
+    assert!(refused + stuck == 0 && burst <= 8.0 && recovery < Duration::MAX, "{aftermath:?}");
+    at_most("seconds to recover", recovery.as_secs_f64(), ms(most_ms).as_secs_f64());
 }
 
 #[track_caller]
@@ -37,7 +41,11 @@ fn undisturbed_results_wait_little() {
     each(CROWD, LIMITS, |setup| {
         let waits = Crowd::settle(setup).waits(5000);
         let p99 = quantile(&waits.all, 0.99);
-        assert!(p99 <= ms(if setup.paths == Paths::Far { 150 } else { 250 }), "{p99:?}");
+        at_most(
+            "seconds of the wait",
+            p99.as_secs_f64(),
+            if setup.paths == Paths::Far { 0.15 } else { 0.25 },
+        );
     });
 }
 
@@ -143,7 +151,8 @@ fn the_subscribers_of_a_lost_relay_wait_half_a_second() {
     each(CROWD, LIMITS, |setup| {
         let failover = passing::lose(Crowd::settle(Setup { relays: 6, ..setup }), 1, World::switch_off);
         let (p99, stale) = if setup.paths == Paths::Far { (500, 0.0) } else { (1250, 0.3) };
-        assert!(failover.p99 <= ms(p99) && failover.stale <= stale, "{failover:?}");
+        assert!(failover.stale <= stale, "{failover:?}");
+        at_most("seconds of the failover", failover.p99.as_secs_f64(), ms(p99).as_secs_f64());
     });
 }
 

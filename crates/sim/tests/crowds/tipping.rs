@@ -8,7 +8,7 @@ use tickproof_sim::{in_parallel, ms};
 /// After each jolt, with 60 and with 180 relays, all are on time within so many milliseconds and none was refused.
 #[track_caller]
 fn assert_stable(short: Short, jolts: &[(Jolt, u64)]) {
-    let seed = std::env::var("TICKPROOF_SEED").map_or(0, |seed| seed.parse().expect("a number"));
+    let seed = crate::seed();
     let runs = jolts.iter().flat_map(|run| [60, 180].map(|relays| (relays, *run)));
     let complaints = in_parallel(runs, |(relays, (jolt, most_ms))| {
         let (paths, limit) = (Paths::Far, Limit::None);

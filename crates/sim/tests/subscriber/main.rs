@@ -2,6 +2,9 @@
 #![expect(clippy::duplicate_mod, reason = "the same tests run on each transport")]
 
 mod datagrams;
+mod exits;
+mod greed;
+mod known_issues;
 mod storms;
 mod strangers;
 mod support;

@@ -1,0 +1,53 @@
+//! Whether the subscriber's own link is full. A crowd that shares it is then stale together, and at full pace their
+//! requests alone would keep it so. See `journal/bugs/searches-keep-a-shared-link-full.md`.
+
+use std::sync::Arc;
+
+use tickproof_core::{NEVER, Nanos, SECOND};
+
+use super::Subscriber;
+use crate::tuning::{LONG_SEARCH_RATE, LONGEST_ROUND_TRIP, RENEWAL};
+
+/// The relays in a row whose cookies must be slow. One or two may be slow by themselves, or on purpose.
+const SURE: usize = 3;
+
+#[derive(Debug)]
+pub(super) struct OwnLink {
+    /// The quickest round trip of any cookie.
+    quickest: Nanos,
+    /// The relays whose cookies were far slower since the last that was not, and when the last of those came.
+    slow: Vec<Arc<str>>,
+    slow_at: Nanos,
+}
+
+impl Default for OwnLink {
+    fn default() -> Self {
+        Self { quickest: NEVER, slow: Vec::new(), slow_at: -NEVER }
+    }
+}
+
+impl OwnLink {
+    /// Takes in how long a relay's first cookie took.
+    pub fn note_cookie(&mut self, relay: &Arc<str>, round_trip: Nanos, now: Nanos) {
+        self.quickest = self.quickest.min(round_trip);
+        let is_slow = round_trip > self.quickest + LONGEST_ROUND_TRIP;
+        if !is_slow || now - self.slow_at >= RENEWAL {
+            self.slow = Vec::new();
+        }
+        if is_slow {
+            self.slow_at = now;
+            if self.slow.len() < SURE && !self.slow.contains(relay) {
+                self.slow.push(relay.clone());
+            }
+        }
+    }
+}
+
+impl Subscriber {
+    /// The least time between steps, and between repairs. It outlasts a brief recovery, and one quick cookie ends it.
+    pub(super) fn pause_for_own_link(&self, now: Nanos) -> Nanos {
+        let OwnLink { slow, slow_at, .. } = &self.own_link;
+        let is_full = slow.len() >= self.relays.count().clamp(2, SURE) && now - slow_at < RENEWAL;
+        if is_full { (SECOND as f64 / LONG_SEARCH_RATE) as Nanos } else { 0 }
+    }
+}

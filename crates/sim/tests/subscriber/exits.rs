@@ -1,0 +1,171 @@
+//! Every wait has an end, and one query's or relay's trouble holds up no other.
+
+use tickproof_core::Refusal;
+use tickproof_protocol::{KnownRelays, RelayList};
+use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
+use tickproof_sim::net::{Impairment, Line};
+use tickproof_sim::{World, ms};
+
+use crate::support::*;
+
+fn list(world: &World, relays: impl IntoIterator<Item = String>) -> Option<RelayList> {
+    Some(RelayList::sign(&world.exchange.feed, &world.exchange.root, 1, relays.into_iter().collect()))
+}
+
+fn address(relay: usize) -> String {
+    Line::address(relay).to_string()
+}
+
+#[test]
+fn a_refused_query_keeps_nobody_at_a_draining_relay() {
+    for datagrams in [true, false] {
+        let mut world = started(datagrams, 3);
+        refuse(&mut world, 0..2, Some((LISTS, Refusal::HistoryGone)));
+        world.kill(2);
+        world.join(&[VWAP, TRADES]);
+        world.run(10_000);
+        let home = world.users[0].relay().unwrap();
+        world.drain(home);
+        world.run(4000);
+        assert_current(&world, 0, 0);
+        assert_eq!(world.users[0].relay(), Some(1 - home));
+    }
+}
+
+/// No other relay can show anything before then, so a search for it only uses up the budget.
+#[test]
+fn a_declined_query_is_offered_to_home_again_before_its_result_is_due() {
+    const SLOW: &str = "SELECT * FROM trades WHERE symbol = 'COPPER' WINDOW 3s EVERY 60s";
+    let mut world = started(true, 20);
+    world.join(&[VWAP, SLOW]);
+    world.run(2000);
+    refuse(&mut world, 0..20, Some((LISTS, Refusal::Busy)));
+    world.kill(0);
+    world.run(3000);
+    refuse(&mut world, 0..20, None);
+    world.run(15_000);
+    let before = world.users[0].packets.count;
+    world.run(42_000);
+    assert_well(&world);
+    let (user, sent) = (&world.users[0], world.users[0].packets.count - before);
+    assert!(sent < 8 && user.longest_wait(1) < ms(250), "{sent} packets, {:?}", user.longest_wait(1));
+}
+
+#[test]
+fn a_list_that_fits_no_train_comes_by_stream() {
+    let mut world = started(true, 2);
+    world.options.relays = World::listed([0]);
+    join(&mut world, 5, &[VWAP]);
+    world.run(1000);
+    // The simulation goes by the last number.
+    let long = (0..RelayList::MAX_RELAYS).map(|place| format!("relay-{place:04}.a-company.example.1:7100"));
+    world.conduct(0).list = list(&world, long);
+    world.run(5000);
+    assert_well(&world);
+    assert!(world.users.iter().all(|user| user.relay() == Some(1)) && never_stale(&world));
+}
+
+#[test]
+fn relays_that_answer_and_then_withhold_do_not_slow_the_search() {
+    let search = |answer: bool| {
+        let mut world = started(true, 40);
+        world.join(&[VWAP]);
+        world.run(1500);
+        (1..21).for_each(|relay| world.conduct(relay).withholds = Some(ANY));
+        freeze(&mut world, if answer { 0..1 } else { 0..21 });
+        world.run(25_000);
+        assert_well(&world);
+        assert!(
+            world.relays[1..21].iter().all(|relay| relay.stats().leases == 0),
+            "a trial still has a seat"
+        );
+        longest_wait(&world)
+    };
+    let (silent, withholding) = (search(false), search(true));
+    assert!(withholding < silent + ms(500), "{withholding:?} against {silent:?}");
+}
+
+#[test]
+fn damaged_datagrams_blame_no_relay() {
+    for (relays, damage) in [(1, 0.05), (1, 1.0), (3, 0.5)] {
+        let mut world = started(true, relays);
+        join(&mut world, 10, &[VWAP]);
+        world.run(1500);
+        world
+            .net
+            .lines
+            .iter_mut()
+            .for_each(|line| line.impairment = Impairment { damage, ..line.impairment });
+        world.run(20_000);
+        assert_safe(&world);
+        assert!(never_stale(&world) && world.users.iter().all(|user| user.rejections().is_empty()));
+    }
+}
+
+/// A connection takes two round trips to bring anything here, and four by TLS and WebSocket.
+#[test]
+fn a_slow_handshake_is_waited_for_when_home_freezes() {
+    let mut world = started(false, 3);
+    (0..3).for_each(|relay| delay(&mut world, relay, 400));
+    world.join(&[VWAP]);
+    world.run(20_000);
+    let (home, frozen_at) = (world.users[0].relay().unwrap(), world.now());
+    freeze(&mut world, [home]);
+    world.run(20_000);
+    let next = world.users[0].results(0).iter().find(|taken| taken.at > frozen_at && taken.relay != home);
+    assert!(next.unwrap().at < frozen_at + ms(4000), "{:?}", next.unwrap().at - frozen_at);
+}
+
+#[test]
+fn a_far_subscriber_by_stream_returns_to_its_preferred_relay() {
+    let mut world = started(false, 2);
+    (0..2).for_each(|relay| delay(&mut world, relay, 220));
+    (world.options.relays, world.options.prefer) = (World::listed([0]), Some(address(1).into()));
+    world.kill(1);
+    world.join(&[EVERY_SECOND]);
+    world.run(5000);
+    world.restart(1);
+    world.run(15_000);
+    assert_eq!(world.users[0].relay(), Some(1));
+}
+
+#[test]
+fn a_relay_of_an_undated_file_is_left_once_it_is_off_the_list_and_stays_a_last_resort() {
+    for datagrams in [true, false] {
+        let mut world = started(datagrams, 3);
+        world.options.relays = KnownRelays::new([address(0).into()].into(), None);
+        world.options.choice = tickproof_delivery::Choice::Spread;
+        join(&mut world, 10, &[EVERY_SECOND]);
+        world.run(2000);
+        let all_at = |world: &World, relays: &[usize]| {
+            world.users.iter().all(|user| relays.contains(&user.relay().unwrap()))
+        };
+        (0..3).for_each(|relay| world.conduct(relay).list = list(&world, [1, 2].map(address)));
+        world.run(5000);
+        assert!(all_at(&world, &[1, 2]));
+        let admitted = world.relays[0].stats().admitted;
+        world.kill(1);
+        world.run(120_000);
+        assert!(all_at(&world, &[2]) && world.relays[0].stats().admitted == admitted);
+        world.kill(2);
+        world.run(5000);
+        assert!(all_at(&world, &[0]));
+        world.restart(2);
+        world.run(70_000);
+        assert!(all_at(&world, &[2]));
+    }
+}
+
+#[test]
+fn a_joiner_finds_the_one_relay_of_four_that_returns_within_a_round() {
+    for datagrams in [true, false] {
+        let mut world = started(datagrams, 4);
+        world.options.choice = tickproof_delivery::Choice::Spread;
+        (0..4).for_each(|relay| world.kill(relay));
+        join(&mut world, 40, &[VWAP]);
+        world.run(40_000);
+        world.restart(2);
+        world.run(if datagrams { 15_000 } else { 13_000 });
+        assert_well(&world);
+    }
+}
