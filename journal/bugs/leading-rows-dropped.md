@@ -9,3 +9,5 @@ An independent model tester of publishing found it. Rows above the header, or a 
 **Test.** `trade_file::tests::no_trade_is_taken_for_a_title_or_a_heading`.
 
 **Cost.** A title with numbers in just those columns must be removed.
+
+**After review.** Dropping all quotes made a trade of the title `Opening balance,"12,500.00"`. They are dropped only from a line whose quote stays open.

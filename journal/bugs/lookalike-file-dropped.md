@@ -9,3 +9,5 @@ An independent model tester of publishing found it. A file that differed from an
 **Test.** `publish::resuming::a_file_that_only_looks_like_an_earlier_one_is_not_taken_for_it`.
 
 **Cost.** New names for files, and a survey of the streams before a file's resume, which needs an upgraded leader.
+
+**After review.** With the longer name, a forgotten file that was exported again under another title passed for new. The exchange now also remembers the part of a forgotten name before its `~` (`a_forgotten_stream_s_family_is_not_taken_for_unused`). The last version's command knows only that part, and repeated a file that this one had published. The leader now refuses it (`resuming_a_family_s_name_does_not_repeat_one_of_its_streams`).

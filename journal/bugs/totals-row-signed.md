@@ -9,3 +9,5 @@ An independent model tester of publishing found it. With `--symbol`, in a report
 **Test.** `trade_file::tests::a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not`.
 
 **Cost.** A look at each row's text fields.
+
+**After review.** A second model tester found that my first rule signed `Grand Total` if it had a side, and a `Total` that stood on top or netted buys and sells, and refused a company called `Total SA`. Now a label that no ticker has is refused whatever its side and sum, and one trade is summed only at its own price. Python's frames get the same rule (`test_nothing_of_a_table_is_shifted_or_dropped_unseen`). A symbol spelt `Total` needs `--no-totals`.

@@ -9,3 +9,5 @@ An independent model tester of publishing found it. `COPPER,9101,50,2,` was sign
 **Test.** `trade_file::tests::unquoted_commas_in_numbers_are_told_from_commas_that_end_rows`.
 
 **Cost.** A file of whole numbers whose rows alone end in a comma may need one in its header too.
+
+**After review.** One remark under a nameless heading turned the check off for the whole file. A row now speaks for the rest only if it is wider than the header.

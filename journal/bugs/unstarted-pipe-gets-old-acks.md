@@ -9,3 +9,5 @@ An independent model tester of publishing found it. `--resume` wrote yesterday's
 **Test.** `publish::resuming::a_pipe_that_never_started_is_not_given_the_last_run_s_acknowledgements`.
 
 **Cost.** None measured.
+
+**After review.** An empty `--acks` was the wrong evidence: a refused run leaves one too, and its retry then repeated rows. The stream now starts anew only if the note beside the publisher's file says that the last run never reached the exchange.

@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
-use tickproof_publisher::{Ack, Mismatch, Published, Publisher, PublisherFile, Start, TradeBatch};
+use tickproof_publisher::{Ack, Mismatch, Published, Publisher, PublisherFile, Start, Totals, TradeBatch};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
@@ -89,10 +89,10 @@ impl Outbox {
     }
 
     /// Queues all of the rows or, with an error, none.
-    fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>) -> PyResult<Vec<Acked>> {
-        let mut checked = TradeBatch::default();
+    fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>, is_table: bool) -> PyResult<Vec<Acked>> {
+        let (mut checked, mut totals) = (TradeBatch::default(), is_table.then(Totals::default));
         for (index, row) in rows.try_iter()?.enumerate() {
-            submission::push(&mut checked, &row?.extract()?).map_err(|cause| {
+            submission::push(&mut checked, totals.as_mut(), &row?.extract()?).map_err(|cause| {
                 PyValueError::new_err(format!("row {} of these: {cause}; none of them was sent", index + 1))
             })?;
         }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyFloat, PyInt, PyString};
 use tickproof_core::{NumberError, Side, Submission};
-use tickproof_publisher::{TradeBatch, check_trade, clean_symbol};
+use tickproof_publisher::{Totals, TradeBatch, check_reference, check_trade, clean_symbol};
 
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
@@ -14,9 +14,10 @@ const FLOAT_DIGITS: usize = 15;
 /// Symbol, price, quantity, side and ref.
 pub type Fields<'py> = [Bound<'py, PyAny>; 5];
 
-/// Appends a row, or says what is wrong with it.
+/// Appends a row, or says what is wrong with it. `totals` has the rows before it, if they are a table's.
 pub fn push(
     batch: &mut TradeBatch,
+    totals: Option<&mut Totals>,
     [symbol, price, qty, side, reference]: &Fields<'_>,
 ) -> Result<(), String> {
     let symbol = text(symbol).ok_or_else(|| format!("the symbol {symbol:?} is no text"))?;
@@ -38,6 +39,12 @@ pub fn push(
         side,
         reference: &reference,
     };
+    check_reference(&reference).map_err(|error| error.to_string())?;
+    if totals.is_some_and(|totals| totals.is_total(&trade, trade.symbol.as_bytes(), std::iter::empty())) {
+        return Err(
+            "it looks like a total; drop it, or send the frame's itertuples() if it is a trade".into()
+        );
+    }
     check_trade(&trade).map(|()| batch.push(&trade)).map_err(|error| error.to_string())
 }
 

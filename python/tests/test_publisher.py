@@ -1,5 +1,6 @@
 """Publishing from Python, checked by what a subscriber then verifies."""
 
+import csv
 import sqlite3
 import subprocess
 import sys
@@ -188,3 +189,37 @@ def test_flush_does_not_confirm_a_row_that_differs_between_two_comparisons(netwo
 
     with pytest.raises(PublishError), Publisher(to, "between", resume=True) as publisher:
         flush_other_rows(publisher)
+
+
+def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> None:
+    frame = pandas.DataFrame({"ref": ["r1"], "symbol": "PY11", "price": 1.5, "qty": 2})
+    report = pandas.DataFrame({"symbol": ["PY11B", "PY11B", "Total"], "price": 1, "qty": [2, 3, 5]})
+    with (
+        closing(sqlite3.connect(":memory:")) as database,
+        Publisher(network.folder / "publisher.toml", "tables") as publisher,
+    ):
+        database.row_factory = sqlite3.Row
+        with pytest.warns(UserWarning, match="Price"):
+            publisher.send(database.execute("SELECT 'PY11' symbol, 7 Price, 1.5 price, 2 qty, 'r1' ref"))
+        publisher.send(frame.set_index("ref"))
+        publisher.send([pandas.Series(["PY11", 1.5, 2, None, "r1"], index=range(1, 6))])
+        refused: list[tuple[Any, str]] = [
+            (csv.DictReader(["symbol,price,qty", "PY11,1,250.5,3"]), "more fields than"),
+            (report, "row 3 .* total"),
+            ([("PY11", 1, 1, None, "\ufffd")], "undecodable"),
+        ]
+        for rows, cause in refused:
+            with pytest.raises(ValueError, match=cause):
+                publisher.send(rows)
+        publisher.send(report.itertuples())
+    assert published(network, "PY11") == [("1.5", "2", None, "r1")] * 3
+
+
+def test_a_forked_child_may_exit_within_its_parent_s_block(network: Network) -> None:
+    script = (
+        "import os, sys, tickproof\n"
+        "with tickproof.Publisher(sys.argv[1], 'forked'):\n"
+        "    if not os.fork(): sys.exit(0)\n"
+        "    assert os.wait()[1] == 0"
+    )
+    subprocess.run([sys.executable, "-c", script, network.folder / "publisher.toml"], check=True)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from functools import lru_cache
@@ -39,23 +40,26 @@ class Publisher:
 
     def __init__(self, to: str | PathLike[str], stream: str, *, resume: bool = False) -> None:
         self._outbox: Outbox | None = None
-        self._was_cut_short = False
+        self._was_cut_short, self._process = False, os.getpid()
         self._outbox = self._open = Outbox(to, stream, resume)
 
     def skip_published(self) -> int:
         """For a source that can seek: returns how many rows the stream has. Send those after them."""
         return self._open.skip_published()
 
-    def send(self, rows: pandas.DataFrame | Iterable[Mapping[str, Any] | Sequence[Any]]) -> list[Ack]:
+    def send(
+        self, rows: pandas.DataFrame | Iterable[Mapping[str, Any] | Sequence[Any] | pandas.Series[Any]]
+    ) -> list[Ack]:
         """Queues all of `rows` or none, and returns the acknowledgements that have come since the last call.
 
         A row has `symbol`, `price`, `qty` and optionally `side` and `ref`: by name, in any case, if it has
         names, and otherwise in that order. A float that has more than 9 decimals is read at 15 significant
         digits, so 0.00031099999999999997 is 0.000311. A number that still has more is refused, never rounded.
-        So is a float32 that shows one number and equals another.
+        So is a float32 that shows one number and equals another, and a frame's row of totals.
         """
-        fields = _columns(rows) if hasattr(rows, "columns") else _rows(rows)
-        return [Ack(*ack) for ack in self._open.send(fields)]
+        is_frame = hasattr(rows, "columns")
+        fields = _columns(rows) if is_frame else _rows(rows)
+        return [Ack(*ack) for ack in self._open.send(fields, is_frame)]
 
     def flush(self) -> list[Ack]:
         """Waits until every row is acknowledged, and returns the acknowledgements not yet returned.
@@ -88,6 +92,8 @@ class Publisher:
         return self
 
     def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if error is not None and os.getpid() != self._process:
+            return self._abandon()
         is_success = isinstance(error, SystemExit) and error.code in (None, 0)
         if error is None or is_success or isinstance(error, GeneratorExit):
             return self.close()
@@ -119,10 +125,16 @@ def _rows(rows: Iterable[Any]) -> Iterator[tuple[Any, ...]]:
             yield (*row, None, None)[:5]
             continue
         if names != known:
+            # That is where `csv.DictReader` puts them.
+            if None in names:
+                raise ValueError(f"{row!r} has more fields than names; a number with a comma needs quotes")
             known, keys = names, _find(names)
             # `itertuples` adds the index by itself.
             _warn_of([name for name in names if name not in keys and name != "Index"])
         named = row._asdict() if hasattr(row, "_asdict") else row
+        if type(row).__module__ == "sqlite3":
+            # It would look a name up in any case.
+            named = dict(zip(names, row, strict=True))
         symbol, price, qty, *rest = (None if key is None else named[key] for key in keys)
         # A frame's row has NaN for a missing value.
         yield (symbol, price, qty, *(None if isinstance(it, float) and it != it else it for it in rest))
@@ -136,12 +148,17 @@ def _names(row: Any) -> tuple[Any, ...] | None:
         return tuple(row._asdict())
     if hasattr(row, "keys"):
         names = tuple(row.keys())
-        return None if names == tuple(range(len(names))) and not isinstance(row, Mapping) else names
+        return (
+            None if not isinstance(row, Mapping) and all(isinstance(name, int) for name in names) else names
+        )
     fields: tuple[str, ...] | None = getattr(getattr(row, "dtype", None), "names", None)
     return None if fields and fields == tuple(f"f{at}" for at in range(len(fields))) else fields
 
 
 def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
+    lacking = set(_PARTS) - {str(name).strip().lower() for name in frame.columns}
+    if levels := [name for name in frame.index.names if str(name).strip().lower() in lacking]:
+        frame = frame.reset_index(levels)
     keys = _find(tuple(frame.columns))
     _warn_of([name for name in frame.columns if name not in keys])
 

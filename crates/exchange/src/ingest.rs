@@ -144,7 +144,7 @@ async fn answer_survey(
     names: Vec<String>,
     link: &mut Link,
 ) -> Result<Infallible, End> {
-    let survey = if names.len() > MAX_SURVEYED_NAMES {
+    let mut survey = if names.len() > MAX_SURVEYED_NAMES {
         Err("a survey asks for too many names".into())
     } else {
         // Logging a reconnection changes nothing, and makes the answer current.
@@ -158,7 +158,10 @@ async fn answer_survey(
         }
         shared.ledger.lock().streams.survey(publisher, names)
     };
-    link.outgoing.send(&Reply::Surveyed(survey)).await?;
+    for stream in survey.as_mut().map(|survey| std::mem::take(&mut survey.streams)).unwrap_or_default() {
+        link.outgoing.send(&Reply::Listed(stream)).await?;
+    }
+    link.outgoing.send(&Reply::Surveyed(survey.map(|survey| survey.used))).await?;
     Err(End::Dropped)
 }
 

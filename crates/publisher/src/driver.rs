@@ -65,7 +65,7 @@ impl Driver {
     pub(crate) async fn find_leader(&mut self) -> Result<(Link, Published), PublishError> {
         let greeting = Greeting { open: self.open.clone(), survey: None };
         let since = self.stuck_since.unwrap_or_else(Instant::now);
-        let Answer { address, handshake, link, reply } = self.search.ask(&greeting, since).await?;
+        let Answer { address, handshake, link, reply, .. } = self.search.ask(&greeting, since).await?;
         if address != self.leader.0 {
             self.doublings = 0;
         }

@@ -31,6 +31,7 @@ mod search;
 mod survey;
 mod symbol;
 pub mod tls;
+mod totals;
 mod trail;
 
 pub use batch::TradeBatch;
@@ -42,5 +43,6 @@ pub use protocol::Ack;
 pub use published::{Mismatch, Published};
 pub use publisher::{Acks, Publisher, Start};
 pub use survey::{Lookalike, Lookalikes, survey};
-pub use symbol::{Invisible, clean_symbol};
+pub use symbol::{Invisible, Undecodable, check_reference, clean_symbol};
+pub use totals::Totals;
 pub use trail::Trail;

@@ -24,6 +24,10 @@ pub const KEPT_ACKS: usize = 2 * WINDOW_BATCHES;
 /// A stream's name is kept in replicated state, so it is short.
 pub const MAX_STREAM_NAME_BYTES: usize = 128;
 
+/// What comes before this in a stream's name is its family. Resuming a family's own name, as earlier versions of
+/// `publish` do, is refused where it would start at row 1 beside such a stream, even a forgotten one.
+pub const FAMILY_END: char = '~';
+
 /// The most that one batch may hold. Larger ones would delay the entry that closes an epoch.
 pub const MAX_BATCH_BYTES: usize = 512 << 10;
 
@@ -133,8 +137,10 @@ pub enum Reply {
     Acks(Vec<Ack>),
     /// Trying again will not help, for this reason.
     Refused(String),
-    /// The answer to [`Greeting::survey`], or why there is none.
-    Surveyed(Result<Survey, String>),
+    /// Ends the answer to [`Greeting::survey`] with [`Survey::used`], or says why there is none.
+    Surveyed(Result<Vec<String>, String>),
+    /// Part of that answer. Each stream comes by itself, so that a slow line is not taken for a silent one.
+    Listed(Listed),
 }
 
 /// What a new writer can hold its own records against.
@@ -147,7 +153,7 @@ pub struct Evidence {
 }
 
 /// What the exchange knows of a publisher's streams.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Survey {
     /// Those that it remembers.
     pub streams: Vec<Listed>,

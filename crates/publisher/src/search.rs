@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::link::{Link, connect_tcp};
-use crate::protocol::{Greeting, Reply};
+use crate::protocol::{Greeting, Listed, Reply};
 use crate::tls::{Caller, Identity};
 use crate::{PublishError, PublisherFile};
 
@@ -33,6 +33,8 @@ pub(crate) struct Answer {
     pub(crate) handshake: Duration,
     pub(crate) link: Link,
     pub(crate) reply: Reply,
+    /// The streams that came before it.
+    pub(crate) listed: Vec<Listed>,
 }
 
 /// How a call to one node is going.
@@ -122,6 +124,7 @@ async fn call(
         timeout(CALL_TIMEOUT, async { caller.call(connect_tcp(address).await?, None).await }).await??;
     let handshake = began.elapsed();
     link.outgoing.send(greeting).await?;
+    let mut listed = Vec::new();
     loop {
         match timeout(CALL_TIMEOUT, link.incoming.receive()).await?? {
             Reply::Waiting { reason, members } => {
@@ -130,7 +133,8 @@ async fn call(
             }
             Reply::Repeat => link.outgoing.send(&greeting.open).await?,
             Reply::Acks(_) => {}
-            reply => return Ok(Answer { address: address.into(), handshake, link, reply }),
+            Reply::Listed(stream) => listed.push(stream),
+            reply => return Ok(Answer { address: address.into(), handshake, link, reply, listed }),
         }
     }
 }

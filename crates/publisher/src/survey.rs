@@ -5,7 +5,7 @@ use tokio::time::Instant;
 
 use crate::protocol::{Greeting, Listed, Mode, Open, Reply, Survey};
 use crate::published::Given;
-use crate::search::Search;
+use crate::search::{Answer, Search};
 use crate::{PublishError, PublisherFile};
 
 /// Two sources may well open with the same trade or two, but hardly with this many.
@@ -16,8 +16,9 @@ pub async fn survey(file: &PublisherFile, names: &[String]) -> Result<Survey, Pu
     let open =
         Open { stream: String::new(), writer: rand::random(), mode: Mode::Reconnect, first_unseen_row: 1 };
     let greeting = Greeting { open, survey: Some(names.to_vec()) };
-    match Search::new(file)?.ask(&greeting, Instant::now()).await?.reply {
-        Reply::Surveyed(survey) => survey.map_err(PublishError::Refused),
+    let Answer { reply, listed: streams, .. } = Search::new(file)?.ask(&greeting, Instant::now()).await?;
+    match reply {
+        Reply::Surveyed(used) => Ok(Survey { streams, used: used.map_err(PublishError::Refused)? }),
         _ => Err(PublishError::Refused(
             "its leader cannot list streams; upgrade the exchange's nodes first".into(),
         )),
@@ -97,6 +98,13 @@ mod tests {
         let mut lookalikes = Lookalikes::new(&streams);
         source.iter().all(|reference| lookalikes.add(&trade(reference)));
         lookalikes.finish().map(|alike| alike.shared_rows)
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for a new source")]
+    fn an_edited_source_is_recognised_by_a_stream_that_is_older_than_trails() {
+        let streams = [Summary { trail: None, ..summary(&numbers(100), 7) }];
+        shared(&streams, &[numbers(90), vec!["x".into(); 10]].concat()).expect("it passes for a new source");
     }
 
     #[test]

@@ -12,6 +12,16 @@ impl Invisible {
     }
 }
 
+/// A ref was damaged by decoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the ref has the undecodable character U+FFFD")]
+pub struct Undecodable;
+
+/// Refuses a ref in which a decoder has replaced bytes.
+pub fn check_reference(text: &str) -> Result<(), Undecodable> {
+    if text.contains(char::REPLACEMENT_CHARACTER) { Err(Undecodable) } else { Ok(()) }
+}
+
 /// Unicode's `Default_Ignorable_Code_Point`.
 fn is_ignorable(c: char) -> bool {
     matches!(

@@ -70,7 +70,8 @@ impl Candidate {
     fn holds_trade(&self, columns: &[Option<usize>; 5]) -> bool {
         let bare = self.text.iter().copied().filter(|byte| *byte != b'"').collect();
         self.is_trade(columns)
-            || Self::new(bare, self.line, self.separator).is_ok_and(|bare| bare.is_trade(columns))
+            || self.is_open
+                && Self::new(bare, self.line, self.separator).is_ok_and(|bare| bare.is_trade(columns))
     }
 
     fn filled(&self) -> usize {

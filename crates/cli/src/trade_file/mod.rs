@@ -10,7 +10,6 @@ mod records;
 mod shift;
 #[cfg(test)]
 mod tests;
-mod totals;
 mod writer;
 
 use std::borrow::Cow;
@@ -22,7 +21,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use tickproof_core::{NumberError, Qty, Submission};
-use tickproof_publisher::{check_trade, clean_symbol};
+use tickproof_publisher::{Totals, check_reference, check_trade, clean_symbol};
 
 use self::format::PARTS;
 pub use self::format::{Compression, Format};
@@ -30,7 +29,6 @@ use self::header::Header;
 use self::numbers::{Notation, Problem};
 pub use self::records::IsFinished;
 use self::records::{Lines, Record};
-use self::totals::Totals;
 pub use self::writer::Writer;
 use crate::exit::BadInput;
 
@@ -190,30 +188,33 @@ impl Reader {
             bad_line(line, format!("side {} is not buy, sell or empty; {advice}", quoted(word)))
         })?;
         let reference = if self.header.padded { unpadded(text(4)?) } else { text(4)? };
-        if reference.contains(char::REPLACEMENT_CHARACTER) {
-            return Err(bad_line(line, "the ref has the undecodable character U+FFFD"));
-        }
+        check_reference(reference).map_err(|error| bad_line(line, error))?;
         let written = self.format.symbol.as_deref().map_or_else(|| text(0).map(unpadded), Ok)?;
         let symbol = clean_symbol(written).map_err(|error| bad_line(line, error))?;
         let trade = Submission { symbol, price, qty, side, reference };
         check_trade(&trade).map_err(|error| bad_line(line, error))?;
         let written = (written, self.marked && self.header.columns[0] == Some(0));
         let row = Row { trade, record: &self.record, header: &self.header, written };
-        if !self.format.no_totals && self.totals.is_total(&row.trade, row.others()) {
+        let heading =
+            if self.format.symbol.is_some() { self.record.field(0).trim_ascii() } else { symbol.as_bytes() };
+        if !self.format.no_totals && self.totals.is_total(&row.trade, heading, row.others()) {
             let advice = "remove it, or give --no-totals if it is a trade";
-            return Err(bad_line(line, format!("this looks like the total of the rows above; {advice}")));
+            return Err(bad_line(
+                line,
+                format!("this looks like the total of the rows above, or of others; {advice}"),
+            ));
         }
         Ok(Some(row))
     }
 
-    /// Refuses a row that is another trade if its numbers have commas in them. All rows have one width, so one that
-    /// cannot be read so speaks for the rest.
+    /// Refuses a row that is another trade if its numbers have commas in them. All rows have one width, so if that is
+    /// beyond the header's, one row that cannot be read so speaks for the rest.
     fn check_shift(&mut self, line: u64) -> Result<()> {
         if self.has_own_surplus || !shift::has_surplus(&self.record, &self.header) {
             return Ok(());
         }
         let Some([price, qty]) = shift::other_reading(&self.record, &self.header, &self.format) else {
-            self.has_own_surplus = true;
+            self.has_own_surplus = self.record.width() > self.header.width;
             return Ok(());
         };
         self.undecided = true;

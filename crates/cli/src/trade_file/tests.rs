@@ -219,6 +219,12 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
         ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nGrand Total,10.5,2", ""),
         ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTOTAL,22,5", ""),
         ("Report\nsymbol,price,qty\nTIN,10,2\nTotal,10,2", ""),
+        ("symbol,price,qty,side\nTIN,10,2,buy\nZINC,20,3,buy\nTOTAL,16,5,buy", ""),
+        ("symbol,price,qty,side\nTIN,10,2,buy\nZINC,20,3,sell\nGrand Total,16,5,buy", ""),
+        ("symbol,price,qty,side\nTIN,10,5,buy\nTIN,20,3,sell\nTOTAL,16,2,", ""),
+        ("symbol,price,qty,fill\nTIN,10,2,TOTAL\nZINC,20,3,PART\nTOTAL,16,5,", ""),
+        ("Report\n\nsymbol,price,qty\nTotal,16,5\nTIN,10,2", ""),
+        ("time,price,qty\n9:00,10,0.33\n9:01,10,0.33\nTotal,10,0.67", "--symbol ETH"),
     ] {
         let message = read_with(rows, flags);
         assert!(message.starts_with("line 4: ") && message.contains("--no-totals"), "{rows}: {message}");
@@ -232,6 +238,10 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
     ] {
         assert_eq!(read_with(format!("symbol,price,qty,side\n{rows}"), ""), rows.replace('\n', ",\n"));
     }
+    for other in ["Total SA", "Total"] {
+        let file = format!("symbol,name,price,qty\nAAPL,Apple,150.5,100\nTOT,{other},48.2,100\n");
+        assert_eq!(read_with(file, ""), "AAPL,150.5,100,,\nTOT,48.2,100,,\n");
+    }
 }
 
 #[test]
@@ -244,6 +254,9 @@ fn unquoted_commas_in_numbers_are_told_from_commas_that_end_rows() {
         let message = read_with(file, "");
         assert!(message.starts_with("line 2: ") && message.contains(reading), "{message}");
     }
+    assert!(
+        read_with("symbol,price,qty,,\nTIN,950.5,2,checked,\nZINC,1,250.5,3,\n", "").starts_with("line 3: ")
+    );
     assert_eq!(read_with("symbol,price,qty\nTIN,10,2,\n", ""), "TIN,10,2,,\n");
     assert_eq!(read_with("symbol,price,qty,ref,\nTIN,10,2,7,\n", ""), "TIN,10,2,,7\n");
     assert_eq!(read_with("symbol,price,qty,ref\nTIN,10,2,7,\n", "--decimal point"), "TIN,10,2,,7\n");
@@ -275,6 +288,7 @@ fn ordinary_exports_are_read() {
         ("symbol,price,qty,\"Trade\ntime\"\nTIN,1.86,1020,9:00\n", ""),
         ("symbol,\"Last\ntime\",price,qty\nTIN,9:00,1.86,1020\n", ""),
         ("symbol,qty,price\nTIN,\"1,020\",1.86\n", ""),
+        ("Opening balance,\"12,500.00\"\n\"Net: $1,234,567.00\"\nsymbol,price,qty\nTIN,1.86,1020\n", ""),
     ] {
         assert_eq!(read_with(file, flags), "TIN,1.86,1020,,\n", "{file}");
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::Listed;
 
-use super::streams::{MAX_FORGOTTEN, MAX_STREAMS, checksum};
+use super::streams::{MAX_FORGOTTEN, MAX_STREAMS, checksum, checksums};
 
 /// The streams of all the revoked publishers of one name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ impl Revoked {
     pub(super) fn add(&mut self, streams: Vec<Listed>, forgotten: Option<BTreeSet<u32>>) {
         self.streams.splice(..0, streams.into_iter().filter(|stream| stream.summary.rows > 0));
         let surplus = self.streams.drain(self.streams.len().min(MAX_STREAMS)..);
-        self.forgotten.extend(surplus.map(|stream| checksum(&stream.name)));
+        self.forgotten.extend(surplus.flat_map(|stream| checksums(&stream.name)));
         self.has_unknown |= forgotten.is_none();
         self.forgotten.extend(forgotten.into_iter().flatten());
         if self.forgotten.len() > MAX_FORGOTTEN {

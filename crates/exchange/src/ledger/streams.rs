@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::{
-    Ack, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, Summary, Survey,
+    Ack, FAMILY_END, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, Summary, Survey,
 };
 use tickproof_publisher::{Fingerprint, Trail};
 
@@ -24,7 +24,7 @@ const MAX_ACKS: usize = (MAX_LIVE_STREAMS + MAX_LIVE_STREAMS / 4) * KEPT_ACKS;
 /// Of its streams, this many of the most recently used keep their row count, so that resuming them repeats nothing.
 pub(super) const MAX_STREAMS: usize = 1024;
 
-/// This many more keep a checksum of their name. Beyond that, no name can be shown to be new.
+/// This many checksums are kept of the others' names. Beyond that, no name can be shown to be new.
 pub(super) const MAX_FORGOTTEN: usize = 1 << 20;
 
 const TAKEN_OVER: &str = "another process has opened this stream since";
@@ -92,6 +92,11 @@ pub(super) fn checksum(name: &str) -> u32 {
     crc32fast::hash(name.as_bytes())
 }
 
+/// What is kept of it: that, and the same of its family.
+pub(super) fn checksums(name: &str) -> [u32; 2] {
+    [name, name.split_once(FAMILY_END).map_or(name, |(family, _)| family)].map(checksum)
+}
+
 impl Streams {
     pub(crate) fn add_publisher(&mut self, name: String, id: u64) -> Result<(), String> {
         match self.accounts.iter().find(|(other, account)| **other == id || account.name == name) {
@@ -147,6 +152,15 @@ impl Streams {
         }
         if open.mode == Mode::Resume && self.writer_of(publisher, &open.stream).is_none() {
             self.revoked_before(publisher).map_or(Ok(()), |revoked| revoked.check(&open.stream))?;
+            let is_of_family = |stream: &&Stream| {
+                let family = stream.name.split_once(FAMILY_END).map(|(family, _)| family);
+                stream.publisher == publisher && stream.next_row > 1 && family == Some(&open.stream)
+            };
+            if let Some(Stream { name, .. }) = self.by_writer.values().find(is_of_family) {
+                return Err(format!(
+                    "these trades may be those of the stream {name}; resume that, or start anew"
+                ));
+            }
         }
         Ok(())
     }
@@ -268,7 +282,7 @@ impl Streams {
         own.sort_unstable_by_key(|(_, stream)| Reverse(stream.used));
         drop_oldest_acks(own.iter_mut().map(|(_, stream)| &mut stream.acks).collect());
         let Some((oldest, stream)) = own.get(MAX_STREAMS) else { return };
-        let (oldest, name) = (**oldest, checksum(&stream.name));
+        let (oldest, name) = (**oldest, checksums(&stream.name));
         self.by_writer.remove(&oldest);
         self.hints.fingerprints.remove(&oldest);
         self.records.trails.remove(&oldest);
@@ -276,7 +290,7 @@ impl Streams {
         if !std::mem::replace(&mut account.forgot_a_stream, true) {
             self.hints.forgotten.insert(publisher, BTreeSet::new());
         }
-        self.hints.forgotten.entry(publisher).and_modify(|names| _ = names.insert(name));
+        self.hints.forgotten.entry(publisher).and_modify(|names| names.extend(name));
         self.hints.forgotten.retain(|_, names| names.len() <= MAX_FORGOTTEN);
     }
 
@@ -404,6 +418,30 @@ mod tests {
         (2000..2100).for_each(|writer| _ = open(&mut streams, &writer.to_string(), writer, Mode::New));
         assert_eq!(streams.by_writer.values().map(|stream| stream.acks.len()).sum::<usize>(), MAX_ACKS);
         assert_eq!([0, 99, 1000].map(|writer| streams.by_writer[&writer].acks.len()), [1, KEPT_ACKS, 5]);
+    }
+
+    #[test]
+    fn a_forgotten_stream_s_family_is_not_taken_for_unused() {
+        let mut streams = with_a_publisher();
+        for writer in 0..=MAX_STREAMS as u64 {
+            open(&mut streams, &format!("file-{writer}~title"), writer, Mode::New).unwrap();
+        }
+        assert_eq!(
+            ["file-0~title", "file-0", "file-1"].map(|name| streams.is_unused(1, name)),
+            [false, false, true]
+        );
+    }
+
+    #[test]
+    fn resuming_a_family_s_name_does_not_repeat_one_of_its_streams() {
+        let mut streams = with_a_publisher();
+        open(&mut streams, "file-0~title", 1, Mode::New).unwrap();
+        assert!(publish(&mut streams, 1, 1));
+        let may_open = |name: &str, mode| {
+            streams.may_open(1, &Open { stream: name.into(), writer: 2, mode, first_unseen_row: 1 })
+        };
+        assert!(may_open("file-0", Mode::Resume).unwrap_err().contains("file-0~title"));
+        assert_eq!([may_open("file-0", Mode::New), may_open("file-0~other", Mode::Resume)], [Ok(()), Ok(())]);
     }
 
     /// The leader decides, and other openings may be logged before this one.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tickproof_publisher::link::{Link, connect_tcp};
 use tickproof_publisher::protocol::{Mode, Open, Reply};
 use tickproof_publisher::tls::{Caller, Identity};
-use tickproof_publisher::{Publisher, PublisherFile, Start};
+use tickproof_publisher::{Publisher, PublisherFile, Start, survey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -118,6 +118,32 @@ fn a_publisher_s_last_trade_outlives_its_stream() {
     let _restarted = cluster.stream("engine");
     cluster.wait_until_all_serve();
     assert_eq!(Vec::from_iter(cluster.status(0).last_trades_ns.into_values()), [time_ns]);
+}
+
+#[test]
+fn a_survey_that_takes_seconds_of_its_line_arrives() {
+    let cluster = Cluster::start(1);
+    (0..100).for_each(|number| drop(cluster.stream(&format!("{number:0100}"))));
+    let (mut file, proxy) = (cluster.publisher_file(), fresh_addresses().address);
+    let node = std::mem::replace(&mut file.nodes[0], proxy.clone());
+    let listener = cluster.runtime.block_on(TcpListener::bind(proxy)).unwrap();
+    cluster.runtime.spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let (mut from_publisher, mut to_publisher) = near.into_split();
+            let (mut from_node, mut to_node) = TcpStream::connect(&node).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_publisher, &mut to_node).await });
+            tokio::spawn(async move {
+                let mut bytes = [0; 400];
+                while let Ok(count @ 1..) = from_node.read(&mut bytes).await
+                    && to_publisher.write_all(&bytes[..count]).await.is_ok()
+                {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            });
+        }
+    });
+    file.patience_s = PATIENCE.as_secs();
+    assert_eq!(cluster.runtime.block_on(survey(&file, &[])).unwrap().streams.len(), 100);
 }
 
 #[test]

@@ -30,7 +30,6 @@ pub struct AckFile {
     file: File,
     /// False for a pipe or a terminal.
     on_disk: bool,
-    existed: bool,
     /// Its last line when it was opened.
     last: Last,
     unsynced: usize,
@@ -57,8 +56,7 @@ impl AckFile {
     }
 
     fn try_open(path: &Path, resume: bool) -> Result<Self> {
-        let existed = path.exists();
-        let on_disk = path.is_file() || !existed;
+        let on_disk = path.is_file() || !path.exists();
         let file = File::options().read(on_disk).append(true).create(true).open(path)?;
         let mut last = Last::default();
         if on_disk {
@@ -78,7 +76,7 @@ impl AckFile {
                 file.sync_all()?;
             }
         }
-        Ok(Self { path: path.into(), file, on_disk, existed, last, unsynced: 0, text: Vec::new() })
+        Ok(Self { path: path.into(), file, on_disk, last, unsynced: 0, text: Vec::new() })
     }
 
     pub fn path(&self) -> &Path {
@@ -87,11 +85,6 @@ impl AckFile {
 
     pub fn is_on_disk(&self) -> bool {
         self.on_disk
-    }
-
-    /// Whether it was there before this run, with no line.
-    pub fn was_empty(&self) -> bool {
-        self.existed && self.last.row == 0
     }
 
     /// How many rows it listed when it was opened.

@@ -75,7 +75,13 @@ pub fn run(args: Args) -> Result<()> {
     let (started, credentials) = (Instant::now(), PublisherFile::load(to)?);
     // It comes first, so that no run that is stopped leaves an earlier one's lines in it.
     let ack_file = args.acks.as_ref().map(|path| AckFile::open(path, args.resume, &args.file)).transpose()?;
-    let (mut input, unfinished) = (open_input()?, Unfinished::new(to, &args.file));
+    let mut input = open_input()?;
+    let naming = if input.contents().is_some() {
+        Some(&args.file)
+    } else {
+        args.acks.as_ref().filter(|_| args.stream.is_none())
+    };
+    let unfinished = Unfinished::new(to, naming.map(PathBuf::as_path).filter(|path| path.is_file()));
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let survey = |names: &[String]| {
         runtime

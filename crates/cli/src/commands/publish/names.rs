@@ -4,6 +4,7 @@ use std::path::Path;
 
 use sha2::{Digest, Sha256};
 use tickproof_core::Submission;
+use tickproof_publisher::protocol::FAMILY_END;
 
 use crate::trade_file::Row;
 
@@ -20,14 +21,18 @@ pub struct Contents {
 
 impl Contents {
     pub fn add(&mut self, row: &Row<'_>) {
-        self.rows += 1;
         let symbol = row.written_symbol();
         if self.written.is_some() || symbol != row.trade.symbol {
             let written = self.written.get_or_insert_with(|| self.trades.clone());
             hash_trade(written, &Submission { symbol: &symbol, ..row.trade });
         }
-        hash_trade(&mut self.trades, &row.trade);
+        self.add_trade(&row.trade);
         row.others().for_each(|field| self.add_other(field));
+    }
+
+    pub fn add_trade(&mut self, trade: &Submission<'_>) {
+        self.rows += 1;
+        hash_trade(&mut self.trades, trade);
     }
 
     pub fn add_other(&mut self, text: &[u8]) {
@@ -38,7 +43,7 @@ impl Contents {
     }
 
     pub fn name(&self) -> String {
-        format!("{}-{}", self.plain_name(), short(&self.others, 8))
+        format!("{}{FAMILY_END}{}", self.plain_name(), short(&self.others, 8))
     }
 
     /// By the trades alone, as earlier versions named it.

@@ -2,8 +2,9 @@
 //! evidence, and otherwise refuses with both ways on.
 
 use anyhow::{Result, bail};
+use tickproof_core::Submission;
 use tickproof_publisher::protocol::{Listed, Survey};
-use tickproof_publisher::{Lookalikes, Published, Start};
+use tickproof_publisher::{Lookalike, Lookalikes, Published, Start};
 
 use super::Args;
 use super::ack_file::AckFile;
@@ -53,6 +54,7 @@ pub fn choose(
     if !args.resume {
         return Ok(Stream { name, origin, start: Start::New });
     }
+    let is_unstarted = note.as_ref().is_some_and(|note| note.is_unstarted);
     if let (Origin::Contents, Some(contents)) = (origin, input.contents()) {
         (name, origin) = find_file(input, contents, note, &survey)?;
     }
@@ -65,7 +67,8 @@ pub fn choose(
     };
     // A run that emptied the file and never reached the exchange has left the name to the run before it.
     if origin == Origin::AckFile
-        && acks.is_some_and(AckFile::was_empty)
+        && is_unstarted
+        && first_unseen_row == 1
         && let Some(Listed { summary, .. }) = listed()?.filter(|stream| stream.summary.trail.is_some())
         && input.peek()?.is_some_and(|first| Published::from(summary).skips(&first).is_err())
     {
@@ -110,8 +113,9 @@ fn find_file(
     }
 
     let mut lookalikes = Lookalikes::new(&streams);
-    input.scan(|trade| lookalikes.add(trade))?;
-    let Some(alike) = lookalikes.finish() else { return Ok(own.swap_remove(0)) };
+    let mut unhashed = Unhashed::new(&streams);
+    input.scan(|trade| lookalikes.add(trade) | unhashed.add(trade))?;
+    let Some(alike) = unhashed.found.or(lookalikes.finish()) else { return Ok(own.swap_remove(0)) };
     let (name, rows, shared) = (&alike.stream.name, alike.stream.summary.rows, alike.shared_rows);
     bail!(BadInput(if alike.is_whole() {
         format!(
@@ -124,4 +128,63 @@ fn find_file(
              {AS_NEW}. To go on after that run, make the file begin with all of its rows, and add --stream {name}"
         )
     }))
+}
+
+/// Finds a stream that is older than fingerprints, and whose name is the hash of a file's first trades.
+struct Unhashed<'a> {
+    /// The shortest is last.
+    streams: Vec<&'a Listed>,
+    given: Contents,
+    found: Option<Lookalike<'a>>,
+}
+
+impl<'a> Unhashed<'a> {
+    fn new(streams: &'a [Listed]) -> Self {
+        let mut streams =
+            Vec::from_iter(streams.iter().filter(|stream| stream.summary.fingerprint.is_none()));
+        streams.sort_by_key(|stream| std::cmp::Reverse(stream.summary.rows));
+        Self { streams, given: Contents::default(), found: None }
+    }
+
+    /// Takes the file's next trade. False once further ones can change nothing.
+    fn add(&mut self, trade: &Submission<'_>) -> bool {
+        self.given.add_trade(trade);
+        while let Some(stream) = self.streams.pop_if(|stream| stream.summary.rows <= self.given.rows) {
+            if stream.name == self.given.plain_name() {
+                self.found = Some(Lookalike { stream, shared_rows: stream.summary.rows });
+            }
+        }
+        !self.streams.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+    use tickproof_publisher::protocol::Summary;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_has_grown_since_a_version_without_fingerprints_published_it_is_refused() {
+        #[derive(Parser)]
+        struct Flags {
+            #[command(flatten)]
+            format: crate::trade_file::Format,
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let open = |rows: usize| {
+            std::fs::write(&file, format!("symbol,price,qty\n{}", "TIN,1,1\n".repeat(rows))).unwrap();
+            Input::open(file.path(), &Flags::parse_from(["publish"]).format, false).unwrap()
+        };
+        let name = open(3).contents().unwrap().plain_name();
+        let stream = Listed {
+            name: name.clone(),
+            first_kept_row: 1,
+            summary: Summary { rows: 3, ..Summary::default() },
+        };
+        let (input, survey) = (open(5), Survey { streams: vec![stream], used: Vec::new() });
+        let found = find_file(&input, input.contents().unwrap(), None, |_| Ok(survey.clone()));
+        assert!(found.err().unwrap().to_string().ends_with(&name));
+    }
 }

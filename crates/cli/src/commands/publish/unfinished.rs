@@ -1,6 +1,6 @@
 //! Notices when `--resume` is given other trades than the interrupted run had, or would take another run for its own.
 //!
-//! While a file's run is unfinished, a note beside the publisher's file keeps its stream's name. Publishing goes ahead
+//! While a run is unfinished, a note beside the publisher's file keeps its stream's name. Publishing goes ahead
 //! without the note if that folder cannot be written.
 
 use std::fs;
@@ -12,11 +12,10 @@ use super::names::path_hash;
 const UNSTARTED: &str = "\nunstarted";
 
 pub struct Unfinished {
-    /// `None` for a pipe.
     note: Option<PathBuf>,
 }
 
-/// The last run of this file, which did not finish.
+/// The last run with this file, which did not finish.
 pub struct Note {
     pub stream: String,
     /// It was to start its stream anew, and never reached the exchange.
@@ -24,9 +23,11 @@ pub struct Note {
 }
 
 impl Unfinished {
-    pub fn new(publisher_file: &Path, trades: &Path) -> Self {
-        let note = || publisher_file.with_extension(format!("unfinished-{}", path_hash(trades)));
-        Self { note: trades.is_file().then(note) }
+    /// `file` stands for the run: its trades, or a pipe's acknowledgements. Without one there is no note.
+    pub fn new(publisher_file: &Path, file: Option<&Path>) -> Self {
+        Self {
+            note: file.map(|file| publisher_file.with_extension(format!("unfinished-{}", path_hash(file)))),
+        }
     }
 
     pub fn read(&self) -> Option<Note> {

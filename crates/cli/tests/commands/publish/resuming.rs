@@ -136,6 +136,10 @@ fn a_pipe_that_never_started_is_not_given_the_last_run_s_acknowledgements() {
     in_an_outage(&network, || pipe(&network, &["--acks", "acks"], &day("TUE")));
     pipe(&network, &["--acks", "acks", "--resume"], &day("TUE")).refuses("leave out --resume");
     assert_eq!(seqs(&network, "acks"), [0; 0]);
+    // An empty file alone does not show that a run never started: this one was left by a refusal.
+    pipe(&network, &["--acks", "acks", "--resume"], &day("MON").replace("OPEN,1,1\n", ""))
+        .refuses("first row");
+    in_an_outage(&network, || pipe(&network, &["--acks", "acks"], &day("TUE").replace("OPEN", "TUE")));
     pipe(&network, &["--acks", "acks", "--resume"], &day("TUE").replace("OPEN", "TUE")).succeeds();
     assert_eq!(seqs(&network, "acks"), [4, 5, 6]);
 }

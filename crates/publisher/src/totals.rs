@@ -1,0 +1,112 @@
+//! Tells a report's totals from its trades. `SUM` is also a ticker, and `Total` a kind of fill, so a label that a trade
+//! could have needs a sum to go with it.
+
+use std::collections::HashSet;
+
+use tickproof_core::{Price, Side, Submission};
+
+const WORDS: [&str; 8] = ["total", "totals", "subtotal", "sum", "summe", "gesamt", "totale", "totaal"];
+
+/// Bounds what a pipe's free text can make us hold.
+const MAX_LABELS: usize = 4096;
+
+/// Consecutive trades.
+#[derive(Clone, Copy, Debug, Default)]
+struct Group {
+    rows: u64,
+    volume: u128,
+    last_price: Price,
+    /// How many have each side.
+    sides: [u64; 3],
+}
+
+impl Group {
+    fn add(&mut self, trade: &Submission<'_>) {
+        (self.rows, self.last_price) = (self.rows + 1, trade.price);
+        self.volume += u128::from(trade.qty.0);
+        self.sides[trade.side as usize] += 1;
+    }
+
+    fn is_summed_by(&self, row: &Submission<'_>) -> bool {
+        // One trade's size is often the next one's too.
+        (self.rows > 1 || self.rows == 1 && row.price == self.last_price)
+            && u128::from(row.qty.0) == self.volume
+            && (row.side == Side::Unknown || self.sides[row.side as usize] == self.rows)
+    }
+}
+
+/// What a table's rows so far add up to.
+#[derive(Debug, Default)]
+pub struct Totals {
+    all: Group,
+    /// The last row's symbol, and its rows since another's.
+    symbol: String,
+    run: Group,
+    /// The labels that trades have had, each with its field. They are no sign of a total there.
+    traded: HashSet<(usize, Vec<u8>)>,
+}
+
+impl Totals {
+    /// Whether the row is a total. If not, it is added. `heading` is the field that says what the row is, usually the
+    /// symbol, and `others` are those that give no part of the trade.
+    pub fn is_total<'a>(
+        &mut self,
+        trade: &Submission<'a>,
+        heading: &'a [u8],
+        others: impl Iterator<Item = &'a [u8]>,
+    ) -> bool {
+        let fields = [heading, trade.reference.as_bytes()].into_iter().chain(others);
+        for (at, label) in fields.enumerate().filter(|(_, field)| is_label(field)) {
+            let key = (at, label.to_vec());
+            if self.traded.contains(&key) {
+                continue;
+            }
+            let is_bare = words(label).all(is_word);
+            let is_ticker = label.iter().all(u8::is_ascii_uppercase);
+            let lacks_side = trade.side == Side::Unknown
+                && self.all.rows > 0
+                && self.all.sides[Side::Unknown as usize] == 0;
+            if at == 0 && is_bare && (!is_ticker || lacks_side)
+                || self.is_unmistakable(label)
+                || self.all.is_summed_by(trade)
+                || !is_ticker && self.run.is_summed_by(trade)
+            {
+                return true;
+            }
+            if self.traded.len() < MAX_LABELS {
+                self.traded.insert(key);
+            }
+        }
+        if self.symbol != trade.symbol {
+            trade.symbol.clone_into(&mut self.symbol);
+            self.run = Group::default();
+        }
+        self.all.add(trade);
+        self.run.add(trade);
+        false
+    }
+
+    /// Like `Grand Total`, or `TIN Total` below a trade in `TIN`.
+    fn is_unmistakable(&self, label: &[u8]) -> bool {
+        let rest = Vec::from_iter(words(label).filter(|word| !is_word(word)));
+        !rest.is_empty() && rest.iter().copied().eq(words(self.symbol.as_bytes()))
+            || matches!(rest[..], [word] if word.eq_ignore_ascii_case(b"grand") || word.eq_ignore_ascii_case(b"sub"))
+            || words(label).any(|word| word.eq_ignore_ascii_case(b"subtotal"))
+    }
+}
+
+fn words(field: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    field
+        .split(|byte| matches!(byte, b' ' | b'\t' | b':' | b'*' | b'(' | b')'))
+        .filter(|word| !word.is_empty())
+}
+
+fn is_word(word: &[u8]) -> bool {
+    WORDS.iter().any(|known| word.eq_ignore_ascii_case(known.as_bytes()))
+}
+
+fn is_label(field: &[u8]) -> bool {
+    let mut words = words(field);
+    let is_numeric = matches!(field, [] | [b'0'..=b'9', .., b'0'..=b'9']);
+    !is_numeric && (words.next().is_some_and(is_word) || words.next_back().is_some_and(is_word))
+}
