@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options with their numbers, and what went wrong. Figures are as they
 were measured at the time; [the manual](../docs/performance.md) has the current ones. Start with [the job](the-job.md).
 
+[bugs/](bugs) has one file for each bug: how it was found, its cause, its fix and what that cost.
+
 | File | Decision |
 |---|---|
 | **Proofs** | |

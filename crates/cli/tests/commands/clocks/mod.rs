@@ -27,7 +27,11 @@ impl<'a> Clocks<'a> {
         // `status` does read the wall clock, so it shows that the shift takes hold in this program.
         clocks.shift(HOUR_S, 0);
         let status = clocks.run(&["status", "--feed", "feed.toml"]).ends_with(1);
-        assert!(status.stdout().contains("the newest epoch ended 36"));
+        // It reads the clock before it asks, so the newest epoch may have ended a little later.
+        let text = status.stdout();
+        let age_s: f64 =
+            text.split("the newest epoch ended ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+        assert!((3590.0..3700.0).contains(&age_s), "{text}");
         clocks
     }
 
