@@ -104,7 +104,7 @@ fn a_small_market_has_no_more_eras_than_an_upgrade_makes() {
     assert_eq!(rejection(BOARD, Method::Table, era.repeat(100)), Rejection::Shape("a table is out of place"));
 }
 
-/// A relay writes 24 MiB of these before it ends an update, and they have the fewest bytes for each node.
+/// A relay writes a little over 24 MiB of these in one update, and they have the fewest bytes for each node.
 #[test]
 #[ignore = "it takes a minute, and gigabytes"]
 fn the_leanest_trades_of_many_lanes_are_within_the_limit() {
@@ -112,8 +112,19 @@ fn the_leanest_trades_of_many_lanes_are_within_the_limit() {
     let names = Vec::from_iter((0..800).map(|number| format!("S{number}")));
     let lines = (0..EPOCHS).flat_map(|epoch| names.iter().map(move |name| format!("{epoch} {name} 0 0")));
     let world = World::new(&trades(&Vec::from_iter(lines)), EPOCHS);
-    let query = format!("SELECT * FROM trades WHERE symbol IN ('{}') WINDOW 320s", names.join("', '"));
-    let mut client = world.subscribe(&query, EPOCHS - 1);
-    client.catch_up(EPOCHS - 1);
-    assert!(client.updates.iter().any(|(_, bytes)| *bytes > 24 << 20), "{:?}", client.updates);
+    let largest_update = |epochs: u64| {
+        let query =
+            format!("SELECT * FROM trades WHERE symbol IN ('{}') WINDOW {epochs}00ms", names.join("', '"));
+        let mut client = world.subscribe(&query, EPOCHS - 1);
+        client.catch_up(EPOCHS - 1).updates.iter().map(|(_, bytes)| *bytes).max().unwrap()
+    };
+    // A longer window is halved, so this looks for the longest that is not.
+    let (mut whole, mut halved, mut bytes) = (EPOCHS / 2, EPOCHS, largest_update(EPOCHS));
+    while bytes <= 24 << 20 {
+        assert!(whole + 1 < halved, "no update has over {bytes} bytes");
+        let epochs = whole.midpoint(halved);
+        let largest = largest_update(epochs);
+        *if largest > bytes { &mut whole } else { &mut halved } = epochs;
+        bytes = bytes.max(largest);
+    }
 }
