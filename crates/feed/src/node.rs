@@ -1,7 +1,7 @@
 //! What all the tasks of one exchange node or relay share.
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -36,8 +36,8 @@ pub(crate) struct Node {
     pub views: watch::Sender<Option<Arc<View>>>,
     /// Signals a view that does not follow on from the last, and so may lack files.
     pub gap: Notify,
-    /// What a relay's filler knows. An exchange node has none here.
-    pub filling: OnceLock<Arc<Work>>,
+    /// What its newest filler knows.
+    pub filling: Mutex<Weak<Work>>,
     pub standing: Mutex<Standing>,
 }
 
@@ -68,9 +68,14 @@ impl Node {
             line: Mutex::new(Line::new(limits.bytes_per_s)),
             views: watch::Sender::new(None),
             gap: Notify::new(),
-            filling: OnceLock::new(),
+            filling: Mutex::default(),
             standing: Mutex::default(),
         }
+    }
+
+    /// Whether it is an exchange node.
+    pub fn is_member(&self) -> bool {
+        self.standing.lock().depth == Some(0)
     }
 
     pub fn epoch_time(&self) -> Duration {

@@ -49,7 +49,7 @@ impl Fetcher {
                 Reply::Data(packed) => packed,
                 Reply::Lacking(lack) => {
                     let is_final = lack == Lack::Expired
-                        || (lack == Lack::Missing && is_written && self.is_member(index).await);
+                        || (lack == Lack::Missing && is_written && self.is_final(index).await);
                     denials.lock()[index] = is_final.then_some(lack);
                     return None;
                 }
@@ -70,11 +70,13 @@ impl Fetcher {
         outcome.unwrap_or_else(|| judge(&Vec::from_iter(keepers.map(|(_, denial)| *denial))))
     }
 
-    /// A relay says that a file is missing while it is still fetching that itself.
-    async fn is_member(&self, index: usize) -> bool {
+    /// Whether a source's word that a file is missing is its last. A relay says that while it still asks the exchange.
+    async fn is_final(&self, index: usize) -> bool {
+        if self.node.is_member() {
+            return true;
+        }
         let (source, known) = (&self.sources[index], &self.are_members[index]);
         if known.get().is_none()
-            && !source.spare
             && let Ok(Reply::Report(report)) = source.call(&self.node, &Request::Report).await
         {
             _ = known.set(report.depth == Some(0));
@@ -95,7 +97,7 @@ fn import(view: &View, id: FileId, packed: &[u8]) -> Result<(), ForestError> {
 fn judge(denials: &[Option<Lack>]) -> Outcome {
     if 2 * denials.iter().filter(|denial| **denial == Some(Lack::Expired)).count() > denials.len() {
         Outcome::Expired
-    } else if !denials.is_empty() && denials.iter().all(Option::is_some) {
+    } else if denials.iter().all(Option::is_some) {
         Outcome::Lacking
     } else {
         Outcome::Later

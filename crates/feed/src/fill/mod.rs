@@ -85,6 +85,7 @@ impl Filler {
         on_filled: impl Fn() + Send + 'static,
     ) -> Self {
         let work = Arc::new(Work::default());
+        *node.filling.lock() = Arc::downgrade(&work);
         Self { task: runtime.spawn(run(node, work.clone(), sources, on_filled)).abort_handle(), work }
     }
 
@@ -102,10 +103,6 @@ impl Filler {
         let patience = PATIENCE[usize::from(state.failures(id).next().is_some())];
         let is_coming = state.wanted.get(&id).is_some_and(|since| now() < since + patience);
         if is_coming { Prospect::Coming } else { Prospect::Late }
-    }
-
-    pub(crate) fn work(&self) -> Arc<Work> {
-        self.work.clone()
     }
 
     /// Tells it that files have reached the archive by another way.

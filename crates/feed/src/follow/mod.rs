@@ -139,7 +139,6 @@ impl Follower {
         let on_event = Arc::new(on_event);
         let tell = on_event.clone();
         let filler = Filler::start(node.clone(), history, sources.clone(), move || tell(Event::Filled));
-        _ = node.filling.set(filler.work());
         let keyring = Keyring::new(file.feed, file.lowest_serial).sharing(Arc::default());
         let (latest, floor) = (latest.map(|latest| latest.head), floor.map(|floor| floor.1));
         let receiver = Receiver::new(keyring.clone(), sources.len(), latest, floor, now());

@@ -75,8 +75,11 @@ pub(super) async fn serve(
         call.share.requests.pass(1 + frame.len() / 1024).await;
         match Request::decode(&frame).map_err(invalid)? {
             Request::File(id) => {
-                let filling = node.filling.get().cloned();
-                _ = call.give(Bulk::File, move |view| file(view, id, filling.as_deref())).await?
+                // Members that waited for each other would never give a file up.
+                let is_member = node.is_member();
+                let filling =
+                    node.filling.lock().upgrade().filter(|_| !(is_member && matches!(caller, Caller::Kin)));
+                _ = call.give(Bulk::File, move |view| file(view, id, filling.as_deref(), is_member)).await?
             }
             Request::Checkpoint => {
                 _ = call
@@ -157,7 +160,7 @@ impl Call<'_> {
                     move || charged(&mut free_at, *READING_CORES, || read(&view).map(|reply| reply.frame()));
                 (Some(transfer), spawn_blocking(read).await?)
             }
-            (Ok(_), None) if self.node.filling.get().is_some() => (None, Err(Lack::Missing)),
+            (Ok(_), None) if !self.node.is_member() => (None, Err(Lack::Missing)),
             _ => (None, Err(Lack::Busy)),
         };
         match frame {
@@ -213,15 +216,18 @@ fn data(bytes: Vec<u8>) -> Result<Reply, Lack> {
     Ok(Reply::Data(pack(&bytes)))
 }
 
-/// A file, or whether to wait for it. An exchange node's `Missing` is final, whereas a relay, which is `filling`, says that
-/// for as long as it hopes to fetch the file.
-fn file(view: &View, id: FileId, filling: Option<&Work>) -> Result<Reply, Lack> {
-    let is_gone = || filling.is_some_and(|filling| filling.is_gone(id));
-    data(
-        view.archive()
-            .export(id)
-            .map_err(|unavailable| if is_gone() { Lack::Expired } else { lack(unavailable) })?,
-    )
+/// A file, or whether to wait for it. An exchange node's `Missing` is final, so it is `Busy` while it hopes to fetch the
+/// file. A relay says `Missing` for that long, since a restored exchange waits for its denial.
+fn file(view: &View, id: FileId, filling: Option<&Work>, is_member: bool) -> Result<Reply, Lack> {
+    let denial = |unavailable| match filling
+        .filter(|_| view.archive().is_missing(view, id))
+        .map(|it| it.is_gone(id))
+    {
+        Some(false) if is_member => Lack::Busy,
+        Some(true) if !is_member => Lack::Expired,
+        _ => lack(unavailable),
+    };
+    data(view.archive().export(id).map_err(denial)?)
 }
 
 fn lack(unavailable: Unavailable) -> Lack {

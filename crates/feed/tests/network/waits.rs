@@ -3,10 +3,12 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use tickproof_feed::{Limits, Prospect};
-use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
+use tempfile::TempDir;
+use tickproof_core::Keyring;
+use tickproof_feed::{Credentials, Limits, Prospect, Server};
+use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 
-use crate::rig::{Exchange, Market, Relay, eventually};
+use crate::rig::{Exchange, MEMBERS_SECRET, Market, Relay, eventually, listener};
 
 const SHORT: Retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, pages_epochs: 7 * PAGE_EPOCHS };
 const OLD_FILES: [FileId; 2] = [FileId { kind: Kind::Trades, page: 4 }, FileId { kind: Kind::Page, page: 0 }];
@@ -43,6 +45,28 @@ fn with_a_member_down_a_file_is_gone_only_if_it_has_expired_at_a_majority() {
         let second = Relay::of(&exchange, &[&first.address]);
         [&first, &second].into_iter().for_each(|relay| comes_to_expect(relay, prospect));
     }
+}
+
+#[test]
+fn a_member_that_refills_its_disk_denies_a_file_only_once_the_others_have() {
+    let exchange = forgetful_exchange(2);
+    exchange.advance(10 * PAGE_EPOCHS);
+    exchange.kill(1);
+    let (dir, (socket, address)) = (TempDir::new().unwrap(), listener());
+    let credentials = Credentials::of_member(&address, &MEMBERS_SECRET);
+    let member = Server::start(&exchange.file, dir.path(), Limits::EXCHANGE, credentials, |_| {}).unwrap();
+    let (checkpoint, keyring) =
+        (exchange.view().checkpoint().unwrap(), &mut Keyring::new(exchange.file.feed, 0));
+    let forest =
+        Forest::restore(dir.path().join("forest"), Retention::FOR_EVER, &checkpoint, keyring).unwrap();
+    member.publish(forest.view());
+    let filler = member.fill(exchange.file.upstreams.clone());
+    member.listen(socket).unwrap();
+    let relay = Relay::of(&exchange, &[&address]);
+    comes_to_expect(&relay, Prospect::Late);
+    let _without_the_dead = member.fill(exchange.file.upstreams[..1].to_vec());
+    drop(filler);
+    comes_to_expect(&relay, Prospect::Gone);
 }
 
 #[test]
