@@ -8,8 +8,8 @@ use tickproof_core::{Epoch, Refusal};
 use crate::peer::{Note, Peer, VWAP};
 use crate::source::{Source, wait_until};
 
-#[test]
-fn a_query_that_waits_for_a_file_holds_up_no_other_and_is_soon_refused_for_now() {
+/// Asks for a query whose file never comes, and for another. Returns the refusal, and whether the other was served before it.
+fn wait_beside_another() -> (Note, bool) {
     let mut source = Source::new(10);
     let forgetful = source.relay(|config| config.keep_trades = Duration::from_secs(5));
     for _ in 0..10 {
@@ -30,6 +30,7 @@ fn a_query_that_waits_for_a_file_holds_up_no_other_and_is_soon_refused_for_now()
         source.step(1);
         peer.read_frame();
     }
+    let was_served_first = peer.notes.is_empty();
     let refusal = loop {
         match peer.notes.pop_front() {
             Some(note) => break note,
@@ -37,7 +38,20 @@ fn a_query_that_waits_for_a_file_holds_up_no_other_and_is_soon_refused_for_now()
         }
         peer.read_frame();
     };
+    (refusal, was_served_first)
+}
+
+#[test]
+fn a_query_that_waits_for_a_file_is_soon_refused_for_now_and_the_next_is_served() {
+    let (refusal, _) = wait_beside_another();
     assert!(matches!(refusal, Note::Refused(Some(0), Refusal::Busy, _)), "{refusal:?}");
+}
+
+/// A known issue: until then it keeps its subscriber's one job.
+#[test]
+#[should_panic(expected = "it was held up")]
+fn nor_does_the_next_wait_for_that_refusal() {
+    assert!(wait_beside_another().1, "it was held up");
 }
 
 #[test]
