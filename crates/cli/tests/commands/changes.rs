@@ -110,9 +110,10 @@ fn two_replacements_that_overlap_both_reach_the_files() {
     assert!(operator.members().keys().eq(&[2, 3, 4]));
     let feeds = operator.members().values().map(|member| &member.feed);
     assert!(feeds.chain([&own_relay]).eq(&feed_file(&network).upstreams));
-    wait_until("only the absent relay is warned of", || {
-        network.report()["warnings"].as_array().unwrap().len() == 1
-    });
+    wait_until(
+        "only the absent relay is warned of",
+        || matches!(&network.report()["warnings"].as_array().unwrap()[..], [only] if only.to_string().contains(&own_relay)),
+    );
 }
 
 /// As after a restore from before a replacement.
