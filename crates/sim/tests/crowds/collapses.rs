@@ -15,7 +15,10 @@ fn the_searches_of_those_behind_a_deep_queue_let_it_drain() {
     in_parallel([Jolt::Cut(300), Jolt::Cut(5000)], |jolt| {
         let aftermath =
             tipping::jolt(setup(Limit::None, 60, 900, 0.6, crate::seed()), Short::Ninth(600), jolt);
-        assert!(aftermath.recovery <= ms(25_000) && aftermath.stuck == 0, "{jolt:?}: {aftermath:?}");
+        assert!(
+            aftermath.recovery <= ms(25_000) && aftermath.stuck + aftermath.refused == 0,
+            "{jolt:?}: {aftermath:?}"
+        );
     });
 }
 
@@ -27,6 +30,9 @@ fn a_policer_cannot_hide_its_losses_from_the_survivors_of_a_dead_site() {
         (0..2).for_each(|relay| crowd.world.switch_off(relay));
         let everyone = crowd.settled();
         let aftermath = aftermath(&mut crowd, everyone);
-        assert!(aftermath.recovery <= ms(10_000) && aftermath.stuck == 0, "seed {seed}: {aftermath:?}");
+        assert!(
+            aftermath.recovery <= ms(6000) && aftermath.stuck + aftermath.refused == 0,
+            "seed {seed}: {aftermath:?}"
+        );
     });
 }
