@@ -1,7 +1,8 @@
 //! Keeps one address from speaking for the relay's link.
 //!
 //! Echoes can lie, and an address may have a bad path of its own. The relay's link harms every address alike, so one
-//! with several leases is believed only as far as the others bear it out. With no others it is believed.
+//! with several leases is believed only as far as the others bear it out. With only a few others it is believed, since
+//! those may be monitors that do not cross the link.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -16,11 +17,14 @@ const KEPT: usize = 4 * ROUND;
 /// How long they are, and how many it takes to bear anything out. One lease gives that many in that time.
 const MEMORY: Nanos = 6 * SECOND;
 const ENOUGH: usize = ROUND / 4;
+/// The leases at other addresses that it takes to doubt one.
+const CHECKERS: usize = FEW - 1;
 
 #[derive(Default)]
 pub(super) struct Voices {
     /// The open leases of each address. Strangers choose the keys, so the hash is keyed.
     leases: HashMap<User, u32>,
+    all_leases: usize,
     /// The newest first.
     heard: VecDeque<Heard>,
     /// An address whose marks leave too few of the others'.
@@ -38,9 +42,11 @@ struct Heard {
 impl Voices {
     pub fn open(&mut self, user: User) {
         *self.leases.entry(user).or_default() += 1;
+        self.all_leases += 1;
     }
 
     pub fn close(&mut self, user: User) {
+        self.all_leases -= 1;
         if let Some(left) = self.leases.remove(&user).map(|leases| leases - 1).filter(|left| *left > 0) {
             self.leases.insert(user, left);
         }
@@ -48,7 +54,7 @@ impl Voices {
 
     /// Whether the load rests on the word of so few addresses that `user`, a new one, should be let in to check it.
     pub fn lacks(&self, user: User) -> bool {
-        self.leases.len() < FEW && !self.leases.contains_key(&user)
+        self.leases.len() <= CHECKERS && !self.leases.contains_key(&user)
     }
 
     /// Whether a lease of `user` should be marked whenever it may be, since another address drowns it out.
@@ -72,20 +78,20 @@ impl Voices {
             let heard = self.heard.iter().filter(|heard| own(heard) == is_own);
             (heard.clone().filter(|heard| heard.delay.is_none()).count(), heard.count())
         });
-        let is_loud = own.1 > others.1 && others.1 < ROUND && self.has_several(user);
+        let is_loud = own.1 > others.1 && others.1 < ROUND && self.is_checked(user);
         self.loudest = if is_loud { Some(user) } else { self.loudest.filter(|_| self.heard.len() < KEPT) };
         self.loudest.take_if(|loudest| *loudest == user && !is_loud);
         if delay.is_some() {
             return Some(Sample { delay: delay.map(|delay| self.borne_out(user, delay, now)), ..sample });
         }
         let loses_more = own.0 >= SURE_LOSSES && own.0 * others.1 > 2 * others.0 * own.1;
-        (!loses_more || others.1 < ENOUGH || !self.has_several(user)).then_some(sample)
+        (!loses_more || others.1 < ENOUGH || !self.is_checked(user)).then_some(sample)
     }
 
     /// As much of a `delay` as the others' marks bear out. They are spread through a burst, whose last packet meets
     /// twice the queue that the middle one does.
     pub fn borne_out(&self, user: User, delay: Nanos, now: Nanos) -> Nanos {
-        if !self.has_several(user) {
+        if !self.is_checked(user) {
             return delay;
         }
         let others = self.heard.iter().filter(|heard| heard.user != user && now - heard.at < MEMORY);
@@ -98,9 +104,9 @@ impl Voices {
         }
     }
 
-    /// One lease is marked too seldom to sway anything.
-    fn has_several(&self, user: User) -> bool {
-        self.leases.get(&user).is_some_and(|leases| *leases > 1)
+    /// Whether the others are enough to doubt it. One lease needs no check, since it is marked too seldom to sway anything.
+    fn is_checked(&self, user: User) -> bool {
+        self.leases.get(&user).is_some_and(|own| *own > 1 && self.all_leases - *own as usize >= CHECKERS)
     }
 }
 
