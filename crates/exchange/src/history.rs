@@ -91,10 +91,12 @@ async fn start_from_cold(shared: &Shared, term: Term) -> Result<()> {
         if taken != Taken::All {
             sleep(REDIAL).await;
         } else if timeout(HEAR_AGAIN, doubt.until_blocks(false)).await.is_ok() {
-            // The members have just heard a relay that this round has not, and it may know of a revocation.
-            if !may_come {
-                return Ok(());
+            // The members may just have heard a relay that this round has not, and it may know of a revocation.
+            if may_come {
+                hear_relays(shared, false).await;
+                revocation::commit_known(shared).await?;
             }
+            return Ok(());
         } else {
             let members =
                 Vec::from_iter(doubt.blocking().iter().map(|id| format!("exchange-{id}"))).join(", ");

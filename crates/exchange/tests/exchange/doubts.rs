@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 
 use tickproof_core::Epoch;
 use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
@@ -15,7 +16,7 @@ use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
 use tokio::io::AsyncReadExt;
 
-use crate::cluster::{Cluster, copy_folder, eventually, fresh_addresses};
+use crate::cluster::{Cluster, QUIET, copy_folder, eventually, fresh_addresses};
 use crate::relay::stuck_relay;
 
 pub const ALL: [NodeId; 3] = [0, 1, 2];
@@ -209,10 +210,17 @@ fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_hav
     let (cluster, feed) = (&scene.cluster, scene.cluster.feed_file().feed);
     let list =
         RelayList::sign(&feed, &cluster.operator().root_key(), 2, vec![stale, scene.relay.listed.clone()]);
-    for (id, member) in ALL.into_iter().zip(&members) {
-        eventually("it serves", || cluster.status(id).serving.then_some(()));
-        cluster.runtime.block_on(offer_relays(&feed, member, &list)).unwrap();
-    }
+    thread::scope(|scope| {
+        for (id, member) in ALL.into_iter().zip(&members) {
+            let list = &list;
+            scope.spawn(move || {
+                eventually("it serves", || cluster.status(id).serving.then_some(()));
+                // Time enough to hear the stale relay, and a tenth of what the other is given.
+                thread::sleep(QUIET / 5);
+                cluster.runtime.block_on(offer_relays(&feed, member, list)).unwrap();
+            });
+        }
+    });
     scene.cluster.finish(10);
 }
 
@@ -520,7 +528,9 @@ fn a_member_that_returns_after_a_false_vouch_replaces_its_files_of_the_lost_hist
     let held = |cluster: &Cluster, id| files.map(|file| cluster.history(id).remove(&file));
     let others =
         eventually("they have the page", || Some(held(&cluster, behind)).filter(|it| !it.contains(&None)));
-    assert!(held(&cluster, stopped) != others);
+    assert!(held(&cluster, stopped).iter().zip(&others).all(|(own, other)| own.is_some() && own != other));
+    // It gets a snapshot, and does not build that page again.
+    cluster.wait_for_compaction();
     cluster.restart(stopped);
     eventually("it has the others' files", || (held(&cluster, stopped) == others).then_some(()));
 }
