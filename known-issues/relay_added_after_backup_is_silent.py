@@ -1,7 +1,7 @@
 """A relay is added after the backup and alone has the last trades. It is silent when the exchange is restored.
 
-The only other relay was down since before that change, and has the old feed.toml, so nobody can tell the nodes of the newer list.
-In the control the new relay answers.
+The only other relay was down since before that change, and has the old feed.toml. So nobody can tell the nodes
+of the newer list. In the control the new relay answers.
 """
 
 import shutil

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use futures_util::future::join_all;
 use tickproof_feed::Revocation;
 
-use crate::admin::Order;
+use crate::admin::{NodeStatus, Order};
 use crate::command::Command;
 use crate::hearing::hear_relays;
 use crate::operator::Operator;
@@ -27,7 +28,13 @@ impl Operator {
             file.revoked.clone()
         })?;
         let sign = |id| Revocation::sign(self.feed(), &self.root_key(), id);
-        self.tell_leader(&Order::Revoke(revoked.into_iter().map(sign).collect())).await.map(drop)
+        let order = Order::Revoke(revoked.into_iter().map(sign).collect());
+        let leader = self.tell_leader(&order).await?.id;
+        // Whichever leads next hands them to the relays that were silent.
+        let members = self.status().await;
+        let others = members.iter().filter(|(_, status)| status.as_ref().is_ok_and(|it| it.id != leader));
+        join_all(others.map(async |(address, _)| self.link(address).ask::<NodeStatus>(&order).await)).await;
+        Ok(())
     }
 
     /// The publishers that the member at `address` admits although they were revoked, as after a restore that no relay

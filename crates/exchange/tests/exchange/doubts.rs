@@ -585,3 +585,34 @@ fn a_vouch_for_an_old_copy_beside_a_survivor_asks_the_relays() {
     scene.cluster.launch(old, true);
     scene.cluster.finish(10);
 }
+
+#[test]
+fn members_that_set_their_logs_aside_do_not_keep_the_holder_of_the_newest_from_starting() {
+    let mut scene = Scene::start(&[]);
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    scene.cluster.wait_until_all_serve();
+    scene.cluster.wait_for_compaction();
+    scene.lose(&[1, 2]);
+    scene.cluster.kill(&[0]);
+    // It answers the others, and asks them only afterwards.
+    *scene.cluster.machines[&0].muzzle.lock() = Some(Box::new(|| true));
+    scene.cluster.restart(0);
+    scene.restore(&[1, 2]);
+    [1, 2].into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "catching up"));
+    assert!(scene.cluster.data_dir(1).join("raft/damaged/snapshot").exists());
+    *scene.cluster.machines[&0].muzzle.lock() = None;
+    scene.cluster.finish(5);
+}
+
+#[test]
+fn a_relay_that_missed_a_revocation_gets_it_from_the_next_leader() {
+    let Scene { mut cluster, relay, .. } = Scene::start(&[]);
+    relay.is_silent.store(true, Ordering::SeqCst);
+    cluster.runtime.block_on(cluster.operator().revoke_publisher("first")).unwrap();
+    let [leader, _, _] = cluster.roles();
+    cluster.kill(&[leader]);
+    relay.is_silent.store(false, Ordering::SeqCst);
+    let file = cluster.dir.path().join(&relay.listed).join("revoked.bin");
+    eventually("the relay has it", || file.exists().then_some(()));
+}

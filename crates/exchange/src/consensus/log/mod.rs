@@ -187,14 +187,15 @@ impl Log {
         self.change_vote_file(|file| file.whole = true).await
     }
 
-    /// Keeps the files for the operator, and goes on as an empty disk does. The snapshot must be gone.
+    /// Keeps the files for the operator, and goes on without entries. The snapshot must be gone.
     pub(super) async fn set_aside(&self) -> io::Result<()> {
         {
             let memory = &mut *self.memory.lock();
             *memory = Memory { vote: memory.vote, admissions: memory.admissions + 1, ..Memory::default() };
             self.queue(Work::SetAside)?;
         }
-        self.change_vote_file(|file| file.whole = false).await
+        // This waits for that. It stays whole, since a majority that is not would keep the newest log's holder from starting.
+        self.change_vote_file(|_| {}).await
     }
 
     /// The last entry, durable or not.
