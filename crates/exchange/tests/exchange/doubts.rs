@@ -201,8 +201,8 @@ fn a_relay_that_only_a_newer_list_names_is_heard_although_all_on_the_old_one_hav
         (fresh_addresses().address, Fronted::start(&scene.cluster, &fresh_addresses().address));
     let members = scene.cluster.feed_file().upstreams;
     scene.list(&[&stale], &members);
-    scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
     let _stale = stale_relay(&scene.cluster, &stale);
+    scene.cluster.runtime.block_on(scene.cluster.operator().backup(&scene.backup)).unwrap();
     scene.cluster.stream("after").publish(5);
     scene.relay = later;
     scene.lose(&ALL);
