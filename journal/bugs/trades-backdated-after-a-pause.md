@@ -14,4 +14,4 @@ every 5 ms, or eight times a round trip, without waiting for earlier answers.
 the next reading its queued trades were early by the whole pause. Discarding readings when the two clocks part has the same hole.
 
 **Cost.** A trade waits for a round trip between members and up to 5 ms before it is stamped, so those from an epoch's last moments go in the next. Acknowledgements are later by that on average:
-about 3 ms side by side, and 210 ms at a round trip of 200. Under load a leader sends each member 200 small questions a second, up from 10.
+by calculation about 3 ms side by side, and 210 ms at a round trip of 200. One benchmark of each build at 400,000 trades a second, on four shared cores, showed no difference (p50 89 and 90 ms, p99 150 and 146). Under load a leader sends each member 200 small questions a second, up from 10.
