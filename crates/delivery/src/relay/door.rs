@@ -4,7 +4,7 @@ use rand::Rng;
 use tickproof_core::{NEVER, Nanos, Refusal};
 use tickproof_protocol::{Datagram, Intent, MAX_DATAGRAM_BYTES, Reply, Request, Tag, Train, Want};
 
-use super::lease::{ByDatagram, Route};
+use super::lease::{ByDatagram, Lease, Route};
 use super::limits::User;
 use super::load::Holdup;
 use super::queues::Queue;
@@ -216,24 +216,33 @@ impl<S: Source> Relay<S> {
         if self.census.check_seat(&self.limits, user, is_stream, want.intent).is_err()
             && let Some(slot) = self.must_yield(want, user, is_stream)
         {
-            self.refuse_lease(slot, &Declined::busy("this relay is full, and your address holds much of it"));
+            match self.leases[slot as usize].is_spent_trial() {
+                true => self.remove(slot),
+                false => self.refuse_lease(
+                    slot,
+                    &Declined::busy("this relay is full, and your address holds much of it"),
+                ),
+            }
         }
         self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))?;
         self.room.take_seat(want.intent, is_stream);
         Ok(())
     }
 
-    /// A lease of a far heavier user, which makes room when seats have run out. Such a user is in any small sample.
+    /// A lease that makes room when seats have run out: a spent trial, or a far heavier user's. If either holds many
+    /// seats, it is in any small sample.
     fn must_yield(&mut self, want: &Want<'_>, user: User, is_stream: bool) -> Option<u32> {
         const SAMPLE: usize = 32;
         let slots = self.leases.capacity().max(1);
         let sample: [usize; SAMPLE] = std::array::from_fn(|_| self.random.random_range(0..slots));
+        let is_spent = |slot: &usize| self.leases.get(*slot).is_some_and(Lease::is_spent_trial);
+        let spent = sample.into_iter().find(is_spent).map(|slot| slot as u32);
         let holders = sample.into_iter().filter_map(|slot| {
             let lease =
                 self.leases.get(slot).filter(|lease| lease.is_open && (lease.is_stream() || !is_stream))?;
             Some((slot as u32, lease.user))
         });
-        self.census.heaviest(user, holders).filter(|_| want.intent != Intent::Race)
+        spent.or_else(|| self.census.heaviest(user, holders)).filter(|_| want.intent != Intent::Race)
     }
 
     fn open(&mut self, slot: u32) {

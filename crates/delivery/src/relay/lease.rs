@@ -113,6 +113,11 @@ impl<T: Place> Lease<T> {
         matches!(self.route, Route::Stream(_))
     }
 
+    /// Whether it has had the one train of a trial. Its subscriber has most likely gone elsewhere.
+    pub fn is_spent_trial(&self) -> bool {
+        self.is_open && matches!(&self.route, Route::Datagrams(route) if route.is_trial && route.is_paused)
+    }
+
     /// The packets that it has had in about the last two seconds.
     #[inline]
     pub fn usage(&self, now: Nanos) -> f32 {

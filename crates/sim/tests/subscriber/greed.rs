@@ -283,6 +283,26 @@ fn leases_with_no_query_count_against_the_limit_on_queries() {
 }
 
 #[test]
+fn spent_trials_give_up_their_seats() {
+    let mut world = genesis(true, 1);
+    world.relays[0].limits.subscribers = 16;
+    world.kill(0);
+    world.restart(0);
+    world.run(5000);
+    let mut party = Party::open(&mut world, 3, Vec::new());
+    join(&mut world, 13, &[VWAP]);
+    for lease in 0..3 {
+        let want = want(&world, vec![entry_at(&world, 0, VWAP, present(&world) - 2)]);
+        party.ask(&mut world, lease, Want { is_trial: true, ..want });
+    }
+    world.run(1000);
+    assert_eq!(world.relays[0].stats().leases, 16);
+    let user = world.join(&[VWAP]);
+    world.run(1000);
+    assert_current(&world, user, 0);
+}
+
+#[test]
 fn one_racer_is_not_believed_for_ever() {
     let mut world = started(true, 1);
     let mut party = Party::open(&mut world, 0, Vec::new());
