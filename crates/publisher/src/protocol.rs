@@ -24,7 +24,7 @@ pub const KEPT_ACKS: usize = 2 * WINDOW_BATCHES;
 /// A stream's name is kept in replicated state, so it is short.
 pub const MAX_STREAM_NAME_BYTES: usize = 128;
 
-/// What comes before this in a stream's name is its family. Resuming a family's own name, as earlier versions of
+/// What comes before this in a `file-` stream's name is its family. Resuming a family's own name, as earlier versions of
 /// `publish` do, is refused where it would start at row 1 beside such a stream, even a forgotten one.
 pub const FAMILY_END: char = '~';
 

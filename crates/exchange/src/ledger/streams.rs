@@ -92,9 +92,14 @@ pub(super) fn checksum(name: &str) -> u32 {
     crc32fast::hash(name.as_bytes())
 }
 
-/// What is kept of it: that, and the same of its family.
+/// Only the names that `publish` gives to files have one.
+fn family(name: &str) -> Option<&str> {
+    name.split_once(FAMILY_END).map(|(family, _)| family).filter(|family| family.starts_with("file-"))
+}
+
+/// Those of a forgotten stream's name and of its family.
 pub(super) fn checksums(name: &str) -> [u32; 2] {
-    [name, name.split_once(FAMILY_END).map_or(name, |(family, _)| family)].map(checksum)
+    [name, family(name).unwrap_or(name)].map(checksum)
 }
 
 impl Streams {
@@ -153,8 +158,9 @@ impl Streams {
         if open.mode == Mode::Resume && self.writer_of(publisher, &open.stream).is_none() {
             self.revoked_before(publisher).map_or(Ok(()), |revoked| revoked.check(&open.stream))?;
             let is_of_family = |stream: &&Stream| {
-                let family = stream.name.split_once(FAMILY_END).map(|(family, _)| family);
-                stream.publisher == publisher && stream.next_row > 1 && family == Some(&open.stream)
+                stream.publisher == publisher
+                    && stream.next_row > 1
+                    && family(&stream.name) == Some(&open.stream)
             };
             if let Some(Stream { name, .. }) = self.by_writer.values().find(is_of_family) {
                 return Err(format!(
@@ -436,10 +442,12 @@ mod tests {
     fn resuming_a_family_s_name_does_not_repeat_one_of_its_streams() {
         let mut streams = with_a_publisher();
         open(&mut streams, "file-0~title", 1, Mode::New).unwrap();
-        assert!(publish(&mut streams, 1, 1));
+        open(&mut streams, "eu~a", 3, Mode::New).unwrap();
+        assert!(publish(&mut streams, 1, 1) && publish(&mut streams, 3, 1));
         let may_open = |name: &str, mode| {
             streams.may_open(1, &Open { stream: name.into(), writer: 2, mode, first_unseen_row: 1 })
         };
+        assert_eq!(may_open("eu", Mode::Resume), Ok(()));
         assert!(may_open("file-0", Mode::Resume).unwrap_err().contains("file-0~title"));
         assert_eq!([may_open("file-0", Mode::New), may_open("file-0~other", Mode::Resume)], [Ok(()), Ok(())]);
     }
