@@ -18,4 +18,5 @@
 | Until the stopped readers are fresh | 11 s | Missed, and not measured | 34 and 39 s |
 
 In the first two, all of the tenth stay late behind their own short queue. On seeds 2 to 5, 10, 20, 30 and 40 that case missed in no run of 32 after the fixes, and in one before, with 31 s.
-The stayers' count was 77 before and 134 after on seed 5, so that may be a real loss.
+The stayers' count was 77 before and 134 after on seed 5, so that may be a real loss. It was 68 and 38 on those seeds before the fixes for a [shared link](searches-keep-a-shared-link-full.md)
+and a [policer](policer-hides-its-losses.md), which points at one of them. The tenth's test failed on seed 0 before those two, and the undisturbed one only with them. No single change was isolated.

@@ -1,9 +1,11 @@
 //! Following, and leaving an upstream that fails.
 
+use std::io::Write;
 use std::time::Duration;
 
 use tickproof_core::Epoch;
 use tickproof_feed::Limits;
+use tickproof_feed::wire::{Refusal, Reply};
 use tickproof_forest::PAGE_EPOCHS;
 
 use crate::rig::{Exchange, Fault, Market, Proxy, Relay, eventually, listener};
@@ -194,11 +196,10 @@ fn a_signed_epoch_that_does_not_rebuild_is_never_shown_or_stored_and_is_reported
 /// A balancer may lead there for a moment.
 #[test]
 fn an_address_that_once_led_to_the_relay_itself_is_dialled_again() {
-    let (exchange, (socket, own)) = (Exchange::small(1), listener());
-    let balancer = Proxy::new(&own, Fault::None);
-    let relay = Relay::of(&exchange, &[&balancer.address]);
-    relay.follower.listen(socket).unwrap();
-    eventually("it has reached itself", || balancer.connections() > 0);
-    balancer.point_at(&exchange.file.upstreams[0]);
+    let (exchange, (port, address)) = (Exchange::small(1), listener());
+    let relay = Relay::of(&exchange, &[&address]);
+    let (mut first, _) = port.accept().unwrap();
+    first.write_all(&Reply::Refused(Refusal::Itself).frame()).unwrap();
+    let _balancer = Proxy::on(port, &exchange.file.upstreams[0], Fault::None);
     relay.passes(&exchange, 2);
 }

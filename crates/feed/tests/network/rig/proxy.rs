@@ -65,7 +65,6 @@ struct State {
     checkpoint: Mutex<Option<Bytes>>,
     spoiled: AtomicUsize,
     links: AtomicUsize,
-    connections: AtomicUsize,
 }
 
 impl Proxy {
@@ -75,14 +74,13 @@ impl Proxy {
 
     pub fn on(listener: TcpListener, target: &str, fault: Fault) -> Self {
         let address = listener.local_addr().unwrap().to_string();
-        let (checkpoint, spoiled, links, connections) = Default::default();
+        let (checkpoint, spoiled, links) = Default::default();
         let state = Arc::new(State {
             fault: fault.into(),
             target: Mutex::new(target.into()),
             checkpoint,
             spoiled,
             links,
-            connections,
         });
         let (background, shared) = (Background::start("proxy").unwrap(), state.clone());
         listener.set_nonblocking(true).unwrap();
@@ -114,11 +112,6 @@ impl Proxy {
         self.state.links.load(Relaxed)
     }
 
-    /// Connections that it has passed on, whatever came of them.
-    pub fn connections(&self) -> usize {
-        self.state.connections.load(Relaxed)
-    }
-
     /// Frames that a fault has hit.
     pub fn spoiled(&self) -> usize {
         self.state.spoiled.load(Relaxed)
@@ -128,7 +121,6 @@ impl Proxy {
 async fn carry(mut near: TcpStream, state: Arc<State>) -> io::Result<()> {
     let target = state.target.lock().clone();
     let mut far = TcpStream::connect(target).await?;
-    state.connections.fetch_add(1, Relaxed);
     near.set_nodelay(true)?;
     far.set_nodelay(true)?;
     let ((mut requests, mut to_near), (mut replies, mut to_far)) = (near.split(), far.split());
