@@ -235,8 +235,19 @@ fn late_echoes_from_the_only_address_keep_no_other_out() {
 /// It does not cross the link on which the others' packets queue.
 #[test]
 fn one_monitor_does_not_hold_the_door_open_for_a_crowd_behind_a_proxy() {
+    fill_a_proxys_link(1);
+}
+
+/// A known issue. So many make the crowd look like one party that feigns its delays.
+#[test]
+#[should_panic(expected = "the door is open")]
+fn seven_monitors_do_not_either() {
+    fill_a_proxys_link(7);
+}
+
+fn fill_a_proxys_link(monitors: usize) {
     let mut world = started(true, 1);
-    world.join(&[VWAP]);
+    join(&mut world, monitors, &[VWAP]);
     let link = world.net.add_link(Link::queueing(Unit::Packets, 600.0, ms(300)));
     for _ in 0..150 {
         let user = world.join(&[VWAP]);
@@ -244,7 +255,7 @@ fn one_monitor_does_not_hold_the_door_open_for_a_crowd_behind_a_proxy() {
         world.run(200);
     }
     let stats = world.relays[0].stats();
-    assert!(stats.is_shut && stats.leases < 100, "{stats:?}");
+    assert!(stats.is_shut && stats.leases < 100, "the door is open: {stats:?}");
 }
 
 #[test]
