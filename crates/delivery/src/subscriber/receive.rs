@@ -359,8 +359,7 @@ impl Subscriber {
     }
 
     /// Deals with something that does not verify. A datagram may have been forged or damaged, and a key may have
-    /// changed on the way, so the first such failure counts as a loss. After the next, only a stream can show whose
-    /// fault it is.
+    /// changed on the way, so the first such failure counts as a loss.
     fn reject(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
         let contact = &mut self.contacts[origin.contact];
         let lacks_key = matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..));
@@ -374,7 +373,8 @@ impl Subscriber {
             contact.failed_at = -NEVER;
         }
         let since = now - contact.failed_at;
-        if origin.transport == Transport::Stream {
+        if origin.transport == Transport::Stream || (since < LEASE && contact.failed_under != contact.counter)
+        {
             if contact.has_old_cursor {
                 return self.leave(origin.contact, "a query has begun anew since it was asked", now);
             }
@@ -383,8 +383,6 @@ impl Subscriber {
             self.verifier.notify(Event::Rejected { relay, rejection });
             self.search.note_answered();
             self.leave(origin.contact, &rejection.to_string(), now);
-        } else if since < LEASE && contact.failed_under != contact.counter {
-            self.retry_by_stream(origin.contact, now);
         } else if since >= LEASE {
             (contact.failed_at, contact.failed_under) = (now, contact.counter);
             if contact.role == Role::Home {
@@ -397,21 +395,6 @@ impl Subscriber {
                 self.counts.repairs += 1;
                 self.send_want(origin.contact, None, now);
             }
-        }
-    }
-
-    fn retry_by_stream(&mut self, index: usize, now: Nanos) {
-        let contact = &mut self.contacts[index];
-        if std::mem::replace(&mut contact.transport, Transport::Stream) == Transport::Stream {
-            return;
-        }
-        match contact.role {
-            Role::Home => {
-                self.home.is_outdated = true;
-                self.plan_race(now);
-            }
-            Role::Candidate if contact.link.is_none() => self.ask_by_stream(index, now),
-            _ => self.dismiss(index, now),
         }
     }
 }
