@@ -102,6 +102,8 @@ pub(crate) struct Agreement {
     members: watch::Receiver<Members>,
     own: watch::Sender<Heads>,
     others: Mutex<BTreeMap<NodeId, Heads>>,
+    /// Changes, while `others` is locked, whenever those are to be asked anew.
+    round: watch::Sender<()>,
     changed: Notify,
     caught_up: AtomicBool,
     current: AtomicBool,
@@ -110,8 +112,18 @@ pub(crate) struct Agreement {
 
 impl Agreement {
     pub(crate) fn new(id: NodeId, members: watch::Receiver<Members>) -> Self {
-        let (own, others, changed, caught_up, current) = Default::default();
-        Self { id, doubt: Doubt::new(id, members.clone()), members, own, others, changed, caught_up, current }
+        let (own, others, round, changed, caught_up, current) = Default::default();
+        Self {
+            id,
+            doubt: Doubt::new(id, members.clone()),
+            members,
+            own,
+            others,
+            round,
+            changed,
+            caught_up,
+            current,
+        }
     }
 
     /// Tells the members that this node has started afresh at index `since` of the log, from the head before `end`.
@@ -135,6 +147,14 @@ impl Agreement {
     /// Waits until this node has built every epoch before `end`.
     pub(crate) async fn built(&self, end: Epoch) {
         self.own.subscribe().wait_for(|own| own.end() >= end.0).await.ok();
+    }
+
+    /// Forgets what the members have reported, and calls them again. A new leader must: a report may be from a run whose
+    /// disk has been lost since, and name epochs that no log has any more. Recording those would stop every node.
+    pub(crate) fn ask_anew(&self) {
+        let mut others = self.others.lock();
+        others.clear();
+        self.round.send_replace(());
     }
 
     /// Waits until [`agreed`](Self::agreed) may have changed.
@@ -210,21 +230,30 @@ impl Agreement {
     pub(crate) async fn listen(&self, dialer: &Dialer) {
         let keep_listening = |mut peer| async move {
             loop {
-                self.listen_to(&mut peer).await.ok();
-                sleep(REDIAL).await;
+                let round = self.round.subscribe();
+                let (mut next_round, listening) = (round.clone(), self.listen_to(&mut peer, &round));
+                tokio::select! {
+                    _ = next_round.changed() => {}
+                    ended = listening => if ended.is_err() { sleep(REDIAL).await },
+                }
             }
         };
         dialer.with_each(self.members.clone(), Service::Heads, keep_listening).await;
     }
 
-    async fn listen_to(&self, peer: &mut Peer) -> io::Result<()> {
+    /// Ends without an error only once `round` has changed.
+    async fn listen_to(&self, peer: &mut Peer, round: &watch::Receiver<()>) -> io::Result<()> {
         let mut link = timeout(2 * SILENCE, peer.take_link()).await??;
         // It may have restarted, with another build.
         self.others.lock().remove(&peer.id);
         loop {
             let news: Heads = timeout(SILENCE, link.incoming.receive()).await??;
             self.doubt.note_report(peer.id, Some(news.since).filter(|since| *since != Heads::IN_DOUBT.since));
-            self.others.lock().entry(peer.id).or_default().merge(news);
+            let mut others = self.others.lock();
+            if round.has_changed().unwrap_or(true) {
+                return Ok(());
+            }
+            others.entry(peer.id).or_default().merge(news);
             self.changed.notify_one();
         }
     }
@@ -294,6 +323,17 @@ mod tests {
             None,
             "epochs that were dropped"
         );
+    }
+
+    #[test]
+    fn reports_from_before_a_leader_asks_anew_decide_nothing() {
+        let members = Members { sets: vec![[0, 1, 2].into()], ..Members::default() };
+        let agreement = Agreement::new(0, watch::channel(members).1);
+        agreement.others.lock().extend([1, 2].map(|id| (id, heads(6, &[0, 1, 2]))));
+        let round = agreement.round.subscribe();
+        assert!(agreement.agreed(RECORDED).is_some());
+        agreement.ask_anew();
+        assert!(agreement.agreed(RECORDED).is_none() && round.has_changed().unwrap());
     }
 
     #[test]

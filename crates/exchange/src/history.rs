@@ -63,6 +63,7 @@ pub(crate) async fn guard(shared: &Shared) {
 /// Ends once members are in doubt, or with an error once this node is out of touch with a majority.
 async fn lead(shared: &Shared) -> Result<()> {
     let term = shared.consensus.lead().await?;
+    shared.agreement.ask_anew();
     if !shared.agreement.is_current() {
         start_from_cold(shared, term).await?;
         shared.agreement.set_current(true);
