@@ -30,6 +30,12 @@ pub trait Disk: Send + Sync + 'static {
         std::os::unix::fs::FileExt::write_all_at(file, bytes, offset)
     }
 
+    /// The room under `path`.
+    #[cfg(unix)]
+    fn free_bytes(&self, path: &Path) -> io::Result<u64> {
+        free_bytes(path)
+    }
+
     /// Makes what was written to a file survive a loss of power.
     fn sync(&self, _path: &Path, file: &File) -> io::Result<()> {
         file.sync_data()

@@ -7,7 +7,9 @@ use std::thread;
 use anyhow::{Context, Result, anyhow, ensure};
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
-use tickproof_forest::{Batch, Checkpoint, Draft, Forest, Location, Retention, SignedEpoch, Tip, View};
+use tickproof_forest::{
+    Batch, Checkpoint, Draft, Forest, Location, Retention, SignedEpoch, Spared, Tip, View,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::agreement::Agreement;
@@ -251,6 +253,9 @@ impl<'a> Worker<'a> {
             (None, Some(checkpoint)) => Forest::restore(location.clone(), *retention, checkpoint, keyring)?,
             (_, None) => Forest::create(location.clone(), *feed, *retention)?,
         };
+        if *retention != Retention::FOR_EVER {
+            forest.spare_outages(Spared::Kept);
+        }
         place.epochs.into_iter().try_for_each(|epoch| forest.follow(epoch, keyring).map(drop))?;
         let view = forest.view();
         let (unsigned, held_back) = Default::default();

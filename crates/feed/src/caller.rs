@@ -184,12 +184,17 @@ impl Source {
 }
 
 pub(crate) async fn ask(socket: &mut Socket, request: &Request) -> Result<Reply, CallError> {
+    wire::write_frame(socket, &request.frame()).await?;
+    hear(socket, request).await
+}
+
+/// The reply to a request that has been written.
+pub(crate) async fn hear(socket: &mut Socket, request: &Request) -> Result<Reply, CallError> {
     let limit = match request {
         Request::File(_) | Request::Checkpoint => MAX_DATA_BYTES,
         Request::Epochs(_) => MAX_EPOCH_BYTES,
         _ => 2 * wire::MAX_LIST_BYTES,
     };
-    wire::write_frame(socket, &request.frame()).await?;
     match socket {
         Socket::Left(socket) => wire::read_reply(&mut Acking(socket), limit).await,
         Socket::Right(socket) => wire::read_reply(socket, limit).await,

@@ -10,7 +10,7 @@ use crate::outages::Outages;
 use crate::state::State;
 use crate::store::Writer;
 use crate::{
-    Archive, Body, Checkpoint, Draft, ForestError, Location, Retention, SignedBody, SignedEpoch, View,
+    Archive, Body, Checkpoint, Draft, ForestError, Location, Retention, SignedBody, SignedEpoch, Spared, View,
 };
 
 /// Grows by one epoch at a time. A restart resumes at the last stored checkpoint, which is at a page's end.
@@ -70,13 +70,15 @@ impl Forest {
         Ok(Self { writer: Writer::spawn(view.end())?, view: Arc::new(view), prepared: None, outages: None })
     }
 
-    /// From now on, pages in which the exchange seems to have been down do not count towards the retention.
-    pub fn spare_outages(&mut self) {
+    /// From now on, pages in which the exchange seems to have been down do not count towards the retention. The
+    /// folder remembers them.
+    pub fn spare_outages(&mut self, spared: Spared) {
+        self.archive().set_spared(spared);
         self.outages = Some(Outages::since(&self.view));
     }
 
     fn note_outage(&mut self, has_jumped: bool) {
-        if let Some(pages) = self.outages.as_mut().and_then(|outages| outages.pass(&self.view, has_jumped)) {
+        if let Some(pages) = self.outages.as_mut().map(|outages| outages.pass(&self.view, has_jumped)) {
             self.archive().leave_uncounted(pages);
         }
     }

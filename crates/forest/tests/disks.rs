@@ -24,6 +24,10 @@ impl Disk for Filling {
         file.write_all_at(&bytes[..bytes.len() - usize::from(is_full)], offset)?;
         if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
+
+    fn free_bytes(&self, _: &Path) -> io::Result<u64> {
+        Ok(if self.0.load(Relaxed) { 0 } else { u64::MAX })
+    }
 }
 
 /// Its epochs last a minute, so that every page comes much faster than it passed.
@@ -105,12 +109,13 @@ fn history_expires_with_no_forest_open_and_nothing_written() {
 
 #[test]
 fn an_outage_expires_nothing_whether_it_is_replayed_or_jumped() {
-    for jumps in [false, true] {
+    const WEEK: u64 = 7 * 24 * 60 / PAGE_EPOCHS;
+    for (outage, jumps) in [(20, false), (20, true), (WEEK, true)] {
         let dirs = [(); 2].map(|()| TempDir::new().unwrap());
         let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
         let (mut relay, keyring) =
             (Forest::create(&dirs[1], feed(), SHORT).unwrap(), &mut Keyring::new(feed(), 0));
-        relay.spare_outages();
+        relay.spare_outages(Spared::Fetched);
         let mut oldest_after = |pages, symbols, jumps| {
             grow(&mut exchange, pages, symbols);
             let view = exchange.view();
@@ -123,8 +128,8 @@ fn an_outage_expires_nothing_whether_it_is_replayed_or_jumped() {
             relay.flush().unwrap();
             (0..).find(|page| relay.archive().has(trades(*page))).unwrap()
         };
-        assert_eq!([oldest_after(5, 2, false), oldest_after(20, 0, jumps)], [2, 2]);
-        assert_eq!([oldest_after(2, 2, false), oldest_after(1, 2, false)], [4, 25]);
+        assert_eq!([oldest_after(5, 2, false), oldest_after(outage, 0, jumps)], [2, 2]);
+        assert_eq!([oldest_after(2, 2, false), oldest_after(1, 2, false)], [4, 5 + outage]);
     }
 }
 
@@ -134,12 +139,86 @@ fn a_jump_over_pages_with_trades_is_no_outage() {
     let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
     let (mut relay, keyring) =
         (Forest::create(&dirs[1], feed(), SHORT).unwrap(), &mut Keyring::new(feed(), 0));
-    relay.spare_outages();
+    relay.spare_outages(Spared::Fetched);
     for pages in [2, 10] {
         grow(&mut exchange, pages, 1);
         relay.jump(&exchange.view().checkpoint().unwrap(), keyring).unwrap();
     }
     assert_eq!((relay.archive().oldest(Kind::Trades), relay.archive().spares_outage(Kind::Page)), (9, false));
+}
+
+/// A node that keeps `kept` pages, after as many with trades and an outage of so many `pages`.
+fn after_an_outage(dir: &TempDir, spared: Spared, kept: u64, pages: u64) -> Forest {
+    let retention = Retention { trades_epochs: kept * PAGE_EPOCHS, pages_epochs: kept * PAGE_EPOCHS };
+    let location = Location { dir: dir.path().into(), disk: Arc::new(Filling::default()) };
+    let mut forest = Forest::create(location, feed(), retention).unwrap();
+    forest.spare_outages(spared);
+    grow(&mut forest, kept, 50);
+    grow(&mut forest, pages, 0);
+    forest
+}
+
+fn oldest_trades(forest: &Forest) -> u64 {
+    forest.archive().files().find(|id| id.kind == Kind::Trades).unwrap().page
+}
+
+#[test]
+fn an_outage_is_remembered_across_restarts_within_it_and_after_it() {
+    for spared in [Spared::Kept, Spared::Fetched] {
+        let dir = TempDir::new().unwrap();
+        let mut forest = after_an_outage(&dir, spared, 3, 6);
+        let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
+        grow(&mut forest, 10, 0);
+        drop(forest);
+        // A crash leaves files that are newer than the checkpoint.
+        fs::write(dir.path().join("checkpoint"), checkpoint).unwrap();
+        let oldest_after = |(pages, symbols)| {
+            Archive::expire_stored((&dir).into(), feed(), SHORT).unwrap();
+            let mut forest = Forest::open(&dir, feed(), SHORT).unwrap().unwrap();
+            forest.spare_outages(spared);
+            grow(&mut forest, pages, symbols);
+            oldest_trades(&forest)
+        };
+        assert_eq!([(11, 0), (1, 2), (1, 2), (1, 2)].map(oldest_after), [0, 1, 2, 20]);
+    }
+}
+
+#[test]
+fn what_is_only_kept_for_an_outage_is_handed_out_and_never_missing() {
+    let dir = TempDir::new().unwrap();
+    let forest = after_an_outage(&dir, Spared::Kept, 3, 10);
+    let (view, archive) = (forest.view(), forest.archive());
+    assert!(archive.export(trades(0)).is_ok());
+    let (pack, range) = archive.place(trades(1)).unwrap();
+    File::options().write(true).open(pack).unwrap().write_all_at(b"rot", range.start).unwrap();
+    assert_eq!(archive.export(trades(1)), Err(Unavailable::Expired));
+    assert_eq!((archive.oldest(Kind::Trades), archive.missing(&view)), (10, Vec::new()));
+}
+
+#[test]
+fn at_the_limit_on_disk_only_the_oldest_of_what_an_outage_spares_goes() {
+    let dir = TempDir::new().unwrap();
+    let mut forest = after_an_outage(&dir, Spared::Fetched, 8, 12);
+    let limit = forest.archive().bytes_on_disk();
+    forest.archive().limit_sparing(limit);
+    grow(&mut forest, 3, 0);
+    assert_eq!(oldest_trades(&forest), 1);
+    // The newest page is written after the look.
+    assert!(forest.archive().bytes_on_disk() <= limit + (32 << 10));
+    // The retention itself is never cut for an outage.
+    forest.archive().limit_sparing(0);
+    grow(&mut forest, 1, 0);
+    assert_eq!([Kind::Page, Kind::Trades].map(|kind| forest.archive().spares_outage(kind)), [false; 2]);
+    assert_eq!(oldest_trades(&forest), 16);
+}
+
+#[test]
+fn a_full_disk_spares_nothing_for_an_outage() {
+    let dir = TempDir::new().unwrap();
+    drop(after_an_outage(&dir, Spared::Kept, 3, 10));
+    let location = Location { dir: dir.path().into(), disk: Arc::new(Filling(true.into())) };
+    Archive::expire_stored(location, feed(), SHORT).unwrap();
+    assert_eq!(oldest_trades(&Forest::open(&dir, feed(), SHORT).unwrap().unwrap()), 10);
 }
 
 /// The bytes that this thread has had read from a disk.

@@ -49,9 +49,8 @@ impl DiskLimit {
     pub fn enforce(&mut self, view: &View) {
         // An outage's files come on top of the retention, so they go first. They say nothing of what others take.
         let archive = view.archive();
-        if archive.spares_outage(Kind::Page) && archive.bytes_on_disk() > self.bytes {
-            return archive.forget_outages();
-        } else if archive.spares_outage(Kind::Trades) {
+        archive.limit_sparing(self.bytes);
+        if archive.spares_outage(Kind::Trades) {
             return;
         }
         let (end, before) = (view.end().0, self.kept);

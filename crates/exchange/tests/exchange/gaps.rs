@@ -1,6 +1,7 @@
 //! A file is taken on a member's word, or given up as expired, only once every member has said what it holds.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 use std::{fs, thread};
 
 use tickproof_exchange::{FileSet, NodeId};
@@ -159,4 +160,22 @@ fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_on
     cluster.damage(2, lost);
     let (missing, files) = back_up(&cluster);
     assert_eq!((missing, files.contains(&older)), ([0, 1], true));
+}
+
+#[test]
+fn an_outage_that_outlasts_the_retention_expires_nothing() {
+    let mut cluster = Cluster::init(1, Vec::new());
+    let path = cluster.dir.path().join("exchange-0/node.toml");
+    fs::write(&path, format!("retention_s = 6\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    cluster.restart(0);
+    let page = cluster.stream("before").publish(1).epoch / PAGE_EPOCHS;
+    let holds =
+        |cluster: &Cluster, page| cluster.history(0).contains_key(&FileId { kind: Kind::Trades, page });
+    eventually("its page is stored", || holds(&cluster, page).then_some(()));
+    cluster.kill(&[0]);
+    thread::sleep(Duration::from_secs(7));
+    cluster.restart(0);
+    let newest = cluster.stream("after").publish(1).epoch / PAGE_EPOCHS - 1;
+    eventually("the outage is stored", || holds(&cluster, newest).then_some(()));
+    assert!(holds(&cluster, page), "the trades before the outage have expired");
 }

@@ -172,6 +172,7 @@ impl State {
         let tries = self.setbacks.remove(&id).map_or(0, |last| last.tries + 1);
         if matches!(outcome, Outcome::Filled) {
             self.missing.remove(&id);
+            self.untried.remove(&id);
             self.wanted.remove(&id);
             let proven = id.proves().filter(|id| self.missing.contains(id) && !self.fetching.contains(id));
             self.untried.extend(proven);
@@ -230,17 +231,17 @@ async fn run(node: Arc<Node>, work: Arc<Work>, sources: Arc<[Source]>, on_filled
                 && let Some(id) = state.pick(now())
             {
                 let (fetcher, view) = (fetcher.clone(), view.clone());
-                fetches.spawn(async move { (id, fetcher.fetch(&view, id).await) });
+                fetches.spawn(async move { fetcher.fetch(&view, id).await });
             }
         }
         tokio::select! {
-            Some(Ok((id, outcome))) = fetches.join_next() => {
+            Some(Ok(outcomes)) = fetches.join_next() => for (id, outcome) in outcomes {
                 work.state.lock().finished(id, &outcome);
                 if matches!(outcome, Outcome::Filled) {
                     node.meters.files_filled.add(1);
                     on_filled();
                 }
-            }
+            },
             () = work.stirred.notified() => {}
             () = node.gap.notified() => work.state.lock().scanned = None,
             () = sleep_until(now() + LOOK_EVERY) => {}

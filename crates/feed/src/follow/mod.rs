@@ -21,7 +21,7 @@ use driver::Driver;
 use rebuild::Rebuilder;
 use tail::Tail;
 use tickproof_core::{FeedFile, Keyring, Nonce};
-use tickproof_forest::{FileId, Forest, ForestError, Retention};
+use tickproof_forest::{FileId, Forest, ForestError, Retention, Spared};
 use tickproof_ops::{Registry, gauge};
 use tokio::sync::mpsc;
 
@@ -120,7 +120,7 @@ impl Follower {
             .and_then(|opened| opened.map_or_else(|| Forest::create(&dir, file.feed, retention), Ok))
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
         tail::load(&dir, &mut forest);
-        forest.spare_outages();
+        forest.spare_outages(Spared::Fetched);
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;

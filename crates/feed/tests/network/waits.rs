@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tickproof_core::Keyring;
 use tickproof_feed::{Credentials, Limits, Prospect, Server};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 
-use crate::rig::{Exchange, MEMBERS_SECRET, Market, Relay, eventually, listener};
+use crate::rig::{Exchange, Fault, MEMBERS_SECRET, Market, Proxy, Relay, eventually, listener};
 
 const SHORT: Retention = Retention { trades_epochs: 4 * PAGE_EPOCHS, pages_epochs: 7 * PAGE_EPOCHS };
 const OLD_FILES: [FileId; 2] = [FileId { kind: Kind::Trades, page: 4 }, FileId { kind: Kind::Page, page: 0 }];
@@ -104,4 +105,20 @@ fn a_page_whose_damage_is_noticed_while_it_is_in_memory_is_fetched_once_it_has_l
     eventually("the old page is replaced", || archive.has(old));
     (0..2).for_each(|_| grow());
     eventually("the new page is replaced", || archive.export(new).is_ok());
+}
+
+#[test]
+fn the_pages_of_an_outage_take_far_less_than_a_round_trip_each() {
+    const PAGES: u64 = 60;
+    const TRIP: Duration = Duration::from_millis(200);
+    let exchange =
+        Exchange::new(1, Limits::EXCHANGE, Market { trades_per_epoch: 0, ..Market::SMALL }, Vec::new());
+    exchange.advance(PAGES * PAGE_EPOCHS);
+    let far = Proxy::new(&exchange.file.upstreams[0], Fault::Delay(TRIP));
+    let relay = Relay::of(&exchange, &[&far.address]);
+    relay.passes(&exchange, 0);
+    let (began, archive) = (Instant::now(), relay.view().archive().clone());
+    eventually("it has the first page", || archive.has(FileId { kind: Kind::Page, page: 0 }));
+    assert!(began.elapsed() < TRIP * PAGES as u32 * 3 / 4, "{:?}", began.elapsed());
+    assert_eq!(relay.metric("lies"), 0.0);
 }

@@ -14,6 +14,7 @@ use tickproof_core::Feed;
 use tickproof_core::codec::Encoded;
 
 use super::blocks::{self, Blocks};
+use super::expiry::Expiry;
 use super::loaded::LoadedPages;
 use super::pack;
 use super::shelf::{Retention, Shelf};
@@ -35,7 +36,8 @@ const IMPORT_BATCH_BYTES: usize = 4 << 20;
 pub struct Archive {
     pub(super) location: Location,
     feed: Feed,
-    shelf: Mutex<Shelf>,
+    pub(super) shelf: Mutex<Shelf>,
+    pub(super) expiry: Mutex<Expiry>,
     /// The kernel tells only one of two syncs of a failure, so each is noted before the next begins.
     syncing: Mutex<()>,
     /// Imported files that are not synced yet, with their sizes.
@@ -54,17 +56,19 @@ impl Archive {
             fs::create_dir_all(dir)?;
             disk.sync_folder(&dir.join(".."))?;
         }
-        Ok(Arc::new(Self {
+        let archive = Self {
             shelf: Mutex::new(Shelf::read(dir, retention)?),
             location,
             feed,
+            expiry: Mutex::default(),
             syncing: Mutex::default(),
             imported: Mutex::default(),
             write_failure: Mutex::default(),
             open_pages: Cache::new(MAX_OPEN_FILES / 2),
             open_trades: Cache::new(MAX_OPEN_FILES / 2),
             loaded: LoadedPages::new(),
-        }))
+        };
+        archive.load_outages().map(|()| Arc::new(archive))
     }
 
     /// The feed whose history it holds.
@@ -80,20 +84,6 @@ impl Archive {
     /// How many files of one kind it holds, and their size.
     pub fn usage(&self, kind: Kind) -> (u64, u64) {
         self.shelf.lock().usage(kind)
-    }
-
-    /// Whether it keeps more of one kind than its retention, for an [outage](crate::Forest::spare_outages).
-    pub fn spares_outage(&self, kind: Kind) -> bool {
-        self.shelf.lock().has_uncounted(kind)
-    }
-
-    /// Keeps no more than its retention from the next page's end on, until another outage.
-    pub fn forget_outages(&self) {
-        self.shelf.lock().count_all();
-    }
-
-    pub(crate) fn leave_uncounted(&self, pages: Range<u64>) {
-        self.shelf.lock().leave_uncounted(pages);
     }
 
     /// Why the last file that it tried to store could not be written, if so.
@@ -259,7 +249,7 @@ impl Archive {
         }))
     }
 
-    fn blocks(&self, id: FileId) -> Result<Blocks, Unavailable> {
+    pub(super) fn blocks(&self, id: FileId) -> Result<Blocks, Unavailable> {
         let open = |(_, file, range)| Blocks::open(file, range, &id.to_string(), &self.feed);
         self.checked(id, self.open_place(id)?.and_then(open))
     }
@@ -349,21 +339,35 @@ impl Archive {
     }
 
     pub(super) fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        let Location { dir, disk } = &self.location;
-        let draft = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
-        blocks::write(&**disk, draft.as_file(), 0, CHECKPOINT, &self.feed, &checkpoint.to_bytes())?;
-        disk.sync(draft.path(), draft.as_file())?;
-        draft.persist(dir.join(CHECKPOINT))?;
-        disk.sync_folder(dir)
+        self.write_whole(CHECKPOINT, &checkpoint.to_bytes())
     }
 
     /// The stored checkpoint, unless it is absent or damaged.
     pub(crate) fn read_checkpoint(&self) -> io::Result<Option<Checkpoint>> {
-        let bytes = File::open(self.location.dir.join(CHECKPOINT))
+        self.read_whole(CHECKPOINT, |bytes| Checkpoint::from_bytes(&bytes).map_err(damaged))
+    }
+
+    /// Replaces a file that lies by itself, durably.
+    pub(super) fn write_whole(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        let Location { dir, disk } = &self.location;
+        let draft = tempfile::Builder::new().suffix(".tmp").tempfile_in(dir)?;
+        blocks::write(&**disk, draft.as_file(), 0, name, &self.feed, contents)?;
+        disk.sync(draft.path(), draft.as_file())?;
+        draft.persist(dir.join(name))?;
+        disk.sync_folder(dir)
+    }
+
+    /// What `decode` makes of such a file, unless it is absent or damaged.
+    pub(super) fn read_whole<T>(
+        &self,
+        name: &str,
+        decode: impl FnOnce(Vec<u8>) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let bytes = File::open(self.location.dir.join(name))
             .and_then(|file| Ok((0..file.metadata()?.len(), file)))
-            .and_then(|(range, file)| Blocks::open(file, range, CHECKPOINT, &self.feed))
+            .and_then(|(range, file)| Blocks::open(file, range, name, &self.feed))
             .and_then(|blocks| blocks.read(0..blocks.len()));
-        match bytes.and_then(|bytes| Checkpoint::from_bytes(&bytes).map_err(damaged)) {
+        match bytes.and_then(decode) {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
                 Ok(None)
             }
@@ -371,72 +375,11 @@ impl Archive {
         }
     }
 
-    /// The first page within the retention once so many `pages` are finished, and the base of its tables, if it can be read.
-    fn find_base(&self, view: &View, pages: u64) -> Option<(u64, u64)> {
-        let edge = Some(self.shelf.lock().edge(Kind::Page, pages))
-            .filter(|edge| (1..=view.pages()).contains(edge))?;
-        Some((edge, view.base_of(edge).ok()?))
-    }
-
-    /// Wants the pages that the tables in an imported file are rebuilt from, if it is the first within the retention.
-    pub(super) fn want_base(&self, view: &View, id: FileId) {
-        let pages = self.shelf.lock().pages;
-        let edge = FileId { kind: Kind::Page, page: self.shelf.lock().edge(Kind::Page, pages) };
-        if id == edge
-            && let Some(base) = self.find_base(view, pages)
-        {
-            let mut shelf = self.shelf.lock();
-            if shelf.pages == pages {
-                shelf.move_on(pages, Some(base));
-            }
-        }
-    }
-
-    /// Deletes what is past the retention as of `view`.
-    pub(crate) fn expire(&self, view: &View) {
-        self.loaded.age();
-        let pages = view.pages();
-        let base = self.find_base(view, pages);
-        self.expire_at(pages, base);
-    }
-
-    /// Deletes from a folder that no forest has open what is past the retention as of its newest file. That takes no room,
-    /// so it goes before anything else is written to a disk that may be full.
-    pub fn expire_stored(location: Location, feed: Feed, retention: Retention) -> io::Result<()> {
-        if retention != Retention::FOR_EVER && location.dir.is_dir() {
-            let archive = Self::open(location, feed, retention)?;
-            let files = Vec::from_iter(archive.files().filter(|id| id.kind == Kind::Trades));
-            let newest = files.into_iter().rfind(|id| archive.blocks(*id).is_ok());
-            newest.inspect(|id| archive.expire_at(id.page + 1, None));
-        }
-        Ok(())
-    }
-
-    fn expire_at(&self, pages: u64, base: Option<(u64, u64)>) {
-        let mut shelf = self.shelf.lock();
-        shelf.move_on(pages, base);
-        let (expired, [pages, trades]) =
-            (shelf.expire(), [Kind::Page, Kind::Trades].map(|kind| shelf.oldest(kind)));
-        drop(shelf);
-        if expired.names.is_empty() && expired.parts.is_empty() {
-            return;
-        }
+    /// Drops from its caches the files before these pages, by kind.
+    pub(super) fn close_before(&self, [pages, trades]: [u64; 2]) {
         self.open_pages.retain(|page, _| *page >= pages);
         self.open_trades.retain(|page, _| *page >= trades);
         self.loaded.retain(|page| page >= pages);
-        let complain = |file: &str, error| tracing::warn!(file, %error, "cannot delete expired history");
-        for name in expired.names {
-            fs::remove_file(self.location.dir.join(&name)).unwrap_or_else(|error| complain(&name, error));
-        }
-        for (pack, pages) in expired.parts {
-            let is_file = |file, page, range| {
-                Blocks::open(file, range, &FileId { kind: pack.kind, page }.to_string(), &self.feed).is_ok()
-            };
-            match pack::release(&self.location.dir.join(pack.to_string()), &pages, is_file) {
-                Ok(bytes) => self.shelf.lock().shrink(pack, bytes),
-                Err(error) => complain(&pack.to_string(), error),
-            }
-        }
     }
 
     fn close(&self, id: FileId) {

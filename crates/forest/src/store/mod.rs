@@ -2,6 +2,7 @@
 
 mod archive;
 mod blocks;
+mod expiry;
 mod loaded;
 mod location;
 mod pack;
@@ -10,10 +11,12 @@ mod record;
 mod shelf;
 mod trades_file;
 mod transfer;
+mod uncounted;
 mod vetting;
 mod writer;
 
 pub use archive::{Archive, MAX_OPEN_FILES, SCRUB_BYTES};
+pub use expiry::Spared;
 pub use loaded::LOADED_BYTES;
 pub use location::Location;
 pub(crate) use page_file::{PageFile, PageHeader, Part};

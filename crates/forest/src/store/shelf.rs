@@ -8,7 +8,8 @@ use std::{fs, io};
 use tickproof_core::proof::node::PAGE_EPOCHS;
 
 use super::pack::{self, PACK_PAGES, PackId, TABLE_BYTES};
-use super::{FileId, Kind};
+use super::uncounted::Uncounted;
+use super::{FileId, Kind, Spared};
 use crate::Unavailable;
 use crate::market::MAX_BASE_PAGES;
 
@@ -73,8 +74,8 @@ pub(super) struct Shelf {
     pub pages: u64,
     /// A page that was the first within the retention, and the page from which its tables are rebuilt.
     base: (u64, u64),
-    /// The pages that do not count towards the retention, in order.
-    uncounted: Vec<Range<u64>>,
+    pub uncounted: Uncounted,
+    pub spared: Spared,
     pub losses: u64,
 }
 
@@ -104,7 +105,8 @@ impl Shelf {
             retention,
             pages: 0,
             base: (0, 0),
-            uncounted: Vec::new(),
+            uncounted: Uncounted::default(),
+            spared: Spared::default(),
             losses: 0,
         })
     }
@@ -117,32 +119,37 @@ impl Shelf {
 
     /// The first page within the retention of this kind, once so many `pages` are finished.
     pub fn edge(&self, kind: Kind, pages: u64) -> u64 {
+        let [plain, extended] = self.edges(kind, pages);
+        if self.spared == Spared::Fetched { extended } else { plain }
+    }
+
+    /// The same with outages counted, and without.
+    fn edges(&self, kind: Kind, pages: u64) -> [u64; 2] {
         let Retention { trades_epochs, pages_epochs } = self.retention;
         let epochs = if kind == Kind::Page { pages_epochs.max(trades_epochs) } else { trades_epochs };
-        let passed =
-            self.uncounted.iter().rev().map(|uncounted| uncounted.start.min(pages)..uncounted.end.min(pages));
-        passed.fold(pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS)), |edge, uncounted| {
-            if edge < uncounted.end { edge.saturating_sub(uncounted.end - uncounted.start) } else { edge }
-        })
+        let plain = pages.saturating_sub(epochs.div_ceil(PAGE_EPOCHS));
+        [plain, self.uncounted.extend(kind, plain, pages)]
     }
 
-    /// Lets the newest `pages` not count towards the retention.
+    fn extended_edge(&self, kind: Kind) -> u64 {
+        self.edges(kind, self.pages)[1]
+    }
+
+    /// Lets the newest `pages`, which may be none, not count towards the retention.
     pub fn leave_uncounted(&mut self, pages: Range<u64>) {
-        let edge = self.edge(Kind::Page, self.pages);
-        self.uncounted.retain(|earlier| edge < earlier.end && earlier.end <= pages.start);
-        match self.uncounted.last_mut().filter(|last| last.end == pages.start) {
-            Some(last) => last.end = pages.end,
-            None => self.uncounted.push(pages),
-        }
+        self.uncounted.note(pages, self.extended_edge(Kind::Page));
     }
 
-    /// Whether any file of this kind that is kept does not count towards the retention.
+    /// Whether any file of this kind is kept only because some pages do not count.
     pub fn has_uncounted(&self, kind: Kind) -> bool {
-        self.uncounted.last().is_some_and(|last| self.edge(kind, self.pages) < last.end)
+        let [plain, extended] = self.edges(kind, self.pages);
+        extended < plain
     }
 
-    pub fn count_all(&mut self) {
-        self.uncounted.clear();
+    /// Lets the oldest of those go.
+    pub fn trim_spared(&mut self, kind: Kind) {
+        let [plain, extended] = self.edges(kind, self.pages);
+        self.uncounted.trim(kind, extended..plain);
     }
 
     /// Notes that so many `pages` are finished, and the first page within the retention with its `base`, if that is known.
@@ -153,8 +160,8 @@ impl Shelf {
     }
 
     /// The oldest page that is not deleted. While a base is unknown, that is the earliest that it can be.
-    fn spared(&self, kind: Kind) -> u64 {
-        let (edge, (known, base)) = (self.edge(kind, self.pages), self.base);
+    fn undeleted(&self, kind: Kind) -> u64 {
+        let (edge, (known, base)) = (self.extended_edge(kind), self.base);
         let earliest = edge.saturating_sub(MAX_BASE_PAGES - 1).max(if known <= edge { base } else { 0 });
         if kind == Kind::Page { earliest } else { edge }
     }
@@ -275,7 +282,7 @@ impl Shelf {
     pub fn expire(&mut self) -> Expired {
         let mut expired = Expired::default();
         for kind in [Kind::Page, Kind::Trades] {
-            let (first, oldest) = (FileId { kind, page: 0 }, FileId { kind, page: self.spared(kind) });
+            let (first, oldest) = (FileId { kind, page: 0 }, FileId { kind, page: self.undeleted(kind) });
             self.damaged.extract_if(first..oldest, |_| true).for_each(drop);
             expired
                 .names

@@ -11,7 +11,7 @@ use crate::{ForestError, PAGE_EPOCHS, SignedEpoch, Unavailable, View};
 impl Archive {
     /// Stores a file from anybody if the view's head proves it, which takes the file's [prover](FileId::prover).
     pub fn import(&self, view: &View, id: FileId, bytes: &[u8]) -> Result<(), ForestError> {
-        Ok(self.write_imported(id, &self.check(view, id, bytes)?).map(|()| self.want_base(view, id))?)
+        Ok(self.write_imported(id, &self.check(view, id, bytes)?).map(|()| self.settle_import(view, id))?)
     }
 
     /// What that would store.
@@ -48,7 +48,7 @@ impl Archive {
             Kind::Page => return Err(Rejection::WrongRoot.into()),
             Kind::Trades => &TradesFile::build(&self.signed_epochs(id.page, bytes)?),
         };
-        Ok(self.write_imported(id, contents).map(|()| self.want_base(view, id))?)
+        Ok(self.write_imported(id, contents).map(|()| self.settle_import(view, id))?)
     }
 
     /// The epochs in a trades file, if they are signed and are those of `page`. Old epochs bear retired keys, so this

@@ -1,0 +1,158 @@
+//! Deletes the history that is past the retention, and what is spared for an outage once there is no room for it.
+
+use std::ops::Range;
+use std::{fs, io};
+
+use tickproof_core::Feed;
+
+use super::blocks::Blocks;
+use super::uncounted::Uncounted;
+use super::{Archive, FileId, Kind, Location, Retention, damaged, pack};
+use crate::View;
+
+const OUTAGES: &str = "outages";
+/// Nothing is spared for an outage on a disk with less room than this, since a full one stops the node.
+const LEAST_FREE_BYTES: u64 = 256 << 20;
+
+/// What is done with the files that only an outage leaves within the retention.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Spared {
+    /// They are kept and handed out, and never count as missing. So nodes of one retention agree on what they must hold.
+    #[default]
+    Kept,
+    /// They are fetched too.
+    Fetched,
+}
+
+/// Whoever deletes holds this.
+#[derive(Default)]
+pub(super) struct Expiry {
+    /// What the folder says of outages.
+    stored: Vec<u8>,
+    /// The size of the history from which nothing is spared.
+    limit_bytes: Option<u64>,
+}
+
+impl Archive {
+    /// Whether it keeps more of one kind than its retention, for an [outage](crate::Forest::spare_outages).
+    pub fn spares_outage(&self, kind: Kind) -> bool {
+        self.shelf.lock().has_uncounted(kind)
+    }
+
+    /// Keeps only as much more than its retention as fits in so many bytes with the rest.
+    pub fn limit_sparing(&self, bytes: u64) {
+        self.expiry.lock().limit_bytes = Some(bytes);
+    }
+
+    pub(crate) fn set_spared(&self, spared: Spared) {
+        self.shelf.lock().spared = spared;
+    }
+
+    /// Notes which of the pages that have just been passed are an outage's.
+    pub(crate) fn leave_uncounted(&self, pages: Range<u64>) {
+        self.shelf.lock().leave_uncounted(pages);
+    }
+
+    pub(super) fn load_outages(&self) -> io::Result<()> {
+        let read = |stored: Vec<u8>| Ok((Uncounted::read(&stored).map_err(damaged)?, stored));
+        if let Some((uncounted, stored)) = self.read_whole(OUTAGES, read)? {
+            self.shelf.lock().uncounted = uncounted;
+            self.expiry.lock().stored = stored;
+        }
+        Ok(())
+    }
+
+    /// The first page within the retention once so many `pages` are finished, and the base of its tables, if it can be read.
+    fn find_base(&self, view: &View, pages: u64) -> Option<(u64, u64)> {
+        let edge = Some(self.shelf.lock().edge(Kind::Page, pages))
+            .filter(|edge| (1..=view.pages()).contains(edge))?;
+        Some((edge, view.base_of(edge).ok()?))
+    }
+
+    /// Makes room after an import. Wants the pages that the file's tables are rebuilt from, if it is the first within the
+    /// retention.
+    pub(super) fn settle_import(&self, view: &View, id: FileId) {
+        self.make_room(&self.expiry.lock());
+        let pages = self.shelf.lock().pages;
+        let edge = FileId { kind: Kind::Page, page: self.shelf.lock().edge(Kind::Page, pages) };
+        if id == edge
+            && let Some(base) = self.find_base(view, pages)
+        {
+            let mut shelf = self.shelf.lock();
+            if shelf.pages == pages {
+                shelf.move_on(pages, Some(base));
+            }
+        }
+    }
+
+    /// Deletes what is past the retention as of `view`, and stores the outages. That comes before the view's files.
+    pub(crate) fn expire(&self, view: &View) {
+        self.loaded.age();
+        let (pages, expiry) = (view.pages(), &mut *self.expiry.lock());
+        self.expire_at(expiry, pages, self.find_base(view, pages));
+        let outages = self.shelf.lock().uncounted.stored(pages);
+        // A failure costs only what would have been spared after a restart, so it must not stop the node.
+        if outages != expiry.stored {
+            match self.write_whole(OUTAGES, &outages) {
+                Ok(()) => expiry.stored = outages,
+                Err(error) => tracing::warn!(%error, "cannot store which pages were an outage"),
+            }
+        }
+    }
+
+    /// Deletes from a folder that no forest has open what is past the retention as of its newest file. That takes no room,
+    /// so it goes before anything else is written to a disk that may be full.
+    pub fn expire_stored(location: Location, feed: Feed, retention: Retention) -> io::Result<()> {
+        if retention != Retention::FOR_EVER && location.dir.is_dir() {
+            let archive = Self::open(location, feed, retention)?;
+            let files = Vec::from_iter(archive.files().filter(|id| id.kind == Kind::Trades));
+            let newest = files.into_iter().rfind(|id| archive.blocks(*id).is_ok());
+            newest.inspect(|id| archive.expire_at(&archive.expiry.lock(), id.page + 1, None));
+        }
+        Ok(())
+    }
+
+    fn expire_at(&self, expiry: &Expiry, pages: u64, base: Option<(u64, u64)>) {
+        self.shelf.lock().move_on(pages, base);
+        self.delete_expired();
+        self.make_room(expiry);
+    }
+
+    /// Gives up what is spared until the rest fits: the oldest first, and trades before summaries.
+    fn make_room(&self, expiry: &Expiry) {
+        let Location { dir, disk } = &self.location;
+        let is_short = || {
+            expiry.limit_bytes.is_some_and(|limit| self.bytes_on_disk() > limit)
+                || disk.free_bytes(dir).is_ok_and(|free| free < LEAST_FREE_BYTES)
+        };
+        for kind in [Kind::Trades, Kind::Page] {
+            while self.spares_outage(kind) && is_short() {
+                self.shelf.lock().trim_spared(kind);
+                self.delete_expired();
+            }
+        }
+    }
+
+    fn delete_expired(&self) {
+        let mut shelf = self.shelf.lock();
+        let (expired, oldest) = (shelf.expire(), [Kind::Page, Kind::Trades].map(|kind| shelf.oldest(kind)));
+        drop(shelf);
+        if expired.names.is_empty() && expired.parts.is_empty() {
+            return;
+        }
+        self.close_before(oldest);
+        let complain = |file: &str, error| tracing::warn!(file, %error, "cannot delete expired history");
+        for name in expired.names {
+            fs::remove_file(self.location.dir.join(&name)).unwrap_or_else(|error| complain(&name, error));
+        }
+        for (pack, pages) in expired.parts {
+            let is_file = |file, page, range| {
+                Blocks::open(file, range, &FileId { kind: pack.kind, page }.to_string(), self.feed()).is_ok()
+            };
+            match pack::release(&self.location.dir.join(pack.to_string()), &pages, is_file) {
+                Ok(bytes) => self.shelf.lock().shrink(pack, bytes),
+                Err(error) => complain(&pack.to_string(), error),
+            }
+        }
+    }
+}

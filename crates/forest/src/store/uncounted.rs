@@ -1,0 +1,68 @@
+//! The pages of [outages](crate::outages), which do not count towards the retention.
+
+use std::ops::Range;
+
+use tickproof_core::codec::{Malformed, Put, Reader};
+
+use super::Kind;
+
+/// When room is short, one in so many of the pages that are kept from before an outage go at a time.
+const TRIMMED_SHARE: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Uncounted {
+    /// In order.
+    outages: Vec<Range<u64>>,
+    /// For each kind, the page before which there is no room to keep any for an outage's sake.
+    floors: [u64; 2],
+}
+
+impl Uncounted {
+    /// Where a retention begins once so many `pages` are finished, if it would begin at `edge` with all of them counted.
+    pub fn extend(&self, kind: Kind, edge: u64, pages: u64) -> u64 {
+        let passed = self.outages.iter().rev().map(|outage| outage.start.min(pages)..outage.end.min(pages));
+        let extended = passed.fold(edge, |edge, outage| {
+            if edge < outage.end { edge.saturating_sub(outage.end - outage.start) } else { edge }
+        });
+        extended.max(self.floors[kind as usize]).min(edge)
+    }
+
+    /// Notes that from their start on only `pages` are an outage's, which may be none. Forgets those before `oldest`.
+    pub fn note(&mut self, pages: Range<u64>, oldest: u64) {
+        self.outages.retain(|earlier| oldest < earlier.end && earlier.start < pages.start);
+        match self.outages.last_mut().filter(|last| last.end >= pages.start) {
+            Some(last) => last.end = pages.end,
+            None => self.outages.extend(Some(pages).filter(|pages| !pages.is_empty())),
+        }
+    }
+
+    /// Gives up some of the `spared` pages. An outage's own go at once, when all before them have.
+    pub fn trim(&mut self, kind: Kind, spared: Range<u64>) {
+        let next = self.outages.iter().find(|outage| spared.start < outage.end).unwrap_or(&spared);
+        let before = next.start.saturating_sub(spared.start);
+        let floor = if before > 0 { spared.start + before.div_ceil(TRIMMED_SHARE) } else { next.end };
+        self.floors[kind as usize] = floor.min(spared.end);
+    }
+
+    /// What is stored once so many `pages` are finished. An outage that may still last has no end, so that it is written
+    /// only twice, and covers every file that a crash leaves.
+    pub fn stored(&self, pages: u64) -> Vec<u8> {
+        let mut out = Vec::new();
+        for outage in &self.outages {
+            out.put_varint(outage.start);
+            out.put_varint(if outage.end < pages { outage.end } else { u64::MAX });
+            if outage.end >= pages {
+                break;
+            }
+        }
+        out
+    }
+
+    pub fn read(stored: &[u8]) -> Result<Self, Malformed> {
+        let (mut reader, mut outages) = (Reader::new(stored), Vec::new());
+        while !reader.is_empty() {
+            outages.push(reader.varint()?..reader.varint()?);
+        }
+        Ok(Self { outages, ..Self::default() })
+    }
+}
