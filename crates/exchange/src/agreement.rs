@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::doubt::Doubt;
 use crate::member::{Members, NodeId};
-use crate::peer::{Dialer, Peer, Service};
+use crate::peer::{Dialer, Peer, Service, if_sent};
 
 /// The leader closes no more epochs than this beyond the last head in the log. It bounds the epochs that a node holds
 /// unsigned, and is what an outage's backlog gains in one round of agreement.
@@ -39,11 +39,15 @@ struct Heads {
     since: u64,
     first: u64,
     digests: VecDeque<[u8; 32]>,
+    /// Whether their builder had come to follow another node than the listener, whose log may then lack their epochs.
+    #[serde(deserialize_with = "if_sent")]
+    follows_another: bool,
 }
 
 impl Heads {
     /// What a member in doubt reports: no heads, since a place that no log reaches.
-    const IN_DOUBT: Self = Self { since: u64::MAX, first: 0, digests: VecDeque::new() };
+    const IN_DOUBT: Self =
+        Self { since: u64::MAX, first: 0, digests: VecDeque::new(), follows_another: false };
 
     fn end(&self) -> u64 {
         self.first + self.digests.len() as u64
@@ -57,6 +61,7 @@ impl Heads {
     fn merge(&mut self, next: Self) {
         if (next.since, next.first) == (self.since, self.end()) {
             self.digests.extend(next.digests);
+            self.follows_another = next.follows_another;
         } else {
             *self = next;
         }
@@ -71,7 +76,7 @@ impl Heads {
         match last.filter(|last| self.get(*last).is_some_and(|own| Some(own) == known.get(*last))) {
             Some(last) => {
                 let digests = self.digests.range((last + 1 - self.first) as usize..).copied().collect();
-                Self { since: self.since, first: last + 1, digests }
+                Self { first: last + 1, digests, ..*self }
             }
             None => self.clone(),
         }
@@ -129,13 +134,18 @@ impl Agreement {
     /// Tells the members that this node has started afresh at index `since` of the log, from the head before `end`.
     pub(crate) fn start_from(&self, since: u64, end: Epoch, head: Digest) {
         let digests = VecDeque::from_iter((end.0 > 0).then_some(head.0));
-        self.own.send_replace(Heads { since, first: end.0.saturating_sub(1), digests });
+        self.own.send_replace(Heads {
+            since,
+            first: end.0.saturating_sub(1),
+            digests,
+            follows_another: false,
+        });
     }
 
     /// Tells the members of the next heads that this node has built.
     pub(crate) fn announce(&self, heads: &[Digest]) {
         let digests = heads.iter().map(|head| head.0).collect();
-        self.own.send_modify(|own| own.merge(Heads { since: own.since, first: own.end(), digests }));
+        self.own.send_modify(|own| own.merge(Heads { first: own.end(), digests, ..*own }));
         self.changed.notify_one();
     }
 
@@ -186,11 +196,18 @@ impl Agreement {
         }
     }
 
-    /// The newest head past `recorded` that a majority of each set of voters has built. This node need not be one.
+    /// The newest head past `recorded` that a majority of each set of voters has built while following this node, which
+    /// need not be one of them. A leader may have a successor without knowing, and a record of that one's head would
+    /// stop every node if only this log outlived them.
     pub(crate) fn agreed(&self, recorded: Recorded) -> Option<Recorded> {
+        self.agreed_among(recorded, |heads| !heads.follows_another)
+    }
+
+    fn agreed_among(&self, recorded: Recorded, counts: impl Fn(&Heads) -> bool) -> Option<Recorded> {
         let (members, own, others) = (self.members.borrow(), self.own.borrow(), self.others.lock());
         let all = others.iter().chain((!self.doubt.is_own()).then_some((&self.id, &*own)));
-        let built: BTreeMap<_, _> = all.filter(|(_, heads)| recorded.leads_to(heads)).collect();
+        let built: BTreeMap<_, _> =
+            all.filter(|(_, heads)| counts(heads) && recorded.leads_to(heads)).collect();
         let newest_of = |heads: &&Heads| {
             let is_agreed = |epoch: &u64| {
                 members.is_majority(|id| built.get(&id).is_some_and(|it| it.get(*epoch) == heads.get(*epoch)))
@@ -204,7 +221,7 @@ impl Agreement {
     /// Says so if signing waits for a member that could settle a difference.
     pub(crate) fn complaint(&self, recorded: Recorded) -> Option<String> {
         let epoch = recorded.end;
-        let own = self.own_head(epoch).filter(|_| self.agreed(recorded).is_none())?;
+        let own = self.own_head(epoch).filter(|_| self.agreed_among(recorded, |_| true).is_none())?;
         let differs =
             |heads: &Heads| recorded.leads_to(heads) && heads.get(epoch.0).is_some_and(|it| it != own.0);
         let other = *self.others.lock().iter().find(|(_, heads)| differs(heads))?.0;
@@ -214,11 +231,17 @@ impl Agreement {
         ))
     }
 
-    /// Reports to one member, until it no longer listens.
-    pub(crate) async fn report(&self, outgoing: &mut Outgoing) -> io::Result<()> {
+    /// Reports to one member, until it no longer listens. `is_followed` says whether this node's vote is for that member.
+    pub(crate) async fn report(
+        &self,
+        outgoing: &mut Outgoing,
+        is_followed: impl Fn() -> bool,
+    ) -> io::Result<()> {
         let (mut own, mut known) = (self.own.subscribe(), Heads::default());
         loop {
             let news = own.borrow_and_update().news_for(&known);
+            // Asked after the heads are read, since a vote changes before any of its leader's entries is applied.
+            let news = Heads { follows_another: !is_followed(), ..news };
             let news = if self.doubt.is_own() { Heads::IN_DOUBT } else { news };
             outgoing.send(&news).await?;
             known.merge(news);
@@ -264,7 +287,7 @@ mod tests {
     use super::*;
 
     fn heads(first: u64, digests: &[u8]) -> Heads {
-        Heads { since: 0, first, digests: digests.iter().map(|byte| [*byte; 32]).collect() }
+        Heads { first, digests: digests.iter().map(|byte| [*byte; 32]).collect(), ..Heads::default() }
     }
 
     /// The log has fixed head 0 for epoch 6.
@@ -334,6 +357,19 @@ mod tests {
         assert!(agreement.agreed(RECORDED).is_some());
         agreement.ask_anew();
         assert!(agreement.agreed(RECORDED).is_none() && round.has_changed().unwrap());
+    }
+
+    #[test]
+    fn heads_that_were_built_under_another_leader_decide_nothing() {
+        let mut known = heads(6, &[0]);
+        known.merge(Heads { follows_another: true, ..heads(7, &[1]) });
+        assert_eq!(agreed(&[&[0, 1, 2]], RECORDED, vec![heads(6, &[0]), heads(6, &[0, 1]), known]), None);
+    }
+
+    #[test]
+    fn a_report_of_the_release_before_counts() {
+        let report: Heads = postcard::from_bytes(&[4, 7, 0]).unwrap();
+        assert_eq!((report.since, report.first, report.follows_another), (4, 7, false));
     }
 
     #[test]

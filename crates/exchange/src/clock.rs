@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
@@ -36,6 +37,8 @@ const RECENT: Duration = Duration::from_secs(1);
 
 /// A reading that took longer, with no other beside it, may have met a passing delay. It vouches for no clock.
 const SHARP: Duration = Duration::from_millis(50);
+
+pub(crate) const NO_TIME: &str = "no majority of the members is in touch with clocks that agree";
 
 /// What is known of one clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,6 +128,22 @@ impl Clock {
     pub(crate) fn new(dialer: Dialer, members: watch::Receiver<Members>) -> Self {
         let (readings, wanted, read) = Default::default();
         Self { dialer, members, readings, wanted, read }
+    }
+
+    /// Waits for exchange time, on a node that does not yet follow the log's members.
+    pub(crate) async fn ask(dialer: Dialer, members: Members) -> u64 {
+        let members = watch::Sender::new(members);
+        let clock = Self::new(dialer, members.subscribe());
+        let (mut reading, mut readings) = (pin!(clock.keep_reading()), clock.readings());
+        loop {
+            if let Some(now_ns) = clock.now() {
+                return now_ns;
+            }
+            tokio::select! {
+                () = &mut reading => {}
+                _ = readings.changed() => {}
+            }
+        }
     }
 
     /// Exchange time, which true time has reached. `None` while no majority of clocks is known to agree.

@@ -148,11 +148,13 @@ impl Operator {
     pub(crate) async fn links_to_members(&self) -> Result<Vec<OrderLink<'_>>> {
         let (leader, mut status) = self.wait_for_leader().await?;
         status.members.retain(|id, _| *id != status.id && status.voters.contains(id));
-        let others = status.members.values().map(|member| async {
-            let status = self.link(&member.address).status_within(GREETING_TIME).await;
-            OrderLink { is_silent: !status.is_ok_and(|status| status.serving), ..self.link(&member.address) }
+        // A replacement may have the address of the member that it replaces.
+        let link = |id, address| OrderLink { node: Some(id), ..self.link(address) };
+        let others = status.members.iter().map(async |(id, member)| {
+            let status = link(*id, &member.address).status_within(GREETING_TIME).await;
+            OrderLink { is_silent: !status.is_ok_and(|status| status.serving), ..link(*id, &member.address) }
         });
-        Ok(join_all(others).await.into_iter().chain([self.link(&leader)]).collect())
+        Ok(join_all(others).await.into_iter().chain([link(status.id, &leader)]).collect())
     }
 
     pub(crate) fn link(&self, address: &str) -> OrderLink<'_> {
@@ -164,6 +166,8 @@ impl Operator {
 pub(crate) struct OrderLink<'a> {
     caller: &'a Caller,
     address: String,
+    /// The node that must answer there, if not any.
+    node: Option<NodeId>,
     link: Option<Link>,
     /// Whether the node has failed to answer, after which it is not waited for again.
     is_silent: bool,
@@ -171,7 +175,7 @@ pub(crate) struct OrderLink<'a> {
 
 impl<'a> OrderLink<'a> {
     fn new(caller: &'a Caller, address: &str) -> Self {
-        Self { caller, address: address.into(), link: None, is_silent: false }
+        Self { caller, address: address.into(), node: None, link: None, is_silent: false }
     }
 
     /// Waits for the answer for as long as the node shows signs of life.
@@ -201,7 +205,7 @@ impl<'a> OrderLink<'a> {
         let mut link = match self.link.take() {
             Some(link) => link,
             None => {
-                let call = async { self.caller.call(connect_tcp(&self.address).await?, None).await };
+                let call = async { self.caller.call(connect_tcp(&self.address).await?, self.node).await };
                 timeout(GREETING_TIME, call).await.context("no answer in time")??
             }
         };

@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::agreement::MAX_UNAGREED_EPOCHS;
+use crate::clock::NO_TIME;
 use crate::command::{Command, Outcome, Stamped};
 use crate::consensus::{MAX_LOG_BYTES, Term};
 use crate::ledger::OpenEpoch;
@@ -293,7 +294,7 @@ fn signing_keeps_up(shared: &Shared, open: Epoch) -> bool {
 
 /// The time, or why `open` cannot be worked on.
 fn exchange_time(shared: &Shared, open: Epoch) -> Result<u64, String> {
-    let now_ns = shared.clock.now().ok_or("no majority of the members is in touch with clocks that agree")?;
+    let now_ns = shared.clock.now().ok_or(NO_TIME)?;
     if now_ns + AHEAD_NS < shared.feed.start_ns(open) {
         return Err(format!("epoch {open} is next, and by the members' clocks it has not begun"));
     }

@@ -147,7 +147,9 @@ async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Resu
         Service::Gaps => {
             answer_each(shared, from, link, |question| gaps::answer(&shared.outlet, question)).await
         }
-        Service::Heads => shared.agreement.report(&mut link.outgoing).await,
+        Service::Heads => {
+            shared.agreement.report(&mut link.outgoing, || shared.consensus.votes_for(from)).await
+        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! Tells apart the logs from before and after a restore.
 //!
 //! Members that go on from old copies write other entries at places that were in use. So their terms leap to a new
-//! *generation*, numbered by the clock, since they cannot know which were used. No two entries then share an id, and
-//! Raft replaces a returning member's entries as it does any leader's that were not committed. It never replaces a
+//! *generation*, numbered by exchange time, since they cannot know which were used. No two entries then share an id,
+//! and Raft replaces a returning member's entries as it does any leader's that were not committed. It never replaces a
 //! snapshot, so a member of an earlier generation sets its log aside. `tests/model/generations.rs` checks this.
 
 use std::sync::atomic::Ordering;
@@ -17,6 +17,7 @@ use super::mark::Mark;
 use super::messages::{Floor, Standing};
 use super::recovery::Survey;
 use super::types::{Ballot, LogId};
+use crate::clock::{Clock, NO_TIME};
 use crate::doubt::Doubt;
 
 /// The bits of a term that count the elections within its generation. All terms then fit a JSON number.
@@ -24,6 +25,9 @@ pub(crate) const ELECTION_BITS: u32 = 20;
 
 /// How long a running majority has to show itself. A leader that has lost its own would keep the asker waiting.
 const BOOT_TIME: Duration = Duration::from_secs(3);
+
+/// How long the members' clocks have to agree, before a leader is asked again.
+const CLOCKS_TIME: Duration = Duration::from_secs(3);
 
 fn generation(entry: Option<LogId>) -> u64 {
     entry.map_or(0, |entry| entry.leader_id.term >> ELECTION_BITS)
@@ -52,15 +56,19 @@ impl Consensus {
         mut floor: Floor,
         doubt: &Doubt,
     ) -> Result<Floor> {
-        if doubt.is_own() && survey.is_voter() {
-            match timeout(BOOT_TIME, survey.commit_boot()).await.ok().flatten() {
-                Some(later) => floor = later,
-                None => {
-                    let used = floor.ballot.max(self.ballot()).map_or(0, |it| it.term >> ELECTION_BITS);
-                    let next = (self.dialer.host.wall_ns() / 1_000_000_000).max(used + 1);
-                    floor.ballot = Some(Ballot { term: next << ELECTION_BITS, node_id: self.id });
-                }
+        while doubt.is_own() && survey.is_voter() {
+            if let Some(later) = timeout(BOOT_TIME, survey.commit_boot()).await.ok().flatten() {
+                floor = later;
+                break;
             }
+            let members = survey.newest().map(|newest| newest.members.clone()).unwrap_or_default();
+            if let Ok(now_ns) = timeout(CLOCKS_TIME, Clock::ask(self.dialer.clone(), members)).await {
+                let used = floor.ballot.max(self.ballot()).map_or(0, |it| it.term >> ELECTION_BITS);
+                let next = (now_ns / 1_000_000_000).max(used + 1);
+                floor.ballot = Some(Ballot { term: next << ELECTION_BITS, node_id: self.id });
+                break;
+            }
+            self.wait_because(Some(NO_TIME.into()));
         }
         let own = self.standing();
         if let Some(newest) = survey.newest().filter(|newest| may_conflict(&own, newest)) {

@@ -180,8 +180,12 @@ impl Consensus {
 
     /// Whether this node leads. Its Raft reports a successor only once it has stored that one's vote.
     pub(crate) fn leads(&self) -> bool {
-        *self.leader.borrow() == Some(self.id)
-            && self.ballot().is_some_and(|ballot| ballot.node_id == self.id)
+        *self.leader.borrow() == Some(self.id) && self.votes_for(self.id)
+    }
+
+    /// Whether this node's latest ballot is that member's.
+    pub(crate) fn votes_for(&self, member: NodeId) -> bool {
+        self.ballot().is_some_and(|ballot| ballot.node_id == member)
     }
 
     /// Waits until this node hands over the lead for being slow. Its Raft may learn of the successor much later, since

@@ -7,11 +7,11 @@ use anyhow::Result;
 use bytes::Bytes;
 use openraft::raft::{TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::types::{Ballot, LogId, SnapshotMeta, Types, Vote};
 use crate::member::{Member, Members, NodeId};
-use crate::peer::Peer;
+use crate::peer::{Peer, if_sent};
 
 /// How long a member has to answer a question that needs no disk.
 pub(super) const ANSWER_TIME: Duration = Duration::from_millis(500);
@@ -42,11 +42,6 @@ pub(crate) enum Message {
     Keep(Ticket, Position),
     /// `bool`: whether the member has the time, and its disk and signing keep up.
     KeepsUp,
-}
-
-/// A message's last field, which members of the release before neither send nor read.
-fn if_sent<'a, D: Deserializer<'a>>(field: D) -> Result<Option<u64>, D::Error> {
-    Ok(Option::deserialize(field).unwrap_or_default())
 }
 
 pub(super) async fn ask<T: DeserializeOwned>(

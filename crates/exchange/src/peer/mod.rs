@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tickproof_publisher::link::Link;
 use tickproof_publisher::tls::Caller;
 use tokio::sync::watch;
@@ -46,9 +46,16 @@ pub(crate) enum Service {
     Gaps,
 }
 
-/// Connections to each member that are kept ready: for a pre-vote, a vote, heartbeats and entries. A handshake takes two
-/// round trips, which an election would otherwise pay three times over.
-const SPARE_LINKS: usize = 4;
+/// A message's last field, which members of the release before neither send nor read.
+pub(crate) fn if_sent<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
+    field: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(field).unwrap_or_default())
+}
+
+/// Connections to each member that are kept ready: for a pre-vote, a vote, heartbeats, entries, whether it keeps up, and
+/// its heads. A handshake takes two round trips, which an election would otherwise pay four times over.
+const SPARE_LINKS: usize = 6;
 
 /// How often they are topped up.
 const SPARE_EVERY: Duration = Duration::from_millis(100);

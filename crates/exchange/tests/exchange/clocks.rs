@@ -6,6 +6,7 @@ use std::time::Duration;
 use tickproof_exchange::{Host, NodeId, RealHost};
 
 use crate::cluster::Cluster;
+use crate::doubts::{ALL, Scene};
 
 const HOUR_NS: i64 = 3_600_000_000_000;
 
@@ -116,4 +117,27 @@ fn two_clocks_that_disagree_halt_the_feed() {
     set_clock(&cluster, b, 0);
     stream.ack();
     cluster.finish(1);
+}
+
+/// A log from between two restores must not outrank the one after them.
+#[test]
+fn a_fast_clock_numbers_no_generation() {
+    let mut scene = Scene::start(&[]);
+    scene.lose(&ALL);
+    set_clock(&scene.cluster, 0, HOUR_NS);
+    scene.restore(&ALL);
+    scene.cluster.wait_until_all_serve();
+    set_clock(&scene.cluster, 0, 0);
+    let between = scene.cluster.dir.path().join("between");
+    scene.cluster.runtime.block_on(scene.cluster.operator().backup(&between)).unwrap();
+
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    scene.cluster.stream("after").publish(5);
+    let [_, _, member] = scene.cluster.roles();
+    scene.cluster.kill(&[member]);
+    scene.cluster.wipe(member);
+    scene.backup = between;
+    scene.restore(&[member]);
+    scene.cluster.finish(10);
 }

@@ -47,6 +47,10 @@ pub fn names(bytes: &[u8], address: &str) -> bool {
 #[derive(Default)]
 pub struct Network {
     cuts: BTreeSet<(String, String)>,
+    /// Like `cuts`, but only for the connections that the sender has opened.
+    held_calls: BTreeSet<(String, String)>,
+    /// A connection that is begun while this is on is never answered, as by a machine without power.
+    pub loses_calls: bool,
     spares_clocks: bool,
     blocked: Vec<Waker>,
     /// The bytes a second that a member's link carries of what is sent to it, or by it, and when it is next free.
@@ -57,6 +61,11 @@ impl Network {
     /// Holds up what `from` sends to `to`. As with TCP, it arrives after the healing.
     pub fn cut(&mut self, from: &str, to: &str) {
         self.cuts.insert((from.into(), to.into()));
+    }
+
+    /// Holds up what `from` asks of `to`, and not what it answers.
+    pub fn hold_calls(&mut self, from: &str, to: &str) {
+        self.held_calls.insert((from.into(), to.into()));
     }
 
     /// While this is on, readings of clocks pass the cuts.
@@ -86,13 +95,21 @@ impl Network {
 
     /// Replaces all cuts at one moment.
     pub fn cut_only(&mut self, cuts: BTreeSet<(String, String)>) {
-        self.cuts = cuts;
+        (self.cuts, self.held_calls) = (cuts, BTreeSet::new());
         self.blocked.drain(..).for_each(Waker::wake);
     }
 
     fn poll_open(&mut self, from: &str, to: &str, reads_clock: bool, context: &Context<'_>) -> Poll<()> {
         if reads_clock && self.spares_clocks || !self.cuts.contains(&(from.into(), to.into())) {
             return Poll::Ready(());
+        }
+        self.blocked.push(context.waker().clone());
+        Poll::Pending
+    }
+
+    fn poll_call(&mut self, from: &str, to: &str, reads_clock: bool, context: &Context<'_>) -> Poll<()> {
+        if !self.held_calls.contains(&(from.into(), to.into())) {
+            return self.poll_open(from, to, reads_clock, context);
         }
         self.blocked.push(context.waker().clone());
         Poll::Pending
@@ -249,6 +266,9 @@ impl Host for Machine {
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
         Box::pin(async move {
+            if self.network.lock().loses_calls {
+                std::future::pending::<()>().await;
+            }
             let (near, far, network) = (self.address.clone(), address.into(), self.network.clone());
             let socket = delay_answers(connect_tcp(address).await?, self.answer_delay.clone());
             Ok(Box::new(Cable { socket, near, far, network, sending: None, reads_clock: false })
@@ -349,7 +369,7 @@ impl AsyncRead for Cable {
 impl AsyncWrite for Cable {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.reads_clock = bytes.len() == CLOCK_QUESTION_BYTES;
-        ready!(self.network.lock().poll_open(&self.near, &self.far, self.reads_clock, cx));
+        ready!(self.network.lock().poll_call(&self.near, &self.far, self.reads_clock, cx));
         ready!(self.sending.as_mut().map_or(Poll::Ready(()), |sending| sending.as_mut().poll(cx)));
         // In packets, so that connections share a narrow link as TCP's do.
         let is_narrow = !self.network.lock().narrow.is_empty();

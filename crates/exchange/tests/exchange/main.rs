@@ -19,6 +19,7 @@ mod publishing;
 mod pulse;
 mod relay;
 mod replacement;
+mod reports;
 mod restores;
 mod slow_disks;
 mod slow_nodes;

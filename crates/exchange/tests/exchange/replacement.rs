@@ -6,6 +6,7 @@ use std::{fs, thread};
 
 use tickproof_core::Nonce;
 use tickproof_exchange::NodeId;
+use tickproof_forest::{FileId, Kind, PAGE_EPOCHS};
 use tickproof_publisher::link::{Link, connect_tcp};
 use tickproof_publisher::tls::{Caller, Identity};
 use tokio::time::timeout;
@@ -195,4 +196,22 @@ fn a_replaced_member_has_a_publishers_limits() {
         assert!(is_open(&mut links[0], QUIET).await);
     });
     cluster.finish(0);
+}
+
+/// The new node's denial is not that of the member, which may have the only copy.
+#[test]
+fn a_backup_does_not_take_a_new_node_for_the_member_whose_address_it_has() {
+    let mut cluster = Cluster::start(3);
+    let trades = FileId { kind: Kind::Trades, page: cluster.stream("a").publish(5).epoch / PAGE_EPOCHS };
+    cluster.wait_for_compaction();
+    let ([a, b, old], mut operator, new) = (cluster.roles(), cluster.operator(), 3);
+    cluster.kill(&[old]);
+    [a, b].into_iter().for_each(|id| cluster.damage(id, trades));
+    cluster.runtime.block_on(operator.prepare_member(&cluster.node_file(old).addresses)).unwrap();
+    cluster.restart(new);
+    cluster.runtime.spawn(async move { operator.replace_member(old, new).await });
+    cluster.wait_until_all_serve();
+    let backup = cluster.runtime.block_on(cluster.operator().backup(&cluster.dir.path().join("backup")));
+    let copied = backup.unwrap();
+    assert_eq!((copied.gap.len(), copied.missing.len()), (0, 1));
 }

@@ -1,7 +1,7 @@
 //! Logs from before and after a restore (`consensus/generation.rs`).
 //!
 //! The members are taken together, with one log. It may grow, be compacted, pass to a new leader, be copied, or be
-//! replaced by any copy. At any moment a member may return with any copy. The clock never runs backwards.
+//! replaced by any copy. At any moment a member may return with any copy. Exchange time never runs backwards.
 
 const STEPS: u8 = 8;
 

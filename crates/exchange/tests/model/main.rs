@@ -1,10 +1,11 @@
 //! Small models, of which every interleaving is explored. `floor` shows that there is one committed log, and `heads`,
 //! given that, that there is one signed history. `doubt` shows that it stays one when a majority loses its logs, and
-//! `generations` that logs from before that do no harm.
+//! `generations` that logs from before that do no harm, and `reports` that heads which were built from them do none.
 
 mod doubt;
 mod floor;
 mod generations;
 mod heads;
+mod reports;
 mod roles;
 mod state;
