@@ -92,7 +92,7 @@ impl Outbox {
     fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>, is_table: bool) -> PyResult<Vec<Acked>> {
         let (mut checked, mut totals) = (TradeBatch::default(), is_table.then(Totals::default));
         for (index, row) in rows.try_iter()?.enumerate() {
-            submission::push(&mut checked, totals.as_mut(), &row?.extract()?).map_err(|cause| {
+            submission::push(&mut checked, totals.as_mut(), &row?.extract::<Vec<_>>()?).map_err(|cause| {
                 PyValueError::new_err(format!("row {} of these: {cause}; none of them was sent", index + 1))
             })?;
         }

@@ -11,15 +11,14 @@ use tickproof_publisher::{Totals, TradeBatch, check_reference, check_trade, clea
 /// The significant digits that a float is sure to keep. Any beyond them come from its arithmetic.
 const FLOAT_DIGITS: usize = 15;
 
-/// Symbol, price, quantity, side and ref.
-pub type Fields<'py> = [Bound<'py, PyAny>; 5];
-
-/// Appends a row, or says what is wrong with it. `totals` has the rows before it, if they are a table's.
+/// Appends a row, or says what is wrong with it. The row has its symbol, price, quantity, side and ref, and then any
+/// labels. `totals` has the rows before it, if they are a table's.
 pub fn push(
     batch: &mut TradeBatch,
     totals: Option<&mut Totals>,
-    [symbol, price, qty, side, reference]: &Fields<'_>,
+    row: &[Bound<'_, PyAny>],
 ) -> Result<(), String> {
+    let [symbol, price, qty, side, reference, labels @ ..] = row else { return Err("it is short".into()) };
     let symbol = text(symbol).ok_or_else(|| format!("the symbol {symbol:?} is no text"))?;
     let is_side =
         |known: &Side| text(side).is_some_and(|word| word.eq_ignore_ascii_case(known.name().unwrap_or("")));
@@ -40,7 +39,8 @@ pub fn push(
         reference: &reference,
     };
     check_reference(&reference).map_err(|error| error.to_string())?;
-    if totals.is_some_and(|totals| totals.is_total(&trade, trade.symbol.as_bytes(), std::iter::empty())) {
+    let labels = labels.iter().map(|label| text(label).unwrap_or_default().as_bytes());
+    if totals.is_some_and(|totals| totals.is_total(&trade, trade.symbol.as_bytes(), labels)) {
         return Err(
             "it looks like a total; drop it, or send the frame's itertuples() if it is a trade".into()
         );

@@ -191,6 +191,7 @@ def test_flush_does_not_confirm_a_row_that_differs_between_two_comparisons(netwo
         flush_other_rows(publisher)
 
 
+@pytest.mark.filterwarnings("ignore:ignoring the columns")
 def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> None:
     frame = pandas.DataFrame({"ref": ["r1"], "symbol": "PY11", "price": 1.5, "qty": 2})
     report = pandas.DataFrame({"symbol": ["PY11B", "PY11B", "Total"], "price": 1, "qty": [2, 3, 5]})
@@ -206,6 +207,8 @@ def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> No
         refused: list[tuple[Any, str]] = [
             (csv.DictReader(["symbol,price,qty", "PY11,1,250.5,3"]), "more fields than"),
             (report, "row 3 .* total"),
+            (report.assign(symbol="PY11", desk=["A", "B", "Grand Total"]), "row 3 .* total"),
+            (report.assign(symbol="PY11").set_axis([0, 1, "Total"]), "row 3 .* total"),
             ([("PY11", 1, 1, None, "\ufffd")], "undecodable"),
         ]
         for rows, cause in refused:

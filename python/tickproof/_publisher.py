@@ -173,7 +173,11 @@ def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
             listed[gap] = None
         return listed
 
-    return zip(*map(values, keys), strict=True)
+    # A total's label may be in any other text.
+    others = [column for name, column in frame.items() if name not in keys]
+    others += map(frame.index.get_level_values, range(frame.index.nlevels))
+    labels = [other.tolist() for other in others if other.dtype.kind == "O"]
+    return zip(*map(values, keys), *labels, strict=True)
 
 
 @lru_cache(maxsize=64)

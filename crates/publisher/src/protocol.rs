@@ -24,9 +24,15 @@ pub const KEPT_ACKS: usize = 2 * WINDOW_BATCHES;
 /// A stream's name is kept in replicated state, so it is short.
 pub const MAX_STREAM_NAME_BYTES: usize = 128;
 
-/// What comes before this in a `file-` stream's name is its family. Resuming a family's own name, as earlier versions of
-/// `publish` do, is refused where it would start at row 1 beside such a stream, even a forgotten one.
+/// Follows the [family](is_family) in the name that `publish` gives a file's stream.
 pub const FAMILY_END: char = '~';
+
+/// Whether this is `file-` and a hash, as earlier versions of `publish` name a file's stream. Resuming such a name is
+/// refused where it would start at row 1 beside a stream of that family, even a forgotten one.
+pub fn is_family(name: &str) -> bool {
+    name.strip_prefix("file-")
+        .is_some_and(|hash| hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
 
 /// The most that one batch may hold. Larger ones would delay the entry that closes an epoch.
 pub const MAX_BATCH_BYTES: usize = 512 << 10;

@@ -93,6 +93,11 @@ impl Published {
         self.last_seen_seq
     }
 
+    /// Whether the exchange keeps a [`Trail`] of them. Earlier versions did not.
+    pub fn has_trail(&self) -> bool {
+        self.stream.trail.is_some()
+    }
+
     /// Says that the stream is named by a hash of the source's trades, which stands in for a missing fingerprint.
     pub fn vouch(&mut self) {
         self.vouched = true;

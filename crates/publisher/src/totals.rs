@@ -5,7 +5,13 @@ use std::collections::HashSet;
 
 use tickproof_core::{Price, Side, Submission};
 
-const WORDS: [&str; 8] = ["total", "totals", "subtotal", "sum", "summe", "gesamt", "totale", "totaal"];
+const WORDS: [&str; 7] = ["total", "totals", "sum", "summe", "gesamt", "totale", "totaal"];
+
+/// No ticker or kind of fill is called so, with or without a `-` or `_` inside. The shortest is first.
+const LONG_WORDS: [&str; 5] = ["subtotal", "grandtotal", "gesamtergebnis", "gesamtsumme", "zwischensumme"];
+
+/// Heads the margin of a pivot table in pandas. `ALL` is a ticker.
+const MARGIN: &[u8] = b"All";
 
 /// Bounds what a pipe's free text can make us hold.
 const MAX_LABELS: usize = 4096;
@@ -55,6 +61,9 @@ impl Totals {
         heading: &'a [u8],
         others: impl Iterator<Item = &'a [u8]>,
     ) -> bool {
+        if heading == MARGIN {
+            return true;
+        }
         let fields = [heading, trade.reference.as_bytes()].into_iter().chain(others);
         for (at, label) in fields.enumerate().filter(|(_, field)| is_label(field)) {
             let key = (at, label.to_vec());
@@ -91,18 +100,24 @@ impl Totals {
         let rest = Vec::from_iter(words(label).filter(|word| !is_word(word)));
         !rest.is_empty() && rest.iter().copied().eq(words(self.symbol.as_bytes()))
             || matches!(rest[..], [word] if word.eq_ignore_ascii_case(b"grand") || word.eq_ignore_ascii_case(b"sub"))
-            || words(label).any(|word| word.eq_ignore_ascii_case(b"subtotal"))
+            || words(label).any(is_long_word)
     }
 }
 
 fn words(field: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
     field
         .split(|byte| matches!(byte, b' ' | b'\t' | b':' | b'*' | b'(' | b')'))
+        .map(|word| word.strip_suffix(b".").unwrap_or(word))
         .filter(|word| !word.is_empty())
 }
 
 fn is_word(word: &[u8]) -> bool {
-    WORDS.iter().any(|known| word.eq_ignore_ascii_case(known.as_bytes()))
+    WORDS.iter().any(|known| word.eq_ignore_ascii_case(known.as_bytes())) || is_long_word(word)
+}
+
+fn is_long_word(word: &[u8]) -> bool {
+    let letters = word.iter().filter(|byte| !matches!(byte, b'-' | b'_')).map(u8::to_ascii_lowercase);
+    word.len() >= LONG_WORDS[0].len() && LONG_WORDS.iter().any(|known| letters.clone().eq(known.bytes()))
 }
 
 fn is_label(field: &[u8]) -> bool {

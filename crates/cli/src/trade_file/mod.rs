@@ -53,6 +53,11 @@ impl<'a> Row<'a> {
         fields.filter(move |(at, _)| !columns.contains(&Some(*at))).map(|(_, field)| field.trim_ascii())
     }
 
+    /// All its fields, one after another.
+    pub fn text(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.record.fields().map(<[u8]>::trim_ascii)
+    }
+
     /// The symbol with its byte-order mark and NULs.
     pub fn written_symbol(&self) -> Cow<'a, str> {
         match self.written {
@@ -241,6 +246,10 @@ impl Reader {
                 self.line.drain(..BYTE_ORDER_MARK.len());
             }
             let closed = self.record.split(&mut self.line, Some(&mut self.lines))?;
+            if !closed && self.lines.unended.is_some() {
+                self.lines.unended = Some(line);
+                return Ok(None);
+            }
             // Two stray quotes would otherwise hide the rows between them inside one field.
             let hides_rows = |field: &[u8]| {
                 let parts = field.split(|byte| [*separator, b'\n'].contains(byte));
@@ -278,6 +287,11 @@ impl Reader {
         scale: Option<u8>,
     ) -> Result<T> {
         let text = unpadded(text(&self.record, &self.header, line, part)?);
+        if PARTS[part] == "price" && self.notation.may_be_in_32nds(text) {
+            self.undecided = true;
+            let advice = "write it as a decimal, or give --decimal point if the apostrophe groups thousands";
+            return Err(bad_line(line, format!("price {} may be in 32nds; {advice}", quoted(text))));
+        }
         let cause = match self.notation.read(text, self.header.separator == b',', &mut self.digits) {
             Ok(digits) => match numbers::scaled(digits, scale).map(|digits| digits.parse()) {
                 Some(Ok(number)) => return Ok(number),

@@ -8,6 +8,8 @@ use std::borrow::Cow;
 /// Exponents beyond this give no price or quantity, and would only make long strings.
 const MAX_EXPONENT: u32 = 40;
 
+const APOSTROPHES: [char; 2] = ['\'', '’'];
+
 /// What separates a number's whole part from its fraction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Mark {
@@ -46,12 +48,22 @@ pub struct Notation {
     decimal: Option<Mark>,
     /// Whether the other mark is known to group digits, and is no second decimal mark.
     groups: bool,
+    /// Whether apostrophes are known to group digits.
+    has_apostrophes: bool,
 }
 
 impl Notation {
     /// The user's word, which settles every number.
     pub fn told(decimal: Mark) -> Self {
-        Self { decimal: Some(decimal), groups: true }
+        Self { decimal: Some(decimal), groups: true, has_apostrophes: true }
+    }
+
+    /// Whether `text` may be a bond's price, as `110'165` is 110 and 16.5/32, with nothing so far to the contrary.
+    pub fn may_be_in_32nds(&self, text: &str) -> bool {
+        !self.has_apostrophes
+            && text.split_once(APOSTROPHES).is_some_and(|(whole, ticks)| {
+                all_digits(whole) && all_digits(ticks) && ticks.len() == 3 && ticks < "32"
+            })
     }
 
     /// Writes `text` as plain digits with an optional sign and point, and learns from it.
@@ -93,6 +105,7 @@ impl Notation {
                 reading
             }
         };
+        self.has_apostrophes |= text.contains(APOSTROPHES);
         reading.write(out);
         Ok(out)
     }
@@ -169,7 +182,7 @@ fn all_digits(text: &str) -> bool {
 
 /// Whether `whole` is in thousands, like `12,345`, `12 345` or `12'345`.
 fn is_grouped(whole: &str, decimal: Mark) -> bool {
-    let separators = [decimal.other().char(), ' ', '\u{a0}', '\u{202f}', '\'', '’'];
+    let separators = [decimal.other().char(), ' ', '\u{a0}', '\u{202f}', APOSTROPHES[0], APOSTROPHES[1]];
     let Some(separator) = whole.chars().find(|c| separators.contains(c)) else { return false };
     let mut groups = whole.split(separator);
     let leads = |first: &str| (1..=3).contains(&first.len()) && all_digits(first) && !first.starts_with('0');

@@ -1,6 +1,6 @@
 //! Splits text into lines and fields, as it arrives, and knows which line each record starts on.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, ErrorKind, Read};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -43,7 +43,14 @@ impl Lines {
         }
         line.clear();
         loop {
-            let available = self.source.fill_buf().map_err(bad_input)?;
+            let available = match self.source.fill_buf() {
+                // Its packer has yet to end it.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof && !(self.is_finished)() => {
+                    self.unended.get_or_insert(self.number + 1);
+                    return Ok(false);
+                }
+                available => available.map_err(bad_input)?,
+            };
             if available.is_empty() && (line.trim_ascii().is_empty() || !(self.is_finished)()) {
                 self.unended = self.unended.or((!line.trim_ascii().is_empty()).then_some(self.number + 1));
                 return Ok(false);

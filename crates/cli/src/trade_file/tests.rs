@@ -211,6 +211,15 @@ fn a_compressed_file_is_read_whole_or_refused() {
 }
 
 #[test]
+fn a_price_that_may_be_in_32nds_is_not_read_as_thousands_without_evidence() {
+    assert!(prices(&["110'165", "99.5"], None).contains("line 2: price \"110'165\" may be in 32nds"));
+    assert_eq!(prices(&["110'165"], Some(Mark::Point)), "110165");
+    assert_eq!(prices(&["110'165", "9'500"], None), "110165 9500");
+    assert_eq!(prices(&["110’165", "1’100.5"], None), "110165 1100.5");
+    assert_eq!(read_with("symbol,price,qty\nTIN,9'100,1'000", ""), "TIN,9100,1000,,\n");
+}
+
+#[test]
 fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
     for (rows, flags) in [
         ("time,price,qty\n9:00,2100,2\n9:01,2102,3\nTotal,4202,5", "--symbol ETH"),
@@ -218,6 +227,12 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
         ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nTotal:,12,3", ""),
         ("symbol,price,qty\nLEAD,9,1\nTIN,12,3\nGrand Total,10.5,2", ""),
         ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTOTAL,22,5", ""),
+        ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nSub-total,11,5", ""),
+        ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nGRAND_TOTAL,11,2.5", ""),
+        ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nGrandTotal,11,5", ""),
+        ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nTotal.,11,5", ""),
+        ("symbol,price,qty\nTIN,10,2\nTIN,12,3\nGesamtergebnis,11,5", ""),
+        ("symbol,price,qty\nTIN,10,2\nZINC,12,3\nAll,11,2.5", ""),
         ("Report\nsymbol,price,qty\nTIN,10,2\nTotal,10,2", ""),
         ("symbol,price,qty,side\nTIN,10,2,buy\nZINC,20,3,buy\nTOTAL,16,5,buy", ""),
         ("symbol,price,qty,side\nTIN,10,2,buy\nZINC,20,3,sell\nGrand Total,16,5,buy", ""),
@@ -235,6 +250,7 @@ fn a_total_is_refused_wherever_its_label_is_and_a_ticker_is_not() {
         "TIN,41,100,\nTIN,42,100,\nSUM,41,200,buy\n",
         "TIN,10,100,\nSUM,41,100,\n",
         "TIN,10,100,\nTotal SE,41,7,\n",
+        "TIN,10,1,\nTIN,10,1,\nALL,41,2,\nSUM-USD,41,4,\nTOTAL.PA,41,8,\n",
     ] {
         assert_eq!(read_with(format!("symbol,price,qty,side\n{rows}"), ""), rows.replace('\n', ",\n"));
     }

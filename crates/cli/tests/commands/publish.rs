@@ -1,5 +1,6 @@
 mod known_issues;
 mod resuming;
+mod upgrading;
 mod whole_lines;
 
 use std::fs;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tickproof_publisher::protocol::{
-    Ack, FAMILY_END, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, Summary, Survey,
+    Ack, FAMILY_END, KEPT_ACKS, Listed, MAX_STREAM_NAME_BYTES, Mode, Open, Rows, Summary, Survey, is_family,
 };
 use tickproof_publisher::{Fingerprint, Trail};
 
@@ -94,7 +94,7 @@ pub(super) fn checksum(name: &str) -> u32 {
 
 /// Only the names that `publish` gives to files have one.
 fn family(name: &str) -> Option<&str> {
-    name.split_once(FAMILY_END).map(|(family, _)| family).filter(|family| family.starts_with("file-"))
+    name.split_once(FAMILY_END).map(|(family, _)| family).filter(|family| is_family(family))
 }
 
 /// Those of a forgotten stream's name and of its family.
@@ -367,6 +367,10 @@ mod tests {
         streams.expecting(writer, first_row).map(|stream| stream.record(ack)).is_some()
     }
 
+    fn file(hash: u64, rest: &str) -> String {
+        format!("file-{hash:032x}{rest}")
+    }
+
     fn with_a_publisher() -> Streams {
         let mut streams = Streams::default();
         streams.add_publisher("desk".into(), 1).unwrap();
@@ -430,10 +434,10 @@ mod tests {
     fn a_forgotten_stream_s_family_is_not_taken_for_unused() {
         let mut streams = with_a_publisher();
         for writer in 0..=MAX_STREAMS as u64 {
-            open(&mut streams, &format!("file-{writer}~title"), writer, Mode::New).unwrap();
+            open(&mut streams, &file(writer, "~title"), writer, Mode::New).unwrap();
         }
         assert_eq!(
-            ["file-0~title", "file-0", "file-1"].map(|name| streams.is_unused(1, name)),
+            [file(0, "~title"), file(0, ""), file(1, "")].map(|name| streams.is_unused(1, &name)),
             [false, false, true]
         );
     }
@@ -441,15 +445,17 @@ mod tests {
     #[test]
     fn resuming_a_family_s_name_does_not_repeat_one_of_its_streams() {
         let mut streams = with_a_publisher();
-        open(&mut streams, "file-0~title", 1, Mode::New).unwrap();
-        open(&mut streams, "eu~a", 3, Mode::New).unwrap();
-        assert!(publish(&mut streams, 1, 1) && publish(&mut streams, 3, 1));
+        for (name, writer) in [&file(0, "~title"), "eu~a", "file-eu~a"].into_iter().zip(3..) {
+            open(&mut streams, name, writer, Mode::New).unwrap();
+            assert!(publish(&mut streams, writer, 1));
+        }
         let may_open = |name: &str, mode| {
             streams.may_open(1, &Open { stream: name.into(), writer: 2, mode, first_unseen_row: 1 })
         };
-        assert_eq!(may_open("eu", Mode::Resume), Ok(()));
-        assert!(may_open("file-0", Mode::Resume).unwrap_err().contains("file-0~title"));
-        assert_eq!([may_open("file-0", Mode::New), may_open("file-0~other", Mode::Resume)], [Ok(()), Ok(())]);
+        assert_eq!(["eu", "file-eu"].map(|name| may_open(name, Mode::Resume)), [Ok(()), Ok(())]);
+        assert!(may_open(&file(0, ""), Mode::Resume).unwrap_err().contains("0~title"));
+        assert_eq!(may_open(&file(0, ""), Mode::New), Ok(()));
+        assert_eq!(may_open(&file(0, "~other"), Mode::Resume), Ok(()));
     }
 
     /// The leader decides, and other openings may be logged before this one.

@@ -12,13 +12,11 @@ use tickproof_publisher::protocol::Rows;
 
 use super::frozen::Frozen;
 use super::names::Contents;
-use super::rest::is_at_rest;
+use super::rest::{GROWING, doubt};
 use super::stdin::Stdin;
 use crate::exit::{BadInput, UnendedLine, bad_input};
 use crate::progress;
 use crate::trade_file::{Compression, Format, IsFinished, Reader};
-
-const GROWING: &str = "it is being written; publish a growing file with --stream NAME --resume";
 
 /// A file, and what it held when it was checked.
 type Checked = (Arc<Frozen>, Contents);
@@ -56,10 +54,11 @@ impl Input {
             return Ok((None, reader?));
         }
         let (range, file) = (file.stream_position()?..before.len(), Arc::new(file));
-        let (frozen, rested) = (Frozen::new(file.clone(), range.clone()), Arc::new(OnceLock::new()));
+        let (frozen, doubted) = (Frozen::new(file.clone(), range.clone()), Arc::new(OnceLock::new()));
         let is_finished: IsFinished = {
-            let (file, rested) = (file.clone(), rested.clone());
-            Arc::new(move || !may_grow && *rested.get_or_init(|| is_at_rest(&file, &before)))
+            let (file, before, doubted) = (file.clone(), before.clone(), doubted.clone());
+            let is_packed = format.compression.is_some();
+            Arc::new(move || !may_grow && doubted.get_or_init(|| doubt(&file, &before, is_packed)).is_none())
         };
         let _spinner = progress::checking();
         if is_stdin {
@@ -71,13 +70,14 @@ impl Input {
         if !may_grow && file.metadata()?.len() != range.end {
             bail!(BadInput(GROWING.into()));
         }
-        if rested.get() == Some(&false) {
+        if let Some(Some(doubt)) = doubted.get() {
             bail!(BadInput(format!(
-                "its last line has no end, and {GROWING}, or give --finished if that line is whole"
+                "its last line has no end, and {doubt}, or give --finished if that line is whole"
             )));
         }
         let (mut contents, reader) = checked?;
         contents.add_other(reader.title());
+        contents.add_origin(&before);
         Ok((Some((frozen, contents)), reader))
     }
 

@@ -9,6 +9,7 @@ mod input;
 mod names;
 mod outbox;
 mod rest;
+mod samples;
 mod stdin;
 mod stream;
 mod unfinished;
@@ -114,7 +115,13 @@ async fn publish(
     ack_file: Option<AckFile>,
     unfinished: &Unfinished,
 ) -> Result<u64> {
-    let (publisher, acks) = open(credentials, stream, unfinished).await?;
+    let (mut publisher, mut acks) = open(credentials, stream, unfinished).await?;
+    // The last version's leader would let that version's `--resume` repeat a file that has any other name.
+    if !args.resume && stream.origin == Origin::Contents && !publisher.published().has_trail() {
+        drop((publisher, acks));
+        let plain = Stream { name: names::plain(&stream.name).into(), ..*stream };
+        (publisher, acks) = open(credentials, &plain, unfinished).await?;
+    }
     let (mut published, earlier) = (publisher.published(), publisher.next_row() - 1);
     match stream.origin {
         Origin::Contents => published.vouch(),

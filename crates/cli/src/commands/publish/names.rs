@@ -1,22 +1,30 @@
 //! The names that streams get when the user gives none.
 
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use sha2::{Digest, Sha256};
 use tickproof_core::Submission;
-use tickproof_publisher::protocol::FAMILY_END;
+use tickproof_publisher::protocol::{FAMILY_END, is_family};
 
+use super::samples::{LONG_FILE_ROWS, Samples};
 use crate::trade_file::Row;
 
 /// What identifies a file's rows, however the file is named or saved.
 #[derive(Default)]
 pub struct Contents {
     pub rows: u64,
+    pub samples: Samples,
     trades: Sha256,
     /// The same with the symbols as they are written, once one has needed cleaning.
     written: Option<Sha256>,
     /// Of what is no part of the trades, and may be all that tells two files apart.
     others: Sha256,
+    /// Of the first rows as they are written, whichever trades the flags make of them.
+    text: Sha256,
+    /// The last trade, as it is hashed.
+    encoded: Vec<u8>,
 }
 
 impl Contents {
@@ -24,15 +32,21 @@ impl Contents {
         let symbol = row.written_symbol();
         if self.written.is_some() || symbol != row.trade.symbol {
             let written = self.written.get_or_insert_with(|| self.trades.clone());
-            hash_trade(written, &Submission { symbol: &symbol, ..row.trade });
+            encode(&mut self.encoded, &Submission { symbol: &symbol, ..row.trade });
+            written.update(&self.encoded);
+        }
+        if self.rows < LONG_FILE_ROWS {
+            row.text().for_each(|field| self.text.update(field));
         }
         self.add_trade(&row.trade);
+        self.samples.add(&self.encoded, row.others());
         row.others().for_each(|field| self.add_other(field));
     }
 
     pub fn add_trade(&mut self, trade: &Submission<'_>) {
         self.rows += 1;
-        hash_trade(&mut self.trades, trade);
+        encode(&mut self.encoded, trade);
+        self.trades.update(&self.encoded);
     }
 
     pub fn add_other(&mut self, text: &[u8]) {
@@ -42,8 +56,22 @@ impl Contents {
         }
     }
 
+    /// Call it after the last row. Another day may have just the same few trades, so a short file is also known by what
+    /// outlasts a move, and not a new export.
+    pub fn add_origin(&mut self, file: &Metadata) {
+        if self.rows < LONG_FILE_ROWS {
+            self.add_other(format!("{} {} {}", file.ino(), file.mtime(), file.mtime_nsec()).as_bytes());
+        }
+    }
+
     pub fn name(&self) -> String {
-        format!("{}{FAMILY_END}{}", self.plain_name(), short(&self.others, 8))
+        let (others, samples) = (short(&self.others, 8), self.samples.suffix());
+        format!("{}{FAMILY_END}{others}{}{samples}", self.plain_name(), self.text_mark())
+    }
+
+    /// The part of the name that other flags do not change.
+    pub fn text_mark(&self) -> String {
+        format!(".{}", short(&self.text.clone().chain_update(self.rows.to_le_bytes()), 4))
     }
 
     /// By the trades alone, as earlier versions named it.
@@ -57,12 +85,13 @@ impl Contents {
     }
 }
 
-fn hash_trade(hash: &mut Sha256, trade: &Submission<'_>) {
-    hash.update([trade.symbol.len() as u8, trade.reference.len() as u8, trade.side as u8]);
-    hash.update(trade.price.0.to_le_bytes());
-    hash.update(trade.qty.0.to_le_bytes());
-    hash.update(trade.symbol);
-    hash.update(trade.reference);
+fn encode(bytes: &mut Vec<u8>, trade: &Submission<'_>) {
+    bytes.clear();
+    bytes.extend([trade.symbol.len() as u8, trade.reference.len() as u8, trade.side as u8]);
+    bytes.extend(trade.price.0.to_le_bytes());
+    bytes.extend(trade.qty.0.to_le_bytes());
+    bytes.extend(trade.symbol.as_bytes());
+    bytes.extend(trade.reference.as_bytes());
 }
 
 fn short(hash: &Sha256, bytes: usize) -> String {
@@ -71,8 +100,12 @@ fn short(hash: &Sha256, bytes: usize) -> String {
 
 /// Whether [`Contents`] gave it, so that it stands for a finished file even when the user passes it on.
 pub fn is_of_a_file(name: &str) -> bool {
-    let hash = name.strip_prefix("file-").and_then(|rest| rest.get(..32));
-    hash.is_some_and(|hash| hash.bytes().all(|byte| byte.is_ascii_hexdigit()))
+    is_family(plain(name))
+}
+
+/// [`Contents::plain_name`], given [`Contents::name`].
+pub fn plain(name: &str) -> &str {
+    name.split_once(FAMILY_END).map_or(name, |(plain, _)| plain)
 }
 
 /// The same for every spelling of the path of a file that exists.

@@ -7,11 +7,23 @@ use std::time::Duration;
 /// How long it is watched. Its time of change cannot stand in for that, since a file server has a clock of its own.
 const REST: Duration = Duration::from_secs(1);
 
-/// Whether it stays as it was `before`, and no process here then has it open for writing.
-pub fn is_at_rest(file: &File, before: &Metadata) -> bool {
+/// Buffers, pages and a disk's blocks are multiples of this. So a writer that dies, pauses or fills its disk mostly stops
+/// at one, and a finished file only by chance.
+const BLOCK_BYTES: u64 = 4096;
+
+pub const GROWING: &str = "it is being written; publish a growing file with --stream NAME --resume";
+
+const CUT: &str = "it may have been cut, since the file stops at a multiple of 4,096 bytes, as a dead writer's does; write it again";
+
+/// Why the last line may be cut. `None` if the file stays as it was `before`, no process here then has it open for
+/// writing, and its length does not give it away. A packed file that was cut fails by itself.
+pub fn doubt(file: &File, before: &Metadata, is_packed: bool) -> Option<&'static str> {
     let state = |metadata: &Metadata| (metadata.len(), metadata.modified().ok());
     thread::sleep(REST);
-    !has_writer(file) && file.metadata().is_ok_and(|now| state(&now) == state(before))
+    if has_writer(file) || !file.metadata().is_ok_and(|now| state(&now) == state(before)) {
+        return Some(GROWING);
+    }
+    (!is_packed && before.len().is_multiple_of(BLOCK_BYTES)).then_some(CUT)
 }
 
 /// The kernel refuses a read lease while anyone has the file open for writing. It answers only the file's owner and root.

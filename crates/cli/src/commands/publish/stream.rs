@@ -14,6 +14,7 @@ use super::unfinished::Note;
 use crate::exit::BadInput;
 
 const AS_NEW: &str = "To publish all its rows as new trades, leave out --resume";
+const EDIT: &str = "To go on after that run, make the file begin with all of its rows, and add --stream";
 
 pub struct Stream {
     pub name: String,
@@ -102,7 +103,10 @@ fn find_file(
         };
         own.rotate_left(at);
     }
-    if let Some((name, origin)) = own.iter().find(|(name, _)| used.contains(name)) {
+    // A run under the last version's leader leaves its stream empty, and goes on under the plain name.
+    if let Some((name, origin)) = own.iter().find(|(name, _)| used.contains(name))
+        && (has_rows(name) || note.as_ref().is_some_and(|note| note.stream == *name))
+    {
         if has_rows(name) && note.is_some_and(|note| note.is_unstarted) {
             bail!(BadInput(format!(
                 "the last run of this file never started, and an earlier one published the same trades. {AS_NEW}. \
@@ -115,17 +119,32 @@ fn find_file(
     let mut lookalikes = Lookalikes::new(&streams);
     let mut unhashed = Unhashed::new(&streams);
     input.scan(|trade| lookalikes.add(trade) | unhashed.add(trade))?;
-    let Some(alike) = unhashed.found.or(lookalikes.finish()) else { return Ok(own.swap_remove(0)) };
+    let Some(alike) = unhashed.found.or(lookalikes.finish()) else {
+        let mark = contents.text_mark();
+        let is_unfinished = |stream: &&Listed| (1..contents.rows).contains(&stream.summary.rows);
+        if streams.iter().filter(is_unfinished).any(|stream| stream.name.contains(&mark)) {
+            bail!(BadInput(format!(
+                "an interrupted run read this file with other flags. To continue it, give the same ones. {AS_NEW}"
+            )));
+        }
+        let edited = streams.iter().find(|stream| contents.samples.resemble(stream));
+        let Some(Listed { name, summary, .. }) = edited else { return Ok(own.swap_remove(0)) };
+        bail!(BadInput(format!(
+            "this file has not been published, but another run published {} rows of one with mostly the same trades. \
+             {AS_NEW}. {EDIT} {name}",
+            summary.rows
+        )));
+    };
     let (name, rows, shared) = (&alike.stream.name, alike.stream.summary.rows, alike.shared_rows);
     bail!(BadInput(if alike.is_whole() {
         format!(
-            "this file has not been published, but another run published its first {rows} rows, or rows just like \
-             them. {AS_NEW}. To go on after those rows, add --stream {name}"
+            "another file's run, or an earlier export's, published this file's first {rows} rows, or rows just \
+             like them. {AS_NEW}. To go on after those rows, add --stream {name}"
         )
     } else {
         format!(
             "this file has not been published, but another run of {rows} rows began with its first {shared} or more. \
-             {AS_NEW}. To go on after that run, make the file begin with all of its rows, and add --stream {name}"
+             {AS_NEW}. {EDIT} {name}"
         )
     }))
 }
@@ -165,26 +184,37 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_file_that_has_grown_since_a_version_without_fingerprints_published_it_is_refused() {
+    fn file_of(rows: usize) -> Input {
         #[derive(Parser)]
         struct Flags {
             #[command(flatten)]
             format: crate::trade_file::Format,
         }
         let file = tempfile::NamedTempFile::new().unwrap();
-        let open = |rows: usize| {
-            std::fs::write(&file, format!("symbol,price,qty\n{}", "TIN,1,1\n".repeat(rows))).unwrap();
-            Input::open(file.path(), &Flags::parse_from(["publish"]).format, false).unwrap()
-        };
-        let name = open(3).contents().unwrap().plain_name();
-        let stream = Listed {
-            name: name.clone(),
-            first_kept_row: 1,
-            summary: Summary { rows: 3, ..Summary::default() },
-        };
-        let (input, survey) = (open(5), Survey { streams: vec![stream], used: Vec::new() });
-        let found = find_file(&input, input.contents().unwrap(), None, |_| Ok(survey.clone()));
-        assert!(found.err().unwrap().to_string().ends_with(&name));
+        std::fs::write(&file, format!("symbol,price,qty\n{}", "TIN,1,1\n".repeat(rows))).unwrap();
+        Input::open(file.path(), &Flags::parse_from(["publish"]).format, false).unwrap()
+    }
+
+    fn listed(name: &str, rows: u64) -> Listed {
+        Listed { name: name.into(), first_kept_row: 1, summary: Summary { rows, ..Summary::default() } }
+    }
+
+    fn refusal(input: &Input, survey: &Survey) -> String {
+        find_file(input, input.contents().unwrap(), None, |_| Ok(survey.clone())).err().unwrap().to_string()
+    }
+
+    #[test]
+    fn a_file_that_has_grown_since_a_version_without_fingerprints_published_it_is_refused() {
+        let name = file_of(3).contents().unwrap().plain_name();
+        let survey = Survey { streams: vec![listed(&name, 3)], used: Vec::new() };
+        assert!(refusal(&file_of(5), &survey).ends_with(&name));
+    }
+
+    #[test]
+    fn a_file_that_went_under_its_plain_name_is_not_repeated_in_its_empty_stream() {
+        let input = file_of(3);
+        let (name, plain) = input.contents().map(|it| (it.name(), it.plain_name())).unwrap();
+        let streams = vec![listed(&name, 0), listed(&plain, 3)];
+        assert!(refusal(&input, &Survey { streams, used: vec![name, plain.clone()] }).ends_with(&plain));
     }
 }

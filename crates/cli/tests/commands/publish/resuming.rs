@@ -85,6 +85,64 @@ fn a_file_that_was_extended_and_moved_is_continued_and_not_repeated() {
 }
 
 #[test]
+fn a_file_that_was_moved_and_edited_in_its_first_rows_is_not_repeated() {
+    let network = Network::start(0);
+    for rows in [3, 20, 63, 64, 5000] {
+        let text = |rows_now: usize| {
+            let row = |row| format!("TIN{rows},{row},1\n");
+            format!("symbol,price,qty\n{}", String::from_iter((1..=rows_now).map(row)))
+        };
+        write(&network, "day.csv", &text(rows));
+        publish(&network, &["--resume", "day.csv"]).succeeds();
+        let first = format!("TIN{rows},1,1\n");
+        for instead in ["", "LEAD,1,1\n", &format!("LEAD,1,1\n{first}")] {
+            for rows_now in [rows, rows * 3 / 2] {
+                write(&network, "moved.csv", &text(rows_now).replace(&first, instead));
+                offered(publish(&network, &["--resume", "moved.csv"]));
+            }
+        }
+    }
+}
+
+/// The note is out of reach wherever `publisher.toml`'s folder cannot be written.
+#[test]
+fn an_interrupted_file_that_is_read_with_other_flags_is_not_repeated_although_it_has_no_note() {
+    let network = Network::start(0);
+    let ledger = Ledger::new(network.dir(), 2000);
+    let run = ledger.publish(&["--rate", "100", "trades.csv"]);
+    ledger.wait_for_more();
+    run.killed();
+    fs::rename(network.dir().join("trades.csv"), network.dir().join("moved.csv")).unwrap();
+    let other_flags = ["--resume", "--columns", "ref=", "moved.csv"];
+    publish(&network, &other_flags).refuses("with other flags");
+    publish(&network, &["--resume", "moved.csv"]).succeeds();
+    // A file may hold two sets of trades, in different columns.
+    assert!(publish(&network, &other_flags).succeeds().stderr().contains("resuming at row 1\n"));
+}
+
+#[test]
+fn a_short_file_with_exactly_an_earlier_one_s_rows_is_not_taken_for_it() {
+    let network = Network::start(0);
+    let text = Ledger::new(network.dir(), 3).csv(3);
+    let publishes_nothing =
+        |name| publish(&network, &["--resume", name]).succeeds().stderr().contains("published 0 trades");
+    publish(&network, &["trades.csv"]).succeeds();
+    write(&network, "next.csv", &text);
+    let stream = offered(publish(&network, &["--resume", "next.csv"]));
+    publish(&network, &["--resume", "--stream", &stream, "next.csv"]).succeeds();
+    fs::rename(network.dir().join("trades.csv"), network.dir().join("moved.csv")).unwrap();
+    assert!(publishes_nothing("moved.csv"));
+    write(&network, "moved.csv", &text);
+    offered(publish(&network, &["--resume", "moved.csv"]));
+
+    // So many rows are evidence enough, as when a job fetches its file again.
+    let text = Ledger::new(network.dir(), 64).csv(64);
+    publish(&network, &["trades.csv"]).succeeds();
+    write(&network, "copy.csv", &text);
+    assert!(publishes_nothing("copy.csv"));
+}
+
+#[test]
 fn streams_that_earlier_versions_named_are_resumed() {
     let network = Network::start(0);
     // One version kept a symbol's mark, and the next did not. Neither took other columns into the name.

@@ -34,6 +34,24 @@ fn a_cut_line_that_was_packed_whole_is_held_back() {
 }
 
 #[test]
+fn a_growing_file_s_rows_count_although_its_packing_or_its_last_quote_is_still_open() {
+    let (dir, text) = (tempfile::tempdir().unwrap(), "symbol,price,qty,note\nTIN,1,2,\nTIN,1,3,");
+    let mut gzip = GzEncoder::new(Vec::new(), Default::default());
+    let mut zstd = zstd::Encoder::new(Vec::new(), 0).unwrap();
+    for packer in [&mut gzip as &mut dyn Write, &mut zstd] {
+        packer.write_all(text.as_bytes()).and_then(|()| packer.flush()).unwrap();
+    }
+    let quoted = format!("{text}\"first line\nsec").into_bytes();
+    for (name, bytes) in [("day.gz", gzip.get_ref()), ("day.zst", zstd.get_ref()), ("day.csv", &quoted)] {
+        fs::write(dir.path().join(name), bytes).unwrap();
+        let run = |flags: &[&str]| tickproof(dir.path(), &[&["publish", "--dry-run", name], flags].concat());
+        let growing = run(&["--stream", "day"]).ends_with(3);
+        assert!(growing.stdout().ends_with("\nTIN,1,2,,\n") && growing.stderr().contains("line 3 "));
+        assert_eq!(run(&[]).ends_with(2).stdout(), "");
+    }
+}
+
+#[test]
 fn a_last_line_without_its_end_counts_only_once_its_writer_has_closed_the_file() {
     let dir = tempfile::tempdir().unwrap();
     let mut writer = File::create(dir.path().join("day.csv")).unwrap();
@@ -51,6 +69,20 @@ fn a_last_line_without_its_end_counts_only_once_its_writer_has_closed_the_file()
     drop(writer);
     assert!(redirected(dir.path()).status.success());
     assert!(by_path(&[]).succeeds().stdout().ends_with("TIN,1,25,,\n"));
+}
+
+#[test]
+fn a_line_that_stops_where_a_dead_writer_s_buffer_did_is_held_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let text = format!("symbol,price,qty\n{}", "TINS,1,25000000\n".repeat(300));
+    let by_path =
+        |flags: &[&str]| tickproof(dir.path(), &[&["publish", "--dry-run", "day.csv"], flags].concat());
+    fs::write(dir.path().join("day.csv"), &text.replacen("TINS", "COPPER", 1)[..4096]).unwrap();
+    by_path(&[]).refuses("may have been cut");
+    assert_eq!(redirected(dir.path()).status.code(), Some(3));
+    assert!(by_path(&["--finished"]).succeeds().stdout().ends_with("TINS,1,250000,,\n"));
+    fs::write(dir.path().join("day.csv"), &text.replacen("TINS", "TIN", 1)[..4096]).unwrap();
+    assert!(by_path(&[]).succeeds().stdout().ends_with("TINS,1,25000000,,\n"));
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# `--resume` dropped a new file with exactly an earlier one's rows
+
+An independent model tester of publishing found it. It exited with 0 and published nothing.
+
+**Cause.** Equal rows counted as proof of the same file, however few they were.
+
+**Fix.** The name of a file with fewer than 64 rows also covers its inode and its time of change. A moved file keeps its stream. A copy or a new export has none, and is refused with both ways on.
+
+**Test.** `publish::resuming::a_short_file_with_exactly_an_earlier_one_s_rows_is_not_taken_for_it`.
+
+**Left.** 64 equal rows, ignored columns included, still count as the same file. A job that fetches its file again and resumes gives the very same bytes and attributes as one with a new file, and 0.2.0 promises it exit 0. Two real days do not agree in so many rows, while such jobs are common. `a_long_new_file_with_exactly_an_earlier_one_s_rows_is_not_taken_for_it` is expected to fail.
+
+**Cost.** Such a job exits with 2 if its file is short and was already published, unless it gives `--stream`.

@@ -1,0 +1,15 @@
+# `--resume` repeated a file that was edited in its first rows
+
+An independent model tester of the publishing fixes found it. A finished or moved file with a change in its first eight rows passed for a new one.
+
+**Cause.** The exchange's record of a stream is chained from row 1, so nothing after the first difference can be compared.
+
+**Fix.** A file's stream carries eight samples in its name: the lowest checksums of its runs of 16 rows, or of its single rows if it has fewer than 64. A file with no stream of its own is refused, with both ways on, if it has two thirds of another's samples. The exchange lists names already, so nothing changes there.
+
+**Test.** `publish::resuming::a_file_that_was_moved_and_edited_in_its_first_rows_is_not_repeated`, which was an expected failure, and `samples::tests`.
+
+**Rejected.** Keeping the local note after a run has finished would refuse every job that exports to one path each day. Runs of eight rows, with half of them shared, would take two days of a market with few different trades for one. So a file that often repeats itself has no samples.
+
+**Left.** A stream of 0.2.0 has only a length and a CRC-32 of all its rows, and any edit of four bytes can give any CRC, so nothing ties an edited file to it. An equal count of rows is no evidence, since exports are often cut into equal parts. `survey::tests::an_edited_source_is_recognised_by_a_stream_that_is_older_than_trails` is expected to fail.
+
+**Cost.** Two checksums a row, and names of up to 128 characters. A new file that overlaps an earlier one that much needs a run without `--resume`.
