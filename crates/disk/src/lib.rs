@@ -4,12 +4,14 @@
 //! So a file whose sync may have failed, in this process or an earlier one, is durable only once it is written again.
 
 mod lock;
+mod rewrite;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 pub use lock::{Lock, SoleFile};
+pub use rewrite::rewrite;
 
 /// Every sync passes through here, so a test can make one hang or fail, and knows what a power cut may undo.
 /// The provided methods are the real thing.

@@ -8,7 +8,8 @@ use std::{process, thread};
 
 use same_file::Handle;
 
-use crate::{Disk, Readers, RealDisk, folder, write_new};
+use crate::rewrite::rewrite_with;
+use crate::{Disk, RealDisk, folder};
 
 /// A killed process keeps its locks until its memory has been freed, and its successor may start sooner.
 const DYING_TIME: Duration = Duration::from_secs(2);
@@ -97,15 +98,10 @@ impl SoleFile {
         self.file().read_to_end(&mut bytes).map(|_| bytes)
     }
 
-    /// Replaces its contents durably, and keeps its permissions. A reader or a crash finds the old or the new.
+    /// Replaces its contents durably, and keeps its permissions and its owner. A reader or a crash finds the old or the new.
     pub fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {
-        // The folder is the user's, where a name such as `NAME.new` may be taken.
-        let draft = self.path.with_added_extension("tickproof-draft");
-        fs::remove_file(&draft).ok();
-        let lock = Lock::take(write_new(&RealDisk, &draft, bytes, Readers::Owner)?, Instant::now())?;
-        lock.file.set_permissions(self.file().metadata()?.permissions())?;
-        fs::rename(&draft, &self.path)?;
-        self.lock = lock;
+        let old = self.file().metadata()?;
+        self.lock = rewrite_with(&self.path, &old, bytes, |file| Lock::take(file, Instant::now()))?;
         RealDisk.sync_folder(&folder(&self.path))
     }
 }

@@ -78,6 +78,11 @@ pub(crate) enum Order {
     /// Answered by [`Publishers`].
     Publishers,
     Revoke(Vec<Revocation>),
+    /// As `AddPublisher`, under a name that the operator has given out before.
+    AddPublisherAgain {
+        name: String,
+        id: u64,
+    },
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -185,7 +190,12 @@ impl NodeStatus {
 pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
     match order {
         Order::Status => {}
-        Order::AddPublisher { name, id } => commit(shared, Command::AddPublisher { name, id }).await?,
+        Order::AddPublisherAgain { name, id } if !shared.ledger.lock().streams.remembers(&name) => {
+            commit(shared, Command::ReadmitPublisher { name, id }).await?;
+        }
+        Order::AddPublisher { name, id } | Order::AddPublisherAgain { name, id } => {
+            commit(shared, Command::AddPublisher { name, id }).await?;
+        }
         Order::RevokePublisher { name } => commit(shared, Command::RevokePublisher { name }).await?,
         Order::Publishers => return Ok(Answer::Publishers(shared.ledger.lock().streams.numbers())),
         Order::Revoke(revocations) => revoke(shared, revocations).await?,

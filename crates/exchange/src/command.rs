@@ -36,6 +36,8 @@ pub(crate) enum Command {
     Fork { serial: u32, reason: String },
     /// Starts format 2 with the next page that has no closed epoch. Earlier epochs are built as they were signed.
     Upgrade,
+    /// As `AddPublisher`, in the place of a publisher of this name that a restore has lost.
+    ReadmitPublisher { name: String, id: u64 },
 }
 
 /// A publisher's batch with its exchange time.

@@ -111,6 +111,9 @@ pub(crate) struct OperatorFile {
     /// The numbers of the publishers that were revoked.
     #[serde(default)]
     pub(crate) revoked: BTreeSet<u64>,
+    /// The names that `publishers add` has given out, which a restore may make the exchange forget.
+    #[serde(default)]
+    pub(crate) publishers: BTreeSet<String>,
     pub(crate) authority: Authority,
     pub(crate) feed: Feed,
     pub(crate) members: BTreeMap<NodeId, Member>,
@@ -205,15 +208,15 @@ impl FolderLock {
     }
 
     pub(crate) fn replace_secret(&self, path: &Path, contents: &impl Serialize) -> Result<()> {
-        replace(path, &toml::to_string(contents)?, Readers::Owner)
+        replace(path, &toml::to_string(contents)?)
     }
 
     pub(crate) fn replace_feed_file(&self, dir: &Path, feed: &FeedFile) -> Result<()> {
-        replace(&dir.join(FEED_FILE), &feed.to_string(), Readers::All)
+        replace(&dir.join(FEED_FILE), &feed.to_string())
     }
 }
 
-fn replace(path: &Path, text: &str, readers: Readers) -> Result<()> {
-    let written = tickproof_disk::replace(&RealDisk, path, text.as_bytes(), readers);
-    written.map(drop).with_context(|| format!("cannot replace {}", path.display()))
+fn replace(path: &Path, text: &str) -> Result<()> {
+    tickproof_disk::rewrite(path, text.as_bytes())
+        .with_context(|| format!("cannot replace {}", path.display()))
 }

@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use tickproof_core::{Digest, Epoch, FORMAT_VERSION, Feed, FeedFile, PublicKey, RootKey, Signer};
+use tickproof_disk::{Readers, RealDisk};
 use tickproof_feed::Holder;
 use tickproof_forest::{Forest, PAGE_EPOCHS, Retention};
 
@@ -73,6 +74,7 @@ pub fn init_with_history(
         retention_s: topology.retention_s,
         key_serial: 1,
         revoked: Default::default(),
+        publishers: Default::default(),
         authority: Authority::generate()?,
         feed,
         members: (0..).zip(topology.exchange.iter().map(|node| node.member())).collect(),
@@ -126,7 +128,9 @@ pub fn init_with_history(
     relays.iter().try_for_each(|(address, holder, path)| operator.write_relay(address, *holder, path))?;
     files::create_secret(&operator_path, &operator)?;
     // Written last, so that its presence means that all the rest is there.
-    files::FolderLock::take(dir)?.replace_feed_file(dir, &feed_file)?;
+    let feed_path = dir.join(FEED_FILE);
+    tickproof_disk::replace(&RealDisk, &feed_path, feed_file.to_string().as_bytes(), Readers::All)
+        .with_context(|| format!("cannot create {}", feed_path.display()))?;
     Ok(nodes)
 }
 

@@ -51,8 +51,15 @@ impl Operator {
         if status.publishers.iter().any(|known| known == name) {
             bail!("there is a publisher {name:?} already");
         }
+        // This also shows that the name can be recorded afterwards.
+        let is_again = self.edit_operator_file(|file| file.publishers.contains(name))?;
         let id = self.file.write_publisher(path)?;
-        self.tell_leader(&Order::AddPublisher { name: name.into(), id }).await.map(drop)
+        let order = match is_again {
+            true => Order::AddPublisherAgain { name: name.into(), id },
+            false => Order::AddPublisher { name: name.into(), id },
+        };
+        self.tell_leader(&order).await?;
+        self.edit_operator_file(|file| _ = file.publishers.insert(name.into()))
     }
 
     /// Writes new credentials for the relay at `address` to `path`. They replace any that it had.

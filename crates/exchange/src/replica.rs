@@ -109,6 +109,9 @@ impl Replica {
             }
             Command::Boot { .. } => Outcome::Done,
             Command::AddPublisher { name, id } => self.ledger.lock().streams.add_publisher(name, id).into(),
+            Command::ReadmitPublisher { name, id } => {
+                self.ledger.lock().streams.readmit_publisher(name, id).into()
+            }
             Command::RevokePublisher { name } => self.ledger.lock().streams.revoke_publisher(&name).into(),
             Command::Rotate(key) => self.rotate(key)?,
             Command::Record { epoch, head } => self.record(epoch, Digest(head)).await?,

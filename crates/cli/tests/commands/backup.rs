@@ -73,6 +73,38 @@ fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cann
 }
 
 #[test]
+fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added_again() {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
+    let ledger = Ledger::new(network.dir(), 10);
+    let publishers = |args: &[&str]| {
+        network.run(&[&["publishers"], args, &["--operator", "operator.toml"]].concat()).succeeds();
+    };
+    let resume =
+        |file: &str| network.run(&["publish", "--to", file, "--stream", "day", "--resume", "trades.csv"]);
+    publishers(&["add", "replaced", "--out", "leaked.toml"]);
+    backup(&network);
+    publishers(&["revoke", "replaced"]);
+    for name in ["replaced", "added"] {
+        publishers(&["add", name, "--out", name]);
+        resume(name).succeeds();
+    }
+    ledger.publish(&["trades.csv"]).succeeds();
+    let last = ledger.acks().last().unwrap()["epoch"].as_u64();
+    network.watch(&[0], &[]).wait_for_event("the relay has them", |event| event["epoch"].as_u64() > last);
+
+    lose_every_disk_and_restore(&network);
+    start_exchange(&network);
+    network.wait_ready().unwrap();
+    for name in ["replaced", "added"] {
+        publishers(&["add", name, "--out", &format!("{name}.again")]);
+        let refused = resume(&format!("{name}.again")).ends_with(1);
+        assert!(refused.stderr().contains("lost in a restore"), "{name}: {}", refused.stderr());
+    }
+    publishers(&["add", "new", "--out", "new"]);
+    resume("new").succeeds();
+}
+
+#[test]
 fn a_publisher_that_runs_through_a_restore_is_told_and_no_result_is_taken_back() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 400_000);

@@ -81,6 +81,21 @@ fn a_publisher_publishes_until_it_is_revoked() {
 }
 
 #[test]
+fn the_operators_files_stay_where_their_links_lead() {
+    let network = Network::start(0);
+    let files = ["operator.toml", "feed.toml"].map(|name| {
+        let (link, target) = (network.dir().join(name), network.dir().join(format!("{name}.real")));
+        std::fs::rename(&link, &target).unwrap();
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        (link, std::fs::read(&target).unwrap(), target)
+    });
+    operate(network.dir(), &["keys", "rotate", "--retire"]);
+    for (link, before, target) in files {
+        assert!(link.is_symlink() && std::fs::read(target).unwrap() != before, "{link:?}");
+    }
+}
+
+#[test]
 fn a_dead_member_is_replaced_and_then_counts() {
     let (network, mut ports) = (Network::start(1), Ports::new(None));
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));

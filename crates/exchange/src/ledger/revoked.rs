@@ -31,6 +31,11 @@ impl Revoked {
         }
     }
 
+    /// Publishers of this name may have had any stream.
+    pub(super) fn forget(&mut self) {
+        self.has_unknown = true;
+    }
+
     /// Refuses to resume a stream that may be one of these.
     pub(super) fn check(&self, name: &str) -> Result<(), String> {
         match self.streams.iter().find(|stream| stream.name == name).map(|stream| stream.summary.rows) {
@@ -39,8 +44,9 @@ impl Revoked {
                  only the rows after the first {rows}, under another stream's name. If all are new, start it anew"
             )),
             None if self.has_unknown || self.forgotten.contains(&checksum(name)) => Err(
-                "a revoked publisher of the same name may have published this stream, so it cannot be resumed; if \
-                 none of it was published, start it anew, or as a publisher of another name"
+                "an earlier publisher of the same name, which was revoked or lost in a restore, may have published this \
+                 stream, so it cannot be resumed; if none of it was published, start it anew, or as a publisher of \
+                 another name"
                     .into(),
             ),
             None => Ok(()),

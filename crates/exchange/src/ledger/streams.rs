@@ -117,6 +117,18 @@ impl Streams {
         }
     }
 
+    /// Whether it is known what earlier publishers of this name have published.
+    pub(crate) fn remembers(&self, name: &str) -> bool {
+        self.records.revoked.contains_key(name)
+    }
+
+    /// Admits a publisher in the place of one that a restore has lost.
+    pub(crate) fn readmit_publisher(&mut self, name: String, id: u64) -> Result<(), String> {
+        self.add_publisher(name.clone(), id)?;
+        self.records.revoked.entry(name).or_default().forget();
+        Ok(())
+    }
+
     pub(crate) fn revoke_publisher(&mut self, name: &str) -> Result<(), String> {
         let removed = self.accounts.extract_if(.., |_, account| account.name == name).next();
         let (id, account) = removed.ok_or_else(|| format!("there is no publisher {name:?}"))?;
@@ -199,6 +211,7 @@ impl Streams {
         self.by_writer.clear();
         self.records.trails.clear();
         self.accounts.values_mut().for_each(|account| account.forgot_a_stream = true);
+        self.records.revoked.values_mut().for_each(Revoked::forget);
         self.hints = Hints { restored: self.accounts.keys().copied().collect(), ..Hints::default() };
     }
 
