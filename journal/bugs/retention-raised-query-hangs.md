@@ -7,6 +7,6 @@
 - **Test.** `feed/tests/network/waits.rs` and `relay/tests/relay/waits.rs`.
 - **What failed.** At first a member that was refilling its disk said "missing" too. An independent model tester showed that a relay with that one upstream then ended queries.
 - **Not taken.** A relay could say "busy" while it hopes for a file. But a restored exchange waits for each relay's denial, while that relay would wait for the exchange.
-- **Still open.** Until its refusal, a waiting query keeps the one job of a subscriber by datagram, whose other first windows wait that long. Giving the job back until the next epoch was tried:
-  existing tests showed that the query then never went on while the feed stood still. `relay/tests/relay/waits.rs` expects the failure.
+- **It held up others.** A waiting query kept the one job of a subscriber by datagram. Its job now gives up its place while it waits, and the query gets another when the file has come or the wait is over.
+  Giving the job back until the next epoch had been tried: the query then never went on while the feed stood still. A waiting task now only looks for its file, where it was proven again every 100 ms.
 - **Cost.** If only a member that is down keeps longer than the others, a query for that history is refused as gone.

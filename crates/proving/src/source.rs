@@ -227,6 +227,7 @@ impl Source for Proving {
     fn prove_later(&mut self, job: Job, query: &OpenQuery) {
         self.errands.push_back(Errand::Prove(Box::new(Task {
             job,
+            awaited: None,
             query: query.clone(),
             budget: self.budget,
         })));

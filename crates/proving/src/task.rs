@@ -13,6 +13,8 @@ use crate::budget::Budget;
 pub struct Task {
     /// What the machine asked for.
     pub job: Job,
+    /// For its driver: the file that it waits for.
+    pub awaited: Option<FileId>,
     pub(crate) query: OpenQuery,
     pub(crate) budget: Budget,
 }

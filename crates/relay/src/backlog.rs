@@ -16,7 +16,7 @@ const PATIENCE: [Duration; 3] = [Duration::ZERO, Duration::from_millis(250), Dur
 /// A task also yields for this long for each packet that its subscriber has lately had, so small answers pass huge ones.
 const YIELD_PER_PACKET: Duration = Duration::from_millis(1);
 const LONGEST_YIELD: Duration = Duration::from_secs(5);
-/// How often a task that lacks a file is tried again.
+/// How often a task that lacks a file looks for it.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
 /// Views held here after workers have let go of them. Freeing a page takes tens of milliseconds, and falls to
 /// whoever drops its last view.

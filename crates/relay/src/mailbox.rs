@@ -10,7 +10,7 @@ use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 use tickproof_core::Nonce;
-use tickproof_delivery::relay::Asker;
+use tickproof_delivery::relay::{Asker, JobId};
 use tickproof_feed::Proofs;
 use tickproof_forest::View;
 use tickproof_protocol::RelayList;
@@ -27,6 +27,10 @@ pub(crate) enum Mail {
     Relays(Arc<RelayList>),
     Accepted(TcpStream, IpAddr, File),
     Proved(Box<Proved>),
+    /// That job waits for a file.
+    Waiting(JobId),
+    /// It no longer does.
+    Ready(JobId),
     Time(Vec<(Asker, Nonce)>, Proofs),
     Drain,
     Stop,

@@ -2,31 +2,59 @@
 
 use tickproof_delivery::relay::Declined;
 use tickproof_feed::{Follower, Prospect};
-use tickproof_forest::Prover;
+use tickproof_forest::{FileId, Prover, View};
+use tickproof_proving::{Proved, Task};
 
 use crate::mailbox::Mail;
 use crate::shared::Shared;
 
 pub(crate) fn run(shared: &Shared, follower: &Follower) {
     let mut prover = Prover::default();
-    while let Some((worker, task, view)) = shared.backlog.next() {
-        let proved = match task.run(&view, &mut prover) {
-            Ok(proved) => proved,
-            Err(_) if shared.health.lock().disk_is_full => task.decline(Declined::busy(
-                "this relay's disk is full, so it lacks the history that the query needs",
-            )),
-            Err(file) => match follower.want(file) {
-                Prospect::Gone => task.lack_history(&view),
-                Prospect::Late => task.decline(Declined::busy(
-                    "this relay lacks history that the query needs, and is still trying to fetch it",
-                )),
-                Prospect::Coming => {
+    while let Some((worker, mut task, view)) = shared.backlog.next() {
+        let (job, mailbox) = (task.job.id, &shared.mailboxes[worker]);
+        let mail = match task.awaited {
+            Some(file)
+                if view.archive().is_missing(&view, file) && follower.want(file) == Prospect::Coming =>
+            {
+                shared.backlog.postpone(worker, task);
+                continue;
+            }
+            // It has given up its place among its subscriber's jobs, and must ask for another.
+            Some(_) => Mail::Ready(job),
+            None => match prove(shared, follower, &task, &view, &mut prover) {
+                Ok(proved) => Mail::Proved(Box::new(proved)),
+                Err(file) => {
+                    task.awaited = Some(file);
+                    mailbox.post(Mail::Waiting(job));
                     shared.backlog.postpone(worker, task);
                     continue;
                 }
             },
         };
-        shared.backlog.remove(worker, task.job.id);
-        shared.mailboxes[worker].post(Mail::Proved(Box::new(proved)));
+        shared.backlog.remove(worker, job);
+        mailbox.post(mail);
     }
+}
+
+/// The task's outcome, or a file that is worth waiting for.
+fn prove(
+    shared: &Shared,
+    follower: &Follower,
+    task: &Task,
+    view: &View,
+    prover: &mut Prover,
+) -> Result<Proved, FileId> {
+    let busy = |reason| Ok(task.decline(Declined::busy(reason)));
+    task.run(view, prover).or_else(|file| {
+        if shared.health.lock().disk_is_full {
+            return busy("this relay's disk is full, so it lacks the history that the query needs");
+        }
+        match follower.want(file) {
+            Prospect::Gone => Ok(task.lack_history(view)),
+            Prospect::Late => {
+                busy("this relay lacks history that the query needs, and is still trying to fetch it")
+            }
+            Prospect::Coming => Err(file),
+        }
+    })
 }

@@ -26,6 +26,7 @@ pub(super) struct Lease<T> {
     pub queries: Queries<T>,
     /// What its queries count as together.
     pub weight: u32,
+    /// Its jobs, but for those that wait.
     pub jobs: u8,
     /// When it last started one.
     pub job_at: Nanos,
@@ -133,7 +134,7 @@ impl<T: Place> Lease<T> {
     pub fn take_job(&mut self, slot: u32, index: usize) -> Option<JobId> {
         let query = &mut self.queries[index];
         let job = JobId { number: query.job.take()?.get(), slot, query: query.id };
-        self.jobs -= 1;
+        self.jobs -= u8::from(!std::mem::take(&mut query.is_waiting));
         Some(job)
     }
 }

@@ -19,6 +19,8 @@ pub(super) struct Served<T> {
     pub due: Epoch,
     /// The number of the job that proves its next update.
     pub job: Option<NonZeroU64>,
+    /// Whether that only waits, and so leaves room for another.
+    pub is_waiting: bool,
     /// Where its last update started, and when that left.
     pub sent: (Epoch, Nanos),
     pub stream: T,

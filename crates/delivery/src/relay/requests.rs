@@ -256,7 +256,16 @@ impl<S: Source> Relay<S> {
             self.census.give_back(lease.user, Held { queries: weight.into(), ..Held::default() });
         })?;
         let (id, due, sent) = (entry.id, stream.due(), (Epoch::MAX, -NEVER));
-        lease.queries.push(Served { id, weight, is_chosen: false, due, job: None, sent, stream });
+        lease.queries.push(Served {
+            id,
+            weight,
+            is_chosen: false,
+            due,
+            job: None,
+            is_waiting: false,
+            sent,
+            stream,
+        });
         lease.weight += u32::from(weight);
         Ok(())
     }

@@ -51,7 +51,7 @@ pub trait Source {
         Self::Stream: 'a;
 
     /// Has a copy of `stream` proven elsewhere. Unless cancelled, the job must end in
-    /// [`Relay::handle_proved`](super::Relay::handle_proved).
+    /// [`Relay::handle_proved`](super::Relay::handle_proved) or [`Relay::handle_ready`](super::Relay::handle_ready).
     fn prove_later(&mut self, job: Job, stream: &Self::Stream);
 
     /// Says that a job's outcome will be ignored.

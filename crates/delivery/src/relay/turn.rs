@@ -25,10 +25,8 @@ impl<S: Source> Relay<S> {
     /// Takes the outcome of a job: its copy of the stream, and the bundle that advanced that. With an empty bundle the
     /// job is tried again in the next epoch.
     pub fn handle_proved(&mut self, job: JobId, outcome: Result<(S::Stream, Vec<u8>), Declined>, now: Nanos) {
-        let (slot, end) = (job.slot, self.queues.end());
-        let Some(lease) = self.leases.get_mut(slot as usize) else { return };
-        let is_awaited = |index: &usize| lease.queries[*index].job == NonZeroU64::new(job.number);
-        let Some(index) = lease.queries.find(job.query).filter(is_awaited) else { return };
+        let Some(index) = self.query_of(job) else { return };
+        let (slot, end, lease) = (job.slot, self.queues.end(), &mut self.leases[job.slot as usize]);
         lease.take_job(slot, index);
         // A first window is not late yet, and must not make others so.
         let is_first = urgency_of(&lease.queries[index], end, self.behind_epochs) == Urgency::FirstWindow;
@@ -62,6 +60,28 @@ impl<S: Source> Relay<S> {
         }
         self.file(slot, if is_first { Queue::Live } else { Queue::Repairs }, now);
         self.limit_memory();
+    }
+
+    /// Notes that a job waits for history, so that its subscriber's other queries go on. It must end in
+    /// [`Self::handle_ready`].
+    pub fn handle_waiting(&mut self, job: JobId, now: Nanos) {
+        let Some(index) = self.query_of(job) else { return };
+        let lease = &mut self.leases[job.slot as usize];
+        lease.jobs -= u8::from(!std::mem::replace(&mut lease.queries[index].is_waiting, true));
+        self.file(job.slot, Queue::Live, now);
+    }
+
+    /// Ends a job whose wait is over. Its query gets another in its turn.
+    pub fn handle_ready(&mut self, job: JobId, now: Nanos) {
+        let Some(index) = self.query_of(job) else { return };
+        self.leases[job.slot as usize].take_job(job.slot, index);
+        self.file(job.slot, Queue::Live, now);
+    }
+
+    /// The place in its lease of the query that still awaits a job.
+    fn query_of(&self, job: JobId) -> Option<usize> {
+        let queries = &self.leases.get(job.slot as usize)?.queries;
+        queries.find(job.query).filter(|index| queries[*index].job == NonZeroU64::new(job.number))
     }
 
     /// Takes the time proof, as evidence, that answers a [nonce](Source::ask_time).

@@ -128,6 +128,8 @@ impl<'a> Worker<'a> {
                     stream.inspect(|stream| self.machine.handle_connect(*stream, peer, now));
                 }
                 Mail::Proved(proved) => Proving::finish(&mut self.machine, *proved, now),
+                Mail::Waiting(job) => self.machine.handle_waiting(job, now),
+                Mail::Ready(job) => self.machine.handle_ready(job, now),
                 Mail::Time(askers, proofs) => self.nonces.take_proofs(askers, proofs),
                 Mail::Drain => self.machine.drain(now),
                 Mail::Stop => return false,

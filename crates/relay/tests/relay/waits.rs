@@ -47,9 +47,7 @@ fn a_query_that_waits_for_a_file_is_soon_refused_for_now_and_the_next_is_served(
     assert!(matches!(refusal, Note::Refused(Some(0), Refusal::Busy, _)), "{refusal:?}");
 }
 
-/// A known issue: until then it keeps its subscriber's one job.
 #[test]
-#[should_panic(expected = "it was held up")]
 fn nor_does_the_next_wait_for_that_refusal() {
     assert!(wait_beside_another().1, "it was held up");
 }
