@@ -1,6 +1,7 @@
 //! Answers calls for past epochs, files, checkpoints and reports, away from the live feed.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::thread::available_parallelism;
 use std::time::Duration;
@@ -150,14 +151,19 @@ impl Call<'_> {
             // Held until the reply is written, since it is in memory for that long.
             let transfer = share.transfers[bulk as usize].acquire().await;
             let queue = if is_queued { self.gate.reading[bulk as usize].clone() } else { Arc::default() };
-            let free_at = queue.lock_owned().await;
-            sleep_until(*free_at).await;
+            let free_at = queue.enter(share.had[bulk as usize].load(Relaxed)).await;
+            sleep_until(free_at.value).await;
             (transfer, free_at)
         };
         let (_transfer, frame) = match (timeout(MAX_QUEUE_TIME, turn).await, self.node.view()) {
             (Ok((transfer, mut free_at)), Some(view)) => {
-                let read =
-                    move || charged(&mut free_at, *READING_CORES, || read(&view).map(|reply| reply.frame()));
+                let read = move || {
+                    let frame = charged(&mut free_at.value, *READING_CORES, || {
+                        read(&view).map(|reply| reply.frame())
+                    });
+                    drop(free_at);
+                    frame
+                };
                 (Some(transfer), spawn_blocking(read).await?)
             }
             (Ok(_), None) if !self.node.is_member() => (None, Err(Lack::Missing)),
@@ -172,6 +178,7 @@ impl Call<'_> {
     }
 
     async fn write_bulk(&mut self, bulk: Bulk, frame: &[u8]) -> io::Result<()> {
+        self.share.had[bulk as usize].fetch_add(frame.len() as u64, Relaxed);
         self.pace.resume(now());
         for chunk in frame.chunks(CHUNK_BYTES) {
             self.take_turn(bulk, chunk.len()).await;
@@ -191,7 +198,8 @@ impl Call<'_> {
         let own = Allowance { per_second, burst: per_second / 2.0 };
         let is_owed = self.is_owed(bulk) && self.share.catch_up.lock().try_spend(own, bytes as f64, now());
         let class = if is_owed { Class::OwnHistory } else { self.class };
-        let _turn = self.gate.turns[usize::from(class == Class::History)].lock().await;
+        let queue = self.gate.turns[usize::from(class == Class::History)].clone();
+        let _turn = queue.enter(self.share.had[bulk as usize].load(Relaxed)).await;
         let free_at = || line.lock().free_at(class);
         while free_at() > now() {
             sleep_until(free_at()).await;

@@ -6,12 +6,14 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use tickproof_core::{Digest, Nanos};
 use tickproof_protocol::TokenBucket;
 use tokio::sync::Semaphore;
 
+use super::queue::Queue;
 use super::room::Room;
 use crate::node::Node;
 use crate::pace::Pace;
@@ -35,10 +37,10 @@ pub(super) struct Gate {
     /// The share of each address that has shown a certificate.
     certified: Mutex<HashMap<String, Arc<Share>>>,
     /// The queues in which history takes turns, a chunk at a time: the machine's own side's, and everyone else's.
-    pub turns: [tokio::sync::Mutex<()>; 2],
+    pub turns: [Arc<Queue<()>>; 2],
     /// The queues in which anyone else's files, and likewise epochs and checkpoints, are read and packed. Each holds
     /// when the next may be.
-    pub reading: [Arc<tokio::sync::Mutex<Nanos>>; 2],
+    pub reading: [Arc<Queue<Nanos>>; 2],
 }
 
 /// A caller that has said who it is.
@@ -66,6 +68,8 @@ pub(super) struct Share {
     pub roots: Arc<Semaphore>,
     /// Files that are in memory on their way, and likewise epochs and checkpoints, which files must not hold up.
     pub transfers: [Semaphore; 2],
+    /// The bytes of each of those that have been made for it.
+    pub had: [AtomicU64; 2],
     /// What a home site may catch up by without waiting for the others.
     pub catch_up: Mutex<TokenBucket>,
 }
@@ -77,6 +81,7 @@ impl Share {
             requests: Pace::new((relays * REQUESTS_PER_S) as u64),
             roots: Arc::new(Semaphore::new(relays * 3 * MAX_ROOTS)),
             transfers: [(); 2].map(|()| Semaphore::new(relays.div_ceil(3))),
+            had: Default::default(),
             catch_up: Mutex::default(),
         })
     }

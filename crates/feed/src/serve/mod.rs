@@ -4,6 +4,7 @@ mod calls;
 mod door;
 mod gate;
 mod links;
+mod queue;
 mod room;
 mod stream;
 mod yielding;
