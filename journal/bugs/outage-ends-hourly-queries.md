@@ -7,7 +7,7 @@
   - Members with `retention_s` keep such files and hand them out, but never count them as missing. Each finds outages by its own clock, and replacements and backups rest on members agreeing what is due.
   - Short of room, a node gives up the oldest of what it spares, a sixteenth at a time, and never cuts its retention for it.
   - A page is proven by the next, so a relay fetched an outage's 27,000 a day one a round trip. After a small page it now calls for 128 at once, which any release answers.
-- **Test.** `forest/tests/disks.rs`, `relay/tests/relay/waits.rs`, `exchange/tests/exchange/gaps.rs` and `feed/tests/network/waits.rs`.
+- **Test.** `forest/tests/disks.rs`, `relay/tests/relay/waits.rs`, `relay/src/disk.rs`, `exchange/tests/exchange/gaps.rs` and `feed/tests/network/waits.rs`.
 - **Not taken.** Keeping history for the retention in elapsed time. A relay that was itself cut off from a busy feed for hours would then fetch all of those hours.
   Counting only pages with trades needs no clock and no record, but a feed with a trade a day would then keep years of empty files.
 - **What failed.** The writer expires as of an older view than the newest, and at first dropped an outage that reached past its view. The test showed it.

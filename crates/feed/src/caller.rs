@@ -255,3 +255,32 @@ pub(crate) async fn report(socket: &mut Socket, request: &Request) -> Result<Rep
         _ => Err(invalid("the answer is no report").into()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::RngCore;
+    use tickproof_core::codec::Reader;
+
+    use super::*;
+    use crate::wire::pack;
+
+    /// Any bytes.
+    struct Anything;
+
+    impl Encoded for Anything {
+        fn encode(&self, _: &mut Vec<u8>) {}
+
+        fn decode(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+            reader.take(reader.rest().len()).map(|_| Self)
+        }
+    }
+
+    #[test]
+    fn a_long_checkpoint_is_unpacked_only_if_a_fair_share_of_it_was_sent() {
+        let mut bytes = vec![0; 2 * MAX_EPOCH_BYTES + (16 << 20)];
+        let is_unpacked = |bytes: &[u8]| decode::<Anything>(&pack(bytes), MAX_DATA_BYTES).is_ok();
+        assert!(is_unpacked(&bytes[..2 * MAX_EPOCH_BYTES]) && !is_unpacked(&bytes));
+        rand::rng().fill_bytes(&mut bytes[..1 << 20]);
+        assert!(is_unpacked(&bytes));
+    }
+}

@@ -69,3 +69,46 @@ impl DiskLimit {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tickproof_core::*;
+    use tickproof_forest::{Batch, Forest, Spared};
+
+    use super::*;
+
+    #[test]
+    fn it_narrows_the_retention_only_once_the_trades_files_of_an_outage_have_expired() {
+        let root = RootKey::new(&[1; 32]);
+        // Each page comes in far less than half of its time.
+        let feed =
+            Feed { id: Digest([2; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 60_000_000_000 };
+        let grant = root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
+        let (signer, dir) = (Signer::new(&[3; 32], grant).unwrap(), tempfile::tempdir().unwrap());
+        let wanted = Retention { trades_epochs: 10 * PAGE_EPOCHS, pages_epochs: 20 * PAGE_EPOCHS };
+        let mut forest = Forest::create(&dir, feed, wanted).unwrap();
+        forest.spare_outages(Spared::Fetched);
+        let mut grow = |pages, trades| {
+            for _ in 0..pages * PAGE_EPOCHS {
+                let epoch = forest.view().end();
+                let mut batch = Batch::new(Seq(1 + epoch.0));
+                let trade =
+                    Submission { symbol: "A", price: Price(5), qty: Qty(1), side: Side::Buy, reference: "" };
+                (0..trades).for_each(|_| batch.push(feed.start_ns(epoch), &trade));
+                forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap();
+            }
+            forest.flush().map(|_| forest.view()).unwrap()
+        };
+        // All that is there fits the limit, and the whole retention does not fit its aim.
+        let narrows = |view: &View| {
+            let mut limit = DiskLimit::new(view.archive().bytes_on_disk(), wanted);
+            limit.enforce(view);
+            view.archive().limit_sparing(u64::MAX);
+            limit.kept.trades_epochs < wanted.trades_epochs
+        };
+        grow(20, 1);
+        assert!(!narrows(&grow(1, 0)));
+        let view = grow(10, 1);
+        assert!(view.archive().spares_outage(Kind::Page) && narrows(&view));
+    }
+}
