@@ -74,6 +74,9 @@ pub const WASTED_FRAME_BYTES: usize = 2200;
 
 /// How long a lease lasts: two renewals may be lost.
 pub const LEASE: Nanos = 3 * RENEWAL + RENEWAL / 2;
+/// Beyond two round trips, how long a relay whose trains fail to verify has to answer on a connection. That allows for
+/// one lost packet of the handshake.
+pub const HEARING: Nanos = 1500 * MS;
 /// How long a cookie or a silent connection may take to open a lease, and how long a closed one repels replays.
 pub const OPENING: Nanos = 5 * SECOND;
 /// How long a trial by datagram lasts. Its subscriber has given it up by then, and owes it no farewell.

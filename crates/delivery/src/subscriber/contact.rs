@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use tickproof_core::{NEVER, Nanos, QueryId};
+use tickproof_core::{Epoch, NEVER, Nanos, QueryId, Rejection};
 use tickproof_protocol::{Tag, TokenBucket};
 
 use super::LinkId;
 use super::train::Partial;
-use crate::tuning::{ANSWER_TIME, LONGEST_ROUND_TRIP, OPENING};
+use crate::tuning::{ANSWER_TIME, HEARING, LONGEST_ROUND_TRIP, OPENING};
 
 /// How messages travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +64,12 @@ pub(super) struct Contact {
     pub key_serial: u32,
     /// Whether a query has begun anew since then. An update for its old cursor may seem to be for the new.
     pub has_old_cursor: bool,
-    /// When a train of its last failed to verify and was taken for lost, and the counter then.
+    /// When a train of its last failed to verify and was taken for lost, and the counter and the first due result then.
     pub failed_at: Nanos,
     pub failed_under: u32,
+    pub failed_before: Option<Epoch>,
+    /// Why its trains have failed, while the connection that is to show whose fault that was has brought nothing.
+    pub suspicion: Option<Box<Rejection>>,
     pub waste: TokenBucket,
 }
 
@@ -113,6 +116,8 @@ impl Contact {
             has_old_cursor: false,
             failed_at: -NEVER,
             failed_under: 0,
+            failed_before: None,
+            suspicion: None,
             waste: TokenBucket::default(),
         }
     }
@@ -134,6 +139,12 @@ impl Contact {
     /// Whether it has a connection that has brought nothing yet, and still may.
     pub fn is_dialling(&self, now: Nanos) -> bool {
         self.link.as_ref().is_some_and(|link| !link.has_spoken && now - link.opened_at < OPENING)
+    }
+
+    /// When a suspicion comes to stand, if its connection stays silent.
+    pub fn verdict_at(&self) -> Option<Nanos> {
+        let link = self.link.as_ref().filter(|_| self.suspicion.is_some())?;
+        Some(link.opened_at + 2 * self.round_trip + HEARING)
     }
 
     /// Whether its lease would last if it were forgotten without a word. A trial sends nothing more, and soon runs out.

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use tickproof_core::codec::Malformed;
 use tickproof_core::evidence::split_frame;
-use tickproof_core::{Event, NEVER, Nanos, QueryId, Refusal, Rejection, nanos};
+use tickproof_core::{Event, Nanos, QueryId, Refusal, Rejection, nanos};
 use tickproof_protocol::{Cookie, Datagram, Fragment, MAX_REASON_BYTES, MAX_REPLY_BYTES, Reply, Request};
 
 use super::contact::{Role, Transport};
 use super::query::AtHome;
 use super::train::Partial;
 use super::{LinkId, Subscriber};
-use crate::tuning::{ANSWER_TIME, LEASE, MARGIN, RENEWAL, WASTE, WASTED_FRAME_BYTES};
+use crate::tuning::{ANSWER_TIME, RENEWAL, WASTE, WASTED_FRAME_BYTES};
 
 /// Where frames came from.
 #[derive(Clone, Copy)]
@@ -75,6 +75,10 @@ impl Subscriber {
             }
             self.relays.note_connection(&contact.relay, true);
         }
+        // From here on only the connection counts. One that is no longer wanted was kept just to hear that.
+        if contact.suspicion.take().is_some() && contact.role == Role::Dismissed {
+            self.close_link(index);
+        }
         self.note_heard(index, now);
         self.read_stream(index, bytes, now);
         self.follow_up(now);
@@ -92,7 +96,9 @@ impl Subscriber {
             self.refund_connection(now);
         }
         self.search.note_answered();
-        self.end_stream(index, reason, now);
+        if !self.uphold_suspicion(index, now) {
+            self.end_stream(index, reason, now);
+        }
         self.follow_up(now);
     }
 
@@ -355,46 +361,6 @@ impl Subscriber {
             self.verifier
                 .end(query, format!("every relay refused the query; {relay} says that {why}: {reason}"));
             self.forget(query);
-        }
-    }
-
-    /// Deals with something that does not verify. A datagram may have been forged or damaged, and a key may have
-    /// changed on the way, so the first such failure counts as a loss.
-    fn reject(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
-        let contact = &mut self.contacts[origin.contact];
-        let lacks_key = matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..));
-        self.has_key &= !lacks_key;
-        if matches!(rejection, Rejection::RetiredKey(serial) if serial >= contact.key_serial) {
-            // Another relay has shown a new key since this one was first asked, which it cannot know.
-            return self.leave(origin.contact, "it is behind a change of key", now);
-        }
-        // The train with a new key can be lost any number of times.
-        if lacks_key && origin.transport == Transport::Datagrams && contact.failed_under != contact.counter {
-            contact.failed_at = -NEVER;
-        }
-        let since = now - contact.failed_at;
-        if origin.transport == Transport::Stream || (since < LEASE && contact.failed_under != contact.counter)
-        {
-            if contact.has_old_cursor {
-                return self.leave(origin.contact, "a query has begun anew since it was asked", now);
-            }
-            let relay = contact.relay.clone();
-            self.relays.shun(&relay, rejection, now);
-            self.verifier.notify(Event::Rejected { relay, rejection });
-            self.search.note_answered();
-            self.leave(origin.contact, &rejection.to_string(), now);
-        } else if since >= LEASE {
-            (contact.failed_at, contact.failed_under) = (now, contact.counter);
-            if contact.role == Role::Home {
-                self.queries
-                    .iter_mut()
-                    .for_each(|query| query.has_gap |= query.at_home == AtHome::Asked(Transport::Datagrams));
-                // A request that left at once would seem to have crossed the train, and be ignored.
-                self.home.note_asked(MARGIN, MARGIN, now);
-            } else {
-                self.counts.repairs += 1;
-                self.send_want(origin.contact, None, now);
-            }
         }
     }
 }

@@ -146,13 +146,16 @@ impl Subscriber {
     }
 
     pub(super) fn close_link(&mut self, contact: usize) {
+        self.contacts[contact].suspicion = None;
         self.actions.extend(self.contacts[contact].link.take().map(|link| Action::Close { link: link.id }));
     }
 
-    /// Tells a contact to stop. It keeps its place, so that others' places hold.
+    /// Tells a contact to stop. It keeps its place, so that others' places hold, and a suspect its connection.
     pub(super) fn dismiss(&mut self, contact: usize, now: Nanos) {
         self.say_bye(contact);
-        self.close_link(contact);
+        if self.contacts[contact].suspicion.is_none() {
+            self.close_link(contact);
+        }
         let contact = &mut self.contacts[contact];
         (contact.role, contact.asked, contact.active_at) = (Role::Dismissed, Vec::new(), now);
     }
@@ -160,6 +163,7 @@ impl Subscriber {
     pub(super) fn drop_contact(&mut self, contact: usize) {
         self.contacts[contact].has_lease = self.contacts[contact].is_owed_bye();
         self.dismiss(contact, 0);
+        self.close_link(contact);
         self.contacts.remove(contact);
         if self.contacts.len() <= 1 {
             self.contacts.shrink_to_fit();

@@ -28,6 +28,8 @@ enum Timer {
     Renew,
     /// Asks a relay that may be better than home.
     Race,
+    /// Blames this contact, whose connection has not cleared it.
+    Verdict(usize),
     /// Gives up on this contact, which has been silent.
     Forget(usize),
 }
@@ -77,6 +79,7 @@ impl Subscriber {
                 Timer::Step => self.step(&survey, now),
                 Timer::Renew => self.renew(now),
                 Timer::Race => self.race(now),
+                Timer::Verdict(contact) => _ = self.uphold_suspicion(contact, now),
                 Timer::Forget(contact) => self.drop_contact(contact),
             }
             if !is_free {
@@ -173,12 +176,11 @@ impl Subscriber {
                 contact.partial.as_ref().inspect(|partial| {
                     set(Timer::Holes(index), partial.ask_at.max(self.repair_paid_at(now)))
                 });
-                if contact.role != Role::Home {
-                    set(
-                        Timer::Forget(index),
-                        self.forget_at(contact)
-                            .max(self.budget.ready_at(UNPROMPTED, contact.farewell_packets())),
-                    );
+                let paid_at = || self.budget.ready_at(UNPROMPTED, contact.farewell_packets());
+                if let Some(verdict_at) = contact.verdict_at() {
+                    set(Timer::Verdict(index), verdict_at.max(paid_at()));
+                } else if contact.role != Role::Home {
+                    set(Timer::Forget(index), self.forget_at(contact).max(paid_at()));
                 }
             }
         }

@@ -21,6 +21,8 @@ pub struct Access {
     pub cut_down: bool,
     /// Whether a firewall drops all datagrams.
     pub blocks_datagrams: bool,
+    /// Whether it drops all else.
+    pub blocks_connections: bool,
     /// Longer datagrams vanish, their headers counted.
     pub mtu: usize,
     /// How long after the last outgoing datagram a NAT forgets its binding. The next gets another port.
@@ -92,6 +94,7 @@ impl Access {
             cut_up: false,
             cut_down: false,
             blocks_datagrams: false,
+            blocks_connections: false,
             mtu: 1500,
             nat_timeout: None,
             link: None,

@@ -253,7 +253,12 @@ impl Net {
         }
         let is_datagram = matches!(payload, Payload::Datagram(..));
         let is_cut = if to == End::User { access.cut_down } else { access.cut_up };
-        if is_cut || (is_datagram && (access.blocks_datagrams || payload.wire_bytes() > access.mtu)) {
+        let is_blocked = if is_datagram {
+            access.blocks_datagrams || payload.wire_bytes() > access.mtu
+        } else {
+            access.blocks_connections
+        };
+        if is_cut || is_blocked {
             access.dropped += 1;
             return None;
         }

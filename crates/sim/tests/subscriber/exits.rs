@@ -1,10 +1,11 @@
 //! Every wait has an end, and one query's or relay's trouble holds up no other.
 
 use tickproof_core::Refusal;
+use tickproof_liar::Mode;
 use tickproof_protocol::{KnownRelays, RelayList};
 use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
 use tickproof_sim::net::{Impairment, Line};
-use tickproof_sim::{World, ms};
+use tickproof_sim::{Trading, World, ms};
 
 use crate::support::*;
 
@@ -85,23 +86,68 @@ fn relays_that_answer_and_then_withhold_do_not_slow_the_search() {
     assert!(withholding < silent + ms(500), "{withholding:?} against {silent:?}");
 }
 
-/// A known issue.
+/// Ten subscribers that have joined, and then may or may not open connections.
+fn joined(relays: usize, connects: bool) -> World {
+    let mut world = started(true, relays);
+    join(&mut world, 10, &[VWAP]);
+    world.run(1500);
+    world.net.accesses.iter_mut().for_each(|access| access.blocks_connections = !connects);
+    world
+}
+
+fn damage(world: &mut World, damage: f64, milliseconds: u64) {
+    world.net.lines.iter_mut().for_each(|line| line.impairment = Impairment { damage, ..line.impairment });
+    world.run(milliseconds);
+    assert_safe(world);
+}
+
+fn blames(world: &World) -> usize {
+    world.users.iter().map(|user| user.rejections().len()).sum()
+}
+
+#[test]
+fn damaged_datagrams_blame_no_relay() {
+    let outcomes = [(1, 0.05), (1, 1.0), (3, 0.5)].map(|(relays, chance)| {
+        let mut world = joined(relays, true);
+        damage(&mut world, chance, 20_000);
+        (blames(&world), never_stale(&world))
+    });
+    assert_eq!(outcomes, [(0, true); 3], "an honest relay is blamed, or a result is stale");
+}
+
+#[test]
+fn nor_without_connections_if_each_is_repaired() {
+    let mut world = joined(1, false);
+    for _ in 0..300 {
+        // For less than a round trip, so that no repair is hit.
+        damage(&mut world, 1.0, 1);
+        damage(&mut world, 0.0, 332);
+    }
+    assert!(world.net.lines[0].damaged.values().any(|damaged| *damaged > 1));
+    assert_eq!((blames(&world), never_stale(&world)), (0, true));
+}
+
+/// A known issue: only a connection can tell that from a lie.
 #[test]
 #[should_panic(expected = "an honest relay is blamed")]
-fn damaged_datagrams_blame_no_relay() {
-    for (relays, damage) in [(1, 0.05), (1, 1.0), (3, 0.5)] {
-        let mut world = started(true, relays);
-        join(&mut world, 10, &[VWAP]);
-        world.run(1500);
-        world
-            .net
-            .lines
-            .iter_mut()
-            .for_each(|line| line.impairment = Impairment { damage, ..line.impairment });
-        world.run(20_000);
-        assert_safe(&world);
-        assert!(world.users.iter().all(|user| user.rejections().is_empty()), "an honest relay is blamed");
-        assert!(never_stale(&world));
+fn nor_if_the_repairs_are_damaged_too() {
+    let mut world = joined(1, false);
+    damage(&mut world, 0.3, 5000);
+    assert_eq!(blames(&world), 0, "an honest relay is blamed");
+}
+
+#[test]
+fn a_liar_that_cannot_be_connected_to_is_left_in_time_and_blamed_for_its_datagrams() {
+    for mode in [Mode::Alter, Mode::Garbage] {
+        let mut world = joined(2, false);
+        world.exchange.trading = Trading::Few(40);
+        world.conduct(0).lie = Some(mode);
+        world.run(5000);
+        assert_well(&world);
+        assert!(never_stale(&world), "{mode}");
+        for user in &world.users {
+            assert!(user.relay() == Some(1) && matches!(user.rejections()[..], [(0, _)]), "{mode}");
+        }
     }
 }
 

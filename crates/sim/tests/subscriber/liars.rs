@@ -88,7 +88,8 @@ fn a_proven_liar_is_shunned_unless_all_are() {
     world.run(3000);
     world.kill(1);
     world.run(20_000);
-    assert_eq!(world.relays[0].stats().admitted, 1);
+    // A lie by datagram is proven on a stream.
+    assert_eq!(world.relays[0].stats().admitted, 1 + u64::from(DATAGRAMS));
 
     world.conduct(0).lie = None;
     world.conduct(1).lie = Some(Mode::Alter);

@@ -1,0 +1,91 @@
+//! Decides whose fault it is that something does not verify.
+//!
+//! Anyone on the path can damage a train, so a bad one counts as a loss. If its repair is bad too, the relay is asked by
+//! stream, and judged by that. The trains count against it only if it takes no connection.
+
+use tickproof_core::{Event, NEVER, Nanos, Rejection};
+
+use super::Subscriber;
+use super::contact::{Role, Transport};
+use super::query::AtHome;
+use super::receive::Origin;
+use crate::tuning::{LEASE, MARGIN};
+
+impl Subscriber {
+    pub(super) fn reject(&mut self, origin: Origin, rejection: Rejection, now: Nanos) {
+        let contact = &mut self.contacts[origin.contact];
+        let lacks_key = matches!(rejection, Rejection::UnknownKey(_) | Rejection::KeyOutsideSpan(..));
+        self.has_key &= !lacks_key;
+        if matches!(rejection, Rejection::RetiredKey(serial) if serial >= contact.key_serial) {
+            // Another relay has shown a new key since this one was first asked, which it cannot know.
+            return self.leave(origin.contact, "it is behind a change of key", now);
+        } else if origin.transport == Transport::Stream {
+            return self.blame(origin.contact, rejection, now);
+        } else if contact.transport == Transport::Stream {
+            return;
+        }
+        let (due, is_repair) = (
+            self.queries.iter().map(|query| query.due).min().flatten(),
+            contact.failed_under != contact.counter,
+        );
+        // The train with a new key can be lost any number of times. And a loss that has been mended is over.
+        if is_repair && (lacks_key || due > contact.failed_before) {
+            contact.failed_at = -NEVER;
+        }
+        if now - contact.failed_at >= LEASE {
+            (contact.failed_at, contact.failed_under, contact.failed_before) = (now, contact.counter, due);
+            self.count_as_lost(origin.contact, now);
+        } else if is_repair {
+            self.suspect(origin.contact, rejection, now);
+        }
+    }
+
+    fn count_as_lost(&mut self, contact: usize, now: Nanos) {
+        if self.contacts[contact].role == Role::Home {
+            self.queries
+                .iter_mut()
+                .for_each(|query| query.has_gap |= query.at_home == AtHome::Asked(Transport::Datagrams));
+            // A request that left at once would seem to have crossed the train, and be ignored.
+            self.home.note_asked(MARGIN, MARGIN, now);
+        } else {
+            self.counts.repairs += 1;
+            self.send_want(contact, None, now);
+        }
+    }
+
+    /// Asks by stream for what has twice failed by datagram.
+    fn suspect(&mut self, index: usize, rejection: Rejection, now: Nanos) {
+        let contact = &mut self.contacts[index];
+        if !matches!(contact.role, Role::Home | Role::Candidate) {
+            return self.dismiss(index, now);
+        }
+        let has_spoken = contact.link.as_ref().is_some_and(|link| link.has_spoken);
+        (contact.transport, contact.suspicion) = (Transport::Stream, (!has_spoken).then(|| rejection.into()));
+        if contact.role == Role::Home {
+            self.update_home(now);
+            self.plan_race(now);
+        } else if contact.link.is_none() {
+            self.ask_by_stream(index, now);
+        }
+    }
+
+    /// Call when a contact's connection has failed, or has had its time. Says whether that has settled a suspicion.
+    pub(super) fn uphold_suspicion(&mut self, contact: usize, now: Nanos) -> bool {
+        self.contacts[contact]
+            .suspicion
+            .take()
+            .map(|rejection| self.blame(contact, *rejection, now))
+            .is_some()
+    }
+
+    fn blame(&mut self, contact: usize, rejection: Rejection, now: Nanos) {
+        if self.contacts[contact].has_old_cursor {
+            return self.leave(contact, "a query has begun anew since it was asked", now);
+        }
+        let relay = self.contacts[contact].relay.clone();
+        self.relays.shun(&relay, rejection, now);
+        self.verifier.notify(Event::Rejected { relay, rejection });
+        self.search.note_answered();
+        self.leave(contact, &rejection.to_string(), now);
+    }
+}
