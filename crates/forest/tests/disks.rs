@@ -126,7 +126,7 @@ fn an_outage_expires_nothing_whether_it_is_replayed_or_jumped() {
                 relay.follow(view.epoch(relay.view().end()).unwrap(), keyring).unwrap();
             }
             relay.flush().unwrap();
-            (0..).find(|page| relay.archive().has(trades(*page))).unwrap()
+            oldest_trades(&relay)
         };
         assert_eq!([oldest_after(5, 2, false), oldest_after(outage, 0, jumps)], [2, 2]);
         assert_eq!([oldest_after(2, 2, false), oldest_after(1, 2, false)], [4, 5 + outage]);
