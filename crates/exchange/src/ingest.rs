@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io;
 
 use parking_lot::Mutex;
+use tickproof_core::Epoch;
 use tickproof_publisher::TradeBatch;
 use tickproof_publisher::link::{Incoming, Link, Outgoing};
 use tickproof_publisher::protocol::{
@@ -212,8 +213,7 @@ async fn open_stream(
     };
     // A new writer takes the stream's rows as acknowledged, so they must be signed first.
     if open.mode == Mode::Resume && summary.rows > 0 {
-        let signed = async { shared.outlet.signed().wait_for(|end| end.0 > last_epoch).await.map(drop) };
-        keep_told(&mut link.outgoing, signed).await?.map_err(|_| End::Dropped)?;
+        keep_told(&mut link.outgoing, shared.outlet.until_announced(Epoch(last_epoch))).await?;
     }
     Ok((summary, last_seen_seq))
 }
@@ -255,7 +255,7 @@ struct Acknowledger<'a> {
 }
 
 impl Acknowledger<'_> {
-    /// Acknowledges from `row` on, as epochs are signed and offered to relays. A refusal comes only
+    /// Acknowledges from `row` on, as epochs are signed and announced to relays. A refusal comes only
     /// after the acknowledgement of every row before it.
     async fn run(
         &self,
@@ -263,14 +263,13 @@ impl Acknowledger<'_> {
         mut row: u64,
         mut told: Vec<String>,
     ) -> Result<Infallible, End> {
-        let mut signed = self.shared.outlet.signed();
         loop {
             let members = other_members(self.shared);
             if members != told {
                 tell_members(outgoing, &members).await?;
                 told = members;
             }
-            let end = signed.borrow_and_update().0;
+            let end = self.shared.outlet.announced();
             let acks: Vec<_> = {
                 let ledger = self.shared.ledger.lock();
                 let stream = ledger.streams.get(self.publisher, self.writer).map_err(End::Refused)?;
@@ -288,11 +287,11 @@ impl Acknowledger<'_> {
                     self.door.rows.try_send((self.writer, TradeBatch::default().into_rows(0))).ok();
                 }
                 let unsent = stream.acks.range(stream.acks.partition_point(|ack| ack.end_row() <= row)..);
-                unsent.take_while(|ack| ack.epoch < end).copied().collect()
+                unsent.take_while(|ack| ack.epoch < end.0).copied().collect()
             };
             row = acks.last().map_or(row, |ack| ack.end_row());
             outgoing.send(&Reply::Acks(acks)).await?;
-            timeout(KEEPALIVE, signed.changed()).await.ok();
+            timeout(KEEPALIVE, self.shared.outlet.until_announced(end)).await.ok();
         }
     }
 }

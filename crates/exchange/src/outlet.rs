@@ -76,6 +76,18 @@ impl Outlet {
         self.signed.subscribe()
     }
 
+    /// The heads before this epoch have also left for the relays, so their trades may be acknowledged.
+    pub(crate) fn announced(&self) -> Epoch {
+        (*self.server.announced().borrow()).min(*self.signed.borrow())
+    }
+
+    /// Waits until that is so of `epoch`.
+    pub(crate) async fn until_announced(&self, epoch: Epoch) {
+        for mut end in [self.signed(), self.server.announced()] {
+            end.wait_for(|end| epoch < *end).await.ok();
+        }
+    }
+
     /// What is on offer.
     pub(crate) fn view(&self) -> Option<Arc<View>> {
         self.view.lock().clone()

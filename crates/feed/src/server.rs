@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tickproof_core::{Epoch, FeedFile, MS, Nanos, Nonce, Signer};
 use tickproof_forest::{Body, SignedBody, View};
 use tickproof_ops::{Background, Registry, gauge};
+use tokio::sync::watch;
 
 use crate::caller::Source;
 use crate::fill::Filler;
@@ -106,6 +107,11 @@ impl Server {
                 self.node.nonces.answer(&root, signed.delegation, proof);
             }
         }
+    }
+
+    /// The end of the last published epoch whose head has left for the followers. No follower can hold that back.
+    pub fn announced(&self) -> watch::Receiver<Epoch> {
+        self.door.links.announced()
     }
 
     /// Answers calls from `view`, and fills in its history, without telling followers of it.

@@ -200,6 +200,11 @@ impl Sender {
         self.outputs.pop_front()
     }
 
+    /// Whether [`Self::poll`] still holds some of what it last decided on.
+    pub fn has_outputs(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
     /// When [`Self::poll`] has more to do, if no input comes first.
     pub fn poll_timeout(&self) -> Nanos {
         self.wake_at.min(self.beat_at)

@@ -6,12 +6,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tickproof_core::{Nanos, Nonce};
+use tickproof_core::{Epoch, Nanos, Nonce};
 use tickproof_forest::SignedBody;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::task::coop::consume_budget;
 
@@ -59,6 +59,7 @@ pub(crate) struct Links {
     inputs: mpsc::UnboundedSender<Input>,
     live: Handle,
     node: Arc<Node>,
+    announced: watch::Receiver<Epoch>,
 }
 
 /// Tells of a link's end, also when its task is aborted.
@@ -74,6 +75,7 @@ impl Links {
     pub(super) fn start(node: Arc<Node>, gate: Arc<Gate>, live: &Handle) -> Self {
         let (inputs, inbox) = mpsc::unbounded_channel();
         let sender = Sender::new(node.feed.epoch_ns as Nanos, node.limits.slots);
+        let (announce, announced) = watch::channel(Epoch(0));
         live.spawn(
             Driver {
                 node: node.clone(),
@@ -82,10 +84,12 @@ impl Links {
                 links: HashMap::new(),
                 inputs: inputs.clone(),
                 udp: None,
+                announcing: None,
+                announced: announce,
             }
             .run(inbox),
         );
-        Self { inputs, live: live.clone(), node }
+        Self { inputs, live: live.clone(), node, announced }
     }
 
     /// Opens the socket that epochs leave by.
@@ -102,6 +106,11 @@ impl Links {
     /// Offers a checked epoch to followers.
     pub fn publish(&self, parcel: Parcel) {
         let _ = self.inputs.send(Input::Publish(parcel));
+    }
+
+    /// The end of the last published epoch whose head has been handed to every follower's socket that had room.
+    pub fn announced(&self) -> watch::Receiver<Epoch> {
+        self.announced.clone()
     }
 
     pub(super) fn open(&self, socket: std::net::TcpStream, caller: Caller, share: Arc<Share>) -> AbortHandle {
@@ -155,6 +164,9 @@ struct Driver {
     links: HashMap<Key, Connection>,
     inputs: mpsc::UnboundedSender<Input>,
     udp: Option<Udp>,
+    /// The end of a published epoch whose head has yet to leave the [`Sender`].
+    announcing: Option<Epoch>,
+    announced: watch::Sender<Epoch>,
 }
 
 impl Driver {
@@ -175,9 +187,11 @@ impl Driver {
             self.sender.describe(self.node.standing.lock().depth, self.node.roster.serial());
             while let Some(output) = self.poll() {
                 self.carry_out(output);
+                self.note_announcement();
                 // However much followers ask for, this node must go on receiving.
                 consume_budget().await;
             }
+            self.note_announcement();
             let (meters, stats) = (&self.node.meters, self.sender.stats);
             meters.followers.set(self.sender.followers() as u64);
             meters.connections.set(self.links.len() as u64);
@@ -191,6 +205,15 @@ impl Driver {
         self.sender.poll(&mut self.node.line.lock(), now())
     }
 
+    /// The first poll after a publication has every follower's head among its outputs.
+    fn note_announcement(&mut self) {
+        if let Some(end) = self.announcing.take_if(|_| !self.sender.has_outputs()) {
+            // This thread runs its tasks in turn, so those that write the streams come first.
+            let announced = self.announced.clone();
+            tokio::spawn(async move { announced.send_replace(end) });
+        }
+    }
+
     fn handle(&mut self, input: Input) {
         match input {
             Input::Bound(udp) => self.udp = Some(udp),
@@ -198,6 +221,7 @@ impl Driver {
             Input::Publish(parcel) => {
                 let epoch = parcel.signed().epoch().0;
                 self.sender.publish(parcel, now());
+                self.announcing = Some(Epoch(epoch).next());
                 tracing::trace!(epoch, bytes = self.sender.copy_bytes());
             }
             Input::Open(key, link) => self.open(key, link),

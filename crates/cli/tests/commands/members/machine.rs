@@ -1,9 +1,10 @@
 //! A library to preload, which gives an exchange node a machine of its own. The tests beside it compile it.
 //!
 //! Its connections come from the address `MACHINE_ADDRESS`. In the folder `MACHINE_FAULTS`, a file `slow-disk` makes
-//! each sync take 700 ms, and the file that `unreadable` is a hard link to cannot be read.
+//! each sync take 700 ms, one called `starved-feed` stops the thread that sends to relays, and the file that
+//! `unreadable` is a hard link to cannot be read. The lookup of a name under `.invalid` never ends.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::net::Ipv4Addr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -47,12 +48,34 @@ unsafe extern "C" fn connect(socket: c_int, to: *const u16, length: u32) -> c_in
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn getaddrinfo(name: *const c_char, port: *const c_char, hints: usize, found: usize) -> c_int {
+    // SAFETY: Rust's library always passes a name.
+    while unsafe { CStr::from_ptr(name) }.to_bytes().ends_with(b".invalid") {
+        thread::park();
+    }
+    let real: extern "C" fn(*const c_char, *const c_char, usize, usize) -> c_int =
+        unsafe { mem::transmute(dlsym(RTLD_NEXT, c"getaddrinfo".as_ptr())) };
+    real(name, port, hints, found)
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn fdatasync(file: c_int) -> c_int {
     if fault("slow-disk").exists() {
         thread::sleep(Duration::from_millis(700));
     }
     let real: extern "C" fn(c_int) -> c_int = unsafe { mem::transmute(dlsym(RTLD_NEXT, c"fdatasync".as_ptr())) };
     real(file)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn epoll_wait(set: c_int, events: *mut c_void, most: c_int, limit_ms: c_int) -> c_int {
+    let is_feed = || fs::read("/proc/thread-self/comm").is_ok_and(|name| name == b"feed\n");
+    while fault("starved-feed").exists() && is_feed() {
+        thread::sleep(Duration::from_millis(10));
+    }
+    let real: extern "C" fn(c_int, *mut c_void, c_int, c_int) -> c_int =
+        unsafe { mem::transmute(dlsym(RTLD_NEXT, c"epoll_wait".as_ptr())) };
+    real(set, events, most, limit_ms)
 }
 
 #[unsafe(no_mangle)]

@@ -11,7 +11,9 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tickproof_exchange::{NodeStatus, Operator};
+use tickproof_feed::offer_relays;
 use tickproof_lab::cluster::{Node, Ports};
+use tickproof_protocol::RelayList;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
@@ -172,6 +174,40 @@ fn a_log_that_cannot_be_read_is_repaired_from_the_others() {
     network.kill(Node::Exchange(1)).unwrap();
     goes_on(&mut scene);
     scene.finish();
+}
+
+#[test]
+fn no_trade_is_acknowledged_before_its_head_has_left_for_the_relays() {
+    let members = Members::start(1, 20, Duration::ZERO);
+    let (ledger, starved) = (Ledger::new(members.network.dir(), 1), members.fault(0, "starved-feed"));
+    let wait_for_epochs = || {
+        let first = members.statuses()[0].next_epoch;
+        wait_until("epochs are signed", || members.statuses()[0].next_epoch > first + 30);
+    };
+    fs::write(&starved, "").unwrap();
+    wait_for_epochs();
+    let publish = ledger.publish(&["trades.csv"]);
+    wait_until("the trade is committed", || members.statuses()[0].trades == 1);
+    wait_for_epochs();
+    let early = ledger.acks();
+    fs::remove_file(starved).unwrap();
+    publish.succeeds();
+    assert_eq!((early.len(), ledger.acks().len()), (0, 1));
+}
+
+#[test]
+fn silent_name_servers_do_not_stop_the_feed() {
+    /// As many as Tokio has threads for blocking work.
+    const NAMES: usize = 512;
+    let members = Members::start(1, 20, Duration::ZERO);
+    let operator = Operator::load(members.network.dir().join("operator.toml")).unwrap();
+    let names = (0..NAMES).map(|number| format!("relay-{number}.invalid:7100")).collect();
+    let list = RelayList::sign(operator.feed(), &operator.root_key(), 1, names);
+    members.runtime.block_on(offer_relays(operator.feed(), &operator.members()[&0].feed, &list)).unwrap();
+    let threads = format!("/proc/{}/task", members.network.node(Node::Exchange(0)).pid);
+    wait_until("the node looks them up", || fs::read_dir(&threads).unwrap().count() > NAMES);
+    members.network.pass_pages(2);
+    Ledger::new(members.network.dir(), 1).publish(&["trades.csv"]).succeeds();
 }
 
 /// Fewer than a row of the [`Ledger`] takes in the log.
