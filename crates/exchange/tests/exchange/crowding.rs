@@ -27,17 +27,17 @@ fn a_mass_of_new_or_idle_symbols_waits_for_signing_and_holds_up_no_other_publish
             (open(&cluster.publisher_file()), open(&other));
         let held = cluster.signing[&0].write();
         send_symbols(&cluster, &mut lister, "L", 8, 5000);
-        send_symbols(&cluster, &mut beside, "B", 10, 200);
+        send_symbols(&cluster, &mut beside, "B", 21, 200);
         drop(held);
         let epochs = |acks: &mut Acks, batches| {
             Vec::from_iter(
                 (0..batches).map(|_| cluster.runtime.block_on(acks.next()).unwrap().unwrap().epoch),
             )
         };
-        let (listed, traded) = (epochs(&mut listed, 8), epochs(&mut traded, 10));
+        let (listed, traded) = (epochs(&mut listed, 8), epochs(&mut traded, 21));
         // A batch may slip into the epoch after the one that it was due in.
         assert!(listed.windows(3).all(|three| three[0] < three[2]), "{name}: {listed:?}");
-        assert!(traded[9] < listed[7], "{name}: {traded:?} beside {listed:?}");
+        assert!(traded[20] < listed[4], "{name}: {traded:?} beside {listed:?}");
         cluster.wait_for_compaction();
     }
 }
