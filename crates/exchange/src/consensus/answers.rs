@@ -28,7 +28,7 @@ impl Consensus {
                 encoded((self.standing(), position))
             }
             Message::Introduce(members) => {
-                *self.introduced.lock() = members;
+                self.introduced.lock().extend(members);
                 encoded(())
             }
             Message::Ticket(members) => {

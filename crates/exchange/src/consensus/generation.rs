@@ -34,7 +34,7 @@ fn generation(entry: Option<LogId>) -> u64 {
 }
 
 /// Whether `own` snapshot may stand for entries that the log of `other` does not have.
-fn may_conflict(own: &Standing, other: &Standing) -> bool {
+pub(super) fn may_conflict(own: &Standing, other: &Standing) -> bool {
     let is_covered = own
         .snapshot
         .0

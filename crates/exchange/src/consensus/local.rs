@@ -49,7 +49,7 @@ pub(crate) struct Consensus {
     /// The floor's log position, until the log has reached it.
     pub(super) floor: Mutex<Option<LogId>>,
     waiting: Mutex<Option<String>>,
-    /// The members, as a leader last named them. It says whom to ask, and is no evidence.
+    /// The members, as others have named them. It says whom to ask, and is no evidence.
     pub(super) introduced: Mutex<BTreeMap<NodeId, Member>>,
     pub(super) members: watch::Sender<Members>,
     pub(super) leader: watch::Sender<Option<NodeId>>,

@@ -1,19 +1,23 @@
 //! Replaces a member, and keeps the members known to each other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::join_all;
 use openraft::ChangeMembers;
+use tokio::time::{Instant, sleep};
 
+use super::generation::may_conflict;
 use super::local::Consensus;
-use super::machine::Raft;
 use super::messages::{ANSWER_TIME, Message, Standing, ask};
 use crate::member::{Member, Members, NodeId};
+use crate::peer::Service;
 
-/// How often a leader tells the members of each other.
-const INTRODUCE_EVERY: Duration = Duration::from_secs(1);
+/// How often the members are told of each other.
+const INTRODUCE_EVERY: Duration = Duration::from_millis(250);
+
+/// How long a node that has just started may take to set its log aside.
+const START_TIME: Duration = Duration::from_secs(3);
 
 /// Begins every refusal that an election or a change in progress can cause, which the operator's side waits out.
 pub(crate) const UNFINISHED: &str = "the change of members is unfinished; repeat the command";
@@ -25,6 +29,7 @@ impl Consensus {
         let Members { voters, addresses, .. } = self.members.borrow().clone();
         if !voters.contains(&new) {
             ensure!(voters.contains(&old), "exchange-{old} is not a member");
+            self.check_log_of(new, &member).await?;
             // An earlier replacement that never caught up is given up.
             let strays: BTreeSet<_> =
                 addresses.into_keys().filter(|id| !voters.contains(id) && *id != new).collect();
@@ -36,6 +41,24 @@ impl Consensus {
             raft.add_learner(new, member, true).await.context(UNFINISHED)?;
         }
         Ok(())
+    }
+
+    /// Fails if `new` has a log that the members have gone on without, which only its start sets aside.
+    async fn check_log_of(&self, new: NodeId, member: &Member) -> Result<()> {
+        let (mut peer, began) = (self.dialer.peer(new, member, Service::Consensus), Instant::now());
+        loop {
+            let standing = ask(&mut peer, Message::Standing(None), ANSWER_TIME).await.with_context(|| {
+                format!("{UNFINISHED} once exchange-{new} answers the leader. If it ran before a restore, restart it")
+            })?;
+            if !may_conflict(&standing, &self.standing()) {
+                return Ok(());
+            }
+            ensure!(
+                began.elapsed() < START_TIME,
+                "exchange-{new} has a log from before the members were restored; restart it, and repeat this"
+            );
+            sleep(INTRODUCE_EVERY).await;
+        }
     }
 
     /// Gives the admitted node `new` the vote of `old`, which leaves for good. Can be repeated.
@@ -61,19 +84,18 @@ impl Consensus {
             && last.is_some_and(|last| members.voters.contains(&last.leader_id.node_id))
     }
 
-    /// While this node leads, tells every member where the others are. One that has lost its disk knows only those in
-    /// its configuration, who may all have been replaced. Never returns.
-    pub(super) async fn introduce_members(&self, raft: &Raft) -> Result<()> {
-        let mut peers = BTreeMap::new();
-        loop {
-            tokio::time::sleep(INTRODUCE_EVERY).await;
-            if raft.is_leader() {
-                let members = self.members.borrow().addresses.clone();
-                peers.retain(|id, _| members.contains_key(id));
-                self.meet(&mut peers, &members);
-                let introduce = |peer| ask::<()>(peer, Message::Introduce(members.clone()), ANSWER_TIME);
-                join_all(peers.values_mut().map(introduce)).await;
+    /// Unless this node follows a leader, tells the members of each other. One that has lost its disk knows only those
+    /// in its configuration or its backup, and no newer member that may hold the only log.
+    pub(super) async fn introduce_members(&self) {
+        let introduce = |mut peer| async move {
+            loop {
+                if self.raft.get().is_none_or(|raft| raft.is_leader() || !self.hears_leader(raft)) {
+                    let members = self.members.borrow().addresses.clone();
+                    ask::<()>(&mut peer, Message::Introduce(members), ANSWER_TIME).await.ok();
+                }
+                sleep(INTRODUCE_EVERY).await;
             }
-        }
+        };
+        self.dialer.with_each(self.members(), Service::Consensus, introduce).await;
     }
 }

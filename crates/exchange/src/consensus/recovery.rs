@@ -25,6 +25,9 @@ const RETRY: Duration = Duration::from_millis(50);
 /// A node that was vouched for still gives the others this long to answer.
 const VOUCH_GRACE: Duration = Duration::from_secs(3);
 
+/// A node that has lost its log gives members that it does not know of this long to introduce themselves.
+const INTRODUCTION_TIME: Duration = Duration::from_secs(2);
+
 /// How long a stopping node waits for each answer of those who are to keep its position. A member that has died costs
 /// nothing, unless it is needed.
 const LEAVING_TIME: Duration = Duration::from_secs(3);
@@ -58,6 +61,13 @@ fn concerned(earlier: &Round, round: &Round, members: &Members) -> BTreeSet<Node
     members.addresses.keys().chain(committed).copied().chain(last_writer).collect()
 }
 
+fn no_answer(from: &str) -> String {
+    format!(
+        "no answer from {from}, which may hold trades that this node acknowledged and no longer has; if that is \
+         certainly not so, restart this node with --vouch"
+    )
+}
+
 /// The floor that two consecutive rounds establish, or why they do not.
 ///
 /// Every voter must answer: one left out may be the leader, about to commit an entry on the strength
@@ -72,11 +82,7 @@ fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
     };
     let silent = those(&|id| !round.contains_key(id));
     if !silent.is_empty() {
-        return Err(format!(
-            "no answer from {}, which may hold trades that this node acknowledged and no longer has; \
-             if that is certainly not so, restart this node with --vouch",
-            silent.join(", ")
-        ));
+        return Err(no_answer(&silent.join(", ")));
     }
     let lost = those(&|id| members.voters.contains(id) && !round[id].whole);
     if lost.len() >= members.beyond_faults() {
@@ -97,6 +103,8 @@ pub(super) struct Survey<'a> {
     consensus: &'a Consensus,
     peers: BTreeMap<NodeId, Peer>,
     round: Round,
+    /// Where each node's log last ended. One that only its own log names is not forgotten for missing a round.
+    shown: BTreeMap<NodeId, Option<LogId>>,
     /// What the members have handed back of this node's last stop.
     positions: BTreeMap<NodeId, Position>,
 }
@@ -106,7 +114,7 @@ impl<'a> Survey<'a> {
     pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>) -> Self {
         let mut peers = BTreeMap::new();
         consensus.meet(&mut peers, seeds);
-        Self { consensus, peers, round: Round::new(), positions: BTreeMap::new() }
+        Self { consensus, peers, round: Round::new(), shown: BTreeMap::new(), positions: BTreeMap::new() }
     }
 
     /// Runs one more round.
@@ -126,12 +134,17 @@ impl<'a> Survey<'a> {
         for members in members(&round).into_iter().chain(snapshots) {
             self.consensus.meet(&mut self.peers, &members.addresses);
         }
+        self.shown.extend(round.iter().map(|(id, standing)| (*id, standing.last)));
         let earlier = std::mem::replace(&mut self.round, round);
-        floor(&earlier, &self.round)
+        let floor = floor(&earlier, &self.round)?;
+        match self.shown.iter().find(|(_, last)| **last > floor.last) {
+            Some((id, _)) => Err(no_answer(&format!("exchange-{id}"))),
+            None => Ok(floor),
+        }
     }
 
     /// Finds a floor, however long that takes. Raft must not be running on this node.
-    pub(super) async fn first_floor(&mut self, vouched: bool) -> Floor {
+    pub(super) async fn first_floor(&mut self, vouched: bool, has_lost_log: bool) -> Floor {
         let started = Instant::now();
         self.next_round().await.ok();
         // A boot id may be waiting for members who are themselves surveying, so the rounds go on beside it.
@@ -142,6 +155,9 @@ impl<'a> Survey<'a> {
                 Some(floor) = &mut booting => return floor,
             };
             let reason = match round {
+                Ok(_) if has_lost_log && started.elapsed() < INTRODUCTION_TIME => {
+                    "waiting a moment for members that this node's log may not name".into()
+                }
                 Ok(floor) => return floor,
                 Err(reason) => reason,
             };

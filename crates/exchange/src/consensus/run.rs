@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures_util::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use tokio::sync::watch;
@@ -35,8 +36,20 @@ impl Consensus {
         doubt: &Doubt,
         has_time: impl Fn() -> bool,
     ) -> Result<()> {
+        let introducing = self.introduce_members().map(Ok);
+        tokio::try_join!(self.take_part(replica, seeds, vouched, doubt, has_time), introducing).map(drop)
+    }
+
+    async fn take_part(
+        &self,
+        replica: Replica,
+        seeds: &BTreeMap<NodeId, Member>,
+        vouched: bool,
+        doubt: &Doubt,
+        has_time: impl Fn() -> bool,
+    ) -> Result<()> {
         let mut survey = Survey::new(self, seeds);
-        let floor = survey.first_floor(vouched).await;
+        let floor = survey.first_floor(vouched, doubt.knows_of_loss()).await;
         let floor = self.enter_generation(&mut survey, floor, doubt).await?;
         if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
             self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
@@ -52,7 +65,6 @@ impl Consensus {
         tokio::try_join!(
             self.catch_up(raft, survey),
             self.follow_roles(raft),
-            self.introduce_members(raft),
             self.give_way_when_slow(raft, has_time),
             self.give_way_without_a_majority(raft),
             machine::compact(raft, &self.log, &self.snapshots, &self.brakes, page_ends),

@@ -49,8 +49,8 @@ pub struct Network {
     cuts: BTreeSet<(String, String)>,
     /// Like `cuts`, but only for the connections that the sender has opened.
     held_calls: BTreeSet<(String, String)>,
-    /// A connection that is begun while this is on is never answered, as by a machine without power.
-    pub loses_calls: bool,
+    /// A connection that this member begins is never answered, as by a machine without power.
+    pub loses_calls: Option<String>,
     spares_clocks: bool,
     blocked: Vec<Waker>,
     /// The bytes a second that a member's link carries of what is sent to it, or by it, and when it is next free.
@@ -266,7 +266,7 @@ impl Host for Machine {
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
         Box::pin(async move {
-            if self.network.lock().loses_calls {
+            if self.network.lock().loses_calls.as_ref() == Some(&self.address) {
                 std::future::pending::<()>().await;
             }
             let (near, far, network) = (self.address.clone(), address.into(), self.network.clone());

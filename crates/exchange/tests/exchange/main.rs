@@ -24,5 +24,6 @@ mod restores;
 mod slow_disks;
 mod slow_nodes;
 mod streams;
+mod successors;
 mod upstreams;
 mod witness;

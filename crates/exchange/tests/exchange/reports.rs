@@ -38,9 +38,10 @@ fn a_new_leader_records_no_head_that_it_heard_of_as_a_follower() {
     scene.cluster.stream("after").publish(5);
     scene.lose(&[a, b]);
     // Its calls for newer reports hang until after its election.
-    scene.cluster.network.lock().loses_calls = true;
+    scene.cluster.network.lock().loses_calls = Some(scene.cluster.machines[&survivor].address.clone());
     thread::sleep(QUIET / 10);
-    scene.cluster.network.lock().loses_calls = false;
     scene.restore(&[a, b]);
+    [a, b].into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "catching up"));
+    scene.cluster.network.lock().loses_calls = None;
     scene.cluster.finish(10);
 }
