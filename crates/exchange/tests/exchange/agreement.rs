@@ -1,6 +1,6 @@
 //! A node's build or memory gives other heads. The witness fails any epoch that is signed two ways.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tickproof_core::Epoch;
 use tickproof_exchange::NodeId;
@@ -88,7 +88,10 @@ fn restart_on_another_build_just_after_signing(all_lose_power: bool) {
     stream.send(5);
     eventually("the followers sign", || (cluster.witness.lock().trades.len() == 5).then_some(()));
     cluster.join_only(&[]);
-    *cluster.machines[&c].muzzle.lock() = (!all_lose_power).then(|| Box::new(|| true) as _);
+    // The other two are to lead, unless the leader's unsynced entries are lost and only `c` can.
+    let until = Instant::now() + PATIENCE / 4;
+    *cluster.machines[&c].muzzle.lock() =
+        (!all_lose_power).then(|| Box::new(move || Instant::now() < until) as _);
     drop(held);
 
     let stopped = if all_lose_power { vec![leader, b, c] } else { vec![leader, b] };
