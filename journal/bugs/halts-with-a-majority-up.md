@@ -10,3 +10,16 @@ Found by independent model testers. Each has a scene in `known-issues/`, waits w
 | `two_clocks_disagree` | Either may be the wrong one. Following the fast one signs the future, and following the slow one backdates trades and makes old results look fresh |
 | `long_outage_recovery` | A day is 864,000 epochs, each signed and chained. Skipping them needs a new format, and taking trades sooner would backdate them. In one run a day took 133 s on four shared cores, `/readyz` counted down, and a publisher with 10 s of patience waited throughout |
 | `starved_members_sign_late` | Nothing bounds the time from a stamp to its signature without a processor. The acknowledgement still follows the signature |
+
+## A second reading
+
+A model that had not written these arguments checked them against the code. Each halt is needed under today's protocol, but only the clocks' is needed under every one.
+
+| Scene | Verdict |
+|---|---|
+| `one_member_down_another_crashes` | It holds: even a survivor that led until the crash cannot rule out a later term, without trusting timers. Two designs would end it. The two could log that the absent member no longer counts, but then it could not stand in if one of them died as it returned. Or a node could keep its floor in shared memory, checked against the last boot id that the survivor saw, which covers only a crash of the process. Neither was built |
+| `restart_during_replacement` | It holds. After a crash of all, each disk may be the old one, and the dead member votes until its removal is committed. `--lost` shortens that to about a page |
+| `clean_stop_of_both_survivors` | It holds for five members. For three, marks on both disks would be safe if each start voided them durably. That is a fourth way to a floor, with a new file, and was not built: a mistake there loses trades, and the halt loses none |
+| `two_clocks_disagree` | It holds. A node can see which clock stepped, but the step may be the correction, as after both machines were paused. Following the other clock would then backdate trades |
+| `long_outage_recovery` | It holds. Each head names the one before, so no later epoch can be signed first, and a trade that was stamped meanwhile could not be acknowledged any sooner |
+| `starved_members_sign_late` | It holds from the stamp. That relays saw a head long after the acknowledgement had another cause, [which is fixed](head-leaves-after-acknowledgement.md) |

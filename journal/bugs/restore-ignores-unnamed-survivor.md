@@ -7,5 +7,5 @@
 - **Fix.** Every node that follows no leader tells its members of each other, four times a second. One that has lost its log, and finds no running majority, waits 2 s for such calls. It then waits for whoever has once shown it a later log.
   A leader refuses to admit a node whose log may conflict with its own, and says to restart it.
 - **Tests.** Those in exchange/tests/exchange/successors.rs, which failed before.
-- **Left.** Restored members cannot wait for a new member that is down, since nothing that they hold names it. Relays learn of members, but unsigned, and not at all behind the operator's own. The manual says to start it first.
+- **Left.** Restored members cannot wait for a new member that is down, since nothing that they hold names it. Relays learn of members, but unsigned, and not at all behind the operator's own. The manual says to start it first, and the last of those tests is expected to fail.
 - **Cost.** A restore takes 2 s longer, and so does any start from cold with an empty disk among the members. It is not in the model of the floor, which the change only makes wait longer.

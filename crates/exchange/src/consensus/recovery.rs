@@ -68,6 +68,17 @@ fn no_answer(from: &str) -> String {
     )
 }
 
+fn too_few(round: &Round, members: &Members) -> String {
+    let silent =
+        members.addresses.iter().filter(|(id, _)| members.voters.contains(id) && !round.contains_key(id));
+    let silent = Vec::from_iter(silent.map(|(id, member)| format!("exchange-{id} at {}", member.address)));
+    format!(
+        "even with --vouch a majority of this log's members must run, and there is no answer from {}. If they were \
+         replaced since a backup, restore them too, with their own node.toml and at those addresses",
+        silent.join(", ")
+    )
+}
+
 /// The floor that two consecutive rounds establish, or why they do not.
 ///
 /// Every voter must answer: one left out may be the leader, about to commit an entry on the strength
@@ -171,11 +182,12 @@ impl<'a> Survey<'a> {
                 () = tokio::time::sleep(RETRY) => {}
                 Some(floor) = &mut booting => return floor,
             }
-            if vouched && started.elapsed() > VOUCH_GRACE && members(&self.round).is_some() {
+            let vouched_for = members(&self.round).filter(|_| vouched && started.elapsed() > VOUCH_GRACE);
+            if vouched_for.is_some_and(|members| members.is_majority(|id| self.round.contains_key(&id))) {
                 tracing::warn!(reason, "going on only because the operator vouched");
                 return highest(&self.round);
             }
-            self.consensus.wait_because(Some(reason));
+            self.consensus.wait_because(Some(vouched_for.map_or(reason, |it| too_few(&self.round, it))));
         }
     }
 
