@@ -41,7 +41,7 @@ pub fn rush(setup: Setup) -> Overload {
     let span = crowd.watch(14_000);
     assert_safe(&crowd.world);
     Overload {
-        held: Waits::of(&crowd.world, span.end - ms(5000)..span.end, everyone.clone()).held / capacity,
+        held: Waits::of(&crowd.world, span.clone(), everyone.clone()).held / capacity,
         late: Waits::of(&crowd.world, span, everyone).late(),
     }
 }

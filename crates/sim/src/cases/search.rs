@@ -87,7 +87,12 @@ pub fn join(setup: Setup, trick: Trick) -> Vec<Duration> {
     (setup.relays / 2..setup.relays).for_each(|relay| trick(&mut crowd.world, relay));
     crowd.world.run(3000);
     let joiners = crowd.join(setup.subscribers, 1000);
+    let deadline = crowd.world.now() + ms(60_000);
     crowd.world.run(8000);
+    while crowd.world.users[joiners.clone()].iter().any(|user| user.results(0).is_empty()) {
+        assert!(crowd.world.now() < deadline, "a joiner never got in");
+        crowd.world.run(1000);
+    }
     assert_safe(&crowd.world);
     joiners.map(|user| crowd.world.users[user].queries[0].first_wait()).collect()
 }

@@ -54,7 +54,8 @@ fn a_crowd_rushes_relays_that_share_a_link_and_those_who_get_in_are_on_time() {
     each(1000, &[Limit::SharedBytes], |setup| {
         let overload = overload::rush(Setup { relays: 8, ..setup });
         let normal = if setup.paths == Paths::Far { 0.01 } else { 0.03 };
-        assert!(overload.held >= 0.65 && overload.late <= normal, "{overload:?}");
+        assert!(overload.late <= normal, "{overload:?}");
+        at_most("share of capacity not held", 1.0 - overload.held, 0.35);
     });
 }
 

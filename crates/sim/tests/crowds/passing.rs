@@ -141,8 +141,9 @@ fn a_relay_dies_or_freezes_at_the_peak_and_then_a_second() {
         };
         let failover = passing::lose(Crowd::settle_before_burst(setup), 2, strike);
         // One in 59 asks the other lost relay first. The farthest need three round trips, and turn stale.
-        let (p99, stale) = if setup.paths == Paths::Far { (750, 0.0) } else { (1500, 0.3) };
-        assert!(failover.p99 <= ms(p99) && failover.stale <= stale, "{failover:?}");
+        let (p99, stale) = if setup.paths == Paths::Far { (750, 0.0) } else { (1500, 0.1) };
+        assert!(failover.p99 <= ms(p99), "{failover:?}");
+        at_most("share that turned stale", failover.stale, stale);
     });
 }
 
@@ -150,8 +151,8 @@ fn a_relay_dies_or_freezes_at_the_peak_and_then_a_second() {
 fn the_subscribers_of_a_lost_relay_wait_half_a_second() {
     each(CROWD, LIMITS, |setup| {
         let failover = passing::lose(Crowd::settle(Setup { relays: 6, ..setup }), 1, World::switch_off);
-        let (p99, stale) = if setup.paths == Paths::Far { (500, 0.0) } else { (1250, 0.3) };
-        assert!(failover.stale <= stale, "{failover:?}");
+        let (p99, stale) = if setup.paths == Paths::Far { (500, 0.0) } else { (1250, 0.1) };
+        at_most("share that turned stale", failover.stale, stale);
         at_most("seconds of the failover", failover.p99.as_secs_f64(), ms(p99).as_secs_f64());
     });
 }

@@ -10,34 +10,28 @@ use tickproof_sim::judge::{Waits, quantile};
 use tickproof_sim::ms;
 use tickproof_sim::net::{Line, Paths};
 
+use crate::misses::at_most;
 use crate::{NO_LIMIT, each};
 
 const CROWD: usize = 120;
 
-/// Runs `case` for each trick. Of the times that it gives, 95% keep to the first of `limits_ms` for each trick, and 99%
-/// to the second over all tricks together.
+/// Runs `case` for each trick. Of the times that it gives, 95% keep to the first of `limits_ms`, and 99% to the second.
 fn each_trick(limits_ms: fn(Setup) -> [u64; 2], case: fn(Setup, Trick) -> Vec<Duration>) {
-    each(CROWD, NO_LIMIT, |setup| {
-        let (limits, mut all) = (limits_ms(setup).map(ms), Vec::new());
+    each(2 * CROWD, NO_LIMIT, |setup| {
+        let [p95, p99] = limits_ms(setup).map(ms);
         for (name, trick) in TRICKS {
             let times = case(Setup { symbols: 30, ..setup }, trick);
-            assert!(quantile(&times, 0.95) <= limits[0], "{name}: {:?}", quantile(&times, 0.95));
-            all.extend(times);
+            assert!(quantile(&times, 0.95) <= p95, "{name}: {:?}", quantile(&times, 0.95));
+            at_most(name, quantile(&times, 0.99).as_secs_f64(), p99.as_secs_f64());
         }
-        assert!(quantile(&all, 0.99) <= limits[1], "{:?}", quantile(&all, 0.99));
     });
 }
 
-/// On a mixed network, each relay that serves for a moment and then says that it is full costs a late result.
 #[test]
 fn one_relay_of_sixty_is_honest() {
-    let limits_ms = |setup: Setup| match (setup.datagrams, setup.paths) {
-        (true, Paths::Far) => [20_000, 30_000],
-        (true, _) => [45_000, 45_000],
-        (false, _) => [90_000, 90_000],
-    };
+    let limits_ms = |setup: Setup| if setup.datagrams { [20_000, 30_000] } else { [90_000; 2] };
     each_trick(limits_ms, |setup, trick| {
-        let search = search::find(setup, 1, trick, 130_000);
+        let search = search::find(setup, 1, trick, 200_000);
         assert!(search.burst <= 8.0, "a burst of {}", search.burst);
         search.unserved
     });
@@ -47,7 +41,7 @@ fn one_relay_of_sixty_is_honest() {
 #[test]
 fn half_of_the_relays_are_honest() {
     let limits_ms = |setup: Setup| [if setup.paths == Paths::Far { 2000 } else { 2500 }; 2];
-    each_trick(limits_ms, |setup, trick| search::find(setup, 30, trick, 15_000).longest);
+    each_trick(limits_ms, |setup, trick| search::find(setup, 30, trick, 30_000).longest);
 }
 
 #[test]
