@@ -9,7 +9,7 @@ use super::limits::User;
 use super::load::Holdup;
 use super::queues::Queue;
 use super::{Declined, Path, Relay, Source, Wire};
-use crate::tuning::{BUSY_WAIT, CONNECTION_PACKETS, FEW, MANY_BEHIND, MARGIN, OPENING};
+use crate::tuning::{BUSY_WAIT, CONNECTION_PACKETS, FEW, FULL_LOAD, MANY_BEHIND, MARGIN, OPENING};
 
 /// Strangers that may wait, which bounds what a flood can take. It is more than a thread answers in their patience.
 const MAX_STRANGERS: usize = 1 << 15;
@@ -45,15 +45,20 @@ impl<S: Source> Relay<S> {
             () => Holdup::Spread,
         };
         self.load.note(holdup, wait, self.probes.load(now), now);
-        self.room.note(self.stats.leases, &self.load, self.rate.was_limited(), now);
+        self.room.note(self.stats.leases, &self.load, 0.0, self.rate.was_limited(), now);
+        if self.voices.has_doubted_most() {
+            self.own_room.note(self.stats.leases, &self.load, self.voices.claimed_load(now), false, now);
+        }
         self.queues.is_strict =
             self.limits.admission && self.room.is_full_for_good() && self.load.is_saturated();
     }
 
-    /// Whether updates may be late without being lost.
+    /// Whether a lease's updates may be late without being lost.
     #[inline]
-    pub(super) fn is_late(&self) -> bool {
-        self.load.wait() >= BUSY_WAIT || self.rate.was_congested()
+    pub(super) fn is_late(&self, slot: u32) -> bool {
+        self.load.wait() >= BUSY_WAIT
+            || self.rate.was_congested()
+            || (self.has_own_room(self.leases[slot as usize].user) && self.own_room.load() > FULL_LOAD)
     }
 
     /// From when a stranger's turn would not come, unless work is done first. The driver should then have new
@@ -65,6 +70,8 @@ impl<S: Source> Relay<S> {
         let waits =
             [(Queue::Repairs, BUSY_WAIT), (Queue::CatchUps, BUSY_WAIT), (Queue::Live, BUSY_WAIT + MARGIN)];
         let waits = waits.into_iter().filter_map(|(queue, wait)| Some(self.queues.since(queue)? + wait));
+        // The few would be kept out with the rest.
+        let waits = waits.filter(|_| !self.is_sparing());
         waits.chain(self.room.closed_until().map(|_| 0)).min()
     }
 
@@ -88,6 +95,7 @@ impl<S: Source> Relay<S> {
             () => self.knock(intent, user),
         };
         match outcome.inspect_err(|_| self.room.note_turned_away(intent, 1.0)) {
+            Ok(()) if self.spares_stranger(user, now) => self.unwanted.push(stranger()),
             Ok(()) if self.door.len() < MAX_STRANGERS => self.door.push_back(stranger()),
             Err(Some(_)) if self.rate.allows_refusal(now) => self.unwanted.push(stranger()),
             _ => self.stats.ignored += 1,
@@ -125,6 +133,14 @@ impl<S: Source> Relay<S> {
         } else if self.limits.admission && self.is_recovering(user) {
             return Err(None);
         }
+        if self.limits.admission
+            && intent == Intent::Join
+            && self.has_own_room(user)
+            && !self.own_room.has_seat(intent)
+        {
+            self.own_room.note_turned_away(intent, 1.0);
+            return Err(self.own_room.is_full().then(congested));
+        }
         // Probes may have met only a queue in front of the subscribers, which is no reason to keep out one who resumes.
         let may_resume = intent == Intent::Resume && !self.load.is_saturated() && !self.rate.was_limited();
         let is_witness = || intent != Intent::Race && self.stats.leases >= FEW && self.voices.lacks(user);
@@ -132,6 +148,11 @@ impl<S: Source> Relay<S> {
             return Ok(());
         }
         Err((intent == Intent::Join && self.room.is_full()).then(congested))
+    }
+
+    #[inline]
+    fn has_own_room(&self, user: User) -> bool {
+        self.voices.has_doubted_most() && self.voices.holds_most(user)
     }
 
     /// Gives a stranger its turn, and returns how many packets that sent.
@@ -190,7 +211,7 @@ impl<S: Source> Relay<S> {
         self.room.share.note_stranger(want, now);
         let is_backed_up = self.queues.since(Queue::CatchUps).is_some_and(|since| now - since > BUSY_WAIT);
         let user = self.leases[slot as usize].user;
-        let outcome = match is_backed_up && self.limits.admission {
+        let outcome = match is_backed_up && self.limits.admission && !self.is_spared(user) {
             true => self.knock(want.intent, user).and(Err(None)),
             false => self.take_seat(want, user, true),
         };
@@ -226,6 +247,9 @@ impl<S: Source> Relay<S> {
         }
         self.census.take_seat(&self.limits, user, is_stream, want.intent).map_err(|full| told(want, full))?;
         self.room.take_seat(want.intent, is_stream);
+        if want.intent == Intent::Join && self.has_own_room(user) {
+            self.own_room.take_seat(want.intent, is_stream);
+        }
         Ok(())
     }
 
@@ -248,6 +272,7 @@ impl<S: Source> Relay<S> {
     fn open(&mut self, slot: u32) {
         self.leases[slot as usize].is_open = true;
         self.voices.open(self.leases[slot as usize].user);
+        self.note_spared(slot);
         self.stats.leases += 1;
         self.stats.admitted += 1;
     }

@@ -16,6 +16,7 @@ mod requests;
 mod room;
 mod share;
 mod source;
+mod spared;
 mod stats;
 mod turn;
 mod voices;
@@ -45,6 +46,7 @@ use self::queues::{Filing, Next, Queue, Queues, Rank};
 use self::rate::Rate;
 use self::recent::Recent;
 use self::room::Room;
+use self::spared::Spared;
 use self::voices::Voices;
 use crate::secret;
 use crate::tuning::{BEHIND, BUSY_WAIT, OPENING};
@@ -80,7 +82,7 @@ pub struct Relay<S: Source> {
     by_stream: FxHashMap<StreamId, u32>,
     queues: Queues,
     door: VecDeque<Stranger>,
-    /// Joiners that are about to be told that the relay is full.
+    /// Strangers that are answered out of turn. Most are joiners who are about to be told that the relay is full.
     unwanted: Vec<Stranger>,
     /// Streams to close, each with its last words.
     closing: Vec<(StreamId, Vec<u8>)>,
@@ -88,7 +90,10 @@ pub struct Relay<S: Source> {
     load: Load,
     probes: Probes,
     voices: Voices,
+    spared: Spared,
     room: Room,
+    /// The room for an address that holds most leases, by its own word on the link. The others may not cross that.
+    own_room: Room,
     /// Leases whose mark may have been lost: since when, with the slot and birth of each.
     doubted: VecDeque<(Nanos, u32, u64)>,
     losses: Losses,
@@ -133,7 +138,9 @@ impl<S: Source> Relay<S> {
             load: Load::default(),
             probes: Probes::new(config.feed.epoch_ns.cast_signed()),
             voices: Voices::default(),
+            spared: Spared::default(),
             room: Room::new(config.limits.first_seats, now),
+            own_room: Room::new(config.limits.first_seats, now),
             doubted: VecDeque::new(),
             losses: Losses::default(),
             recent: Recent::default(),
@@ -223,6 +230,7 @@ impl<S: Source> Relay<S> {
         if self.probe_at().is_some_and(|at| at <= now) {
             self.probe(wire, now);
         }
+        self.serve_spared(wire, now);
         let mut spent = 0;
         let has_more = loop {
             let leases = &self.leases;
@@ -288,7 +296,7 @@ impl<S: Source> Relay<S> {
             catch_ups: self.queues.catch_ups(),
             wait: self.load.wait(),
             load: self.room.load(),
-            is_shut: self.room.is_short(),
+            is_shut: self.room.is_short() || (self.voices.has_doubted_most() && self.own_room.is_short()),
             is_full: self.room.is_full(),
             link: self.rate.stats(),
             ..self.stats
@@ -325,6 +333,7 @@ impl<S: Source> Relay<S> {
         self.second_ends = now + SECOND;
         self.rate.next_second(self.stats.leases, now);
         self.losses.next_second(self.stats.leases, now);
+        self.find_spared();
         let slots = self.leases.capacity();
         for _ in 0..slots.div_ceil((OPENING / SECOND) as usize) {
             self.swept = (self.swept + 1) % slots;

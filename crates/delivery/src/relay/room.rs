@@ -59,11 +59,11 @@ impl Room {
         }
     }
 
-    /// Takes in that there are so many `leases`, and this `load`.
-    pub fn note(&mut self, leases: usize, load: &Load, was_limited: bool, now: Nanos) {
+    /// Takes in that there are so many `leases`, and this `load`, or the `claimed` one if that is higher.
+    pub fn note(&mut self, leases: usize, load: &Load, claimed: f64, was_limited: bool, now: Nanos) {
         let (passed, leases) = (now - std::mem::replace(&mut self.noted_at, now), leases as f64);
         let forgotten = weight(passed, DOOR_MEMORY);
-        self.load = load.share().clamp(LEAST_LOAD, 1.0);
+        self.load = load.share().max(claimed).clamp(LEAST_LOAD, 1.0);
         (self.is_filled, self.was_limited) = (load.is_filled(was_limited), was_limited);
         self.usual_load += (self.load - self.usual_load) * forgotten;
         self.settled += (leases - self.settled) * weight(passed, SETTLING);

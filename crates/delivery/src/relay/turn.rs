@@ -93,7 +93,7 @@ impl<S: Source> Relay<S> {
         {
             self.tell_evidence(
                 asker.slot,
-                Advice { resent: true, full: self.is_late(), ..Advice::default() },
+                Advice { resent: true, full: self.is_late(asker.slot), ..Advice::default() },
                 evidence,
             );
             self.file(asker.slot, Queue::Repairs, now);
@@ -259,7 +259,7 @@ impl<S: Source> Relay<S> {
     /// The advice for a lease's next bundle. By datagram, a trial, or one with `more` after it, pauses the lease.
     #[inline]
     fn advise(&mut self, slot: u32, more: bool) -> Advice {
-        let (full, lease) = (self.is_late(), &mut self.leases[slot as usize]);
+        let (full, lease) = (self.is_late(slot), &mut self.leases[slot as usize]);
         let more = match &mut lease.route {
             Route::Datagrams(route) => {
                 route.is_paused |= more || route.is_trial;

@@ -168,45 +168,86 @@ fn leases_that_claim_a_cut_keep_nobody_else_from_resuming() {
 
 #[test]
 fn feigned_losses_leave_the_rate_to_the_others() {
-    feign_losses(&[(40, 40), (40, 10), (7, 100)]);
-}
-
-/// A known issue. So few look like monitors beside a relay whose link is full.
-#[test]
-#[should_panic(expected = "it seems loaded")]
-fn feigned_losses_leave_the_rate_to_two_others() {
-    feign_losses(&[(2, 100)]);
-}
-
-fn feign_losses(cases: &[(usize, u64)]) {
-    for &(honest, leases) in cases {
-        let mut world = started(true, 1);
-        join(&mut world, honest, &[VWAP]);
-        world.run(2000);
-        let entries = vec![entry(&world, 0, VWAP, present(&world))];
-        let (mut party, want) = (Party::open(&mut world, leases, entries.clone()), want(&world, entries));
-        let repair = Want { holes: Some(Holes { train: 0, missing: 0 }), ..want };
-        let (mut has_echoed, mut unanswered) = (vec![false; leases as usize], Vec::<Mark>::new());
-        for _ in 0..20_000 {
-            for mark in party.marks(&mut world) {
-                if !std::mem::replace(&mut has_echoed[mark.lease as usize], true) {
-                    party.send(&mut world, mark.lease, &Request::Echo(mark.number));
-                }
-                unanswered.push(mark);
-            }
-            let now = world.now();
-            for mark in unanswered.extract_if(.., |mark| now > mark.at + ms(100)) {
-                // One lease's losses clear the others of suspicion.
-                for lease in [mark.lease].into_iter().chain([0; 100]) {
-                    party.ask(&mut world, lease, repair.clone());
-                }
-            }
-        }
+    for (honest, leases) in [(40, 40), (40, 10), (7, 100)] {
+        let world = feign_losses(started(true, 1), honest, leases, 20_000, |_, _| {});
         assert_on_time(&world, 0..honest);
         let stats = world.relays[0].stats();
-        assert!(stats.repairs > 1000, "nothing was feigned");
         assert!(stats.load < 0.3, "it seems loaded with {honest} and {leases}: {stats:?}");
     }
+}
+
+/// So few look like monitors beside a full link, so the rate is cut. The last joiners are enough to doubt that.
+#[test]
+fn a_rate_that_feigned_losses_have_cut_does_not_bind_a_few_others() {
+    for (honest, leases) in [(2, 40), (0, 300)] {
+        let world = feign_losses(started(true, 1), honest, leases, 45_000, |world, turn| {
+            if turn == 25_000 {
+                assert!(world.relays[0].stats().link.usage > 1.0, "the rate was not cut");
+            }
+            if (25_000..32_000).contains(&turn) && turn % 1000 == 0 {
+                world.options.datagrams = turn % 2000 == 0;
+                world.join(&[VWAP]);
+            }
+        });
+        assert_on_time(&world, 0..honest);
+        let (joiners, stats) = (honest + 1..8, world.relays[0].stats());
+        assert!(world.users[joiners.clone()].iter().all(|user| user.queries[0].first_wait() < ms(1000)));
+        assert_on_time(&world, joiners);
+        assert!(stats.link.usage < 1.0, "the rate stays cut: {stats:?}");
+    }
+}
+
+/// The last four to join would take more than it allows.
+#[test]
+fn the_operators_limit_binds_those_few() {
+    const LIMIT: u64 = 30_000;
+    let mut world = genesis(true, 1);
+    world.relays[0].limits.bytes_per_second = Some(LIMIT);
+    set_full(&mut world, 0, false);
+    world.run(5000);
+    let before = std::cell::Cell::new(0);
+    let world = feign_losses(world, 1, 10, 20_000, |world, turn| {
+        if turn == 12_000 {
+            before.set(world.relays[0].stats().bytes);
+            join(world, 4, &[VWAP, TRADES, BARS, "SELECT * FROM trades WINDOW 1s"]);
+        }
+    });
+    let (stats, most) = (world.relays[0].stats(), 8 * LIMIT);
+    assert!((most / 2..most).contains(&(stats.bytes - before.get())), "{stats:?}, {before:?}");
+}
+
+/// A party joins the `honest`, and for so many milliseconds reports its marks as lost.
+fn feign_losses(
+    mut world: World,
+    honest: usize,
+    leases: u64,
+    milliseconds: u64,
+    meanwhile: impl Fn(&mut World, u64),
+) -> World {
+    join(&mut world, honest, &[VWAP]);
+    world.run(2000);
+    let entries = vec![entry(&world, 0, VWAP, present(&world))];
+    let (mut party, want) = (Party::open(&mut world, leases, entries.clone()), want(&world, entries));
+    let repair = Want { holes: Some(Holes { train: 0, missing: 0 }), ..want };
+    let (mut has_echoed, mut unanswered) = (vec![false; leases as usize], Vec::<Mark>::new());
+    for turn in 0..milliseconds {
+        meanwhile(&mut world, turn);
+        for mark in party.marks(&mut world) {
+            if !std::mem::replace(&mut has_echoed[mark.lease as usize], true) {
+                party.send(&mut world, mark.lease, &Request::Echo(mark.number));
+            }
+            unanswered.push(mark);
+        }
+        let now = world.now();
+        for mark in unanswered.extract_if(.., |mark| now > mark.at + ms(100)) {
+            // One lease's losses clear the others of suspicion.
+            for lease in [mark.lease].into_iter().chain([0; 100]) {
+                party.ask(&mut world, lease, repair.clone());
+            }
+        }
+    }
+    assert!(world.relays[0].stats().repairs > 1000, "nothing was feigned");
+    world
 }
 
 #[test]
@@ -238,9 +279,8 @@ fn one_monitor_does_not_hold_the_door_open_for_a_crowd_behind_a_proxy() {
     fill_a_proxys_link(1);
 }
 
-/// A known issue. So many make the crowd look like one party that feigns its delays.
+/// So many make the crowd look like one party that feigns its delays. It is believed about itself.
 #[test]
-#[should_panic(expected = "the door is open")]
 fn seven_monitors_do_not_either() {
     fill_a_proxys_link(7);
 }
@@ -256,6 +296,9 @@ fn fill_a_proxys_link(monitors: usize) {
     }
     let stats = world.relays[0].stats();
     assert!(stats.is_shut && stats.leases < 100, "the door is open: {stats:?}");
+    let other = world.join(&[VWAP]);
+    world.run(1000);
+    assert_current(&world, other, 0);
 }
 
 #[test]

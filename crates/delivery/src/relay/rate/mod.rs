@@ -21,6 +21,9 @@ const HEADER_BYTES: usize = 50;
 pub(super) struct Rate {
     /// Of packets and of bytes.
     pacers: [Pacer; 2],
+    /// The same at the operator's limits, which alone count while the rates are lifted.
+    limits: [Pacer; 2],
+    pub is_lifted: bool,
     refusals: TokenBucket,
     gauge: Gauge,
     marked_at: Nanos,
@@ -36,8 +39,11 @@ impl Rate {
         let bytes = limits
             .bytes_per_second
             .map_or(packets * (MAX_DATAGRAM_BYTES + HEADER_BYTES) as f64, |bytes| bytes.max(1) as f64);
+        let pacers = || [Pacer::new(packets, 1.0), Pacer::new(bytes, MAX_DATAGRAM_BYTES as f64 / 4.0)];
         Self {
-            pacers: [Pacer::new(packets, 1.0), Pacer::new(bytes, MAX_DATAGRAM_BYTES as f64 / 4.0)],
+            pacers: pacers(),
+            limits: pacers(),
+            is_lifted: false,
             refusals: TokenBucket::default(),
             gauge: Gauge::default(),
             marked_at: -NEVER,
@@ -86,13 +92,21 @@ impl Rate {
     /// From when more may be sent.
     #[inline]
     pub fn ready_at(&self) -> Nanos {
-        self.pacers[0].ready_at().max(self.pacers[1].ready_at())
+        self.pacers.iter().chain(&self.limits).map(Pacer::ready_at).fold(-NEVER, Nanos::max)
+    }
+
+    /// Whether more may be sent while the rates are lifted.
+    pub fn limits_allow(&self, now: Nanos) -> bool {
+        self.limits.iter().all(|limit| limit.ready_at() <= now)
     }
 
     #[inline]
     pub fn spend(&mut self, packets: usize, bytes: usize, now: Nanos) {
-        for (pacer, amount) in self.pacers.iter_mut().zip([packets, bytes + packets * HEADER_BYTES]) {
-            pacer.spend(amount as f64, now);
+        for (kind, amount) in [packets, bytes + packets * HEADER_BYTES].into_iter().enumerate() {
+            self.limits[kind].spend(amount as f64, now);
+            if !self.is_lifted {
+                self.pacers[kind].spend(amount as f64, now);
+            }
         }
     }
 
