@@ -5,18 +5,17 @@
 - **Cause.** A miss was a panic, matched by its text.
 - **Fix.** A limit on speed is now noted without ending the run. A listed miss has a numeric ceiling, and no panic is excused. That showed at once that in two listed runs the stopped readers were not fresh when the run ended. They are now watched until they are.
 - **Test.** `a_listed_run_fails_past_its_ceiling_for_another_figure_and_for_any_panic` in sim/tests/crowds/misses.rs.
-- **Cost.** The fixes to delivery that came with this move every run, and seed 0 had been chosen for passing. Three of its runs that met their limits no longer do, and are listed:
+- **Cost.** Every fix to delivery moves every run, and seed 0 had been chosen for passing. So some of its runs that met their limits at 774d0a4 no longer did. Each was run on other seeds, with each fix switched off in turn.
 
-| Run on seed 0 | Limit | Before | After |
-|---|---|---|---|
-| A tenth cut off, far, by datagram | 10 s | Met | 20.2 s |
-| A tenth behind a narrow link, mixed, by datagram | 10 s | Met | 15.6 s |
-| Undisturbed p99, mixed, behind a short queue | 250 ms | Met | 250.1 ms |
-| Stayers who turned stale when a site died | 7 | 63, and 25 when first listed | 90 |
-| A one-way cut of 30 s, mixed | 15 s | 30.4 s | 23.6 s |
-| A lost relay's failover by stream | 500 ms | 512 ms | Met |
-| Until the stopped readers are fresh | 11 s | Missed, and not measured | 34 and 39 s |
+| Run | Limit | 774d0a4: mean (worst) | After the first fixes | Seeds | Verdict |
+|---|---|---|---|---|---|
+| A tenth cut off, far, by datagram | 10 s | 3.0 (7.7) | 3.7 (23.1) | 110–149 | A regression, [now fixed](broken-trains-keep-a-short-queue-full.md) |
+| A tenth behind a narrow link, mixed | 10 s | 4.0 (6.3) | 4.5 (10.1) | 110–149 | The same |
+| Stayers who turn stale when a site dies | 7 | 66 (178) | 63 (156) | 110–149 | Noise. Seed 0 went from 63 to 90, and is 68 without the policer's fix |
+| Undisturbed p99, mixed, short queue | 250 ms | 205 (263) | 195 (220) | 110–149 | Noise. Seed 0 went from 226 to 250.1 |
+| One user takes all, mixed, by stream, processor | 5 s | 3.8 (22.6) | 3.7 (22.6) | 0–29 | Noise |
+| Everyone cut off for 30 s, far, by stream | 15 s | 15.7 (27.0) | 16.7 (33.7) | 300–309 | Noise. It is now 14.5 (16.5) |
+| A halt of 3 s, far, by stream, packets | 3 s | 2.7 (3.7) | 2.9 (3.4) | 300–324 | Perhaps 0.2 s slower. It is not the policer's fix, the order of costly repairs or the count of catch-ups, and I found no cause |
 
-In the first two, all of the tenth stay late behind their own short queue. On seeds 2 to 5, 10, 20, 30 and 40 that case missed in no run of 32 after the fixes, and in one before, with 31 s.
-The stayers' count was 77 before and 134 after on seed 5, so that may be a real loss. It was 68 and 38 on those seeds before the fixes for a [shared link](searches-keep-a-shared-link-full.md)
-and a [policer](policer-hides-its-losses.md), which points at one of them. The tenth's test failed on seed 0 before those two, and the undisturbed one only with them. No single change was isolated.
+All of these runs recovered. The case of one user watches 60 subscribers, so three retransmissions in a second count as trouble. In the run that I traced, of 12.9 s, the relay had no queue and the late results were scattered.
+Its limit was an assertion, and is now a figure that can be listed. That run and the halt, at 3.2 s, are on seed 0 since [one connection is waited for](slow-handshake-blocks-failover.md), which leaves the mean of either case no worse.

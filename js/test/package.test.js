@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
+import { connect, createServer as createTcpServer } from "node:net";
 import { join } from "node:path";
+import { pipeline } from "node:stream";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -106,4 +108,55 @@ test("a tab holds hundreds of clients", async (t) => {
   const printed = page.waitForEvent("console", (message) => message.text() === "result");
   await page.goto(url);
   await printed;
+});
+
+/**
+ * Another address for the relay, which drops every connection once it is closed.
+ * @type {(t: import("node:test").TestContext) => Promise<{ address: string, close: () => void }>}
+ */
+async function openFront(t) {
+  const [{ hostname, port }, closed] = [
+    new URL(`ws://${cluster.addresses(0).join()}`),
+    new AbortController(),
+  ];
+  const { signal } = closed;
+  const server = createTcpServer((near) => {
+    const far = connect({ host: hostname, port: Number(port), signal });
+    pipeline(near, far, near, () => near.destroy());
+  });
+  await once(server.listen({ port: 0, host: "127.0.0.1", signal }), "listening");
+  t.after(() => closed.abort());
+  const address = /** @type {import("node:net").AddressInfo} */ (server.address());
+  return { address: `127.0.0.1:${address.port}`, close: () => closed.abort() };
+}
+
+test("a tab fails over, also after its other clients have met an outage", async (t) => {
+  const [first, second, third] = [await openFront(t), await openFront(t), await openFront(t)];
+  const { page, url } = await bundleAndServe(
+    t,
+    `import { Client } from "tickproof";
+    const open = (relays) => Client.open(${JSON.stringify(cluster.feed)}, ["SELECT count FROM trades WINDOW 1s"], { relays });
+    globalThis.fail = (relay) => Promise.all(Array.from({ length: 100 }, async () => {
+      for await (const { event } of await open([relay])) if (event === "unreachable") break;
+    }));
+    for await (const { event, relay } of await open(${JSON.stringify([first, second, third].map(({ address }) => address))})) {
+      if (event === "result") console.log(relay);
+    }`,
+  );
+  /** @type {(front: { address: string }) => Promise<unknown>} */
+  const servedBy = ({ address }) => page.waitForEvent("console", (message) => message.text() === address);
+  /** @type {(from: { close: () => void }, to: { address: string }) => Promise<number>} */
+  const failOver = async (from, to) => {
+    const began = performance.now();
+    from.close();
+    await servedBy(to);
+    return Math.round(performance.now() - began);
+  };
+  await Promise.all([servedBy(first), page.goto(url)]);
+  const usualMs = await failOver(first, second);
+  await page.evaluate(`fail("${first.address}")`);
+  const afterMs = await failOver(second, third);
+  await t.test("as quickly", { todo: "Chromium delays WebSockets by 1 to 5 s once many have failed" }, () => {
+    assert.ok(afterMs < usualMs + 500, `${afterMs} ms against ${usualMs}`);
+  });
 });

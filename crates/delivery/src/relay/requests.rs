@@ -4,7 +4,8 @@ use rand::Rng;
 use tickproof_core::evidence::split_frame;
 use tickproof_core::{Epoch, NEVER, Nanos, Refusal};
 use tickproof_protocol::{
-    Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, Reply, Request, SAFE_DATAGRAM_BYTES, Want,
+    Entry, MAX_REASON_BYTES, MAX_REQUEST_BYTES, PREAMBLE, RelayList, Reply, Request, SAFE_DATAGRAM_BYTES,
+    Want,
 };
 
 use super::lease::Route;
@@ -143,6 +144,11 @@ impl<S: Source> Relay<S> {
         self.renew(slot, want, now);
         for (entry, lacks) in want.entries.iter().zip(lacking) {
             self.read_entry(slot, &Entry { lacking: lacks, ..*entry });
+        }
+        // With no query, nothing else would give it the turn in which the list goes.
+        let lacks = |list: &RelayList| want.list_serial.is_some_and(|known| known < list.serial);
+        if want.entries.is_empty() && self.source.relays().is_some_and(lacks) {
+            self.enqueue(slot, Queue::Live, now);
         }
         self.file(slot, Queue::Repairs, now);
     }

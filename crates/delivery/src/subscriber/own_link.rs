@@ -1,6 +1,8 @@
 //! Whether the subscriber's own link is full. A crowd that shares it is then stale together, and at full pace their
-//! requests alone would keep it so. See `journal/bugs/searches-keep-a-shared-link-full.md`.
+//! requests alone would keep it so. A deep queue shows in slow cookies, and a short one in broken trains.
+//! See `journal/bugs/searches-keep-a-shared-link-full.md`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tickproof_core::{NEVER, Nanos, SECOND};
@@ -8,8 +10,10 @@ use tickproof_core::{NEVER, Nanos, SECOND};
 use super::Subscriber;
 use crate::tuning::{LONG_SEARCH_RATE, LONGEST_ROUND_TRIP, RENEWAL};
 
-/// The relays in a row whose cookies must be slow. One or two may be slow by themselves, or on purpose.
+/// The relays that must show it. One or two may be slow or lossy by themselves, or on purpose.
 const SURE: usize = 3;
+/// Between requests over a full link.
+const PAUSE: Nanos = (SECOND as f64 / LONG_SEARCH_RATE) as Nanos;
 
 #[derive(Debug)]
 pub(super) struct OwnLink {
@@ -48,6 +52,14 @@ impl Subscriber {
     pub(super) fn pause_for_own_link(&self, now: Nanos) -> Nanos {
         let OwnLink { slow, slow_at, .. } = &self.own_link;
         let is_full = slow.len() >= self.relays.count().clamp(2, SURE) && now - slow_at < RENEWAL;
-        if is_full { (SECOND as f64 / LONG_SEARCH_RATE) as Nanos } else { 0 }
+        if is_full { PAUSE } else { 0 }
+    }
+
+    /// The least time between steps while the trains of several relays are unfinished. Each step would draw one more
+    /// that the link cannot pass. It ends as those contacts are forgotten, whatever they send.
+    pub(super) fn pause_for_broken_trains(&self) -> Nanos {
+        let broken = self.contacts.iter().filter(|contact| contact.partial.is_some());
+        let relays = BTreeSet::from_iter(broken.map(|contact| &contact.relay));
+        if relays.len() >= SURE { PAUSE } else { 0 }
     }
 }

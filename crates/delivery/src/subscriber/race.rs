@@ -18,6 +18,8 @@ pub(super) struct Races {
     /// Successors asked since home was last kept for long.
     tries: u32,
     moved_at: Nanos,
+    /// When to ask another relay for its list, unless one is raced before.
+    list_at: Option<Nanos>,
 }
 
 /// Why home should be left although it serves.
@@ -104,6 +106,8 @@ impl Subscriber {
         self.races.tries = if wish.is_some() { self.races.tries.saturating_add(1) } else { 0 };
         self.races.next_at = now + self.race_pause();
 
+        self.ask_for_list(wish == Some(Wish::Leave) || (wish.is_none() && may_race), now);
+
         let is_other = |other: &Arc<str>| *other != relay || wish == Some(Wish::Datagrams);
         let Some(other) = other.filter(|other| is_other(other) && !self.relays.is_shunned(other, now)) else {
             return;
@@ -118,6 +122,27 @@ impl Subscriber {
         self.contacts[contact].asked =
             Vec::from_iter(self.next_due().filter(|_| wish.is_none()).map(|(_, query)| query));
         self.ask(contact, now);
+    }
+
+    /// Home could hide a newer list, which any other relay sends with its answer. So as often as others race, one who
+    /// does not asks another relay for no query.
+    fn ask_for_list(&mut self, is_racing: bool, now: Nanos) {
+        let Some(home) = self.home().map(|home| &self.contacts[home]) else { return };
+        let (home, transport) = (home.relay.clone(), home.transport);
+        let later = now + RACE_EVERY / 2 * cost(usable(Transport::Datagrams, &home)) as Nanos;
+        let is_due = now >= *self.races.list_at.get_or_insert(later);
+        if is_racing || is_due {
+            self.races.list_at = Some(later);
+        }
+        if is_racing || !is_due || self.relays.choice != Choice::Spread {
+            return;
+        }
+        let other = self.relays.next(transport, Some(&home), 0, now);
+        if let Some(other) = other.filter(|other| *other != home && !self.relays.is_shunned(other, now)) {
+            let transport = usable(transport, &other);
+            let contact = self.add_contact(other, Role::Rival, transport, now);
+            self.ask(contact, now);
+        }
     }
 
     /// Whether another relay is wanted for more than speed.

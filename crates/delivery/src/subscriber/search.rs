@@ -139,7 +139,8 @@ impl Subscriber {
             },
             () => Backoff::steady(STEP).pause(0, search.jitter),
         };
-        let least = Backoff::steady(self.pause_for_own_link(now)).pause(0, search.jitter);
+        let least = self.pause_for_own_link(now).max(self.pause_for_broken_trains());
+        let least = Backoff::steady(least).pause(0, search.jitter);
         let (first, pause) = (first.max(search.noticed_at.map_or(-NEVER, |at| at + least)), pause.max(least));
         let farewell = self.least_promising(now).map_or(0.0, |worst| self.contacts[worst].farewell_packets());
         let opening = if self.home().is_some() { 1.0 } else { self.packets_for_home(now) };
@@ -215,6 +216,9 @@ impl Subscriber {
             self.contacts[contact].asked = self.overdue(now);
             self.contacts[contact].home_bytes = self.home().map_or(0, |home| self.contacts[home].bytes);
             self.ask(contact, now);
+            if !self.datagrams_work(now) {
+                self.await_connection(contact, now);
+            }
         } else {
             self.move_to(contact, "", now);
             self.update_home(now);
@@ -419,7 +423,7 @@ impl Subscriber {
         let weight: usize = others.clone().map(|(_, contact)| 1 + usize::from(contact.link.is_some())).sum();
         let promise = |contact: &Contact| {
             let bytes = if now - contact.active_at < PIECE_TIME { contact.unread_bytes() } else { 0 };
-            (contact.role != Role::Dismissed, bytes, contact.active_at)
+            (contact.role != Role::Dismissed, bytes, self.is_awaited(contact), contact.active_at)
         };
         // Or each connection would make room just before it could bring anything.
         let bursts = if self.opens_slowly() { (OPENING / PATIENT.first) as usize } else { 1 };

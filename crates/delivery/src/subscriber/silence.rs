@@ -4,8 +4,8 @@
 
 use tickproof_core::{FRESH_FOR, Nanos};
 
-use super::Subscriber;
 use super::contact::{Contact, Role};
+use super::{LinkId, Subscriber};
 use crate::tuning::{BEHIND, MARGIN, OPENING, PATIENT};
 
 /// How long a connection is given in a silence.
@@ -19,6 +19,9 @@ pub(super) struct Silence {
     end: Option<(Nanos, Nanos)>,
     /// Whether home was heard soon after.
     has_heard_home: bool,
+    /// The one connection that is given all the time that a far relay takes, and from when the next may be.
+    awaited: Option<LinkId>,
+    awaits_at: Nanos,
 }
 
 impl Silence {
@@ -50,14 +53,32 @@ impl Subscriber {
         silence.has_heard_home |= self.contacts[contact].role == Role::Home && silence.has_just_ended(now);
     }
 
+    /// Call when a step has asked `contact`. Home's handshake says nothing of the others', so one is waited for. Each
+    /// that stays silent makes a cut likelier, and the pause before the next as long as the silence.
+    pub(super) fn await_connection(&mut self, contact: usize, now: Nanos) {
+        let (Some(link), Some(length)) = (&self.contacts[contact].link, self.silent_for(now)) else { return };
+        if now >= self.search.silence.awaits_at {
+            let silence = &mut self.search.silence;
+            (silence.awaited, silence.awaits_at) = (Some(link.id), now + 2 * OPENING + length);
+        }
+    }
+
+    pub(super) fn is_awaited(&self, contact: &Contact) -> bool {
+        contact
+            .link
+            .as_ref()
+            .is_some_and(|link| !link.has_spoken && Some(link.id) == self.search.silence.awaited)
+    }
+
     /// When to give up a connection that has brought nothing. In a silence that is before the kernel tries again, or
     /// all would open together when it ends. It grows with the silence, in case the only relays left are very far.
     pub(super) fn gives_up_at(&self, contact: &Contact) -> Option<Nanos> {
         let opened_at = contact.link.as_ref().filter(|link| !link.has_spoken)?.opened_at;
         let length = self.silent_for(opened_at)?;
         let life = (length / 8).max(SHORT_LIFE).max(FRESH_FOR - length);
-        Some(opened_at + life.min(OPENING))
-            .filter(|_| self.search.silence.end.is_none() && !self.opens_slowly())
+        Some(opened_at + life.min(OPENING)).filter(|_| {
+            self.search.silence.end.is_none() && !self.opens_slowly() && !self.is_awaited(contact)
+        })
     }
 
     /// Whether the last connection took most of that time to bring anything. Distance does that, with a round trip for

@@ -1,6 +1,7 @@
 //! Every wait has an end, and one query's or relay's trouble holds up no other.
 
 use tickproof_core::Refusal;
+use tickproof_delivery::Choice;
 use tickproof_liar::Mode;
 use tickproof_protocol::{KnownRelays, RelayList};
 use tickproof_sim::judge::{assert_current, assert_safe, assert_well};
@@ -183,7 +184,7 @@ fn a_relay_of_an_undated_file_is_left_once_it_is_off_the_list_and_stays_a_last_r
     for datagrams in [true, false] {
         let mut world = started(datagrams, 3);
         world.options.relays = KnownRelays::new([address(0).into()].into(), None);
-        world.options.choice = tickproof_delivery::Choice::Spread;
+        world.options.choice = Choice::Spread;
         join(&mut world, 10, &[EVERY_SECOND]);
         world.run(2000);
         let all_at = |world: &World, relays: &[usize]| {
@@ -209,12 +210,50 @@ fn a_relay_of_an_undated_file_is_left_once_it_is_off_the_list_and_stays_a_last_r
 fn a_joiner_finds_the_one_relay_of_four_that_returns_within_a_round() {
     for datagrams in [true, false] {
         let mut world = started(datagrams, 4);
-        world.options.choice = tickproof_delivery::Choice::Spread;
+        world.options.choice = Choice::Spread;
         (0..4).for_each(|relay| world.kill(relay));
         join(&mut world, 40, &[VWAP]);
         world.run(40_000);
         world.restart(2);
         world.run(if datagrams { 15_000 } else { 13_000 });
         assert_well(&world);
+    }
+}
+
+/// A subscriber with few queries hears of the list from the relays that it races. These race none: one has too many
+/// queries, one is at its preferred relay, one waits for that to return, and one for its datagrams to pass.
+#[test]
+fn a_relay_cannot_hide_a_newer_list() {
+    for (datagrams, kind) in [true, false].into_iter().flat_map(|it| (0..4).map(move |kind| (it, kind))) {
+        let mut world = started(datagrams, 4);
+        (world.options.relays, world.options.choice) = (World::listed([0, 1]), Choice::Spread);
+        world.options.prefer = [None, Some(0), Some(3), None][kind].map(|relay| address(relay).into());
+        world.kill(3);
+        world.join(&[EVERY_SECOND; 20][..if kind == 0 { 20 } else { 1 }]);
+        world.net.accesses[0].blocks_datagrams = kind == 3;
+        world.run(10_000);
+        let home = world.users[0].relay().unwrap();
+        world.conduct(1 - home).list = list(&world, [address(2)]);
+        world.run(100_000);
+        if kind == 1 {
+            world.kill(home);
+            world.kill(1 - home);
+            world.run(2000);
+        }
+        assert_eq!(world.users[0].relay(), Some(2), "{datagrams}, {kind}: the list is hidden");
+    }
+}
+
+/// A connection to the others takes 1.6 s to bring anything, and then 3.2 s.
+#[test]
+fn far_relays_are_waited_for_when_a_near_home_freezes() {
+    for (relays, one_way) in [(2, 400), (3, 400), (20, 400), (3, 800)] {
+        let mut world = started(false, relays);
+        (1..relays).for_each(|relay| delay(&mut world, relay, one_way));
+        world.join(&[VWAP]);
+        world.run(5000);
+        freeze(&mut world, [0]);
+        world.run(4 * one_way + 1000);
+        assert_ne!(world.users[0].relay(), Some(0), "{relays} at {one_way} ms: it has hung up on them");
     }
 }
