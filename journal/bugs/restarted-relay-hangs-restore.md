@@ -8,6 +8,6 @@
 
 **Test.** `doubts::a_relay_that_restarts_during_the_outage_still_hands_over_its_open_page`.
 
-**Still open.** If every relay that has the last epochs crashes within a second of the exchange losing its disks, those epochs are gone. The restore then waits, and names the way to give them up (`known-issues/relays_die_with_exchange.py`).
+For a relay that crashes with the exchange, see relays-die-with-exchange.md.
 
 **Cost.** One write of up to a page for each stop and each halt of the feed, and none while it moves.

@@ -8,4 +8,4 @@
 
 **Test.** The last check in `doubts::nothing_is_signed_before_the_members_have_the_files_that_a_relay_holds`.
 
-**Cost.** Relays that are behind stay so during a restore. One that is fed by the operator's own relays is moved on by those, which this does not prevent.
+**Cost.** Relays that are behind stay so during a restore. For one that other relays feed, see own-relays-move-stale-relay-on.md.

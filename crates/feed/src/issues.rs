@@ -1,14 +1,14 @@
 //! When each relay's newest credentials were issued, so that those which they replace stay replaced after a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use tickproof_disk::{Readers, RealDisk, replace};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 
-use crate::wire::credentials::Certificate;
+use crate::wire::credentials::{Certificate, Holder};
 
 /// On each line a time in milliseconds, and an address.
 const FILE: &str = "issued.txt";
@@ -17,6 +17,8 @@ pub(crate) struct Issues {
     path: PathBuf,
     newest: Mutex<BTreeMap<String, u64>>,
     changed: Notify,
+    /// The operator's own relays that have shown theirs since this start.
+    pub own: watch::Sender<BTreeSet<String>>,
 }
 
 impl Issues {
@@ -27,11 +29,15 @@ impl Issues {
         let read = |line: &str| {
             line.split_once(' ').and_then(|(at, address)| Some((address.into(), at.parse().ok()?)))
         };
-        Self { path, newest: Mutex::new(stored.lines().filter_map(read).collect()), changed: Notify::new() }
+        let (changed, own) = Default::default();
+        Self { path, newest: Mutex::new(stored.lines().filter_map(read).collect()), changed, own }
     }
 
     /// Takes in a certificate that has verified.
     pub fn note(&self, certificate: &Certificate) {
+        if certificate.holder == Holder::Operator {
+            self.own.send_if_modified(|own| own.insert(certificate.address.clone()));
+        }
         let mut newest = self.newest.lock();
         if newest.get(&certificate.address).is_none_or(|at| *at < certificate.issued_ms) {
             newest.insert(certificate.address.clone(), certificate.issued_ms);

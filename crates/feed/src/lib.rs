@@ -28,7 +28,7 @@ pub use fill::{Filler, Prospect};
 pub use follow::{Config, Event, Follower, StartError};
 pub use limits::Limits;
 pub use nonces::{Busy, Proofs};
-pub use roster::{RELAYS_FILE, listed_relays};
+pub use roster::{RELAYS_FILE, listed_relays, stored_relays};
 pub use serve::Arrival;
 pub use server::Server;
 pub use visit::Visit;

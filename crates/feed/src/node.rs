@@ -51,6 +51,8 @@ pub(crate) struct Standing {
     pub stuck: Option<String>,
     /// The newest head that was checked before this start.
     pub floor: Option<KeyedHead>,
+    /// Whether it expects more history from an upstream that no list names.
+    pub is_catching_up: bool,
 }
 
 impl Node {

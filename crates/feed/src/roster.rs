@@ -23,6 +23,12 @@ pub(crate) fn stored(list: &RelayList) -> Vec<u8> {
     [MAGIC, &list.to_bytes()].concat()
 }
 
+/// The list in that file of `dir`, unless it is absent, damaged or false.
+pub fn stored_relays(feed: &Feed, dir: &Path) -> Option<RelayList> {
+    let bytes = std::fs::read(dir.join(RELAYS_FILE)).ok()?;
+    RelayList::from_bytes(bytes.strip_prefix(MAGIC)?).ok().filter(|list| list.verify(feed).is_ok())
+}
+
 /// The relays that a node knows of when it starts with this file and folder.
 pub fn listed_relays(file: &FeedFile, dir: &Path) -> Vec<String> {
     Roster::open(file, dir).relays()
@@ -40,15 +46,12 @@ pub(crate) struct Roster {
 impl Roster {
     /// Starts from the list stored in `dir` or the feed file's: the newer that verifies, or else the file's as it is.
     pub fn open(file: &FeedFile, dir: &Path) -> Self {
-        let path = dir.join(RELAYS_FILE);
-        let stored = std::fs::read(&path).ok();
-        let stored = stored.and_then(|bytes| RelayList::from_bytes(bytes.strip_prefix(MAGIC)?).ok());
-        let genuine =
-            stored.into_iter().chain(RelayList::of_file(file)).filter(|list| list.verify(&file.feed).is_ok());
+        let of_file = RelayList::of_file(file).filter(|list| list.verify(&file.feed).is_ok());
+        let genuine = stored_relays(&file.feed, dir).into_iter().chain(of_file);
         let signed = watch::Sender::new(genuine.max_by_key(|list| list.serial).map(Arc::new));
         Self {
             feed: file.feed,
-            path,
+            path: dir.join(RELAYS_FILE),
             unsigned: file.relays.clone(),
             signed,
             revocations: Revocations::open(file.feed, dir),

@@ -119,9 +119,9 @@ impl Server {
         self.node.set_view(view);
     }
 
-    /// Fetches whatever the last published view's archive lacks: from `members`, or failing them from listed relays.
+    /// Fetches whatever the last published view's archive lacks: from `members`, or failing them from relays.
     pub fn fill(&self, members: Vec<String>) -> Filler {
-        let [members, relays] = [(members, false), (self.relays(), true)]
+        let [members, relays] = [(members, false), ([self.relays(), self.own_relays()].concat(), true)]
             .map(|(addresses, spare)| addresses.into_iter().map(move |address| Source::new(address, spare)));
         Filler::start(self.node.clone(), self.history.handle(), members.chain(relays).collect(), || {})
     }
@@ -141,11 +141,21 @@ impl Server {
         self.node.roster.relays()
     }
 
-    /// Waits until [`relays`](Self::relays) may differ from what they were at this call.
+    /// The operator's own relays that have called since this start.
+    pub fn own_relays(&self) -> Vec<String> {
+        self.node.issues.own.borrow().iter().cloned().collect()
+    }
+
+    /// Waits until either may differ from what it was at this call.
     pub fn relays_changed(&self) -> impl Future<Output = ()> + use<> {
-        let mut changes = self.node.roster.watch();
-        changes.mark_unchanged();
-        async move { _ = changes.changed().await }
+        let (mut listed, mut own) = (self.node.roster.watch(), self.node.issues.own.subscribe());
+        listed.mark_unchanged();
+        async move {
+            tokio::select! {
+                _ = listed.changed() => {}
+                _ = own.changed() => {}
+            }
+        }
     }
 
     /// Takes a list that verifies and is newer than its own.

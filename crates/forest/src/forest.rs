@@ -1,5 +1,6 @@
 //! A node's growing forest: the newest view, and the archive that its pages go to.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use tickproof_core::{Epoch, Feed, Format, Keyring, Nonce, Signer};
 
 use crate::outages::Outages;
 use crate::state::State;
-use crate::store::Writer;
+use crate::store::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES, Writer};
 use crate::{
     Archive, Body, Checkpoint, Draft, ForestError, Location, Retention, SignedBody, SignedEpoch, Spared, View,
 };
@@ -130,6 +131,27 @@ impl Forest {
     ) -> Result<Arc<View>, ForestError> {
         let view = self.view.follow_from(self.prepared.take(), signed, keyring)?;
         Ok(self.adopt(view))
+    }
+
+    /// Follows the epochs in its own files and in `more`, while they verify. Of its files it reads only as many as a crash
+    /// can leave after a stored checkpoint, so a start without one does not rebuild the whole history.
+    pub fn replay(&mut self, mut more: BTreeMap<Epoch, Arc<SignedEpoch>>) {
+        let (keyring, first) = (&mut Keyring::new(*self.view.feed(), 0), self.view.pages());
+        let mut bytes = 0;
+        loop {
+            let (pages, end) = (self.view.pages() - first, self.view.end());
+            let synced =
+                (pages.saturating_sub(MAX_UNSYNCED_FILES as u64 / 2), bytes - bytes.min(MAX_UNSYNCED_BYTES));
+            let is_enough = self.view.checkpoint().is_some_and(|it| it.is_worth_storing(synced.0, synced.1));
+            let Some(signed) = more.remove(&end).or_else(|| self.view.epoch(end).ok().filter(|_| !is_enough))
+            else {
+                return;
+            };
+            bytes += signed.body.bytes().len();
+            if self.follow(signed, keyring).is_err() {
+                return;
+            }
+        }
     }
 
     fn adopt(&mut self, view: View) -> Arc<View> {

@@ -9,14 +9,25 @@ use crate::Tree;
 use crate::market::Memo;
 use crate::moment::Moments;
 use crate::state::{Finished, State};
-use crate::store::PageFile;
+use crate::store::{PageFile, TradesFile};
 use crate::threads::Threads;
-use crate::{Archive, Body, Checkpoint, Cut, Draft, ForestError, SignedEpoch, Tip, Unavailable};
+use crate::{
+    Archive, Body, Checkpoint, Cut, Draft, FileId, ForestError, Kind, SignedEpoch, Tip, Unavailable,
+};
 
 /// A finished page that is still in memory.
 pub(crate) struct RecentPage {
     pub finished: Finished,
     pub epochs: Vec<Arc<SignedEpoch>>,
+}
+
+impl RecentPage {
+    /// Its files, if it is that `page`.
+    pub fn files(&self, page: u64) -> [(FileId, Vec<u8>); 2] {
+        let nodes = self.finished.file.bytes().expect("it is in memory");
+        [(Kind::Page, nodes), (Kind::Trades, TradesFile::build(&self.epochs))]
+            .map(|(kind, contents)| (FileId { kind, page }, contents))
+    }
 }
 
 /// An immutable snapshot, cheap to keep and to share between threads.

@@ -47,12 +47,16 @@ pub(super) enum Done {
 pub(super) struct Context {
     pub node: Arc<Node>,
     pub sources: Arc<[Source]>,
+    /// Whether those are the feed file's upstreams.
+    pub follows_file: bool,
     pub on_event: Arc<dyn Fn(Event) + Send + Sync>,
     /// The receiver's window bounds what waits here.
     pub done: mpsc::UnboundedSender<Done>,
     pub progress: Arc<Progress>,
     /// Since when upstreams have said that they lack this relay's newest head, and none has shown a head for that epoch.
     pub unshown_since: Mutex<Option<(Epoch, Nanos)>>,
+    /// The end of the last epoch that [shows](super::motion) the exchange at work.
+    pub signed_live: AtomicU64,
 }
 
 impl Context {

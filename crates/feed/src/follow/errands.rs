@@ -10,6 +10,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::timeout;
 
 use super::context::{Context, Done};
+use super::motion;
 use super::rebuild::Job;
 use crate::caller::{MAX_DATA_BYTES, Source, decode, read_epochs, report};
 use crate::pace::now;
@@ -32,6 +33,7 @@ enum Shown {
 }
 
 pub(super) async fn fetch(context: Arc<Context>, from: usize, range: Range<Epoch>) {
+    motion::allow(&context, range.end).await;
     let done = context.done.clone();
     let take = move |epoch, packed| _ = done.send(Done::Fetched(from, Ok((epoch, packed))));
     let talk =
@@ -57,6 +59,7 @@ pub(super) async fn jump(
     oldest: Epoch,
     held: Option<SignedHead>,
 ) {
+    motion::allow(&context, oldest).await;
     // Only the first checkpoint that holds may move the forest.
     let (context, jobs) = (&context, &Mutex::new(jobs));
     let attempt = |from: usize| async move {
@@ -97,6 +100,7 @@ async fn try_jump(
     {
         return Ok(None);
     }
+    motion::allow(context, Epoch(checkpoint.epoch().0.saturating_add(1))).await;
     let ((done, jumped), jobs) = (oneshot::channel(), jobs.lock().await);
     let _ = jobs.send(Job::Jump(checkpoint, done));
     match jumped.await {

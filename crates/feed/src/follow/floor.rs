@@ -6,14 +6,11 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 
 use tickproof_core::codec::Reader;
 use tickproof_core::{Feed, Keyring};
-use tokio::task::spawn_blocking;
 
-use crate::node::Node;
 use crate::wire::{Field, KeyedHead};
 
 const FILE: &str = "head.bin";
@@ -27,14 +24,8 @@ pub(super) fn load(dir: &Path, feed: Feed) -> Option<KeyedHead> {
     head.verify(&mut Keyring::new(feed, 0)).ok().map(|()| head)
 }
 
-/// Stores the head of each view, in place and unsynced: it fits one sector, and an earlier one is still true.
-pub(super) async fn store(node: Arc<Node>, dir: PathBuf) -> io::Result<()> {
-    let file = Arc::new(File::options().write(true).create(true).truncate(false).open(dir.join(FILE))?);
-    let mut views = node.views.subscribe();
-    while views.changed().await.is_ok() {
-        let (Some(newest), file) = (node.newest(), file.clone()) else { continue };
-        // The forest reports a disk that fails.
-        let _ = spawn_blocking(move || file.write_all_at(&[MAGIC, &newest.bytes()].concat(), 0)).await;
-    }
-    Ok(())
+/// Stores a head, in place and unsynced: it fits one sector, and an earlier one is still true.
+pub(super) fn store(dir: &Path, head: &KeyedHead) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).open(dir.join(FILE))?;
+    file.write_all_at(&[MAGIC, &head.bytes()].concat(), 0)
 }

@@ -1,10 +1,13 @@
 //! The upstream side of a relay: the sockets, tasks and threads around a [`Receiver`].
 
+mod chained;
 mod context;
 mod driver;
 mod errands;
 mod floor;
+mod journal;
 mod link;
+mod motion;
 mod rebuild;
 mod successors;
 mod tail;
@@ -21,7 +24,7 @@ use driver::Driver;
 use rebuild::Rebuilder;
 use tail::Tail;
 use tickproof_core::{FeedFile, Keyring, Nonce};
-use tickproof_forest::{FileId, Forest, ForestError, Retention, Spared};
+use tickproof_forest::{FileId, Forest, ForestError, Retention};
 use tickproof_ops::{Registry, gauge};
 use tokio::sync::mpsc;
 
@@ -119,8 +122,7 @@ impl Follower {
         let mut forest = Forest::open(&dir, file.feed, retention)
             .and_then(|opened| opened.map_or_else(|| Forest::create(&dir, file.feed, retention), Ok))
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
-        tail::load(&dir, &mut forest);
-        forest.spare_outages(Spared::Fetched);
+        let tail = Tail::open(&dir, &mut forest);
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
         let server = Server::new(Node::new(&file, &dir, limits, credentials))?;
@@ -129,9 +131,8 @@ impl Follower {
             floor.into_iter().chain(latest.as_deref().map(KeyedHead::of)).max_by_key(|head| head.epoch());
         server.bind(datagrams);
         latest.iter().for_each(|latest| followers.publish(Parcel::new(latest.clone())));
-        let tail = Tail::new(&dir, forest.view().end());
         history.spawn(tail.clone().keep(node.clone()));
-        history.spawn(floor::store(node.clone(), dir.clone()));
+        history.spawn(tail.clone().record(node.clone(), forest.view().end()));
 
         let ((done, inbox), progress) = (mpsc::unbounded_channel(), Arc::new(Progress::new()));
         let sources: Arc<[Source]> =
@@ -145,13 +146,18 @@ impl Follower {
         let context = Arc::new(Context {
             node: node.clone(),
             sources,
+            follows_file,
             on_event,
             done,
             progress: progress.clone(),
             unshown_since: Default::default(),
+            signed_live: Default::default(),
         });
         if follows_file {
             history.spawn(successors::keep(context.clone(), dir));
+        }
+        if !follows_file {
+            history.spawn(chained::watch(context.clone()));
         }
         let (rebuilder, jobs) = Rebuilder::start(forest, keyring, context.clone())?;
         server

@@ -1,7 +1,7 @@
-//! The epochs of a relay's open page, kept across a clean stop, and a crash while the feed stands still.
+//! Brings a relay back to the epoch at which it stopped. If the exchange has lost its disks, relays have the only copy.
 //!
-//! The forest stores only whole pages, and a relay fetches the rest again. But if the feed has stopped because the
-//! exchange lost its disks, relays have the only copy.
+//! The forest stores only whole pages, and only some checkpoints. So the *tail*, which is the newest checkpoint and the
+//! open page, is synced at a clean stop, after a jump and while the feed stands still. The [journal] has the rest.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -12,10 +12,12 @@ use parking_lot::Mutex;
 use tickproof_core::codec::{Encoded, Put, Reader};
 use tickproof_core::{Epoch, Keyring};
 use tickproof_disk::{Readers, RealDisk, replace};
-use tickproof_forest::{Checkpoint, Forest, ForestError, PAGE_EPOCHS, SignedEpoch, View};
+use tickproof_forest::{Checkpoint, Forest, ForestError, PAGE_EPOCHS, SignedEpoch, Spared, View};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::floor;
+use super::journal::{self, Journal};
 use crate::node::Node;
 
 const FILE: &str = "tail.bin";
@@ -26,7 +28,7 @@ const MAGIC: &[u8] = b"TPT1";
 const STILL_TIME: Duration = Duration::from_secs(1);
 
 /// Moves the forest on by as much of the stored tail as verifies.
-pub(super) fn load(dir: &Path, forest: &mut Forest) {
+fn load(dir: &Path, forest: &mut Forest) {
     let Ok(bytes) = fs::read(dir.join(FILE)) else { return };
     if let Err(error) = follow(bytes.strip_prefix(MAGIC).unwrap_or_default(), forest) {
         tracing::warn!(%error, "cannot read all of the open page, which is fetched again");
@@ -53,20 +55,45 @@ fn follow(bytes: &[u8], forest: &mut Forest) -> Result<(), ForestError> {
 
 /// Stores a node's tail.
 pub(super) struct Tail {
-    path: PathBuf,
+    dir: PathBuf,
     /// Where the stored one ends.
     stored: Mutex<Epoch>,
 }
 
 impl Tail {
-    /// `end` is where the forest ends after [`load`].
-    pub fn new(dir: &Path, end: Epoch) -> Arc<Self> {
-        Arc::new(Self { path: dir.join(FILE), stored: end.into() })
+    /// Moves the forest on as far as the folder goes.
+    pub fn open(dir: &Path, forest: &mut Forest) -> Arc<Self> {
+        load(dir, forest);
+        let stored = forest.view().end().into();
+        forest.spare_outages(Spared::Fetched);
+        forest.replay(journal::load(dir));
+        Arc::new(Self { dir: dir.into(), stored })
     }
 
-    /// Does so each time that the feed stops.
+    /// Writes each view after `end` to the journal, and only then its head: one without its epochs halts a restore.
+    pub async fn record(self: Arc<Self>, node: Arc<Node>, end: Epoch) {
+        let (mut views, mut journal) = (node.views.subscribe(), Journal::new(&self.dir, end));
+        views.mark_changed();
+        while views.changed().await.is_ok() {
+            let (Some(newest), Some(view)) = (node.newest(), node.view()) else { continue };
+            let (tail, node) = (self.clone(), node.clone());
+            let write = move || {
+                if !journal.extend(&view) {
+                    tail.store(&node);
+                }
+                // The forest reports a disk that fails.
+                floor::store(&tail.dir, &newest).ok();
+                journal
+            };
+            let Ok(written) = spawn_blocking(write).await else { return };
+            journal = written;
+        }
+    }
+
+    /// Stores it each time that the feed stops.
     pub async fn keep(self: Arc<Self>, node: Arc<Node>) {
         let mut views = node.views.subscribe();
+        views.mark_changed();
         while views.changed().await.is_ok() {
             while let Ok(Ok(())) = timeout(STILL_TIME + node.epoch_time(), views.changed()).await {}
             let (tail, node) = (self.clone(), node.clone());
@@ -78,7 +105,7 @@ impl Tail {
     pub fn store(&self, node: &Node) {
         let mut stored = self.stored.lock();
         let Some(view) = node.view().filter(|view| view.end() > *stored) else { return };
-        match replace(&RealDisk, &self.path, &encoded(&view), Readers::All) {
+        match replace(&RealDisk, &self.dir.join(FILE), &encoded(&view), Readers::All) {
             Ok(_) => *stored = view.end(),
             Err(error) => tracing::warn!(%error, "cannot store the open page"),
         }

@@ -99,7 +99,10 @@ pub(super) async fn serve(
                 call.report().await?;
             }
             Request::Upstreams => call.reply(Reply::Upstreams(node.upstreams())).await?,
-            Request::Report => call.report().await?,
+            Request::FinalReport if node.standing.lock().is_catching_up => {
+                call.reply(Reply::Lacking(Lack::Busy)).await?
+            }
+            Request::Report | Request::FinalReport => call.report().await?,
             Request::Revocations(offered) => {
                 node.roster.revocations.offer(offered).await?;
                 call.reply(Reply::Revocations(node.roster.revocations.all())).await?;

@@ -50,6 +50,8 @@ pub enum Request {
     Revocations(Vec<Revocation>),
     /// Calls for the feed's upstreams, as far as the server knows them.
     Upstreams,
+    /// Calls for a [`Report`], unless the relay is [busy](Lack::Busy) catching up with one that no list names.
+    FinalReport,
 }
 
 /// Who is connecting, and what for.
@@ -164,7 +166,7 @@ pub struct Time {
 
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
-    11 Revocations(revocations), 12 Upstreams);
+    11 Revocations(revocations), 12 Upstreams, 13 FinalReport);
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
     12 Revocations(revocations), 13 Upstreams(addresses));

@@ -5,6 +5,7 @@ mod history;
 mod limits;
 mod nonces;
 mod relay_list;
+mod restarts;
 mod rig;
 mod rivals;
 mod successors;

@@ -136,6 +136,12 @@ impl Archive {
         self.shelf.lock().has(id)
     }
 
+    /// Counts a file as damaged, for this run or until another copy replaces it.
+    pub fn discard(&self, id: FileId) {
+        self.shelf.lock().note_damage(id);
+        self.close(id);
+    }
+
     /// A file's contents, for another node to import. Reading it whole also finds any damage in it.
     pub fn export(&self, id: FileId) -> Result<Vec<u8>, Unavailable> {
         let blocks = self.blocks(id)?;

@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::{fs, io};
 
-use tickproof_core::Feed;
+use tickproof_core::{Epoch, Feed};
 
 use super::blocks::Blocks;
 use super::uncounted::Uncounted;
 use super::{Archive, FileId, Kind, Location, Retention, damaged, pack};
-use crate::View;
+use crate::{PAGE_EPOCHS, View};
 
 const OUTAGES: &str = "outages";
 /// Nothing is spared for an outage on a disk with less room than this, since a full one stops the node.
@@ -42,6 +42,20 @@ impl Archive {
     /// Keeps only as much more than its retention as fits in so many bytes with the rest.
     pub fn limit_sparing(&self, bytes: u64) {
         self.expiry.lock().limit_bytes = Some(bytes);
+    }
+
+    /// Whether it holds a file that may expire by the time that the feed has reached `end`.
+    pub fn expires_any_by(&self, end: Epoch) -> bool {
+        let shelf = self.shelf.lock();
+        [Kind::Trades, Kind::Page].into_iter().any(|kind| {
+            let [now, then] = [shelf.pages, end.0 / PAGE_EPOCHS].map(|pages| shelf.edge(kind, pages));
+            (now..then.min(shelf.pages)).any(|page| shelf.has(FileId { kind, page }))
+        })
+    }
+
+    /// While this is on, files that expire are kept and handed out, as long as there is room. Says whether it was on.
+    pub fn defer_deleting(&self, defers: bool) -> bool {
+        std::mem::replace(&mut self.shelf.lock().defers_deleting, defers)
     }
 
     pub(crate) fn set_spared(&self, spared: Spared) {
@@ -114,17 +128,21 @@ impl Archive {
 
     fn expire_at(&self, expiry: &Expiry, pages: u64, base: Option<(u64, u64)>) {
         self.shelf.lock().move_on(pages, base);
-        self.delete_expired();
         self.make_room(expiry);
     }
 
-    /// Gives up what is spared until the rest fits: the oldest first, and trades before summaries.
+    /// Deletes what has expired, and gives up what is spared until the rest fits: the oldest first, and trades before
+    /// summaries.
     fn make_room(&self, expiry: &Expiry) {
         let Location { dir, disk } = &self.location;
         let is_short = || {
             expiry.limit_bytes.is_some_and(|limit| self.bytes_on_disk() > limit)
                 || disk.free_bytes(dir).is_ok_and(|free| free < LEAST_FREE_BYTES)
         };
+        let is_deferred = self.shelf.lock().defers_deleting;
+        if !is_deferred || is_short() {
+            self.delete_expired();
+        }
         for kind in [Kind::Trades, Kind::Page] {
             while self.spares_outage(kind) && is_short() {
                 self.shelf.lock().trim_spared(kind);

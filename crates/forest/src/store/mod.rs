@@ -24,7 +24,7 @@ pub(crate) use record::{PageRecord, Record};
 pub use shelf::Retention;
 use tickproof_core::codec::Malformed;
 pub(crate) use trades_file::TradesFile;
-pub(crate) use writer::Writer;
+pub(crate) use writer::{MAX_UNSYNCED_BYTES, MAX_UNSYNCED_FILES, Writer};
 
 use crate::{FileId, Kind};
 

@@ -278,7 +278,7 @@ impl PageFile {
     }
 
     /// The whole file, for a page that has just been finished.
-    pub(super) fn bytes(&self) -> Option<Vec<u8>> {
+    pub(crate) fn bytes(&self) -> Option<Vec<u8>> {
         (!self.memory.is_empty())
             .then(|| Vec::from_iter(self.memory.iter().map(|(_, part)| &part[..])).concat())
     }

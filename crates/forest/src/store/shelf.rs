@@ -77,6 +77,8 @@ pub(super) struct Shelf {
     pub uncounted: Uncounted,
     pub spared: Spared,
     pub losses: u64,
+    /// Whether what has expired stays on disk for now.
+    pub defers_deleting: bool,
 }
 
 impl Shelf {
@@ -108,6 +110,7 @@ impl Shelf {
             uncounted: Uncounted::default(),
             spared: Spared::default(),
             losses: 0,
+            defers_deleting: false,
         })
     }
 

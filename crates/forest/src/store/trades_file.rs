@@ -25,7 +25,7 @@ pub(crate) struct TradesFile {
 
 impl TradesFile {
     /// The file's contents.
-    pub(super) fn build(epochs: &[Arc<SignedEpoch>]) -> Vec<u8> {
+    pub(crate) fn build(epochs: &[Arc<SignedEpoch>]) -> Vec<u8> {
         let mut out = Vec::with_capacity(epochs.iter().map(|epoch| epoch.body.bytes().len() + 1024).sum());
         out.resize(INDEX_BYTES, 0);
         for (index, epoch) in epochs.iter().enumerate() {

@@ -51,6 +51,23 @@ impl Archive {
         Ok(self.write_imported(id, contents).map(|()| self.settle_import(view, id))?)
     }
 
+    /// Follows the `earlier` view to the end of its page by that page's `trades` file, and gives the view there. Of the
+    /// page's files it stores those that `view` is missing. Where that cannot prove them, the epochs' signatures stand in.
+    pub fn rebuild(&self, view: &View, earlier: &View, trades: &[u8]) -> Result<View, ForestError> {
+        let serial = earlier.latest().map_or(0, |latest| latest.delegation.serial);
+        let (mut built, mut keyring) = (earlier.clone(), Keyring::new(*self.feed(), serial));
+        for epoch in TradesFile::parse(trades)?.into_iter().filter(|epoch| epoch.epoch() >= earlier.end()) {
+            built = built.follow(epoch, &mut keyring)?;
+        }
+        let recent = built.recent_page(earlier.pages()).ok_or(Rejection::WrongRoot)?;
+        for (id, contents) in recent.files(earlier.pages()) {
+            if self.is_missing(view, id) {
+                self.import_from_member(view, id, &contents)?;
+            }
+        }
+        Ok(built)
+    }
+
     /// The epochs in a trades file, if they are signed and are those of `page`. Old epochs bear retired keys, so this
     /// alone does not prove them.
     fn signed_epochs(&self, page: u64, bytes: &[u8]) -> Result<Vec<Arc<SignedEpoch>>, Rejection> {

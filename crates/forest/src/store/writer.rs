@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tickproof_core::Epoch;
 
-use super::{FileId, Kind, TradesFile};
+use super::FileId;
 use crate::{PAGE_EPOCHS, View};
 
 /// Files are synced once no page has followed for this long, so that a catch-up is not synced page by page.
@@ -20,8 +20,8 @@ const QUIET: Duration = Duration::from_millis(20);
 /// The longest [`stagger`], which is three quarters of a page of 100 ms epochs.
 const MAX_STAGGER: Duration = Duration::from_millis(2400);
 /// The most files, and about the most bytes, that are not yet synced: half a minute of the busiest feed.
-pub(super) const MAX_UNSYNCED_FILES: usize = 2048;
-pub(super) const MAX_UNSYNCED_BYTES: usize = 256 << 20;
+pub(crate) const MAX_UNSYNCED_FILES: usize = 2048;
+pub(crate) const MAX_UNSYNCED_BYTES: usize = 256 << 20;
 /// A sync that takes this long is worth a warning.
 const SLOW: Duration = Duration::from_secs(3);
 
@@ -163,10 +163,7 @@ impl Shared {
         let page = view.pages() - 1;
         let recent = view.recent_page(page).expect("the view has just finished a page");
         view.archive.expire(&view);
-        let (nodes, trades) =
-            (recent.finished.file.bytes().expect("it is in memory"), TradesFile::build(&recent.epochs));
-        let files =
-            [(FileId { kind: Kind::Page, page }, &nodes), (FileId { kind: Kind::Trades, page }, &trades)];
+        let files = recent.files(page);
         files.iter().try_for_each(|(id, contents)| view.archive.write(*id, contents))?;
         let files = files.map(|(id, contents)| (id, contents.len()));
         let mut backlog = self.backlog.lock();
