@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+BIRTH = "birth"
 KINDS = (".trades", ".page")
 PACK = re.compile(r"(\d+)(\.trades|\.page)-(\d+)\.pack")
 PACK_PAGES = 1024
@@ -43,7 +44,10 @@ def _is_history(path: Path) -> bool:
 
 
 def back_up(data: Path, copy: Path) -> None:
-    """The node must be stopped. Its next run adds to no history that is there, so links will do."""
+    """The node must be stopped. Its next run adds to no history that is there, so links will do.
+
+    It stands for an image of the disk, so it leaves out the file by which a node knows a copy.
+    """
 
     def copy_file(source: str, target: str) -> None:
         if _is_history(Path(source)):
@@ -52,7 +56,7 @@ def back_up(data: Path, copy: Path) -> None:
             shutil.copy(source, target)
 
     shutil.rmtree(copy, ignore_errors=True)
-    shutil.copytree(data, copy, copy_function=copy_file)
+    shutil.copytree(data, copy, copy_function=copy_file, ignore=shutil.ignore_patterns(BIRTH))
 
 
 def restore(data: Path, copy: Path) -> None:
@@ -98,7 +102,7 @@ def damage(data: Path, rng: random.Random, truncate: bool) -> list[str]:
     state = [
         Stored(path.name, path, 0, path.stat().st_size)
         for path in paths
-        if not _is_history(path) and "damaged" not in path.parts
+        if not _is_history(path) and "damaged" not in path.parts and path.name != BIRTH
     ]
     newest = history(data)[-12:]
     tables = [Stored(file.path.name, file.path, 0, TABLE_BYTES) for file in newest if file.offset]

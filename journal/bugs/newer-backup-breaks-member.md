@@ -6,7 +6,7 @@
 
 **Fix.** A node in doubt that finds no running majority makes the terms leap to a generation numbered by the clock (`consensus/generation.rs`), so ids are never used twice.
 A member of an earlier generation keeps its log in `raft/damaged/` and joins empty, unless the others' snapshot covers its own.
-After a false `--vouch` it may hold files of the lost history, so it then checks its pages against the new chain and replaces those (`gaps::replace_foreign`). A crash during that pass leaves the rest unchecked.
+After a false `--vouch` it may hold files of the lost history: see foreign-files-outlive-a-leap.md.
 
 **Tests.** `doubts::a_member_that_returns_with_a_later_log_than_the_restored_one_joins_the_others`, `so_does_one_that_was_stopped_while_another_was_vouched_for`, `a_member_that_returns_after_a_false_vouch_replaces_its_files_of_the_lost_history`, and the model `tests/model/generations.rs`.
 

@@ -13,7 +13,7 @@ answered it and it holds what they hold, or once a majority without doubt runs b
 **Wrong guesses.** The first design waited for half of the relays. One stale relay and one silent one then fork, which the model shows (`HalfTheRelays`). It also had the leader commit an entry that names the marks.
 Letting each member hear the relays itself needs no new entry, so members of two releases still share a log. Clearing a mark at the next recorded head is unsafe: a survivor can record one on the old words of members that have died since.
 
-**Still open.** Copies of all data folders that are put back by hand bear no mark, so nothing tells them from a restart (`known-issues/folders_put_back_by_hand.py`).
+For copies of all data folders that are put back by hand, see folders-put-back-by-hand.md.
 
 **The script** published before it woke the relays, which a right exchange now waits for. It was rerun with the relays woken by a timer, as was that of rotate-after-restore-reuses-serial.
 

@@ -10,4 +10,9 @@
 
 **Still open.** If every relay that knows the newer list, from its folder or its `feed.toml`, is silent for those 3 s, the nodes cannot know that it exists. The feed halts when that list arrives (`known-issues/relay_added_after_backup_is_silent.py`).
 
+No rule at the nodes can close that. Their backup, their `node.toml` and every answer that they get are the same as in a run where no relay was added, and that run must go on. The list would have to come from the operator:
+- Having `restore` demand the newest `feed.toml` moves the gap to a stale copy of that file, and breaks every script that follows the manual.
+- Having `relays add` write into the backups fails for those that were copied away, which are the ones that survive.
+- Having `relays add` wait until all other relays have the list fails for one that is down or later wiped, as here.
+
 **Cost.** 3 s at each restore.

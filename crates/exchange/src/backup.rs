@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tickproof_core::codec::Encoded;
 use tickproof_core::{Digest, Epoch, Feed};
 use tickproof_disk::{Disk, RealDisk};
-use tickproof_feed::RELAYS_FILE;
+use tickproof_feed::{RELAYS_FILE, stored_relays};
 use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, SignedEpoch, View};
 use tokio::time::sleep;
 
@@ -118,16 +118,16 @@ impl Operator {
                 }
             }
         }
-        let mut relays = None;
-        for node in &mut nodes {
-            relays = relays.max(node.ask::<Option<(u64, Vec<u8>)>>(&Order::CopyRelays).await.ok().flatten());
-        }
+        let (relays, mut gone) = (newest_relays(&mut nodes).await?, Gone::default());
         if let Some(forest) = open_forest(dir, &feed, &copy)? {
             let (view, proven_pages) =
                 (forest.view(), filed.map_or(0, |at| at.epoch().next().0 / PAGE_EPOCHS));
             let held = view.archive().files();
-            let gone =
-                self.complete(&view, nodes, &Gone::read(dir, &feed).unwrap_or_default(), &mut copied).await?;
+            // The proof below takes the files since, which must not be added to another history's.
+            ensure!(!is_unlike_members(&view, &mut nodes).await, given_up(dir));
+            let recorded = Gone::read(dir, &feed);
+            gone = self.complete(&view, nodes, recorded.as_ref().unwrap_or(&gone), &mut copied).await?;
+            recorded.inspect(|earlier| gone.note_losses_since(earlier, proven_pages));
             // An interrupted run may have left files unsynced.
             let synced = view.archive().sync_imported().and_then(|()| sync_files(&dir.join(FOREST_DIR)));
             synced.with_context(|| format!("cannot write in {}", dir.display()))?;
@@ -135,16 +135,21 @@ impl Operator {
             let mut doubtful = held.filter(|id| id.kind == Kind::Page || id.page >= proven_pages);
             ensure!(!doubtful.any(|id| is_contradicted(&view, id)), given_up(dir));
             is_covered &= tail.as_ref().is_some_and(|tail| tail.is_filed(&view));
-            gone.write(dir, &feed)?;
             copied.missing =
                 FileSet::from_iter(view.archive().missing(&view)).without(&gone.expired).without(&gone.gap);
-            copied.gap = gone.gap;
+            (gone.missing, copied.gap) = (copied.missing.clone(), gone.gap.clone());
         }
         let uncovered = tail.filter(|_| !is_covered).map(|tail| format!("{KEPT_LOG}{}", tail.last));
         if let Some(name) = uncovered.or(damaged) {
             store(copied.kept_log.insert(dir.join(name)), &fs::read(dir.join(LOG_FILE))?)?;
         }
-        relays.map(|(_, relays)| store(&dir.join(RELAYS_FILE), &relays)).transpose()?;
+        // A restored exchange may have an older list than the folder.
+        let held = stored_relays(&feed, dir).map(|list| list.serial);
+        gone.is_unlisted = held.is_none() && relays.is_none();
+        if let Some((_, relays)) = relays.filter(|(serial, _)| Some(*serial) > held) {
+            store(&dir.join(RELAYS_FILE), &relays)?;
+        }
+        gone.write(dir, &feed)?;
         store(&dir.join(LOG_FILE), &log).map(|()| copied)
     }
 
@@ -173,6 +178,33 @@ impl Operator {
 
 fn given_up(dir: &Path) -> Error {
     anyhow!("{} holds a history that the exchange has given up; use a new folder", dir.display())
+}
+
+/// The serial and the file of the newest list of relays, if the members who answer have one.
+async fn newest_relays(nodes: &mut [OrderLink<'_>]) -> Result<Option<(u64, Vec<u8>)>> {
+    let mut newest = None;
+    for node in nodes {
+        newest = newest.max(node.ask(&Order::CopyRelays).await.ok());
+    }
+    newest.context("no member has given its list of relays; repeat this")
+}
+
+/// Whether the members have another file than the folder for its newest page, which stands for all before it.
+async fn is_unlike_members(view: &View, nodes: &mut [OrderLink<'_>]) -> bool {
+    let archive = view.archive();
+    let is_due = |id: &FileId| id.kind == Kind::Page && id.page < view.end().0 / PAGE_EPOCHS;
+    let Some(id) = archive.files().filter(|id| is_due(id) && archive.has(*id)).last() else { return false };
+    let Ok(own) = archive.export(id) else { return false };
+    // A member may have yet to find that its own copy is of another history.
+    let mut is_unlike = false;
+    for node in nodes {
+        match node.holding(id).await {
+            Ok(Holding::Has(bytes)) if bytes == own => return false,
+            Ok(Holding::Has(_)) => is_unlike = true,
+            _ => {}
+        }
+    }
+    is_unlike
 }
 
 fn check_names(dir: &Path) -> Result<()> {

@@ -23,19 +23,32 @@ pub(crate) const GONE_FILE: &str = "gone";
 /// What a file system makes in its top folder.
 pub(crate) const LOST_AND_FOUND: &str = "lost+found";
 
-/// The files that a backup lacks because every member has said that it has none.
+/// What tells a whole backup from part of one: the files that it lacks, and why.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Gone {
     /// Those that are past every member's retention.
     pub(crate) expired: FileSet,
-    /// The others.
+    /// The others that every member has denied.
     pub(crate) gap: FileSet,
+    /// Those that it lacks although some member may have them.
+    pub(crate) missing: FileSet,
+    /// Whether the exchange had no signed list of relays.
+    pub(crate) is_unlisted: bool,
 }
 
 impl Gone {
     /// The folder's record, if it has a sound one.
     pub(crate) fn read(dir: &Path, feed: &Feed) -> Option<Self> {
         unwrap(&feed.id.0, &fs::read(dir.join(GONE_FILE)).ok()?).ok()?
+    }
+
+    /// Counts as a gap, and not as expired, each file that the `earlier` backup of so many `pages` held or had a gap for.
+    pub(crate) fn note_losses_since(&mut self, earlier: &Self, pages: u64) {
+        let unexcused = self.expired.without(&earlier.expired).without(&earlier.missing);
+        for id in unexcused.newest_first().filter(|id| id.page < pages) {
+            self.expired.remove(id);
+            self.gap.insert(id);
+        }
     }
 
     pub(crate) fn write(&self, dir: &Path, feed: &Feed) -> Result<()> {

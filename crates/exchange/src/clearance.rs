@@ -3,6 +3,7 @@
 //! Either a majority that is not in doubt runs beside it, whose logs hold all that was committed. Or every relay has
 //! answered, the log has the newest head of each, and this node has every file that any of them will give. The files
 //! cannot wait: relays count their retention in epochs, so signing an outage's epochs makes them delete what they hold.
+//! For the same reason it lets a member that [keeps more](crate::retentions) go first.
 //!
 //! A disk that seems whole and is vouched for has the operator's word as its evidence. It gives the relays one round, as
 //! any start from cold does.
@@ -25,6 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::consensus::Mark;
 use crate::hearing::{Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking, rank};
 use crate::shared::Shared;
+use crate::{rebuilding, unproven};
 
 /// The pause between two looks at what is still to be done.
 const POLL: Duration = Duration::from_millis(50);
@@ -51,15 +53,16 @@ pub(crate) async fn run(shared: &Shared, mark: Mark) -> Result<()> {
         let mark = mark.clone();
         spawn_blocking(move || mark.clear()).await??;
         doubt.clear(taken_back_at);
+        shared.left.lock().take_if(|_| !doubt.is_own());
         shared.outlet.announce_held(|| !doubt.is_own());
     }
 }
 
 /// A relay that is behind would jump to the history that was taken back, and delete files that only it may hold. So
-/// relays hear of that only once this node lacks no file, or is cleared.
+/// relays hear of that only once no member needs their files, or this node is cleared.
 async fn announce_once_whole(shared: &Shared) -> Infallible {
     loop {
-        shared.outlet.announce_held(|| shared.outlet.missing_files() == 0);
+        shared.outlet.announce_held(|| shared.outlet.missing_files() == 0 && keeping_more(shared).is_none());
         sleep(POLL).await;
     }
 }
@@ -104,7 +107,17 @@ async fn lacking(shared: &Shared, relays: &BTreeSet<String>) -> Result<Option<St
     }
     let files = lacking_files(shared, relays).await?;
     // An older head can be compared only once its file has come.
-    Ok(files.or(lacking_head(shared, relays).await))
+    Ok(files.or(lacking_head(shared, relays).await).or_else(|| keeping_more(shared)))
+}
+
+/// Says so while another member may need older files than this node has fetched.
+fn keeping_more(shared: &Shared) -> Option<String> {
+    let [unready, ready] = shared.agreement.doubt.others();
+    let id = shared.retentions.longer(&unready, &ready)?;
+    Some(format!(
+        "waiting for exchange-{id}, which may keep more history than this node, to fetch what relays hold of that. If \
+         it is down, start it; or restart this node with its retention_s; or, to give that history up, with --vouch"
+    ))
 }
 
 fn wait_because(shared: &Shared, reason: String) {
@@ -117,15 +130,17 @@ fn of_silence(shared: &Shared, silent: &[String]) -> String {
     let (relays, them) = if silent.len() == 1 { ("relay", "it") } else { ("relays", "them") };
     format!(
         "no answer from {relays} {}, which may hold trades that this node's log lacks, as after a restore. Start \
-         {them}, with an empty folder if need be, or {}",
+         {them}, with an empty folder if need be, and let {them} catch up; or {}",
         silent.join(", "),
         how_to_give_up(shared, &silent[0])
     )
 }
 
 fn how_to_give_up(shared: &Shared, relay: &str) -> String {
-    if shared.upstreams.iter().any(|own| own == relay) {
-        format!("give up what only {relay} holds by taking it from `upstreams` in each node.toml")
+    if shared.upstreams.iter().chain(&shared.outlet.server.own_relays()).any(|own| own == relay) {
+        format!(
+            "give up what only {relay} holds: stop it, and restart each node without it in node.toml's `upstreams`"
+        )
     } else {
         format!("give up what only {relay} holds with `tickproof relays remove {relay}`")
     }
@@ -162,20 +177,23 @@ async fn lacking_files(shared: &Shared, relays: &BTreeSet<String>) -> Result<Opt
             return Ok(Some(FETCHING.into()));
         }
         let provable = Vec::from_iter(lacked.iter().copied().filter(|id| !lacked.contains(&id.prover())));
-        let holder = match holder(shared, relays, &provable).await {
-            None => take_from_within_gaps(shared, relays, &view, &lacked).await,
-            holder => holder,
-        };
+        let mut holder = holder(shared, relays, &provable).await;
+        if holder.is_none() {
+            holder = take_from_within_gaps(shared, relays, &view, &lacked).await;
+        }
+        if holder.is_none() && missing().await? == lacked {
+            holder = rebuilding::run(shared, relays, &view, &lacked).await?;
+        }
         if let Some(relay) = holder {
             return Ok(Some(format!(
                 "{FETCHING}. Relay {relay} has neither handed over nor denied some of it. If that lasts, {}",
                 how_to_give_up(shared, &relay)
             )));
         }
-        // A file that has come meanwhile proves others, which nobody was asked for.
-        if missing().await? != lacked {
-            return Ok(Some(FETCHING.into()));
-        }
+    }
+    // A file that has come meanwhile proves others, which nobody was asked for. So does one that has been checked.
+    if unproven::check(shared, view.clone()).await? || missing().await? != lacked {
+        return Ok(Some(FETCHING.into()));
     }
     spawn_blocking(move || view.archive().sync_imported()).await?.context("cannot store history")?;
     Ok(None)
@@ -193,9 +211,9 @@ async fn take_from_within_gaps(
         |end: Epoch| Some(FileId { kind: Kind::Page, page: (end.0 / PAGE_EPOCHS).checked_sub(1)? });
     // A key from before the restored log's own may have leaked, or have signed a history that was given up.
     let serial = shared.ledger.lock().key.as_ref()?.signer(&shared.vault_key).ok()?.delegation().serial;
-    let is_within = |head: &Head| {
-        head.serial >= serial && last_page(head.epoch.next()).is_some_and(|id| lacked.contains(&id))
-    };
+    let is_wanted = |id: &FileId| lacked.contains(id) || shared.unproven.contains(*id);
+    let is_within =
+        |head: &Head| head.serial >= serial && last_page(head.epoch.next()).filter(is_wanted).is_some();
     let mut within = Vec::from_iter(shared.shown.lock().clone());
     within.retain(|(relay, head)| relays.contains(relay) && is_within(head));
     within.sort_by_key(|(_, head)| Reverse(rank(head)));
@@ -206,13 +224,16 @@ async fn take_from_within_gaps(
             let open = move || own.at(Some(&decode(&packed?, MAX_DATA_BYTES).ok()?), &mut keyring).ok();
             // What is false is no worse than a denial.
             let Some(its) = spawn_blocking(open).await? else { return Ok(()) };
-            let Some(id) = last_page(its.end()).filter(|id| lacked.contains(id)) else { return Ok(()) };
+            let Some(id) = last_page(its.end()).filter(is_wanted) else { return Ok(()) };
             let Some(packed) = Visit::start(&shared.feed, &relay).await?.packed_file(id).await? else {
                 return Ok(());
             };
             let import = move || its.archive().import(&its, id, &unpack(&packed, MAX_DATA_BYTES)?);
             match spawn_blocking(import).await? {
-                Ok(()) => shared.files_came.notify_one(),
+                Ok(()) => {
+                    shared.unproven.forget(id);
+                    shared.files_came.notify_one();
+                }
                 Err(ForestError::Io(error)) => bail!(error),
                 Err(_) => {}
             }

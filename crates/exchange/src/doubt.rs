@@ -1,11 +1,11 @@
 //! Which members' logs may end before what was signed.
 //!
-//! A member is *in doubt* from when it is restored, vouched for, finds its disk empty or damaged, or sees history taken
-//! back, until `clearance` ends that. Meanwhile it takes part in Raft, and reports its doubt in place of its heads. Only
+//! A member is *in doubt* from when it is restored, vouched for, finds its folder empty, damaged or copied, or sees history
+//! taken back, until `clearance` ends that. Meanwhile it takes part in Raft, and reports its doubt in place of its heads. Only
 //! a majority's heads are recorded, so nothing is signed on the word of such members, whoever leads.
 //! `tests/model/doubt.rs` checks the rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -125,6 +125,15 @@ impl Doubt {
             return Vec::new();
         }
         members.voters.iter().copied().filter(|id| known.get(id) == Some(&true)).collect()
+    }
+
+    /// The other voters that may be in doubt, and those that say they are not. A `--vouch` answers for the silent.
+    pub(crate) fn others(&self) -> [BTreeSet<NodeId>; 2] {
+        let (known, is_vouched) = (self.known(|at| at.elapsed() < REPORT_LIFE), self.state.lock().is_vouched);
+        let voters = self.members.borrow().voters.clone();
+        let others =
+            voters.into_iter().filter(|id| *id != self.id && (known.contains_key(id) || !is_vouched));
+        others.partition(|id| known.get(id) != Some(&false)).into()
     }
 
     pub(crate) fn blocks(&self) -> bool {

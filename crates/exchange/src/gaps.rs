@@ -16,14 +16,13 @@ use serde::{Deserialize, Serialize};
 use tickproof_core::codec::Encoded;
 use tickproof_core::{MS, SECOND};
 use tickproof_feed::Filler;
-use tickproof_forest::{FileId, ForestError, Kind, PAGE_EPOCHS, View};
+use tickproof_forest::{FileId, View};
 use tickproof_protocol::Backoff;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::holding::{Holder, Holding, own_holding, seek};
 use crate::member::{Member, Members, NodeId};
-use crate::outlet::Outlet;
 use crate::peer::{GREETING_TIME, Peer, Service};
 use crate::shared::Shared;
 
@@ -37,9 +36,6 @@ const FILE_TIME: Duration = Duration::from_secs(100);
 /// How long the members' feeds have to supply a file, before it is asked for over the members' own links.
 const FEED_TIME: Duration = Duration::from_secs(5);
 
-/// The pause before a file that could not be checked or replaced is tried again.
-const CHECK_AGAIN: Duration = Duration::from_secs(1);
-
 /// What a member is asked, with each [`FileId`] encoded.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -47,6 +43,8 @@ pub(crate) enum Question {
     Stranded,
     /// Answered by its [`Holding`] of that file.
     File(Vec<u8>),
+    /// Answered by its `retention_s`.
+    Retention,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -55,16 +53,21 @@ pub(crate) enum Question {
 pub(crate) enum Answer {
     Stranded(Bytes),
     File(Holding),
+    Retention(Option<u64>),
 }
 
-pub(crate) async fn answer(outlet: &Outlet, question: Question) -> Result<Answer> {
+pub(crate) async fn answer(shared: &Shared, question: Question) -> Result<Answer> {
+    let outlet = &shared.outlet;
     match question {
         Question::Stranded => {
+            let may_prove_false = shared.agreement.doubt.is_own() && !shared.unproven.is_empty();
+            ensure!(!may_prove_false, "it has files that the relays' may yet contradict");
             let view = outlet.view().context("starting")?;
             let list = spawn_blocking(move || view.archive().stranded(&view).to_bytes()).await?;
             Ok(Answer::Stranded(list.into()))
         }
         Question::File(id) => own_holding(outlet, FileId::from_bytes(&id)?).await.map(Answer::File),
+        Question::Retention => Ok(Answer::Retention(shared.retentions.own_s)),
     }
 }
 
@@ -98,50 +101,6 @@ pub(crate) async fn fill(shared: &Shared) {
             () = bridge(shared, &others, &filler) => {}
         }
     }
-}
-
-/// Replaces any files of another history, which a node may have if it has set its log aside, as after a false `--vouch`.
-pub(crate) async fn replace_foreign(shared: &Shared) {
-    let Some(view) = shared.outlet.view().filter(|_| shared.consensus.has_set_log_aside()) else { return };
-    let pages = Vec::from_iter(
-        view.archive().files().filter(|id| id.kind == Kind::Page && id.page < view.end().0 / PAGE_EPOCHS),
-    );
-    // Each is proven by the next, so it waits for that one.
-    for page in pages.into_iter().rev() {
-        for id in [page, FileId { kind: Kind::Trades, ..page }] {
-            let was_foreign = loop {
-                match replace_if_foreign(shared, id).await {
-                    Ok(was_foreign) => break was_foreign,
-                    Err(_) => sleep(CHECK_AGAIN).await,
-                }
-            };
-            if !was_foreign {
-                break;
-            }
-        }
-    }
-}
-
-async fn replace_if_foreign(shared: &Shared, id: FileId) -> Result<bool> {
-    let view = shared.outlet.view().context("starting")?;
-    let own = view.clone();
-    let check = move || own.archive().export(id).map(|bytes| own.archive().check(&own, id, &bytes).map(drop));
-    match spawn_blocking(check).await? {
-        Err(_) | Ok(Ok(())) => return Ok(false),
-        Ok(Err(ForestError::Rejected(_))) => {
-            tracing::warn!(%id, "replacing a file of a history that was given up")
-        }
-        Ok(Err(unproven)) => return Err(unproven.into()),
-    }
-    let members = shared.consensus.members().borrow().addresses.clone();
-    let others = members.iter().filter(|(id, _)| **id != shared.id);
-    let mut peers = Vec::from_iter(others.map(|(id, member)| shared.dialer.peer(*id, member, Service::Gaps)));
-    let import = |bytes: Bytes| {
-        let view = view.clone();
-        async move { Ok(spawn_blocking(move || view.archive().import(&view, id, &bytes)).await??) }
-    };
-    ensure!(seek(&mut peers, id, import).await? != Holding::Lacks, "no member has {id} yet");
-    Ok(true)
 }
 
 /// Fetches the files at the edges of gaps, and leaves the rest to `filler`. It never ends.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Epoch, Head, Keyring};
@@ -27,7 +28,8 @@ pub(crate) fn rank(head: &Head) -> (u32, Epoch) {
 
 /// The listed relays, and the operator's own.
 pub(crate) fn known_relays(shared: &Shared) -> BTreeSet<String> {
-    shared.outlet.server.relays().into_iter().chain(shared.upstreams.iter().cloned()).collect()
+    let server = &shared.outlet.server;
+    server.relays().into_iter().chain(server.own_relays()).chain(shared.upstreams.iter().cloned()).collect()
 }
 
 /// Asks the known relays, and gives the genuine head, if any, of each that answers. The newest of each is also kept in
@@ -35,18 +37,12 @@ pub(crate) fn known_relays(shared: &Shared) -> BTreeSet<String> {
 /// If it must `insist` and knows of none,
 /// it gives them the same time to call: each hands its list to its upstreams.
 pub(crate) async fn hear_relays(shared: &Shared, insist: bool) -> BTreeMap<String, Option<Head>> {
-    let (feed, deadline) = (shared.feed, Instant::now() + HEARING_TIME);
-    let server = &shared.outlet.server;
+    let (server, deadline) = (&shared.outlet.server, Instant::now() + HEARING_TIME);
     let ask = |relay: String| async move {
         loop {
-            match Visit::start(&feed, &relay).await {
-                Ok(mut visit) => {
-                    let revocations = visit.swap_revocations(server.revocations()).await;
-                    server.offer_revocations(revocations.unwrap_or_default()).await.ok();
-                    return (relay, Some(visit.report));
-                }
+            match hear(shared, &relay, insist).await {
                 Err(_) if insist => sleep(REDIAL).await,
-                Err(_) => return (relay, None),
+                answer => return (relay, answer),
             }
         }
     };
@@ -62,19 +58,28 @@ pub(crate) async fn hear_relays(shared: &Shared, insist: bool) -> BTreeMap<Strin
             () = relays_changed => continue,
         };
         let Ok(Some((relay, answer))) = answer else { return heard };
-        let Some(Report { newest, relays, .. }) = answer else { continue };
-        relays.into_iter().for_each(|list| server.offer_relays(list));
-        let mut keyring = Keyring::new(feed, 0);
-        let head =
-            newest.and_then(|(key, head)| keyring.admit(&key).and_then(|()| keyring.verify(&head)).ok());
-        let head = head.map(|verified| *verified.head());
-        if let Some(head) = head {
-            let mut shown = shared.shown.lock();
-            let kept = shown.entry(relay.clone()).or_insert(head);
-            *kept = std::cmp::max_by_key(*kept, head, rank);
-        }
-        heard.insert(relay, head);
+        heard.extend(answer.map(|head| (relay, head)));
     }
+}
+
+/// The genuine head, if any, that one relay shows. If this must `insist`, one that expects more has not answered yet.
+async fn hear(shared: &Shared, relay: &str, insist: bool) -> Result<Option<Head>> {
+    let (mut visit, server) = (Visit::start(&shared.feed, relay).await?, &shared.outlet.server);
+    let revocations = visit.swap_revocations(server.revocations()).await;
+    server.offer_revocations(revocations.unwrap_or_default()).await.ok();
+    let is_catching_up = insist && visit.is_catching_up().await;
+    let Report { newest, relays, .. } = visit.report;
+    relays.into_iter().for_each(|list| server.offer_relays(list));
+    let mut keyring = Keyring::new(shared.feed, 0);
+    let head = newest.and_then(|(key, head)| keyring.admit(&key).and_then(|()| keyring.verify(&head)).ok());
+    let head = head.map(|verified| *verified.head());
+    if let Some(head) = head {
+        let mut shown = shared.shown.lock();
+        let kept = shown.entry(relay.into()).or_insert(head);
+        *kept = std::cmp::max_by_key(*kept, head, rank);
+    }
+    ensure!(!is_catching_up, "it is catching up");
+    Ok(head)
 }
 
 /// What a relay's head says about this node's history.

@@ -275,8 +275,8 @@ async fn declare_fork(shared: &Shared, term: Term, relay: &str, head: &Head) -> 
     if shared.ledger.lock().fork.is_none() {
         let reason = format!(
             "relay {relay} holds a signed head for epoch {} that is not in this exchange's history, as when it was \
-             restored without that relay. Restore it again with that relay running, which gives up what it has signed \
-             since; or keep this history with `tickproof keys rotate --give-up-other-history`, and erase the relays \
+             restored without that relay. Erase every relay that has followed it since, and restore it again from the \
+             same backup with that relay running, which gives up what it has signed since; or keep this history with `tickproof keys rotate --give-up-other-history`, and erase the relays \
              that hold the other",
             head.epoch
         );

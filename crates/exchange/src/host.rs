@@ -1,5 +1,6 @@
 //! The parts of a machine that can fail under a node: its clock, its network, its memory and its disk.
 
+use std::fs::File;
 use std::io;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -15,6 +16,11 @@ pub trait Host: Disk {
     /// The wall clock, in nanoseconds since 1970.
     fn wall_ns(&self) -> u64 {
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as u64)
+    }
+
+    /// When the file system made a file, if it says.
+    fn birth_ns(&self, file: &File) -> Option<u128> {
+        Some(file.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos())
     }
 
     /// Connects to another member.

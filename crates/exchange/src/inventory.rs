@@ -24,7 +24,7 @@ pub struct Inventory {
 impl Inventory {
     pub(crate) async fn of(shared: &Shared) -> Result<Self> {
         let view = shared.outlet.view().filter(|_| shared.outlet.is_serving()).context("starting")?;
-        let retention_s = shared.retention_s;
+        let retention_s = shared.retentions.own_s;
         let list = move || {
             let ([mut due, mut finished], archive) = (<[FileSet; 2]>::default(), view.archive());
             for kind in [Kind::Page, Kind::Trades] {

@@ -27,8 +27,10 @@ use crate::open_files::Caps;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
 use crate::replica::Replica;
+use crate::retentions::Retentions;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
+use crate::unproven::{self, Unproven};
 use crate::{clearance, gaps, history, metrics, nonce_roots, sequencer, server, warnings};
 
 /// How a node is started.
@@ -84,14 +86,15 @@ impl Node {
         let consensus = Consensus::open(id, folder.clone(), dialer.clone(), halt.clone())?;
         let (mark, agreement) = (Mark(folder), Agreement::new(id, consensus.members()));
         options.vouch.then(|| agreement.doubt.note_vouch());
-        consensus.has_lost_something().then(|| mark.set()).transpose()?;
+        (consensus.has_lost_something() || mark.0.is_copy()).then(|| mark.set()).transpose()?;
+        mark.0.renew_birth();
         mark.is_set()?.then(|| agreement.doubt.note_mark());
         let (outlet, roots) = Outlet::start(&file, caps.feed)?;
         let shared = Arc::new(Shared {
             id,
             feed,
             vault_key: file.vault_key.clone(),
-            retention_s: file.retention_s,
+            retentions: Retentions::new(file.retention_s),
             clock: Clock::new(dialer.clone(), consensus.members()),
             agreement: agreement.into(),
             dialer,
@@ -104,6 +107,8 @@ impl Node {
             cold_start: Mutex::new(history::HEARING.into()),
             shown: Mutex::default(),
             is_withheld: Default::default(),
+            unproven: Unproven::open(location.clone(), &feed.id.0)?.into(),
+            left: Arc::default(),
             files_came: Default::default(),
             warnings: Mutex::default(),
             seats: Default::default(),
@@ -117,6 +122,8 @@ impl Node {
             retention: file.retention(),
             agreement: shared.agreement.clone(),
             outlet: shared.outlet.clone(),
+            unproven: shared.unproven.clone(),
+            left: shared.left.clone(),
             host: options.host,
             on_view: options.on_view,
         };
@@ -130,7 +137,8 @@ impl Node {
         let node = shared.clone();
         membership.spawn(async move {
             let spares = node.dialer.keep_spares(node.consensus.members());
-            tokio::join!(spares, node.clock.keep_reading(), node.agreement.listen(&node.dialer));
+            let retentions = node.retentions.learn(&node.dialer, node.consensus.members());
+            tokio::join!(spares, retentions, node.clock.keep_reading(), node.agreement.listen(&node.dialer));
         });
         let (node, seeds) = (shared.clone(), file.members.clone());
         membership.spawn(halt.clone().on_error(async move {
@@ -154,7 +162,7 @@ impl Node {
                 warnings::watch(&node, &data_dir, retention),
                 nonce_roots::forward(&node, roots),
                 gaps::fill(&node),
-                gaps::replace_foreign(&node),
+                unproven::keep_checking(&node),
             );
             Ok(())
         }));

@@ -17,7 +17,7 @@ use crate::command::{Command, Outcome, Stamped};
 use crate::ledger::{Ledger, OpenEpoch};
 use crate::listings::{LastTraded, Listings};
 use crate::member::NodeId;
-use crate::sealer::{ClosedEpoch, Sealer, SignedPlace};
+use crate::sealer::{ClosedEpoch, Origin, Sealer, SignedPlace};
 use crate::symbols::passed_limit;
 use crate::vault::{Secret, WrappedKey};
 
@@ -215,7 +215,7 @@ impl Replica {
                 index,
                 checkpoint,
                 epochs: epochs.collect::<Result<_, _>>()?,
-                is_taken_back: true,
+                origin: Origin::Relay,
             })
             .await?;
         let latest = view.latest().context("no epoch was taken back")?;
@@ -275,16 +275,13 @@ impl Replica {
     }
 
     /// Replaces all state by that of an [`image`], which was made at the log's `index`.
-    pub(crate) async fn restore(&mut self, index: u64, image: &[u8]) -> Result<()> {
+    pub(crate) async fn restore(&mut self, index: u64, image: &[u8], origin: Origin) -> Result<()> {
         let (ledger, checkpoint): (&[u8], _) = (postcard::from_bytes(image)?, checkpoint_in(image)?);
         let mut ledger = Ledger::decode(ledger)?;
         let signer =
             ledger.key.as_ref().context("the snapshot has no signing key")?.signer(&self.vault_key)?;
         ledger.delegation = Some(*signer.delegation());
-        let view = self
-            .sealer
-            .restore(SignedPlace { index, checkpoint, epochs: Vec::new(), is_taken_back: false })
-            .await?;
+        let view = self.sealer.restore(SignedPlace { index, checkpoint, epochs: Vec::new(), origin }).await?;
         self.resume_at(&view);
         ledger.recorded = Recorded { end: view.end(), head: view.head(), taken_back_at: 0 };
         self.agreement.doubt.note_taking_back(0);

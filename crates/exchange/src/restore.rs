@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tickproof_feed::{RELAYS_FILE, listed_relays};
+use tickproof_feed::{RELAYS_FILE, listed_relays, stored_relays};
 use tickproof_forest::{Archive, Kind};
 
 use crate::backup_folder::{Gone, LOST_AND_FOUND, lock, open_forest, read_log, store};
@@ -27,6 +27,8 @@ pub struct Restored {
     pub gap: FileSet,
     /// The relays that the node will wait for, unless one of them has a newer list.
     pub relays: Vec<String>,
+    /// Whether the backup's own list is absent or damaged, so that those are only the ones in `node.toml`.
+    pub lacks_relays: bool,
 }
 
 /// Makes the node's data folder, which must be empty, from the backup in `from`. That is only read.
@@ -39,13 +41,22 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
         "{} is not empty, and may hold trades that the backup lacks; move it aside first",
         dir.display()
     );
-    let (source, mut restored) = (from.join(FOREST_DIR), Restored::default());
+    let (source, gone) = (from.join(FOREST_DIR), Gone::read(from, &feed));
+    let relays = from.join(RELAYS_FILE);
+    let should_list = relays.exists() || gone.as_ref().is_some_and(|gone| !gone.is_unlisted);
+    let mut restored = Restored::default();
+    if stored_relays(&feed, from).is_some() {
+        let list = fs::read(&relays).with_context(|| format!("cannot read {}", relays.display()))?;
+        store(&dir.join(RELAYS_FILE), &list)?;
+    } else {
+        restored.lacks_relays = should_list;
+    }
     if source.exists() {
         tickproof_disk::copy_folder(&source, &dir.join(FOREST_DIR))
             .with_context(|| format!("cannot copy {}", source.display()))?;
     }
     if let Some(forest) = open_forest(dir, &feed, &log)? {
-        let (archive, gone) = (forest.archive(), Gone::read(from, &feed));
+        let archive = forest.archive();
         let gone = gone.unwrap_or_else(|| presumed_gone(node, archive));
         archive.set_retention(node.retention());
         let lacking = FileSet::from_iter(archive.missing(&forest.view())).without(&gone.expired);
@@ -56,11 +67,6 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
             gap,
             ..restored
         };
-    }
-    let relays = from.join(RELAYS_FILE);
-    if relays.exists() {
-        let list = fs::read(&relays).with_context(|| format!("cannot read {}", relays.display()))?;
-        store(&dir.join(RELAYS_FILE), &list)?;
     }
     log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
     Ok(Restored { relays: listed_relays(&node.feed, dir), ..restored })

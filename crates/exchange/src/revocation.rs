@@ -21,7 +21,11 @@ pub(crate) type Publishers = BTreeMap<String, u64>;
 impl Operator {
     /// Ends a publisher's connections and refuses its certificate from now on, also after a restore.
     pub async fn revoke_publisher(&self, name: &str) -> Result<()> {
-        let publishers: Publishers = self.ask_leader(&Order::Publishers, |_| true).await?;
+        self.wait_for_leader().await?;
+        let publishers: Publishers = self.ask_leader(&Order::Publishers, |_| true).await.context(
+            "the leader does not list its publishers, which takes a release as new as this command; until every \
+             member is upgraded, revoke with the command of their release",
+        )?;
         let id = *publishers.get(name).with_context(|| format!("there is no publisher {name:?}"))?;
         let revoked = self.edit_operator_file(|file| {
             file.revoked.insert(id);

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rayon::ThreadPoolBuilder;
 use tickproof_core::{Digest, Epoch, Feed, Format, Keyring, Nonce, Signer};
 use tickproof_forest::{
-    Batch, Checkpoint, Draft, Forest, Location, Retention, SignedEpoch, Spared, Tip, View,
+    Batch, Checkpoint, Draft, Forest, Location, PAGE_EPOCHS, Retention, SignedEpoch, Spared, Tip, View,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -16,6 +16,8 @@ use crate::agreement::Agreement;
 use crate::halt::Halt;
 use crate::host::{Host, RealHost};
 use crate::outlet::Outlet;
+use crate::rebuilding::Left;
+use crate::unproven::Unproven;
 
 /// The forest's place in a data folder.
 pub(crate) const FOREST_DIR: &str = "forest";
@@ -44,8 +46,16 @@ pub(crate) struct SignedPlace {
     pub(crate) index: u64,
     pub(crate) checkpoint: Option<Checkpoint>,
     pub(crate) epochs: Vec<Arc<SignedEpoch>>,
-    /// Whether it comes from a relay, and not from a snapshot.
-    pub(crate) is_taken_back: bool,
+    pub(crate) origin: Origin,
+}
+
+/// Where a [`SignedPlace`] comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// The snapshot that lay beside the forest's files.
+    OwnSnapshot,
+    LeadersSnapshot,
+    Relay,
 }
 
 enum Job {
@@ -68,6 +78,8 @@ pub(crate) struct Surroundings {
     pub(crate) retention: Retention,
     pub(crate) agreement: Arc<Agreement>,
     pub(crate) outlet: Arc<Outlet>,
+    pub(crate) unproven: Arc<Unproven>,
+    pub(crate) left: Arc<Left>,
     pub(crate) host: Arc<dyn Host>,
     pub(crate) on_view: Box<dyn Fn(&View) + Send>,
 }
@@ -248,11 +260,18 @@ impl<'a> Worker<'a> {
         let Surroundings { feed, location, retention, .. } = around;
         let keyring = &mut Keyring::new(*feed, 0);
         forest.as_ref().map(Forest::flush).transpose()?;
+        let page = |forest: &Forest| forest.view().end().0 / PAGE_EPOCHS;
+        let left = forest.as_ref().map_or(0, page);
+        if let Some(forest) = forest.as_ref().filter(|_| place.origin == Origin::Relay) {
+            around.left.lock().get_or_insert(forest.view());
+        }
         let mut forest = match (forest, &place.checkpoint) {
             (Some(mut forest), Some(checkpoint)) => forest.jump(checkpoint, keyring).map(|_| forest)?,
             (None, Some(checkpoint)) => Forest::restore(location.clone(), *retention, checkpoint, keyring)?,
             (_, None) => Forest::create(location.clone(), *feed, *retention)?,
         };
+        let leapt = if place.origin == Origin::OwnSnapshot { 0..0 } else { left..page(&forest) };
+        around.unproven.note(forest.archive(), leapt)?;
         if *retention != Retention::FOR_EVER {
             forest.spare_outages(Spared::Kept);
         }
@@ -261,7 +280,7 @@ impl<'a> Worker<'a> {
         let (unsigned, held_back) = Default::default();
         let worker = Self { around, forest, tip: view.tip(), unsigned, held_back };
         around.agreement.start_from(place.index, view.end(), view.head());
-        if place.is_taken_back {
+        if place.origin == Origin::Relay {
             (around.on_view)(&view);
             around.outlet.hold(view);
         } else {

@@ -144,9 +144,7 @@ async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Resu
         Service::NonceRoots => {
             answer_each(shared, from, link, |roots| ready(nonce_roots::take(shared, roots))).await
         }
-        Service::Gaps => {
-            answer_each(shared, from, link, |question| gaps::answer(&shared.outlet, question)).await
-        }
+        Service::Gaps => answer_each(shared, from, link, |question| gaps::answer(shared, question)).await,
         Service::Heads => {
             shared.agreement.report(&mut link.outgoing, || shared.consensus.votes_for(from)).await
         }

@@ -17,14 +17,17 @@ use crate::listings::Listings;
 use crate::member::NodeId;
 use crate::outlet::Outlet;
 use crate::peer::Dialer;
+use crate::rebuilding::Left;
+use crate::retentions::Retentions;
 use crate::seats::Seats;
+use crate::unproven::Unproven;
 use crate::vault::Secret;
 
 pub(crate) struct Shared {
     pub(crate) id: NodeId,
     pub(crate) feed: Feed,
     pub(crate) vault_key: Secret,
-    pub(crate) retention_s: Option<u64>,
+    pub(crate) retentions: Retentions,
     pub(crate) dialer: Dialer,
     pub(crate) consensus: Consensus,
     pub(crate) clock: Clock,
@@ -42,7 +45,9 @@ pub(crate) struct Shared {
     pub(crate) shown: Mutex<Shown>,
     /// Whether this node leads, and has asked in vain for the history behind one of those.
     pub(crate) is_withheld: AtomicBool,
-    /// Signals a file of history that has not come through the feed's filler.
+    pub(crate) unproven: Arc<Unproven>,
+    pub(crate) left: Arc<Left>,
+    /// Signals a file of history that has come or gone without the feed's filler.
     pub(crate) files_came: Notify,
     /// What will stop the node unless the operator acts.
     pub(crate) warnings: Mutex<Vec<String>>,

@@ -151,6 +151,8 @@ fn edit(relays: &mut Vec<String>, relay: &str, adding: bool) -> Result<(), Strin
             return Err(format!("{relay:?} is the last relay; add another first"));
         }
         (false, Some(place)) => _ = relays.remove(place),
+        // Subscribers of a `tls://` relay must not lose their privacy to a bare address.
+        (true, Some(_)) if endpoint(relay) == relay => {}
         (true, Some(place)) => relays[place] = relay.into(),
         (true, None) => {
             check_address(endpoint(relay)).map_err(|error| error.to_string())?;

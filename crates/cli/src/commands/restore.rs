@@ -1,8 +1,10 @@
 //! `tickproof restore`
 
-use std::path::PathBuf;
+use std::os::unix::fs::{MetadataExt, lchown};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tickproof_exchange::{NodeFile, Restored};
 
 use crate::exit::bad_input;
@@ -21,20 +23,47 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
-    let Restored { files, missing, gap, relays } = tickproof_exchange::restore(&node, &from).await?;
+    let owner = service_user([&node.data_dir, &config]);
+    let Restored { files, missing, gap, relays, lacks_relays } =
+        tickproof_exchange::restore(&node, &from).await?;
+    if let Some(owner) = owner {
+        let given = give(&node.data_dir.join("."), owner);
+        given.with_context(|| format!("cannot give {} to user {}", node.data_dir.display(), owner.0))?;
+    }
     if !gap.is_empty() {
         errln!("warning: the backup has a gap: it was made without {}", gap.describe(node.feed()));
     }
+    let (mut lacks, mut remedies) = (Vec::new(), Vec::new());
+    if lacks_relays {
+        lacks.push("its list of relays".into());
+        remedies.push(format!("see that one of {} runs with the newest feed.toml", relays.join(", ")));
+    }
+    lacks.extend((!missing.is_empty()).then(|| missing.describe(node.feed())));
+    remedies.push("start the node as it is, and it asks the members and relays for the rest".into());
     ensure!(
-        missing.is_empty(),
-        "the backup is not whole: it lacks {}. Erase {} and restore from a whole copy. If there is none, start the \
-         node as it is, and it asks the members and relays for them",
-        missing.describe(node.feed()),
-        node.data_dir.display()
+        lacks.is_empty(),
+        "the backup is not whole: it lacks {}. Erase {} and restore from a whole copy. If there is none, {}",
+        lacks.join(", and "),
+        node.data_dir.display(),
+        remedies.join("; then ")
     );
     outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
     outln!("Relays hold what was signed after the backup. Once started, the node waits for these:")?;
     relays.iter().try_for_each(|relay| outln!("    {relay}"))?;
     outln!("If others were listed since, first give one of these the newest feed.toml.")?;
     Ok(())
+}
+
+/// If this runs as root, the user and group of the first of these paths that is not root's.
+fn service_user(paths: [&Path; 2]) -> Option<(u32, u32)> {
+    let mut owners = paths.into_iter().flat_map(fs::metadata).map(|file| (file.uid(), file.gid()));
+    owners.find(|(user, _)| *user != 0).filter(|_| rustix::process::geteuid().is_root())
+}
+
+/// Changes the owner of `path` and of all under it.
+fn give(path: &Path, (user, group): (u32, u32)) -> io::Result<()> {
+    if fs::symlink_metadata(path)?.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| give(&entry?.path(), (user, group)))?;
+    }
+    lchown(path, Some(user), Some(group))
 }

@@ -169,3 +169,12 @@ fn a_removal_holds_whether_the_file_or_the_members_have_missed_it() {
     network.operate(&["relays", "add", &d]).succeeds();
     assert_eq!(feed_file(&network).relays, [c, d]);
 }
+
+#[test]
+fn adding_a_relay_again_by_its_bare_address_leaves_it_on_tls() {
+    let network = Network::start(0);
+    for relay in ["127.0.0.1:1", "tls://127.0.0.1:1", "127.0.0.1:1"] {
+        network.operate(&["relays", "add", relay]).succeeds();
+    }
+    assert_eq!(feed_file(&network).relays, ["tls://127.0.0.1:1"]);
+}

@@ -3,10 +3,14 @@
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
+use std::sync::Arc;
 use std::thread;
 
 use serde_json::Value;
+use tickproof_disk::copy_folder;
 use tickproof_lab::cluster::Node;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
 
 use crate::support::{Ledger, MEMBERS, Network, PROGRAM, wait_until};
 
@@ -36,14 +40,39 @@ fn web_server(relay: String) -> String {
 #[test]
 fn a_restored_exchange_gets_heads_and_files_from_a_relay_behind_a_web_server() {
     let network = Network::brisk(1);
-    network.operate(&["relays", "add", &web_server(network.relay(0))]).succeeds();
+    restore_from_the_relay_listed_as(&network, &web_server(network.relay(0)));
+}
+
+#[test]
+fn so_it_does_from_one_that_only_tls_reaches() {
+    let (network, runtime) = (Network::brisk(1), tokio::runtime::Runtime::new().unwrap());
+    let own = rcgen::generate_simple_self_signed(["relay".into()]).unwrap();
+    #[allow(deprecated, reason = "ring is the only provider that is built")]
+    let config = ServerConfig::builder().with_no_client_auth();
+    let config = config.with_single_cert(vec![own.cert.der().clone()], own.signing_key.into()).unwrap();
+    let (tls, server) = (TlsAcceptor::from(Arc::new(config)), web_server(network.relay(0)));
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let address = format!("tls://{}", listener.local_addr().unwrap());
+    runtime.spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (opening, server) = (tls.accept(client), tokio::net::TcpStream::connect(server.clone()));
+            tokio::spawn(async {
+                tokio::io::copy_bidirectional(&mut opening.await?, &mut server.await?).await
+            });
+        }
+    });
+    restore_from_the_relay_listed_as(&network, &address);
+}
+
+fn restore_from_the_relay_listed_as(network: &Network, address: &str) {
+    network.operate(&["relays", "add", address]).succeeds();
     network.operate(&["relays", "remove", &network.relay(0)]).succeeds();
     network.operate(&["backup", "--to", "backup"]).succeeds();
     let ledger = Ledger::new(network.dir(), 6000);
     ledger.publish(&["--rate", "2000", "trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
     network.restore_all("backup");
-    assert_eq!(trades_once_working(&network), 6000);
+    assert_eq!(trades_once_working(network), 6000);
     wait_until("every member has every file", || {
         network.report()["members"].as_array().unwrap().iter().all(|it| it["missing_files"] == 0)
     });
@@ -88,5 +117,35 @@ fn a_relay_that_was_listed_after_the_backup_is_awaited_although_the_others_have_
     let advice = format!("no answer from relay {added},");
     wait_until("the members name it", || network.report()["members"].to_string().contains(&advice));
     network.resume(Node::Relay(1)).unwrap();
+    assert_eq!(trades_once_working(&network), 100);
+}
+
+#[test]
+fn copies_of_the_folders_that_are_put_back_by_hand_wait_for_the_relays_too() {
+    let network = Network::brisk(1);
+    let folders =
+        |member: usize| ["data", "copy"].map(|name| network.dir().join(format!("exchange-{member}/{name}")));
+    network.kill_together(&MEMBERS).unwrap();
+    (0..3).map(folders).for_each(|[data, copy]| copy_folder(&data, &copy).unwrap());
+    MEMBERS.into_iter().for_each(|node| network.restart(node).unwrap());
+    let ledger = Ledger::new(network.dir(), 100);
+    ledger.publish(&["trades.csv"]).succeeds();
+    ledger.wait_for_end(&mut network.watch(&[0], &[]));
+
+    network.kill_together(&MEMBERS).unwrap();
+    network.pause(Node::Relay(0)).unwrap();
+    for ([data, copy], node) in (0..3).map(folders).zip(MEMBERS) {
+        std::fs::remove_dir_all(&data).and_then(|()| copy_folder(&copy, &data)).unwrap();
+        network.restart(node).unwrap();
+    }
+    wait_until("the members name the relay", || {
+        let members = network.report()["members"].clone();
+        assert!(
+            members.as_array().unwrap().iter().all(|member| !member["problem"].is_null()),
+            "they sign again"
+        );
+        members.to_string().contains("no answer from relay")
+    });
+    network.resume(Node::Relay(0)).unwrap();
     assert_eq!(trades_once_working(&network), 100);
 }

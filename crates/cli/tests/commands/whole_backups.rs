@@ -1,13 +1,15 @@
 //! A backup that succeeds is whole and spoils no earlier one, and a restore says when it is not.
 
-use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
 
 use tickproof_disk::copy_folder;
-use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
+use tickproof_forest::{Archive, FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_lab::cluster::Node;
 
-use crate::support::{Ledger, MEMBERS, Network, Run, wait_until};
+use crate::support::{Ledger, MEMBERS, Network, Run, command, skip, wait_until};
 
 fn backup(network: &Network, to: &str) -> Run {
     network.operate(&["backup", "--to", to])
@@ -23,13 +25,17 @@ fn publish(network: &Network) -> FileId {
     }
 }
 
-fn holds(network: &Network, folder: &str, id: FileId) -> bool {
+fn archive(network: &Network, folder: &str) -> Arc<Archive> {
     let forest = network.dir().join(folder).join("forest");
-    Forest::create(forest, network.feed_file().feed, Retention::FOR_EVER)
-        .unwrap()
-        .archive()
-        .export(id)
-        .is_ok()
+    Forest::create(forest, network.feed_file().feed, Retention::FOR_EVER).unwrap().archive().clone()
+}
+
+fn holds(network: &Network, folder: &str, id: FileId) -> bool {
+    archive(network, folder).export(id).is_ok()
+}
+
+fn files(network: &Network, folder: &str) -> Vec<FileId> {
+    archive(network, folder).files().collect()
 }
 
 /// Publishes some trades, and backs up until the folder has them in a file, and not only in its log.
@@ -75,8 +81,38 @@ fn a_folder_with_files_of_a_history_that_was_given_up_is_refused() {
     network.wait_ready().unwrap();
     publish_and_file(&network, "other");
     network.pass_pages(4);
+    let before = files(&network, "backup");
     assert!(backup(&network, "backup").ends_with(1).stderr().contains("use a new folder"));
+    assert_eq!(files(&network, "backup"), before, "the other history's files were added");
     assert!(holds(&network, "backup", trades));
+}
+
+#[test]
+fn a_restore_from_such_a_folder_replaces_those_files_before_it_signs() {
+    let network = Network::brisk(1);
+    backup(&network, "backup").succeeds();
+    copy(&network, "backup", "early");
+    network.pass_pages(1);
+    let first = publish_and_file(&network, "backup");
+    fs::copy(network.dir().join("early/log"), network.dir().join("backup/log")).unwrap();
+    network.kill(Node::Relay(0)).and_then(|()| network.wipe(Node::Relay(0))).unwrap();
+    network.restore_all("early");
+    network.restart(Node::Relay(0)).unwrap();
+    network.wait_ready().unwrap();
+    publish_and_file(&network, "other");
+    let relay = || network.report()["nodes"][3].clone();
+    let filed = files(&network, "other").last().unwrap().page + 2;
+    wait_until("the relay has it all", || {
+        relay()["epoch"].as_u64() > Some(filed * PAGE_EPOCHS) && relay()["missing_files"] == 0
+    });
+
+    network.restore_all("backup");
+    network.wait_ready().unwrap();
+    network.kill_together(&MEMBERS).unwrap();
+    let read = |folder: &str| [first, first.prover()].map(|id| archive(&network, folder).export(id).ok());
+    assert!(read("backup") != read("other"));
+    let mended = (0..3).filter(|member| read(&format!("exchange-{member}/data")) == read("other"));
+    assert!(mended.count() >= 2, "they keep the files of the first history");
 }
 
 #[test]
@@ -85,18 +121,23 @@ fn a_backup_of_a_forked_exchange_leaves_the_earlier_one_as_it_is() {
     let data = |member: usize| format!("exchange-{member}/data");
     backup(&network, "backup").succeeds();
     network.kill_together(&MEMBERS).unwrap();
-    (0..3).for_each(|member| copy(&network, data(member), format!("copy-{member}")));
+    let rename =
+        |from: String, to: String| fs::rename(network.dir().join(from), network.dir().join(to)).unwrap();
+    for member in 0..3 {
+        rename(data(member), format!("old-{member}"));
+        copy(&network, format!("old-{member}"), data(member));
+    }
     MEMBERS.into_iter().for_each(|node| network.restart(node).unwrap());
     let ledger = Ledger::new(network.dir(), 100);
     ledger.publish(&["trades.csv"]).succeeds();
     ledger.wait_for_end(&mut network.watch(&[0], &[]));
 
-    // Folders that are put back by hand look like any restart, which a silent relay cannot hold up.
+    // Old disks that are put back look like any restart, which a silent relay cannot hold up.
     network.pause(Node::Relay(0)).unwrap();
     network.kill_together(&MEMBERS).unwrap();
     for member in 0..3 {
         fs::remove_dir_all(network.dir().join(data(member))).unwrap();
-        copy(&network, format!("copy-{member}"), data(member));
+        rename(format!("old-{member}"), data(member));
         network.restart(Node::Exchange(member)).unwrap();
     }
     publish(&network);
@@ -193,6 +234,20 @@ fn damage_to_a_file_that_only_the_backup_holds_is_reported() {
     assert!(network.restore(0, "backup").ends_with(1).stderr().contains("it lacks 1 history file"));
 }
 
+#[test]
+fn so_is_its_loss_with_a_whole_pack() {
+    let network =
+        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(3));
+    publish_and_file(&network, "backup");
+    for entry in fs::read_dir(network.dir().join("backup/forest")).unwrap().flatten() {
+        if entry.file_name().to_str().unwrap().contains("trades") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    network.pass_pages(8);
+    (0..2).for_each(|_| assert!(backup(&network, "backup").succeeds().stderr().contains("has a gap")));
+}
+
 /// The backup begins with a page of 3.2 s, and so is still waiting for its end when the leader fails.
 #[test]
 fn a_backup_outlasts_its_leader() {
@@ -223,4 +278,57 @@ fn a_damaged_log_is_kept_and_replaced_in_a_folder_that_is_a_whole_disk() {
     backup(&network, "backup").succeeds();
     assert!(fs::read(folder.join("log-damaged")).unwrap() == damaged);
     network.restore(0, "backup").succeeds();
+}
+
+#[test]
+fn a_restore_says_when_the_list_of_relays_is_damaged_or_absent() {
+    let network = Network::brisk(1);
+    backup(&network, "unlisted").succeeds();
+    network.operate(&["relays", "add", "127.0.0.1:1"]).succeeds();
+    backup(&network, "backup").succeeds();
+    network.kill_together(&MEMBERS).unwrap();
+    ["unlisted", "backup"].into_iter().for_each(|folder| drop(network.restore(0, folder).succeeds()));
+    let path = network.dir().join("backup/relays.bin");
+    let mut damaged = fs::read(&path).unwrap();
+    *damaged.last_mut().unwrap() ^= 1;
+    for spoil in [&|| fs::write(&path, &damaged), &|| fs::remove_file(&path)] as [&dyn Fn() -> _; 2] {
+        spoil().unwrap();
+        assert!(network.restore(0, "backup").ends_with(1).stderr().contains("it lacks its list of relays"));
+    }
+}
+
+#[test]
+fn a_backup_and_a_restore_that_are_not_whole_fail_although_nobody_reads_their_output() {
+    let network =
+        Network::with_topology(|spec| (spec.relays, spec.epoch_ms) = (0, 20), |it| it.retention_s = Some(1));
+    let unread = |args: &str| {
+        let (_, closed) = io::pipe().unwrap();
+        let output =
+            command(network.dir(), &Vec::from_iter(args.split(' '))).stdout(closed).output().unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    network.pass_pages(6);
+    network.kill(Node::Exchange(0)).and_then(|()| network.wipe(Node::Exchange(0))).unwrap();
+    assert!(unread("backup --operator operator.toml --to backup").contains("no member could give"));
+    let config = network.dir().join("exchange-0/node.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("retention_s = 1\n", "")).unwrap();
+    assert!(unread("restore --config exchange-0/node.toml --from backup").contains("not whole"));
+}
+
+#[test]
+fn a_restore_by_root_leaves_the_files_to_the_nodes_user() {
+    const USER: u32 = 4321;
+    fn is_users(path: &Path) -> bool {
+        let mut within = fs::read_dir(path).into_iter().flatten();
+        path.metadata().unwrap().uid() == USER && within.all(|entry| is_users(&entry.unwrap().path()))
+    }
+    let network = Network::brisk(0);
+    if chown(network.dir().join("exchange-0/node.toml"), Some(USER), Some(USER)).is_err() {
+        return skip("only root can give files away");
+    }
+    backup(&network, "backup").succeeds();
+    network.kill_together(&MEMBERS).unwrap();
+    network.restore(0, "backup").succeeds();
+    assert!(is_users(&network.dir().join("exchange-0/data")));
 }

@@ -41,7 +41,7 @@ pub(crate) fn unwrap<T: DeserializeOwned>(feed_id: &[u8], bytes: &[u8]) -> Resul
 pub(crate) struct Folder {
     pub(super) path: PathBuf,
     pub(super) host: Arc<dyn Host>,
-    feed_id: Vec<u8>,
+    pub(super) feed_id: Vec<u8>,
 }
 
 impl Folder {

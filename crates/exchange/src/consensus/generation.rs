@@ -5,7 +5,6 @@
 //! and Raft replaces a returning member's entries as it does any leader's that were not committed. It never replaces a
 //! snapshot, so a member of an earlier generation sets its log aside. `tests/model/generations.rs` checks this.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -44,11 +43,6 @@ pub(super) fn may_conflict(own: &Standing, other: &Standing) -> bool {
 }
 
 impl Consensus {
-    /// Whether this run began with the log of an earlier generation, and went on without it.
-    pub(crate) fn has_set_log_aside(&self) -> bool {
-        self.snapshots.was_set_aside.load(Ordering::SeqCst)
-    }
-
     /// Readies the log for the generation that the members are in, or starts the next. Raft must not be running.
     pub(super) async fn enter_generation(
         &self,

@@ -16,6 +16,7 @@ use super::snapshots::Snapshots;
 use super::types::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::command::Outcome;
 use crate::replica::{PendingImage, Replica};
+use crate::sealer::Origin;
 
 /// While the log is smaller than this, the page before the snapshot stays in it, so that a follower
 /// that is a moment behind is not sent a snapshot.
@@ -86,7 +87,12 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Bytes) -> io::Result<()> {
-        self.replica.restore(meta.last_log_id.map_or(0, |last| last.index), &image).await.map_err(fatal)?;
+        let is_own = meta.last_log_id == self.snapshots.meta().last_log_id;
+        let origin = if is_own { Origin::OwnSnapshot } else { Origin::LeadersSnapshot };
+        self.replica
+            .restore(meta.last_log_id.map_or(0, |last| last.index), &image, origin)
+            .await
+            .map_err(fatal)?;
         self.applied = meta.clone();
         self.snapshots.save_in_background(meta.clone(), image).await.map_err(fatal)
     }

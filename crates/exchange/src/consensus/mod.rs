@@ -1,6 +1,7 @@
 //! Replication by Raft. No other module names openraft.
 
 mod answers;
+mod birth;
 mod campaign;
 mod copy;
 mod folder;

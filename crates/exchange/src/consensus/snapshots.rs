@@ -1,7 +1,6 @@
 //! The one snapshot that a node keeps: the replica as it was at the end of a page.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use anyhow::{Context, Result};
@@ -20,17 +19,12 @@ pub(crate) struct Snapshots {
     /// Locked for the whole of a write.
     folder: Arc<Mutex<Folder>>,
     current: Arc<Mutex<Option<Snapshot>>>,
-    pub(super) was_set_aside: Arc<AtomicBool>,
 }
 
 impl Snapshots {
     pub(super) fn open(folder: Folder) -> Result<Self> {
         let current = folder.read(SNAPSHOT_FILE)?.map(|(meta, snapshot)| Snapshot { meta, snapshot });
-        Ok(Self {
-            folder: Arc::new(Mutex::new(folder)),
-            current: Arc::new(Mutex::new(current)),
-            was_set_aside: Arc::default(),
-        })
+        Ok(Self { folder: Arc::new(Mutex::new(folder)), current: Arc::new(Mutex::new(current)) })
     }
 
     pub(super) fn current(&self) -> Option<Snapshot> {
@@ -63,13 +57,13 @@ impl Snapshots {
         let moved =
             folder.keep_damaged(&path).and_then(|()| fs::remove_file(&path)).and_then(|()| folder.sync());
         *self.current.lock() = None;
-        self.was_set_aside.store(true, Ordering::SeqCst);
         moved.with_context(|| format!("cannot move {}", path.display()))
     }
 
     pub(super) async fn save_in_background(&self, meta: SnapshotMeta, image: Bytes) -> Result<()> {
         let snapshots = self.clone();
-        tokio::task::spawn_blocking(move || snapshots.save(meta, image)).await?
+        let save = move || snapshots.save(meta, image).map(|()| snapshots.folder.lock().renew_birth());
+        tokio::task::spawn_blocking(save).await?
     }
 }
 

@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
+use tickproof_exchange::DEFAULT_KEY_LIFE;
 use tickproof_feed::{Config, Follower, Visit, inspect, offer_relays};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
@@ -231,4 +232,29 @@ fn a_backup_keeps_the_earlier_log_only_if_no_file_has_its_epochs() {
     assert!(std::fs::read(back_up().expect("the log was dropped")).unwrap() == earlier);
     cluster.wait_for_compaction();
     assert_eq!(back_up(), None);
+}
+
+#[test]
+#[should_panic(expected = "it has opened the new key")]
+fn the_file_of_a_replaced_member_opens_no_later_key_in_a_backup() {
+    let mut cluster = Cluster::start(3);
+    let (mut operator, backup) = (cluster.operator(), cluster.dir.path().join("backup"));
+    cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+    cluster.restart(3);
+    cluster.runtime.block_on(operator.replace_member(0, 3)).unwrap();
+    let serial = cluster.runtime.block_on(operator.rotate_key(DEFAULT_KEY_LIFE)).unwrap();
+    cluster.wait_for_compaction();
+    cluster.runtime.block_on(operator.backup(&backup)).unwrap();
+    cluster.kill(&[0, 1, 2, 3]);
+    let config = |id| cluster.dir.path().join(format!("exchange-{id}/node.toml"));
+    let [old, new] = [0, 3].map(|id| std::fs::read_to_string(config(id)).unwrap());
+    let vault_key = |text: &str| text.lines().find(|line| line.starts_with("vault_key")).unwrap().to_owned();
+    std::fs::write(config(3), new.replace(&vault_key(&new), &vault_key(&old))).unwrap();
+    for id in [1, 2, 3] {
+        cluster.wipe(id);
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
+        cluster.launch(id, true);
+    }
+    let opened = eventually("it has a key", || Some(cluster.status(3).key_serial).filter(|it| *it > 0));
+    assert!(opened < serial, "it has opened the new key");
 }

@@ -264,6 +264,11 @@ impl Host for Machine {
         })
     }
 
+    /// So a copy of a node's folder stands for an image of its disk, which the node cannot tell from its own.
+    fn birth_ns(&self, _: &File) -> Option<u128> {
+        None
+    }
+
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Socket>>> {
         Box::pin(async move {
             if self.network.lock().loses_calls.as_ref() == Some(&self.address) {

@@ -4,6 +4,7 @@
 //! majority. A member may lose its disk at any moment, and comes back empty or with any older backup. An empty one may be
 //! vouched for while others are stopped, who later join empty. Each relay may lag or stay silent for any time, and tells the
 //! truth. Signing makes relays delete the files that they hold. A majority's word that it is not in doubt is one step.
+//! Some members may keep so little that their files count for nothing.
 
 use rustc_hash::FxHashSet;
 
@@ -29,6 +30,8 @@ enum Rule {
     FilesLater,
     /// The key may change while members are in doubt.
     RotateAtOnce,
+    /// Members that keep less wait for none that keeps more.
+    ShortGoFirst,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,6 +42,7 @@ struct Node {
     /// Whether it has yet to copy the longest of the others' logs.
     is_recovering: bool,
     is_in_doubt: bool,
+    keeps_less: bool,
     /// The newest head that each relay has shown it.
     heard: [Option<u8>; RELAYS],
 }
@@ -56,7 +60,7 @@ struct State<const N: usize> {
 
 impl<const N: usize> State<N> {
     fn with(mut self, i: usize, node: Node) -> Self {
-        self.nodes[i] = node;
+        self.nodes[i] = Node { keeps_less: self.nodes[i].keeps_less, ..node };
         self
     }
 
@@ -93,7 +97,7 @@ fn work<const N: usize>(rule: Rule, state: State<N>, i: usize, next: &mut Vec<St
         // All but a majority are stopped.
         let vouched = Node { is_recovering: false, ..lost(0, rule != Rule::VouchedAreSound) };
         let mut alone = state.with(i, vouched);
-        (1..=N / 2).for_each(|step| alone.nodes[(i + step) % N] = lost(0, true));
+        (1..=N / 2).for_each(|step| alone = alone.with((i + step) % N, lost(0, true)));
         next.push(State { lost_since_taking: state.lost_since_taking.map(|lost| lost + N / 2), ..alone });
     }
     if node.is_recovering {
@@ -121,7 +125,10 @@ fn work<const N: usize>(rule: Rule, state: State<N>, i: usize, next: &mut Vec<St
     let has_applied =
         state.lost_since_taking.is_none() || state.nodes.iter().all(|other| other.log <= node.log);
     let sound = state.nodes.iter().filter(|node| !node.is_in_doubt).count();
-    if sound > N / 2 || (has_heard && has_heads && has_files && has_applied) {
+    let is_next = !node.keeps_less
+        || rule == Rule::ShortGoFirst
+        || state.nodes.iter().any(|other| !other.keeps_less && !other.is_in_doubt);
+    if sound > N / 2 || (has_heard && has_heads && has_files && has_applied && is_next) {
         next.push(state.with(i, Node { is_in_doubt: false, heard: Default::default(), ..node }));
     }
 }
@@ -149,8 +156,9 @@ fn lead<const N: usize>(
         if log < held {
             return Err(TWO_WAYS);
         }
-        let copies = state.nodes.iter().filter(|node| node.files >= held).count();
-        if state.lost_since_taking.is_some_and(|lost| copies + lost <= N / 2) {
+        let copies = state.nodes.iter().filter(|node| node.files >= held && !node.keeps_less).count();
+        let needed = if state.nodes.iter().any(|node| node.keeps_less) { 1 } else { N / 2 + 1 };
+        if state.lost_since_taking.is_some_and(|lost| copies + lost < needed) {
             return Err(EXPIRED);
         }
         if log < epochs && majority.iter().all(|i| state.nodes[*i].files == log) {
@@ -165,8 +173,18 @@ fn lead<const N: usize>(
 
 /// The number of states, or the broken promise.
 fn explore<const N: usize>(rule: Rule, epochs: u8, losses: u8) -> Result<usize, &'static str> {
-    let start = State {
-        nodes: [Node::default(); N],
+    explore_with::<N>(rule, epochs, losses, 0)
+}
+
+/// The same with so many members that keep less.
+fn explore_with<const N: usize>(
+    rule: Rule,
+    epochs: u8,
+    losses: u8,
+    short: usize,
+) -> Result<usize, &'static str> {
+    let start = State::<N> {
+        nodes: std::array::from_fn(|i| Node { keeps_less: i < short, ..Node::default() }),
         relays: [0; RELAYS],
         has_rotated: false,
         losses,
@@ -207,4 +225,10 @@ fn nothing_that_a_relay_holds_is_signed_again_whatever_disks_are_lost() {
     for rule in [Rule::FilesLater, Rule::SurvivorsStaySound] {
         assert_eq!(explore::<3>(rule, 1, 3), Err(EXPIRED), "{rule:?}");
     }
+}
+
+#[test]
+fn a_member_that_keeps_most_has_the_files_before_relays_delete_them() {
+    (1..3).for_each(|short| _ = explore_with::<3>(Rule::AsBuilt, 1, 3, short).unwrap());
+    assert_eq!(explore_with::<3>(Rule::ShortGoFirst, 1, 3, 2), Err(EXPIRED));
 }

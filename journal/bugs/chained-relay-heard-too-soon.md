@@ -1,0 +1,15 @@
+# A restore took a relay's answer for final while it was catching up inside its site
+
+**Found by** an independent model tester of the operator's tools. The listed relay was started empty, as the nodes advised, and followed another of its site that had everything. The nodes signed on its first answer, and one interval verified as 1,000 trades and as 0.
+
+**Cause.** Any answer counted, and the exchange cannot reach a relay that no list names.
+
+**Fix.** The exchange now asks for a `FinalReport`. A relay with such an upstream declines while it is behind, and until nothing has arrived for 3 s, or 20 s if it lacks files (`feed/src/follow/chained.rs`). That counts as silence, though its head is noted.
+
+**Test.** `doubts::a_relay_is_not_heard_until_it_has_caught_up_within_its_site`.
+
+**Wrong guess.** The first form of own-relays-move-stale-relay-on.md kept such a relay behind too, which would have hidden its upstream's history from the restore. It now catches up, and only puts off deleting.
+
+**Left.** An unlisted relay that is down is not waited for. A chained relay that restarts during the outage deletes what it had put off.
+
+**Cost.** A start from cold takes its full 3 s if such a relay has just started.

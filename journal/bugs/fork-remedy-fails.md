@@ -1,0 +1,7 @@
+# The advice for a fork left out a step
+
+**Found by** an independent model tester of the operator's tools. Restoring again with the returned relay running took back the other relays' history, whose head was later, and the feed halted again. Nothing was lost.
+
+**Fix.** The halt's message and the manual say to erase the relays that followed since. The nodes cannot know which of two signed histories the operator wants.
+
+**Test.** None in the suites. The tester's control takes those steps, and passes.
