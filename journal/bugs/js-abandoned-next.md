@@ -1,10 +1,10 @@
-# Open: a `next()` that loses a race takes its event with it
+# A `next()` that lost a race took its event with it
 
 - **Found by** an independent tester of the whole system, a model.
 - **How it showed.** A program raced `next()` against a timer, and never looked at the loser.
-- **Cause.** `Promise.race` subscribes to a promise just as `await` does, and never tells it that it has lost. Giving the event again would repeat it for every
-  program that did use it.
-- **Fix.** None is possible once the promise has its event. Until then a later `next()` takes the wait over. The manual and the declaration say to pass
-  `signal`, or to race the same promise again.
-- **Test.** The last in `js/test/resume.test.js`, which is expected to fail.
-- **Cost.** None.
+- **Cause.** `Promise.race` never tells a promise that it has lost. An earlier attempt took that to rule out any fix.
+- **Fix.** A race calls `then`, which `await` does not. An event that goes out through `then` counts as taken only once its step is read, or passed to a promise that is still open. Otherwise the next call gets it, and `cursor()` stays before it.
+- **Test.** "an event that comes to the loser of a race" in js/test/resume.test.js.
+- **Rejected.** Counting every event only once it is read would repeat those that a program skips with a bare `await`.
+- **Left.** A program's own function that awaits `next()` has taken the event, whether or not that function then loses. The last test in that file is expected to fail.
+- **Cost.** Reading such a step after a later call has taken its event throws.

@@ -8,5 +8,7 @@
 - **Test.** `known_issue_an_old_result_is_fresh_if_every_clock_paused_and_the_relay_is_as_late` in `crates/core/tests/proofs/freshness.rs`, which is expected to
   fail.
 - **What did not work.** A shorter bound was weighed, and not built. It only shortens the exposure: 30 s would take some 200,000 proofs of time a second from 2
-  million subscribers, and a few lost ones would suspend freshness.
+  million subscribers, and a few lost ones would suspend freshness. At today's one nonce a minute the bound could last little under two minutes, where one
+  late answer would suspend it. That halves a time in which every promise is still broken, and only against a relay that withholds on purpose and knows of
+  the pause: any other gives it away with its first present epoch or proof of time.
 - **Cost.** None.

@@ -9,5 +9,5 @@
 - **Test.** `a_recording_has_no_gap_after_losing_what_was_not_synced` in `crates/cli/tests/commands/outputs.rs`.
 - **What did not work.** Syncing before each result would hold a subscriber to a few hundred results a second. The first fix took a recording that had lost all
   but its header for a new file.
-- **Cost.** A sync of the recording each second, and at each `place()`. A new optional field in the cursor, `proven`. A reader that passes `--after` can still
-  be ahead of the recording after a power cut.
+- **Cost.** A sync of the recording each second, and at each `place()`. A new optional field in the cursor, `proven`. For a reader that passes `--after`, see
+  [the later fix](after-passes-recording.md).

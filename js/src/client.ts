@@ -7,23 +7,16 @@ import { Module } from "./module.js";
 import { checkOptions, type From, fromText, OPTIONS, type Options } from "./options.js";
 import type { Stats } from "./stats.js";
 import { type NumberedCursor, type Query, Verifier } from "./verifier.js";
+import { type Step, TAKEN_OVER, Wait } from "./wait.js";
 
 /** How long reading goes ahead of the timers and the application, so that a long proof holds up neither. */
 const READ_AHEAD_MS = 50;
 /** Timers stop while the machine is suspended, so none is trusted for longer than this. */
 const LONGEST_SLEEP_MS = 500;
 
-type Step = IteratorResult<ClientEvent, undefined>;
 const DONE: Step = { done: true, value: undefined };
 
 const sizeBefore = ({ size, expired, added }: TradesResult): number => size + expired - added.length;
-
-interface Waiter {
-  resolve(step: Step): void;
-  reject(error: unknown): void;
-  /** Stops listening to its signal. */
-  release(): void;
-}
 
 /**
  * Keeps queries answered through untrusted relays, and yields each result once and in order.
@@ -45,7 +38,11 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
   readonly #taken = new Map<number, { first?: number; last: number; sizeBefore: number }>();
   readonly #keepOpen: boolean;
   readonly #life = new AbortController();
-  #waiter: Waiter | undefined;
+  #waiter: Wait | undefined;
+  /** The last wait that has had an event. */
+  #served: Wait | undefined;
+  /** Events that nothing had looked at when their queries were unsubscribed. */
+  readonly #missed: ClientEvent[] = [];
   #failure: Error | undefined;
   #isScheduled = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -120,15 +117,19 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    */
   cursor(pending?: Result | Pick<Result, "query" | "epoch">): Cursor {
     const [cursor, ids] = this.#last ? structuredClone(this.#last.cursor) : this.#open().cursor();
-    const place = pending && cursor.queries[ids.indexOf(pending.query)];
-    if (place) {
-      const taken = this.#taken.get(pending.query);
-      place.next_epoch = pending.epoch;
-      if ("added" in pending) place.size = pending.reset ? null : sizeBefore(pending);
-      else if (pending.epoch === taken?.first) place.size = null;
-      else if (pending.epoch === taken?.last) place.size = taken.sizeBefore;
-      else if (taken && pending.epoch < taken.last) place.size = 0;
-    }
+    const goBefore = (result: NonNullable<typeof pending>) => {
+      const place = cursor.queries[ids.indexOf(result.query)];
+      if (!place) return;
+      const taken = this.#taken.get(result.query);
+      place.next_epoch = result.epoch;
+      if ("added" in result) place.size = result.reset ? null : sizeBefore(result);
+      else if (result.epoch === taken?.first) place.size = null;
+      else if (result.epoch === taken?.last) place.size = taken.sizeBefore;
+      else if (taken && result.epoch < taken.last) place.size = 0;
+    };
+    for (const event of [...this.#missed, this.#served?.unseen])
+      if (event?.event === "result") goBefore(event);
+    if (pending) goBefore(pending);
     return cursor;
   }
 
@@ -160,21 +161,26 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
    *
    * `signal` cancels the wait, and nothing is lost. There is one wait at a time, so a later one also cancels it.
    *
-   * A promise cannot learn that it has lost a `Promise.race`. So pass `signal`, or race the same promise again: an
-   * event that it has been given does not come twice.
+   * An event that comes after this promise has lost a `Promise.race` goes to the next call, unless it is read first.
+   * A function that awaits it takes the event, even if that function has lost a race.
    */
   next(options: { signal?: AbortSignal } = {}): Promise<Step> {
-    return new Promise((resolve, reject) => {
+    const wait = new Wait();
+    try {
       checkOptions(options, ["signal"]);
       const { signal } = options;
       signal?.throwIfAborted();
-      this.#endWait()?.reject(new Error("a later call of next() has taken over this wait"));
+      this.#endWait()?.reject(new Error(TAKEN_OVER));
       const cancel = () => this.#endWait()?.reject(signal?.reason);
       signal?.addEventListener("abort", cancel);
-      this.#waiter = { resolve, reject, release: () => signal?.removeEventListener("abort", cancel) };
+      wait.release = () => signal?.removeEventListener("abort", cancel);
+      this.#waiter = wait;
       if (this.#verifier) this.#schedule();
       else this.close();
-    });
+    } catch (error) {
+      wait.reject(error);
+    }
+    return wait.promise;
   }
 
   return(): Promise<Step> {
@@ -191,11 +197,19 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
     return this.#verifier;
   }
 
-  #endWait(): Waiter | undefined {
+  #endWait(): Wait | undefined {
     const waiter = this.#waiter;
     this.#waiter = undefined;
     waiter?.release();
     return waiter;
+  }
+
+  #takeUnseen(): ClientEvent | undefined {
+    const event = this.#served?.takeOver();
+    if (!event || !("query" in event) || event.query === undefined || this.#queries.has(event.query))
+      return event;
+    this.#missed.push(event);
+    return undefined;
   }
 
   #schedule(): void {
@@ -217,7 +231,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
         break;
       }
       verifier.handleTimeout();
-      const event = this.#waiter && verifier.pollEvent();
+      const event = this.#waiter && (this.#takeUnseen() ?? verifier.pollEvent());
       this.#act(verifier);
       this.#setTimer(verifier.timeoutMs());
       // Judged last, since building a large result may have held it up.
@@ -226,7 +240,7 @@ export class Client implements AsyncIterableIterator<ClientEvent, undefined> {
         const first = event.reset ? event.epoch : this.#taken.get(event.query)?.first;
         this.#taken.set(event.query, { first, last: event.epoch, sizeBefore: sizeBefore(event) });
       }
-      if (event) this.#endWait()?.resolve({ done: false, value: event });
+      if (event) (this.#served = this.#endWait())?.give(event);
       else if (!this.#keepOpen && verifier.isIdle()) this.#endWait()?.resolve(DONE);
     } catch (cause) {
       this.#failure = new Error("the verifier failed", { cause });

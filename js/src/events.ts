@@ -56,7 +56,7 @@ export interface RowsResult extends AnyResult {
 
 /** How the result of `SELECT *` differs from the last. A `TradeWindow` keeps the whole. */
 export interface TradesResult extends AnyResult {
-  /** Set when `added` is the whole window. */
+  /** Set when `added` is the whole window, as in a query's very first result. */
   reset?: true;
   /** How many of the oldest trades left. */
   expired: number;

@@ -78,9 +78,38 @@ test("a receipt that is cut anywhere is refused", async () => {
   }
 });
 
+test("an event that comes to the loser of a race goes to the next call, and the cursor stays before it", async (t) => {
+  // With enough results behind, no other event comes between the first few.
+  await cluster.watch(40, "--from", "0", COUNT);
+  const client = await Client.open(feed, [COUNT], { from: 0 });
+  t.after(() => client.close());
+  await takeResults(client, 1);
+  const place = () => client.cursor().queries[0]?.next_epoch;
+  const lose = async () => {
+    const loser = client.next();
+    await Promise.race([loser, Promise.resolve()]);
+    return { step: await loser };
+  };
+
+  const { step } = await lose();
+  assert.equal(place(), 1);
+  assert.equal((await takeResults(client, 1))[0]?.epoch, 1);
+  assert.throws(() => step.value, /taken over/);
+
+  // An event does not come again if it has been read, has won its race, or was only awaited.
+  assert.equal((await lose()).step.value?.event, "result");
+  await Promise.race([client.next(), new Promise(() => {})]);
+  await client.next();
+  assert.equal((await takeResults(client, 1))[0]?.epoch, 5);
+
+  await lose();
+  client.unsubscribe(0);
+  assert.deepEqual([await client.next(), place()], [{ done: true, value: undefined }, 6]);
+});
+
 test(
-  "an event that a promise gets after it has lost a race comes again",
-  { todo: "a promise cannot learn that it has lost" },
+  "an event comes again if the function that awaited it has lost a race",
+  { todo: "that function has read it" },
   async () => {
     const client = await Client.open(feed, [COUNT], { from: 0 });
     await takeResults(client, 1);

@@ -231,6 +231,12 @@ impl Session {
         self.loops.was_unwound()
     }
 
+    /// Syncs and closes the recording of a client that will give no more results.
+    fn end_recording(&self, py: Python<'_>) -> PyResult<()> {
+        let record = self.lock(py)?.as_mut().and_then(|state| state.record.take());
+        Ok(py.detach(|| record.iter().try_for_each(RecordFile::sync))?)
+    }
+
     /// Saves the place, and disconnects. In a forked child it leaves all that to the parent.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let Some(mut state) = self.lock(py).ok().and_then(|mut state| state.take()) else { return Ok(()) };

@@ -1,6 +1,8 @@
 """Iterating, interrupting, resuming and failing over."""
 
 import asyncio
+import contextlib
+import dis
 import os
 import random
 import re
@@ -149,6 +151,37 @@ def test_interrupts_at_any_moment_lose_no_result(network: Network, builtin: bool
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, previous)
+
+
+def test_an_interrupt_at_any_jump_loses_no_result(network: Network) -> None:
+    """Python 3.10 looks for signals there."""
+    jumps_left = 0
+
+    def trace(frame: FrameType, event: str, _: object) -> Any:
+        nonlocal jumps_left
+        frame.f_trace_opcodes = frame.f_code.co_name in ("_wait", "_poll", "__anext__")
+        if event == "opcode" and "JUMP" in dis.opname[frame.f_code.co_code[frame.f_lasti]]:
+            jumps_left -= 1
+            if jumps_left == 0:
+                raise KeyboardInterrupt
+        return trace
+
+    async def take(is_async: bool) -> list[int]:
+        nonlocal jumps_left
+        epochs: list[int] = []
+        with ticks(network, start=0) as results:
+            for jumps in range(1, 16):
+                jumps_left = jumps
+                with contextlib.suppress(KeyboardInterrupt):
+                    sys.settrace(trace)
+                    epochs.append((await anext(results) if is_async else results.get()).epoch)
+                sys.settrace(None)
+                epochs.append(results.get().epoch)
+        return epochs
+
+    for is_async in False, True:
+        epochs = asyncio.run(take(is_async))
+        assert epochs == list(range(len(epochs)))
 
 
 def test_closing_from_another_thread_ends_the_loop(network: Network) -> None:

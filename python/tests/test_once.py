@@ -1,5 +1,9 @@
 """Single results, receipts and the newest result."""
 
+import os
+import signal
+import subprocess
+import sys
 from itertools import islice
 from pathlib import Path
 
@@ -61,3 +65,41 @@ def test_the_newest_bar_is_one_that_has_closed(network: Network) -> None:
     present = tickproof.query(network.feed, TICK, relays=network.relays[0])
     assert closed.epoch <= newest.epoch <= present.epoch
     assert newest.end_ns % (2 * 10**9) == 0
+
+
+def test_latest_is_the_newest_although_ctrl_c_has_discarded_the_last(network: Network) -> None:
+    with tickproof.subscribe(network.feed, TICK, relays=network.relays[0]) as results:
+        with pytest.raises(KeyboardInterrupt):
+            print(results.latest(), signal.default_int_handler(signal.SIGINT, None))
+        later = [results.get() for _ in range(5)][-1]
+        assert results.latest().epoch >= later.epoch
+
+
+SLOW_DISK = """
+#include <stdlib.h>
+#include <unistd.h>
+int fdatasync(int file) { return getenv("SLOW") ? usleep(2100000) : 0; }
+"""
+
+SINGLE_RESULTS = """
+import os, sys, time, tickproof
+feed, relay, query = sys.argv[1:]
+def check(result):
+    del os.environ["SLOW"]
+    assert time.time_ns() - result.end_ns > 2e9 and not result.fresh, result
+with tickproof.subscribe(feed, query, relays=relay, cursor="place") as results:
+    results.get(), results.commit(), time.sleep(1.1)
+    os.environ["SLOW"] = ""
+    check(results.latest())
+os.environ["SLOW"] = ""
+check(tickproof.query(feed, query, relays=relay, record="receipt"))
+"""
+
+
+def test_a_single_result_is_judged_after_a_slow_disk_has_held_it_up(network: Network, tmp_path: Path) -> None:
+    library = tmp_path / "slow.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SLOW_DISK.encode(), check=True
+    )
+    script = [sys.executable, "-c", SINGLE_RESULTS, str(network.feed), network.relays[0], TICK]
+    subprocess.run(script, cwd=tmp_path, env=os.environ | {"LD_PRELOAD": str(library)}, check=True)

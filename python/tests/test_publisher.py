@@ -218,6 +218,20 @@ def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> No
     assert published(network, "PY11") == [("1.5", "2", None, "r1")] * 3
 
 
+def test_rows_of_odbc_and_spark_are_read_by_name(network: Network) -> None:
+    def row(**attributes: object) -> Any:
+        return type("Row", (tuple,), attributes)(("PY12", 2, 9101.5))
+
+    names = ["SYMBOL", "QTY", "PRICE"]
+    with Publisher(network.folder / "publisher.toml", "drivers") as publisher:
+        publisher.send([row(cursor_description=[(name, str) for name in names]), row(__fields__=names)])
+        with pytest.raises(ValueError, match="cannot be listed"):
+            publisher.send([row(price=9101.5)])
+        with pytest.warns(UserWarning, match="Index"):
+            publisher.send(pandas.DataFrame({"symbol": "PY12B", "price": 1, "qty": 1}, ["r1"]).itertuples())
+    assert [trade[:2] for trade in published(network, "PY12")] == [("9101.5", "2")] * 2
+
+
 def test_a_forked_child_may_exit_within_its_parent_s_block(network: Network) -> None:
     script = (
         "import os, sys, tickproof\n"

@@ -126,8 +126,9 @@ class _Stream(Generic[_Item]):
             self._session.commit(self._taken)
             # Otherwise a long catch-up would starve the loop's other tasks.
             await asyncio.sleep(0)
-            while (item := self._poll(StopAsyncIteration)) is None:
+            while (offer := self._poll(StopAsyncIteration)) is None:
                 await self._bell.ring()
+            self._taken, item = offer
             return item
         finally:
             self._awaited = False
@@ -177,13 +178,15 @@ class _Stream(Generic[_Item]):
 
     def _wait(self, end: type[Exception], timeout: float | None) -> _Item:
         deadline = math.inf if timeout is None else time.monotonic() + timeout
-        while (item := self._poll(end)) is None:
+        while (offer := self._poll(end)) is None:
             if (left := deadline - time.monotonic()) <= 0:
                 raise TimeoutError(f"nothing came within {timeout} s")
             self._bell.wait(left)
+        self._taken, item = offer
         return item
 
-    def _poll(self, end: type[Exception], until: Callable[[], bool] = bool) -> _Item | None:
+    def _poll(self, end: type[Exception], until: Callable[[], bool] = bool) -> tuple[int, _Item] | None:
+        """The next item and its turn. Count that last: at any call or jump, Ctrl-C may discard the item."""
         while not until():
             turn, name, fields, witness = self._session.poll(self._taken)
             if name == "wait":
@@ -191,22 +194,22 @@ class _Stream(Generic[_Item]):
             if name == "end":
                 raise end
             event = read_notice(*fields) if witness is None else self._result(name, fields, witness)
-            item = self._select(event)
-            # No call follows, so no KeyboardInterrupt comes between counting an item and returning it.
+            if (item := self._select(event)) is not None:
+                return turn, item
             self._taken = turn
-            if item is not None:
-                return item
         return None
 
     def _result(self, name: str, fields: tuple[Any, ...], witness: Witness) -> Result:
         # A `for` loop would free the last result between the judging of this one and the loop's body.
         self._kept = self._in_hand()
-        result = RESULTS[name](*fields, _witness=witness)
-        # Judged last: the disk, a large window or a pause of the process may have held it up.
-        if result.fresh and not self._session.is_fresh(result.epoch):
-            result = replace(result, fresh=False)
+        result = self._judged(RESULTS[name](*fields, _witness=witness))
         self._in_hand = weakref.ref(result)
         return result
+
+    def _judged(self, result: Result) -> Result:
+        """Call it last: the disk, a large window or a pause of the process may have held the result up."""
+        has_aged = result.fresh and not self._session.is_fresh(result.epoch)
+        return replace(result, fresh=False) if has_aged else result
 
     def _select(self, event: Event) -> _Item | None:
         """What the application gets for an event, if anything."""
@@ -272,12 +275,14 @@ class Subscription(_Stream[Result]):
         self._newest._session.learn(self._session)
         query = self._newest.subscribe(self._queries[0], start="newest")
         try:
-            while (result := self._select(self._newest.get(deadline - time.monotonic()))) is None:
-                pass
-            return replace(result, query=0)
+            # An earlier call's result comes again if Ctrl-C has discarded it.
+            result = None
+            while result is None or result.query != query:
+                result = self._select(self._newest.get(deadline - time.monotonic()))
         finally:
             self._newest.unsubscribe(query)
             self._session.learn(self._newest._session)
+        return self._newest._judged(replace(result, query=0))
 
     def is_fresh(self, result: Result) -> bool:
         return super().is_fresh(result) or (self._newest is not None and self._newest.is_fresh(result))

@@ -55,7 +55,9 @@ def query(
         tls_ca=tls_ca,
         datagrams=datagrams,
     ) as results:
-        return results.get(timeout)
+        result = results.get(timeout)
+        results._session.end_recording()
+        return results._judged(result)
 
 
 def symbols(

@@ -129,11 +129,12 @@ def _rows(rows: Iterable[Any]) -> Iterator[tuple[Any, ...]]:
             if None in names:
                 raise ValueError(f"{row!r} has more fields than names; a number with a comma needs quotes")
             known, keys = names, _find(names)
-            # `itertuples` adds the index by itself.
-            _warn_of([name for name in names if name not in keys and name != "Index"])
+            # `itertuples` adds the index by itself. One of text may have been the ref.
+            is_counted = isinstance(row, tuple) and names[0] == "Index" and not isinstance(row[0], str)
+            _warn_of([name for name in names[is_counted:] if name not in keys])
         named = row._asdict() if hasattr(row, "_asdict") else row
-        if type(row).__module__ == "sqlite3":
-            # It would look a name up in any case.
+        # A row of SQLite's would look a name up in any case.
+        if type(row).__module__ == "sqlite3" or (not hasattr(named, "keys") and _listed(row)):
             named = dict(zip(names, row, strict=True))
         symbol, price, qty, *rest = (None if key is None else named[key] for key in keys)
         # A frame's row has NaN for a missing value.
@@ -151,8 +152,17 @@ def _names(row: Any) -> tuple[Any, ...] | None:
         return (
             None if not isinstance(row, Mapping) and all(isinstance(name, int) for name in names) else names
         )
-    fields: tuple[str, ...] | None = getattr(getattr(row, "dtype", None), "names", None)
-    return None if fields and fields == tuple(f"f{at}" for at in range(len(fields))) else fields
+    fields: tuple[str, ...] | None = getattr(getattr(row, "dtype", None), "names", None) or _listed(row)
+    if not fields and any(hasattr(row, part) for part in _REQUIRED):
+        raise ValueError(f"the names in {row!r} cannot be listed; send dicts, or tuples in the usual order")
+    return None if not fields or fields == tuple(f"f{at}" for at in range(len(fields))) else fields
+
+
+def _listed(row: Any) -> tuple[str, ...]:
+    """The names of a row of pyodbc, Spark or Snowflake, in the order of its values."""
+    if columns := getattr(row, "cursor_description", None):
+        return tuple(column[0] for column in columns)
+    return tuple(getattr(row, "__fields__", None) or getattr(row, "_fields", None) or ())
 
 
 def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:

@@ -27,11 +27,13 @@ pub struct Stdout;
 #[error("standard output was closed")]
 struct Closed;
 
+/// The error for a reader that has left.
+pub fn closed() -> io::Error {
+    io::Error::new(io::ErrorKind::BrokenPipe, Closed)
+}
+
 fn mark(error: io::Error) -> io::Error {
-    match error.kind() {
-        kind @ io::ErrorKind::BrokenPipe => io::Error::new(kind, Closed),
-        _ => error,
-    }
+    if error.kind() == io::ErrorKind::BrokenPipe { closed() } else { error }
 }
 
 /// Waits for room in a pipe that the parent has made non-blocking, as Node does.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tickproof_delivery::LinkId;
+use tickproof_protocol::Request;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::dial::{Dialer, Dialing};
@@ -15,6 +16,8 @@ use crate::pipe::Pipe;
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// How a web server's answer starts. One that has failed to read a request may leave its headers out.
 const WEB_ANSWERS: [&[u8]; 3] = [b"HTTP/1.", b"<html", b"<!DOCTYPE"];
+/// Some web servers answer only once they have read a whole line. No query has this id, and its last byte is a line end.
+const LINE_END: Request = Request::Drop(0xa000_0000);
 
 pub(crate) struct Connection {
     pub link: LinkId,
@@ -38,7 +41,11 @@ impl Connection {
     }
 
     pub fn send(&mut self, bytes: &[u8]) {
+        let is_first = self.outgoing.is_empty() && !self.has_spoken;
         self.outgoing.extend_from_slice(bytes);
+        if is_first {
+            LINE_END.encode_frame(&mut self.outgoing);
+        }
     }
 
     /// Writes what the socket takes. A failure shows when reading, after the relay's last words.

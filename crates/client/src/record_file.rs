@@ -4,8 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
-use tickproof_core::Feed;
-use tickproof_core::recording;
+use tickproof_core::{Epoch, Feed, recording};
 use tickproof_disk::{Disk, Lock, RealDisk};
 use tickproof_session::recording::Outline;
 
@@ -21,25 +20,22 @@ pub struct RecordFile {
     lock: Option<Lock>,
     /// What a failed write has left over.
     unwritten: Vec<u8>,
+    /// What it held when it was opened.
+    pub(crate) earlier: Outline,
 }
 
 impl RecordFile {
     /// Overwrites nothing but a recording that is only a header. A client that `resumes` from a cursor carries
     /// on its own recording. With a cursor's file, use [`CursorFile::open_recording`](crate::CursorFile::open_recording).
     pub fn open(path: &Path, feed: &Feed, resumes: bool) -> io::Result<Self> {
-        Self::outlined(path, feed, resumes, u64::MAX).map(|(file, _)| file)
+        Self::open_synced(path, feed, resumes, u64::MAX)
     }
 
-    /// Also says what it holds. Damage beyond the length that was last `synced` is cut off.
-    pub(crate) fn outlined(
-        path: &Path,
-        feed: &Feed,
-        resumes: bool,
-        synced: u64,
-    ) -> io::Result<(Self, Outline)> {
+    /// Damage beyond the length that was last `synced` is cut off.
+    pub(crate) fn open_synced(path: &Path, feed: &Feed, resumes: bool, synced: u64) -> io::Result<Self> {
         let file = File::options().create(true).append(true).open(path)?;
         if !file.metadata()?.is_file() {
-            return Ok((Self { file, lock: None, unwritten: Vec::new() }, Outline::default()));
+            return Ok(Self { file, lock: None, unwritten: Vec::new(), earlier: Outline::default() });
         }
         // On Windows only the handle that holds a lock may read or write.
         let lock = Lock::file(File::options().read(true).write(true).open(path)?)?;
@@ -63,7 +59,12 @@ impl RecordFile {
         if let Ok(path) = fs::canonicalize(path) {
             RealDisk.sync_folder(path.parent().expect("a file is in a folder"))?;
         }
-        Ok((Self { file: lock.held().try_clone()?, lock: Some(lock), unwritten: Vec::new() }, kept))
+        Ok(Self { file: lock.held().try_clone()?, lock: Some(lock), unwritten: Vec::new(), earlier: kept })
+    }
+
+    /// The epoch of the latest result of the query with this text that it held when it was opened.
+    pub fn last_result(&self, query: &str) -> Option<Epoch> {
+        self.earlier.last_result(query)
     }
 
     /// Call before acting on a result, so that no result lacks its proof. After an error nothing is lost: the next call,

@@ -9,7 +9,7 @@ use crate::search::{Answer, Search};
 use crate::{PublishError, PublisherFile};
 
 /// Two sources may well open with the same trade or two, but hardly with this many.
-const TELLING_ROWS: u64 = 8;
+pub(crate) const TELLING_ROWS: u64 = 8;
 
 /// Asks the leader for the publisher's streams, and whether these names have been used. It changes nothing.
 pub async fn survey(file: &PublisherFile, names: &[String]) -> Result<Survey, PublishError> {

@@ -5,6 +5,7 @@ use sha2::block_api::compress256;
 
 use crate::TradeBatch;
 use crate::protocol::Rows;
+use crate::survey::TELLING_ROWS;
 
 /// The same for the same rows, however they were cut into batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +50,12 @@ impl Trail {
             self.rest.clear();
             self.rest.extend(rest);
         }
+    }
+
+    /// Stands for the first rows, once they are enough to tell a source by. When the exchange forgets a stream, it
+    /// remembers this as it does the stream's name.
+    pub fn opening(&self) -> Option<String> {
+        self.marks.get(TELLING_ROWS.ilog2() as usize).map(|mark| format!("opening-{mark:08x}"))
     }
 
     /// Whether nothing shows that these rows are not the first of `whole`.

@@ -66,3 +66,39 @@ pub(crate) fn check_coverage(feed: &Feed, query: &Query) -> Result<(), QueryErro
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use tickproof_core::{Digest, RootKey};
+
+    use super::*;
+
+    #[test]
+    fn beats_are_found_once_for_each_rhythm_and_never_taken_for_another_s() {
+        let feed = |genesis_s: u64, epoch_ms: u64| Feed {
+            genesis_ns: genesis_s * 1_000_000_000,
+            epoch_ns: epoch_ms * 1_000_000,
+            id: Digest([0; 32]),
+            root_key: RootKey::new(&[0; 32]).public(),
+        };
+        let (winter, summer) = (1_800_000_000, 1_815_000_000);
+        let cases = [
+            (feed(winter, 100), "24h", "09:30 America/New_York"),
+            (feed(summer, 100), "24h", "09:30 America/New_York"),
+            (feed(winter, 50), "12h", "09:30 America/New_York"),
+            (feed(winter, 100), "12h", "09:30 America/New_York"),
+            (feed(winter, 100), "24h", "10:30 America/New_York"),
+            (feed(winter, 100), "24h", "09:30 Europe/London"),
+        ];
+        for (at, (feed, step, anchor)) in cases.iter().enumerate() {
+            let text = format!("SELECT count FROM trades WINDOW 1s EVERY {step} ALIGNED TO '{anchor}'");
+            let query: Query = text.parse().unwrap();
+            let timetable = Timetable::new(feed, &query).unwrap();
+            let walked = find_beats(feed, &query.anchor.as_ref().unwrap().zone, &timetable);
+            assert_eq!(beats(feed, &query, &timetable), walked, "{at}");
+            // A second walk would follow this timetable.
+            let late = Timetable::new(&Feed { genesis_ns: feed.genesis_ns + feed.epoch_ns, ..*feed }, &query);
+            assert_eq!(beats(feed, &query, &late.unwrap()), walked, "{at}");
+        }
+    }
+}

@@ -2,10 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
 use rustix::fs::XattrFlags;
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use serde_json::Value;
 use tickproof_core::{Epoch, Query};
 
@@ -121,14 +123,18 @@ fn nor_are_they_if_they_follow_its_own_exactly_and_that_program_still_runs() {
     desk.assert_each_once("count");
 }
 
+fn has_attributes() -> bool {
+    rustix::fs::fsetxattr(tempfile::tempfile().unwrap(), "user.probe", &[], XattrFlags::empty()).is_ok()
+}
+
 #[test]
 fn nor_if_that_program_came_after_the_kill_and_has_gone() {
+    if !has_attributes() {
+        return crate::support::skip("it needs extended attributes");
+    }
     let network = Network::start(1);
     for flags in [&["--count", "3"][..], &["--count", "3", "--cursor", "other"]] {
         let desk = Desk::new(&network);
-        if rustix::fs::fsetxattr(desk.append("probe"), "user.probe", &[], XattrFlags::empty()).is_err() {
-            return crate::support::skip("it needs extended attributes");
-        }
         imitate(&desk, flags).wait().unwrap();
         desk.finish(&with(&["--count", "5"]));
         desk.assert_each_once("count");
@@ -136,17 +142,53 @@ fn nor_if_that_program_came_after_the_kill_and_has_gone() {
     }
 }
 
-/// The files are then just as a power cut can leave them, with the cursor behind its own output.
-#[test]
-#[should_panic = "each once"]
-fn known_issue_they_are_if_they_came_through_a_pipe_after_the_kill() {
+/// Kills a run, lets `mishap` change its output, and pipes in just the results that were due next.
+fn pipe_in_after(mishap: impl Fn(&Desk<'_>)) {
     let network = Network::start(1);
     let desk = Desk::new(&network);
     desk.kill(&RESUMING, || desk.append("out").into());
+    mishap(&desk);
     let next = desk.text("out").matches("count").count().to_string();
-    let other = desk.watch(&["--from", &next, "--count", "3", VOLUME], Stdio::piped());
+    let other = desk.watch(&["--from", &next, "--count", "2", VOLUME], Stdio::piped());
     desk.append("out").write_all(&other.wait_with_output().unwrap().stdout).unwrap();
     desk.finish(&with(&["--count", "5"]));
+    desk.assert_each_once("count");
+}
+
+#[test]
+fn nor_if_they_came_through_a_pipe_after_the_kill() {
+    match has_attributes() {
+        true => pipe_in_after(|_| {}),
+        false => crate::support::skip("it needs extended attributes"),
+    }
+}
+
+/// The files are then just as the power cut alone could have left them.
+#[test]
+#[should_panic = "each once"]
+fn known_issue_they_are_if_they_take_the_place_of_results_that_a_power_cut_lost() {
+    pipe_in_after(|desk| {
+        let text = desk.text("out");
+        let lost = text.rmatch_indices("count").nth(3).unwrap().0;
+        desk.append("out").set_len(text[..lost].rfind('\n').map_or(0, |end| end as u64 + 1)).unwrap();
+    });
+}
+
+/// As where a service manager opens the file, and another user runs the command.
+#[test]
+fn a_torn_result_is_cut_from_a_file_that_only_standard_output_can_write() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    desk.kill(&RESUMING, || desk.append("out").into());
+    let output = desk.append("out");
+    output.set_len(desk.text("out").rfind("count=0").unwrap() as u64).unwrap();
+    output.set_permissions(fs::Permissions::from_mode(0o444)).unwrap();
+    let restart = || {
+        // It binds only this thread's children, and only root needs it.
+        remove_capability_from_bounding_set(CapabilitySet::DAC_OVERRIDE).ok();
+        desk.watch(&with(&["--count", "2"]), output).wait().unwrap()
+    };
+    assert!(std::thread::scope(|scope| scope.spawn(restart).join()).unwrap().success());
     desk.assert_each_once("count");
 }
 
@@ -161,6 +203,17 @@ fn a_torn_result_is_printed_again_although_other_text_has_ended_its_line() {
     desk.finish(&with(&["--count", "2"]));
     desk.assert_each_once("count");
     assert!(desk.text("out").contains("\nrestarting\n"));
+}
+
+#[test]
+fn a_result_does_not_continue_a_torn_error_message() {
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    desk.finish(&with(&["--count", "2"]));
+    desk.append("out").write_all(b"error: cannot save t").unwrap();
+    desk.finish(&with(&["--count", "3"]));
+    desk.assert_each_once("count");
+    assert!(desk.text("out").contains("\nerror: cannot save t\n"));
 }
 
 #[test]
@@ -197,20 +250,21 @@ fn a_recording_has_no_gap_after_losing_what_was_not_synced() {
     }
 }
 
-/// Nothing tells `watch` when its reader makes a result durable.
 #[test]
-#[should_panic = "a gap"]
-fn known_issue_a_reader_that_passes_after_can_be_ahead_of_the_recording() {
+fn nor_has_it_if_the_reader_has_kept_results_whose_proofs_were_lost() {
     let network = Network::start(1);
-    let (desk, args) = (Desk::new(&network), with(&["--record", "proofs"]));
-    desk.finish(&[&args[..], &["--count", "2"]].concat());
-    let place = desk.kill(&args, Stdio::null);
-    desk.append("proofs").set_len(place["proven"]["length"].as_u64().unwrap()).unwrap();
-    let kept = format!("0={}", place["queries"][0]["next_epoch"].as_u64().unwrap() - 1);
-    desk.finish(&[&args[..], &["--after", &kept, "--count", "2"]].concat());
-    let mut verify = crate::support::tickproof(desk.dir.path(), &["verify", "--feed", "feed.toml", "proofs"]);
-    verify.exit_code();
-    assert!(!verify.stderr().contains("results are missing"), "a gap");
+    for args in [&RESUMING[..], &RESUMING[2..]] {
+        let desk = Desk::new(&network);
+        let args = [args, &["--record", "proofs", VOLUME, "--count", "2"]].concat();
+        desk.finish(&args);
+        fs::remove_file(desk.path("out")).unwrap();
+        desk.finish(&[&args[..], &["--after", "0=1", "--after", "1=6"]].concat());
+        assert!(desk.text("out").contains("query=1 epoch=7") && !desk.text("out").contains("epoch=6"));
+        let proven = desk.proven();
+        let epochs =
+            |query| Vec::from_iter(results(&proven, query).iter().map(|it| it["epoch"].as_u64().unwrap()));
+        assert_eq!([epochs(0), epochs(1)], [Vec::from_iter(0..4), Vec::from_iter(0..9)]);
+    }
 }
 
 #[test]

@@ -7,11 +7,12 @@ use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tickproof_core::Epoch;
 use tickproof_lab::market::Random;
 
-use crate::support::{Ledger, Network, PROGRAM, QUERIES, Scene, results, wait_until};
+use crate::support::{Ledger, Network, PROGRAM, QUERIES, Scene, command, results, wait_until};
 
 /// Each query's epochs between results.
 const STEPS: [u64; 4] = [1, 1, 5, 2];
@@ -160,6 +161,41 @@ fn a_cursor_carries_on_into_a_pipe_with_none_skipped_and_at_most_one_repeated() 
             );
         }
     }
+}
+
+#[test]
+fn a_slow_reader_that_dies_misses_no_result() {
+    let network = traded();
+    let mut kept = Vec::<u64>::new();
+    for signal in [Some(Signal::KILL), Some(Signal::INT), None, Some(Signal::KILL)] {
+        let flags =
+            ["watch", "--feed", "feed.toml", "--json", "--from", "0", "--cursor", "place", QUERIES[0]];
+        let mut child = command(network.dir(), &flags).stdout(Stdio::piped()).spawn().unwrap();
+        let mut reader = BufReader::new(child.stdout.take().unwrap());
+        let epoch = |line: String| serde_json::from_str::<Value>(&line).unwrap()["epoch"].as_u64();
+        let slowly = (&mut reader).lines().inspect(|_| thread::sleep(Duration::from_millis(50)));
+        kept.extend(slowly.filter_map(|line| epoch(line.unwrap())).take(3));
+        wait_until("more is printed", || rustix::io::ioctl_fionread(reader.get_ref()).unwrap() > 0);
+        // Unless `watch` is killed too, the reader may lose even the result that it has in hand.
+        kept.pop_if(|_| signal != Some(Signal::KILL));
+        signal.into_iter().for_each(|signal| kill_process(Pid::from_child(&child), signal).unwrap());
+        drop(reader);
+        child.wait().unwrap();
+    }
+    assert_eq!(kept, Vec::from_iter(0..10));
+}
+
+#[test]
+fn a_parent_that_reads_only_once_the_count_is_reached_is_not_waited_for() {
+    let network = traded();
+    let mut text = String::new();
+    let mut child = watch(&network, &["--json", "--cursor", "place", "--count", "2"]);
+    let mut child = child.stdout(Stdio::piped()).spawn().unwrap();
+    wait_until("it ends", || child.try_wait().unwrap().is_some());
+    child.stdout.take().unwrap().read_to_string(&mut text).unwrap();
+    assert!(child.wait().unwrap().success());
+    text += &network.watch(&[0], &["--cursor", "place", "--count", "1"]).succeeds().stdout();
+    assert_each_once(&text);
 }
 
 #[test]

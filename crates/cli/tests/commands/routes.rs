@@ -73,6 +73,21 @@ fn a_relay_is_reached_by_name_as_a_websocket_and_behind_a_web_server() {
     assert_served(&network, &front, &[]);
 }
 
+/// Go's does that, and so Caddy and Traefik. A request's nonce may hold a line end by chance, but hardly each time.
+#[test]
+fn a_web_server_that_answers_only_after_a_whole_line_is_noticed_at_once() {
+    let network = Network::start(1);
+    let relay = network.relay(0);
+    let front = serve(move |client| {
+        if client.fill_buf().ok()?.starts_with(b"GET ") {
+            return Some(relay.clone());
+        }
+        assert!(client.fill_buf().ok()?.contains(&b'\n'), "it would wait for ever");
+        client.get_mut().write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").ok().and(None)
+    });
+    (0..4).for_each(|_| assert_served(&network, &front, &[]));
+}
+
 #[test]
 fn a_proxy_is_used_unless_the_relay_is_exempt() {
     let network = Network::start(1);

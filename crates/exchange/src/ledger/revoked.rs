@@ -23,7 +23,8 @@ impl Revoked {
     pub(super) fn add(&mut self, streams: Vec<Listed>, forgotten: Option<BTreeSet<u32>>) {
         self.streams.splice(..0, streams.into_iter().filter(|stream| stream.summary.rows > 0));
         let surplus = self.streams.drain(self.streams.len().min(MAX_STREAMS)..);
-        self.forgotten.extend(surplus.flat_map(|stream| checksums(&stream.name)));
+        self.forgotten
+            .extend(surplus.flat_map(|stream| checksums(&stream.name, stream.summary.trail.as_ref())));
         self.has_unknown |= forgotten.is_none();
         self.forgotten.extend(forgotten.into_iter().flatten());
         if self.forgotten.len() > MAX_FORGOTTEN {

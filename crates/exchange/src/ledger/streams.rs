@@ -97,9 +97,10 @@ fn family(name: &str) -> Option<&str> {
     name.split_once(FAMILY_END).map(|(family, _)| family).filter(|family| is_family(family))
 }
 
-/// Those of a forgotten stream's name and of its family.
-pub(super) fn checksums(name: &str) -> [u32; 2] {
-    [name, family(name).unwrap_or(name)].map(checksum)
+/// Those of a forgotten stream's name, of its family, and of its [opening](Trail::opening).
+pub(super) fn checksums(name: &str, trail: Option<&Trail>) -> [u32; 3] {
+    let opening = trail.and_then(Trail::opening);
+    [Some(name), family(name), opening.as_deref()].map(|other| checksum(other.unwrap_or(name)))
 }
 
 impl Streams {
@@ -301,7 +302,7 @@ impl Streams {
         own.sort_unstable_by_key(|(_, stream)| Reverse(stream.used));
         drop_oldest_acks(own.iter_mut().map(|(_, stream)| &mut stream.acks).collect());
         let Some((oldest, stream)) = own.get(MAX_STREAMS) else { return };
-        let (oldest, name) = (**oldest, checksums(&stream.name));
+        let (oldest, name) = (**oldest, checksums(&stream.name, self.records.trails.get(oldest)));
         self.by_writer.remove(&oldest);
         self.hints.fingerprints.remove(&oldest);
         self.records.trails.remove(&oldest);
@@ -453,6 +454,22 @@ mod tests {
             [file(0, "~title"), file(0, ""), file(1, "")].map(|name| streams.is_unused(1, &name)),
             [false, false, true]
         );
+    }
+
+    #[test]
+    fn nor_is_its_opening() {
+        let (mut streams, mut batch) = (with_a_publisher(), tickproof_publisher::TradeBatch::default());
+        let (price, qty, side) = Default::default();
+        let trade = tickproof_core::Submission { symbol: "TIN", price, qty, side, reference: "" };
+        (0..9).for_each(|_| batch.push(&trade));
+        open(&mut streams, "old", 5000, Mode::New).unwrap();
+        streams.took(5000, &batch.into_rows(1), 0);
+        let opening = streams.summary(5000).trail.unwrap().opening().unwrap();
+        for writer in 0..MAX_STREAMS as u64 {
+            assert!(streams.is_unused(1, &opening));
+            open(&mut streams, &writer.to_string(), writer, Mode::New).unwrap();
+        }
+        assert!(!streams.is_unused(1, &opening));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use tickproof_core::recording::{DELIVERED, MAGIC, QUERY};
 use super::HEADER_BYTES;
 
 /// How far a subscriber's own recording has come, for the run that carries it on.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Outline {
     length: u64,
     /// The queries of the present part.

@@ -4,7 +4,7 @@
 use anyhow::{Result, bail};
 use tickproof_core::Submission;
 use tickproof_publisher::protocol::{Listed, Survey};
-use tickproof_publisher::{Lookalike, Lookalikes, Published, Start};
+use tickproof_publisher::{Lookalike, Lookalikes, Published, Start, TradeBatch, Trail};
 
 use super::Args;
 use super::ack_file::AckFile;
@@ -88,7 +88,9 @@ fn find_file(
     let mut own = vec![(contents.name(), Origin::Contents)];
     own.extend(contents.unclean_name().map(|name| (name, Origin::UncleanContents)));
     own.push((contents.plain_name(), Origin::Contents));
-    let names = own.iter().map(|(name, _)| name).chain(note.as_ref().map(|note| &note.stream));
+    let opening = opening(input)?;
+    let names =
+        own.iter().map(|(name, _)| name).chain(&opening).chain(note.as_ref().map(|note| &note.stream));
     let Survey { streams, used } = survey(&Vec::from_iter(names.cloned()))?;
     let is_empty =
         |name: &String| streams.iter().any(|stream| stream.name == *name && stream.summary.rows == 0);
@@ -119,34 +121,55 @@ fn find_file(
     let mut lookalikes = Lookalikes::new(&streams);
     let mut unhashed = Unhashed::new(&streams);
     input.scan(|trade| lookalikes.add(trade) | unhashed.add(trade))?;
-    let Some(alike) = unhashed.found.or(lookalikes.finish()) else {
-        let mark = contents.text_mark();
-        let is_unfinished = |stream: &&Listed| (1..contents.rows).contains(&stream.summary.rows);
-        if streams.iter().filter(is_unfinished).any(|stream| stream.name.contains(&mark)) {
-            bail!(BadInput(format!(
-                "an interrupted run read this file with other flags. To continue it, give the same ones. {AS_NEW}"
-            )));
-        }
-        let edited = streams.iter().find(|stream| contents.samples.resemble(stream));
-        let Some(Listed { name, summary, .. }) = edited else { return Ok(own.swap_remove(0)) };
-        bail!(BadInput(format!(
+    let is_unfinished = |stream: &&Listed| (1..contents.rows).contains(&stream.summary.rows);
+    let mark = contents.text_mark();
+    bail!(BadInput(if let Some(alike) = unhashed.found.or(lookalikes.finish()) {
+        describe(alike)
+    } else if streams.iter().filter(is_unfinished).any(|stream| stream.name.contains(&mark)) {
+        format!(
+            "an interrupted run read this file with other flags. To continue it, give the same ones. {AS_NEW}"
+        )
+    } else if let Some(Listed { name, summary, .. }) = streams.iter().find(|it| contents.samples.resemble(it))
+    {
+        format!(
             "this file has not been published, but another run published {} rows of one with mostly the same trades. \
              {AS_NEW}. {EDIT} {name}",
             summary.rows
-        )));
-    };
-    let (name, rows, shared) = (&alike.stream.name, alike.stream.summary.rows, alike.shared_rows);
-    bail!(BadInput(if alike.is_whole() {
+        )
+    } else if opening.is_some_and(|opening| used.contains(&opening)) {
         format!(
-            "another file's run, or an earlier export's, published this file's first {rows} rows, or rows just \
-             like them. {AS_NEW}. To go on after those rows, add --stream {name}"
+            "a run that is too old to be resumed began with the same rows as this file. {AS_NEW}. To go on after that \
+             run, give only the rows that it did not publish"
+        )
+    } else {
+        return Ok(own.swap_remove(0));
+    }))
+}
+
+fn opening(input: &Input) -> Result<Option<String>> {
+    let mut trail = Trail::default();
+    input.scan(|trade| {
+        let mut row = TradeBatch::default();
+        row.push(trade);
+        trail.add(&row.into_rows(0));
+        trail.opening().is_none()
+    })?;
+    Ok(trail.opening())
+}
+
+fn describe(alike: Lookalike<'_>) -> String {
+    let (name, rows, shared) = (&alike.stream.name, alike.stream.summary.rows, alike.shared_rows);
+    if alike.is_whole() {
+        format!(
+            "another file's run, or an earlier export's, published this file's first {rows} rows, or rows just like \
+             them. {AS_NEW}. To go on after those rows, add --stream {name}"
         )
     } else {
         format!(
             "this file has not been published, but another run of {rows} rows began with its first {shared} or more. \
              {AS_NEW}. {EDIT} {name}"
         )
-    }))
+    }
 }
 
 /// Finds a stream that is older than fingerprints, and whose name is the hash of a file's first trades.
@@ -208,6 +231,12 @@ mod tests {
         let name = file_of(3).contents().unwrap().plain_name();
         let survey = Survey { streams: vec![listed(&name, 3)], used: Vec::new() };
         assert!(refusal(&file_of(5), &survey).ends_with(&name));
+    }
+
+    #[test]
+    fn a_file_that_has_grown_since_a_forgotten_run_published_it_is_refused() {
+        let survey = Survey { streams: Vec::new(), used: Vec::from_iter(opening(&file_of(100)).unwrap()) };
+        assert!(refusal(&file_of(101), &survey).contains("too old"));
     }
 
     #[test]

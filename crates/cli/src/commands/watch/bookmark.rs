@@ -1,7 +1,8 @@
 //! The file of `--cursor`, kept in step with standard output.
 //!
 //! No system call both prints and saves. So where the output is a regular file it is the truth, and the cursor
-//! says from where to read it back. Anywhere else the cursor follows each result by one write.
+//! says from where to read it back. Anywhere else the cursor follows each result by one write, which for a pipe waits
+//! until the result has been read.
 
 use std::io;
 use std::path::Path;
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, Place, RecordFile};
 
+use super::pipe::Pipe;
 use super::printed::{Mark, OutputFile, Printing};
 use super::tail::checksum;
 use super::writers::Writer;
@@ -18,11 +20,14 @@ use crate::show::harmless;
 
 /// How often the output is synced and marked, which bounds what a resume reads back.
 const MARK_EVERY: Duration = Duration::from_millis(900);
+/// How long a run that is to end waits for the reader of a pipe.
+const LAST_READ: Duration = Duration::from_secs(1);
 const UNSAVED: &str = "cannot save the cursor";
 
 pub struct Bookmark {
     file: CursorFile,
     output: Option<OutputFile>,
+    pipe: Option<Pipe>,
     writer: Writer,
     mark_at: Instant,
     /// Whether a query has started since the last mark, which therefore cannot account for its results.
@@ -34,7 +39,7 @@ pub struct Bookmark {
 
 impl Bookmark {
     /// Changes no file, but creates a missing one.
-    pub fn open(path: &Path, feed: &Feed, queries: &[String]) -> Result<Self> {
+    pub fn open(path: &Path, feed: &Feed, queries: &[String], ends_by_itself: bool) -> Result<Self> {
         let refuse = |error: CursorError| BadInput(format!("--cursor {}: {error}", path.display()));
         let file = CursorFile::read(path, feed).map_err(refuse)?;
         file.cursor().follow(queries).map_err(refuse)?;
@@ -50,6 +55,7 @@ impl Bookmark {
         Ok(Self {
             file,
             output,
+            pipe: Pipe::open(ends_by_itself),
             writer: Writer::with_cursor(path),
             mark_at: Instant::now(),
             unmarked: false,
@@ -96,6 +102,7 @@ impl Bookmark {
         cursor.printing = self.output.as_ref().map(|_| self.printing.into());
         self.mark().context(UNSAVED)?;
         // Only now, since the last run's mark needed the earlier name.
+        self.output.iter().try_for_each(|output| output.begin(None))?;
         self.writer.sign();
         Ok(())
     }
@@ -113,8 +120,9 @@ impl Bookmark {
 
     /// Call with a result's text, just before it is printed.
     pub fn announce(&mut self, query: usize, epoch: Epoch, text: &[u8]) -> Result<()> {
-        if self.output.is_some() {
+        if let Some(output) = &self.output {
             self.printing = Printing { query, epoch, checksum: checksum(text), ..self.printing };
+            output.begin(Some(self.printing.checksum))?;
             self.printing_bytes = text.len();
             self.file.note_printing(self.printing.into()).context(UNSAVED)?;
         }
@@ -128,6 +136,10 @@ impl Bookmark {
 
     /// Call after printing a result, with the place after it.
     pub fn advance(&mut self, query: usize, place: Place, lowest_serial: u32) -> Result<()> {
+        if let Some(pipe) = &mut self.pipe {
+            pipe.unread = Some((query, place));
+            return self.keep_up(lowest_serial);
+        }
         self.printing.previous = self.printing.checksum;
         self.output.iter_mut().for_each(|output| output.count(self.printing_bytes));
         self.file.advance(query, place, lowest_serial).context(UNSAVED)?;
@@ -135,6 +147,35 @@ impl Bookmark {
             self.mark().context(UNSAVED)?;
         }
         Ok(())
+    }
+
+    /// Call between results. Waits until the reader of a pipe has taken the last, and moves past it. Cancelling loses
+    /// nothing.
+    pub async fn follow_reader(&mut self) -> Result<()> {
+        if let Some(pipe) = &mut self.pipe
+            && let Some((query, place)) = pipe.unread
+        {
+            pipe.drained().await?;
+            (pipe.unread, pipe.in_hand) = (None, Some((query, self.file.cursor().place(query))));
+            self.file.advance(query, place, 0).context(UNSAVED)?;
+        }
+        Ok(())
+    }
+
+    /// Call at a signal, which may be ending the reader too. Gives it a moment to read on or to leave.
+    pub async fn part_from_reader(&mut self) -> Result<()> {
+        let Some(pipe) = &mut self.pipe else { return Ok(()) };
+        match tokio::time::timeout(LAST_READ, pipe.drained()).await {
+            Ok(Ok(())) => self.follow_reader().await,
+            Ok(Err(_)) => self.take_back(),
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// Call when the reader has left, perhaps before it had dealt with the last result that it read.
+    pub fn take_back(&mut self) -> Result<()> {
+        let in_hand = self.pipe.as_mut().and_then(|pipe| pipe.in_hand.take());
+        in_hand.map_or(Ok(()), |(query, place)| self.file.advance(query, place, 0).context(UNSAVED))
     }
 
     /// After a clean end the cursor stands alone, and the output may be moved or changed.

@@ -2,8 +2,10 @@
 
 mod bookmark;
 mod display;
+mod pipe;
 mod printed;
 mod tail;
+mod unproven;
 mod writers;
 
 use std::future::poll_fn;
@@ -20,7 +22,7 @@ use self::bookmark::Bookmark;
 use self::display::Display;
 use crate::connect::{self, UNRECORDED, start_recording};
 use crate::exit::{BadInput, Interrupted, bad_input};
-use crate::signals;
+use crate::{output, signals};
 
 /// Subscribe to queries and print their verified results
 #[derive(clap::Args)]
@@ -77,18 +79,18 @@ struct Watch {
 pub async fn run(args: Args) -> Result<()> {
     let mut stopped = pin!(signals::stop_or_exit()?);
     let _in_use = args.cursor.is_none().then(writers::show_use);
-    let mut watch = Watch::new(&args)?;
-    let interrupted = loop {
-        tokio::select! {
-            biased;
-            () = &mut stopped => break true,
-            () = watch.display.wants_refresh() => watch.display.refresh()?,
-            event = next(&mut watch.client, &mut watch.bookmark) => match event? {
-                Some(event) => watch.deliver(event)?,
-                None => break false,
-            },
-        }
+    let mut watch = tokio::select! {
+        biased;
+        watch = Watch::new(&args) => watch?,
+        () = &mut stopped => bail!(Interrupted),
     };
+    let outcome = watch.follow(stopped).await;
+    match (&outcome, &mut watch.bookmark) {
+        (Ok(true), Some(bookmark)) => bookmark.part_from_reader().await?,
+        (Err(error), Some(bookmark)) if output::was_closed(error) => bookmark.take_back()?,
+        _ => {}
+    }
+    let interrupted = outcome?;
     watch.display.refresh()?;
     watch.record.as_ref().map(RecordFile::sync).transpose().context(UNRECORDED)?;
     watch.bookmark.map(Bookmark::close).transpose()?;
@@ -100,6 +102,9 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// The next event. The client wakes at least twice a second meanwhile, and the cursor keeps up each time.
 async fn next(client: &mut Client, bookmark: &mut Option<Bookmark>) -> Result<Option<Event>> {
+    if let Some(bookmark) = bookmark {
+        bookmark.follow_reader().await?;
+    }
     poll_fn(|context| {
         let event = client.poll_next_unpin(context);
         bookmark.iter_mut().try_for_each(|bookmark| bookmark.keep_up(client.lowest_serial()))?;
@@ -110,7 +115,7 @@ async fn next(client: &mut Client, bookmark: &mut Option<Bookmark>) -> Result<Op
 
 impl Watch {
     /// Checks all input before it touches a file.
-    fn new(args: &Args) -> Result<Self> {
+    async fn new(args: &Args) -> Result<Self> {
         let mut file = args.connect.feed_file()?;
         let mut cursor = Cursor::new(&file.feed, &args.queries).map_err(bad_input)?;
         if let Some((query, _)) = args.after.iter().find(|(query, _)| *query >= args.queries.len()) {
@@ -118,20 +123,23 @@ impl Watch {
         }
         let from = args.from.map_or(Ok(Start::Now), |from| start_of(from, &file.feed));
         let from = from.map_err(|error| BadInput(format!("--from: {error}")))?;
-        let open = |path| Bookmark::open(path, &file.feed, &args.queries);
+        let open = |path| Bookmark::open(path, &file.feed, &args.queries, args.count.is_some());
         let mut bookmark = args.cursor.as_deref().map(open).transpose()?;
         file.lowest_serial =
             file.lowest_serial.max(bookmark.as_ref().map_or(0, |at| at.cursor().lowest_serial()));
         let mut client = args.connect.client(&file, args.record.is_some())?;
         let resumes = bookmark.as_ref().is_some_and(Bookmark::resumes) || !args.after.is_empty();
-        let open = |path| {
-            let opened = match &mut bookmark {
+        let mut record = None;
+        if let Some(path) = &args.record {
+            let mut opened = match &mut bookmark {
                 Some(bookmark) => bookmark.open_recording(path, &file.feed, resumes),
                 None => RecordFile::open(path, &file.feed, resumes),
             };
-            start_recording(path, opened, &mut client)
-        };
-        let record = args.record.as_deref().map(open).transpose()?;
+            if let Ok(record) = &mut opened {
+                unproven::record(args, &file, record, &mut client).await?;
+            }
+            record = Some(start_recording(path, opened, &mut client)?);
+        }
 
         let overrule = |cursor: &mut Cursor| {
             args.after.iter().for_each(|(query, epoch)| cursor.advance(*query, *epoch));
@@ -154,6 +162,21 @@ impl Watch {
         }
         let owed = vec![args.count.map_or(u64::MAX, NonZeroU64::get); args.queries.len()];
         Ok(Self { client, display, cursor, bookmark, record, owed, ended: 0 })
+    }
+
+    /// Delivers events until there are no more, or it is `stopped`. Returns whether it was.
+    async fn follow(&mut self, mut stopped: impl Future<Output = ()> + Unpin) -> Result<bool> {
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut stopped => return Ok(true),
+                () = self.display.wants_refresh() => self.display.refresh()?,
+                event = next(&mut self.client, &mut self.bookmark) => match event? {
+                    Some(event) => self.deliver(event)?,
+                    None => return Ok(false),
+                },
+            }
+        }
     }
 
     /// A result's proof is written before it, and the cursor moves after it. So a kill at any line skips nothing.

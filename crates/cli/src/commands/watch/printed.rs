@@ -1,10 +1,10 @@
 //! Standard output as a regular file, which can tell a later run what was printed.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use tickproof_client::{Cursor, CursorFile, Epoch, Place};
 use tickproof_disk::Lock;
 
 use super::tail::{Found, Tail};
-use super::writers::{STDOUT, Writer};
+use super::writers::{Begun, STDOUT, Writer};
 use crate::show::lines::Printed;
 
 /// The bytes before a mark by which its file is recognised.
@@ -31,6 +31,9 @@ pub struct Mark {
     /// Whether another program has been seen to print results to the file.
     #[serde(default)]
     is_shared: bool,
+    /// How many results the run had printed.
+    #[serde(default)]
+    results: Option<u64>,
 }
 
 /// Standard output, opened again for reading. No other `watch` with a cursor can write to it meanwhile.
@@ -38,6 +41,8 @@ pub struct OutputFile {
     lock: Lock,
     /// Its length at the last mark, and how many results have been printed since, with how many bytes.
     since_mark: Option<(u64, usize, u64)>,
+    /// How many results this run has printed.
+    results: u64,
     /// See [`Mark::is_shared`].
     pub is_shared: bool,
 }
@@ -71,14 +76,29 @@ impl OutputFile {
             File::open(STDOUT).and_then(Lock::file).map(|lock| Self {
                 lock,
                 since_mark: None,
+                results: 0,
                 is_shared: false,
             })
         };
         stdout()?.metadata()?.is_file().then(open).transpose()
     }
 
+    /// Call before each result with its checksum, and after the run's first mark with none. It also ends any line that
+    /// was left open, as by an error message on a full disk.
+    pub fn begin(&self, checksum: Option<u64>) -> io::Result<()> {
+        let (file, mut last) = (self.lock.held(), *b"\n");
+        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+        if last != *b"\n" {
+            outln!("")?;
+        }
+        let begun = checksum.map(|checksum| Begun { results: self.results + 1, checksum });
+        begun.unwrap_or_default().note(file);
+        Ok(())
+    }
+
     /// Call with the length of each result that has been printed.
     pub fn count(&mut self, length: usize) {
+        self.results += 1;
         if let Some((_, results, bytes)) = &mut self.since_mark {
             (*results, *bytes) = (*results + 1, *bytes + length as u64);
         }
@@ -98,7 +118,15 @@ impl OutputFile {
         let (path, next_epochs) = (fs::read_link(STDOUT)?, Vec::from_iter(cursor.next_epochs()));
         let sizes = (0..next_epochs.len()).map(|query| cursor.place(query).size).collect();
         let fingerprint = fingerprint(file, length)?.unwrap_or_default();
-        Ok(Mark { path, length, fingerprint, next_epochs, sizes, is_shared: self.is_shared })
+        Ok(Mark {
+            path,
+            length,
+            fingerprint,
+            next_epochs,
+            sizes,
+            is_shared: self.is_shared,
+            results: Some(self.results),
+        })
     }
 }
 
@@ -128,7 +156,9 @@ impl Mark {
         for (query, &next_epoch) in self.next_epochs.iter().enumerate().filter(|(_, epoch)| epoch.is_some()) {
             marked.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().flatten() });
         }
-        self.is_shared |= writer.has_company(&self.path) || !self.is_own(&tail, marked.clone());
+        self.is_shared |= writer.has_company(&self.path)
+            || !self.is_own(&tail, marked.clone())
+            || Begun::read(&file).is_some_and(|begun| self.goes_beyond(begun, &tail, place.cursor()));
         let (cursor, cut_at) = match self.is_shared {
             true => (believe_cursor(&tail, marked, place), tail.unfinished_at),
             false => believe_output(&tail, marked, place),
@@ -156,6 +186,16 @@ impl Mark {
         })
     }
 
+    /// Whether there are more results than the marked run began, or another in the place of its last.
+    fn goes_beyond(&self, begun: Begun, tail: &Tail, cursor: &Cursor) -> bool {
+        let Some(own) = self.results.and_then(|marked| begun.results.checked_sub(marked)) else {
+            return false;
+        };
+        let is_other = |last: &Found| last.checksum != begun.checksum && !may_be_torn(last, cursor);
+        let found = tail.results.len() as u64;
+        found > own || found == own && tail.results.last().is_some_and(is_other)
+    }
+
     /// Removes the events from `at` on, and keeps the other lines.
     fn cut(&self, file: &File, tail: &Tail, at: u64) -> io::Result<()> {
         let mut kept = Vec::new();
@@ -164,30 +204,38 @@ impl Mark {
             kept.resize(start + (line.end - line.start) as usize, 0);
             file.read_exact_at(&mut kept[start..], self.length + line.start)?;
         }
-        let file = File::options().write(true).open(&self.path)?;
-        file.write_all_at(&kept, self.length + at)?;
-        file.set_len(self.length + at + kept.len() as u64)
+        // Whoever opened standard output may have had rights that this process lacks.
+        let identity = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
+        let mut file = match stdout()? {
+            stdout if identity(&stdout)? == identity(file)? => stdout,
+            _ => File::options().write(true).open(&self.path)?,
+        };
+        file.set_len(self.length + at)?;
+        file.seek(SeekFrom::End(0))?;
+        file.write_all(&kept)
     }
 }
 
 /// For a file with no other results in it, since a power cut can leave the cursor behind it or ahead. Also returns
 /// from where the file is spoilt.
 fn believe_output(tail: &Tail, mut cursor: Cursor, place: &CursorFile) -> (Cursor, Option<u64>) {
-    let printing = cursor.printing.map(Printing::from);
     for (index, found) in tail.results.iter().enumerate() {
         // Any other was followed by the next, so it was printed whole.
-        let may_be_torn = found.is_plain
-            && index + 1 == tail.results.len()
-            && printing.is_some_and(|it| {
-                (it.query, it.epoch) == (found.result.query, found.result.epoch)
-                    && it.checksum != found.checksum
-            });
-        if may_be_torn || place.lacks_proof(found.result.query, found.result.epoch) {
+        let is_torn = index + 1 == tail.results.len() && may_be_torn(found, &cursor);
+        if is_torn || place.lacks_proof(found.result.query, found.result.epoch) {
             return (cursor, Some(found.at));
         }
         pass(&mut cursor, found);
     }
     (cursor, [tail.torn_at, tail.hole_at, tail.unfinished_at].into_iter().flatten().min())
+}
+
+/// Whether it may be the start of the last result that was begun.
+fn may_be_torn(found: &Found, cursor: &Cursor) -> bool {
+    found.is_plain
+        && cursor.printing.map(Printing::from).is_some_and(|it| {
+            (it.query, it.epoch) == (found.result.query, found.result.epoch) && it.checksum != found.checksum
+        })
 }
 
 /// For a file in which a result may be another program's. After a kill, only the last that was begun is in doubt. If

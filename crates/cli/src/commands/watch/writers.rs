@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use rustix::fs::{FlockOperation, XattrFlags, fcntl_lock, getxattr, setxattr};
+use rustix::fs::{FlockOperation, XattrFlags, fcntl_lock, fgetxattr, fsetxattr, getxattr, setxattr};
 use rustix::io::Errno;
 
 use super::tail::checksum;
@@ -13,6 +13,31 @@ use super::tail::checksum;
 pub const STDOUT: &str = "/proc/self/fd/1";
 /// The extended attribute that names the last [`Writer`] to start.
 const ATTRIBUTE: &str = "user.tickproof.writer";
+/// The one that holds [`Begun`].
+const BEGUN: &str = "user.tickproof.begun";
+
+/// How many results a run has begun to print, and the checksum of the last. A file system journals it with the file's
+/// length, so unlike the cursor it is never behind the file, even after a power cut.
+#[derive(Clone, Copy, Default)]
+pub struct Begun {
+    pub results: u64,
+    pub checksum: u64,
+}
+
+impl Begun {
+    /// Leaves it on the file, where the file system allows.
+    pub fn note(self, file: &File) {
+        let numbers = [self.results, self.checksum].map(u64::to_le_bytes);
+        fsetxattr(file, BEGUN, numbers.as_flattened(), XattrFlags::empty()).ok();
+    }
+
+    pub fn read(file: &File) -> Option<Self> {
+        let mut numbers = [[0; 8]; 2];
+        fgetxattr(file, BEGUN, numbers.as_flattened_mut()).ok()?;
+        let [results, checksum] = numbers.map(u64::from_le_bytes);
+        Some(Self { results, checksum })
+    }
+}
 
 /// A `watch`, known by the path of its cursor.
 #[derive(Clone, Copy, Default)]

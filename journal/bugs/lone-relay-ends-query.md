@@ -1,0 +1,8 @@
+# Open: a subscriber's only relay can end its query
+
+- **Found by** an independent tester of the whole system, a model.
+- **How it showed.** A lying relay said that the history was gone, and `watch` exited with 1.
+- **Cause.** A relay cannot prove that it lacks history or room, so a false refusal has the same bytes as a true one.
+- **Fix.** None. A client that never believed its only relay would wait for ever on every true refusal, where 0.2.0 promises an error. One that asked again for a while would still end for a relay that goes on lying. Ending is loud and loses nothing: a cursor keeps the place, and the same relay could as well stay silent.
+- **Test.** known-issues/lone_relay_ends_query.py.
+- **Cost.** None.
