@@ -15,7 +15,7 @@ use tickproof_protocol::Allowance;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::gate::{Caller, Gate, Share};
 use super::yielding::Yielding;
@@ -148,7 +148,7 @@ impl Call<'_> {
         bulk: Bulk,
         read: impl FnOnce(&View) -> Result<Reply, Lack> + Send + 'static,
     ) -> io::Result<bool> {
-        let share = self.share.clone();
+        let (share, since) = (self.share.clone(), Instant::now());
         let is_queued = self.class == Class::History && !self.is_owed(bulk);
         let turn = async {
             // Held until the reply is written, since it is in memory for that long.
@@ -167,7 +167,7 @@ impl Call<'_> {
                     drop(free_at);
                     frame
                 };
-                (Some(transfer), spawn_blocking(read).await?)
+                (Some(transfer), wire::while_working(&mut self.socket, since, spawn_blocking(read)).await??)
             }
             (Ok(_), None) if !self.node.is_member() => (None, Err(Lack::Missing)),
             _ => (None, Err(Lack::Busy)),

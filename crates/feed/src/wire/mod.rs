@@ -24,6 +24,7 @@ pub use parcel::{
     unpacking,
 };
 pub use report::{Fork, Report};
+pub(crate) use socket::while_working;
 pub use socket::{
     CallError, PREAMBLE, PREFIX, SILENCE, connect, endpoint, invalid, read_frame, read_reply, write_frame,
 };

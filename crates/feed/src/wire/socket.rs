@@ -1,13 +1,14 @@
 //! Frames on TCP connections, each under a deadline.
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tickproof_core::Digest;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::credentials::Credentials;
 use super::messages::{Hello, MAX_REQUEST_BYTES, Refusal, Reply, Request};
@@ -18,6 +19,12 @@ pub const PREFIX: [u8; 3] = *b"TPF";
 pub const PREAMBLE: [u8; 4] = *b"TPF2";
 /// A connection that moves nothing for this long is dead.
 pub const SILENCE: Duration = Duration::from_secs(3);
+/// An empty frame, which says that a reply is still being made. That takes seconds for a checkpoint of millions of symbols.
+const WORKING: [u8; 4] = [0; 4];
+/// How long after a call the first is sent, and each later one. An earlier release hangs up on them, as it would a second later.
+const WORKING_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(1)];
+/// The most before any reply.
+const MAX_WORKING: u64 = 300;
 /// Long enough for one lost SYN.
 const CONNECT_TIME: Duration = Duration::from_millis(1500);
 /// A frame must move this fast, after a grace of [`SILENCE`], so that trickling holds nothing for ever.
@@ -79,7 +86,7 @@ pub async fn read_frame(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> 
     }
     let mut frame = Vec::with_capacity(4 + length.min(MAX_RESERVED_BYTES));
     frame.extend_from_slice(&prefix);
-    let started = tokio::time::Instant::now();
+    let started = Instant::now();
     let mut rest = socket.take(length as u64);
     while frame.len() < 4 + length {
         let left = time_for(frame.len()).saturating_sub(started.elapsed()).min(SILENCE);
@@ -90,9 +97,36 @@ pub async fn read_frame(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> 
     Ok(frame.into())
 }
 
+/// Keeps a caller that has waited `since` then from giving up while `work` makes its reply.
+pub(crate) async fn while_working<T>(
+    socket: &mut (impl AsyncWrite + Unpin),
+    since: Instant,
+    work: impl Future<Output = T>,
+) -> io::Result<T> {
+    let (mut work, mut due) = (pin!(work), (since + WORKING_PAUSES[0]).max(Instant::now()));
+    loop {
+        if let Ok(done) = timeout_at(due, &mut work).await {
+            return Ok(done);
+        }
+        write_frame(socket, &WORKING).await?;
+        due += WORKING_PAUSES[1];
+    }
+}
+
+/// The next frame that is not [`WORKING`], if no more of those come than a frame of `limit` could trickle for.
+async fn read_past_working(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Bytes> {
+    for _ in 0..=((limit as f64 / MIN_BYTES_PER_S) as u64).min(MAX_WORKING) {
+        let frame = read_frame(socket, limit).await?;
+        if *frame != WORKING {
+            return Ok(frame);
+        }
+    }
+    Err(invalid("its answer takes too long"))
+}
+
 /// The next reply, unless it is a refusal. Not cancel-safe.
 pub async fn read_reply(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> Result<Reply, CallError> {
-    let frame = read_frame(socket, limit).await.map_err(|error| match error.kind() {
+    let frame = read_past_working(socket, limit).await.map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => io::Error::new(
             error.kind(),
             "it hung up without an answer: it has stopped, or runs an earlier release",

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tickproof_core::Keyring;
-use tickproof_feed::{Credentials, Limits, Prospect, Server};
+use tickproof_feed::wire::{self, Reply, Request};
+use tickproof_feed::{Credentials, Limits, MAX_DATA_BYTES, Prospect, Server};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
 
 use crate::rig::{Exchange, Fault, MEMBERS_SECRET, Market, Proxy, Relay, eventually, listener};
@@ -121,4 +123,34 @@ fn the_pages_of_an_outage_take_far_less_than_a_round_trip_each() {
     eventually("it has the first page", || archive.has(FileId { kind: Kind::Page, page: 0 }));
     assert!(began.elapsed() < TRIP * PAGES as u32 * 3 / 4, "{:?}", began.elapsed());
     assert_eq!(relay.metric("lies"), 0.0);
+}
+
+/// A checkpoint of millions of symbols takes as long, by the same code.
+#[tokio::test]
+async fn a_caller_waits_for_a_reply_that_takes_longer_to_make_than_a_connection_may_be_silent() {
+    let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
+    exchange.advance(PAGE_EPOCHS);
+    let id = FileId { kind: Kind::Trades, page: 0 };
+    // Opening a pipe takes until it has a writer.
+    let (pack, _) = exchange.view().archive().place(id).unwrap();
+    fs::remove_file(&pack).unwrap();
+    assert!(Command::new("mkfifo").arg(&pack).status().unwrap().success());
+    let call = async {
+        let mut socket =
+            wire::connect(&exchange.file.upstreams[0], (exchange.file.feed.id, 0), false, None).await?;
+        wire::write_frame(&mut socket, &Request::File(id).frame()).await?;
+        wire::read_reply(&mut socket, MAX_DATA_BYTES).await
+    };
+    let open = async {
+        tokio::time::sleep(wire::SILENCE + Duration::from_millis(500)).await;
+        fs::File::options().read(true).write(true).open(&pack).unwrap()
+    };
+    let (reply, _pipe) = tokio::join!(call, open);
+    assert!(matches!(reply, Ok(Reply::Lacking(_))), "{reply:?}");
+}
+
+#[tokio::test]
+async fn but_not_for_ever() {
+    let said_without_end = wire::read_reply(&mut tokio::io::repeat(0), MAX_DATA_BYTES).await;
+    assert!(said_without_end.unwrap_err().to_string().contains("too long"));
 }
