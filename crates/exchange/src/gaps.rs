@@ -85,10 +85,14 @@ pub(crate) async fn fill(shared: &Shared) {
     let members_feed_relays = server.upstreams() != shared.upstreams;
     loop {
         let Members { addresses: mut others, voters, .. } = members.borrow_and_update().clone();
-        if members_feed_relays && !voters.is_empty() {
+        if !voters.is_empty() {
             // In the order in which a replacement writes them to the feed file.
             let feeds = others.iter().filter(|(id, _)| voters.contains(id)).map(|(_, member)| &member.feed);
-            server.set_upstreams(feeds.chain(&shared.upstreams).cloned().collect());
+            if members_feed_relays {
+                server.set_upstreams(feeds.chain(&shared.upstreams).cloned().collect());
+            } else {
+                server.set_members(feeds.cloned().collect());
+            }
         }
         others.remove(&shared.id);
         let sources = others.values().map(|member| &member.feed).chain(&shared.upstreams).cloned();

@@ -66,6 +66,10 @@ impl Source {
         Self { given: address, spare, state: Mutex::new(state) }
     }
 
+    pub fn given(&self) -> &str {
+        &self.given
+    }
+
     /// The one to dial now.
     pub fn address(&self) -> String {
         let state = self.state.lock();
@@ -148,6 +152,12 @@ impl Source {
     /// Makes a call that has one reply.
     pub async fn call(&self, node: &Node, request: &Request) -> Result<Reply, CallError> {
         self.talk(node, async |socket| ask(socket, request).await).await
+    }
+
+    /// Whether it says that it is an exchange node, if it answers.
+    pub async fn is_member(&self, node: &Node) -> Option<bool> {
+        let Reply::Report(report) = self.call(node, &Request::Report).await.ok()? else { return None };
+        Some(report.depth == Some(0))
     }
 
     /// Holds a conversation on a connection that is then kept for the next. One that fails shuns the source.

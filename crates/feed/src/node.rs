@@ -24,6 +24,8 @@ pub(crate) struct Node {
     pub feed: Feed,
     /// The operator's machines, as the feed file names them until it is known that they have changed.
     upstreams: Mutex<Vec<String>>,
+    /// The exchange's members, at one that is not among those.
+    pub members: Mutex<Option<Vec<String>>>,
     /// Random for each start.
     pub id: u64,
     pub credentials: Option<Credentials>,
@@ -60,6 +62,7 @@ impl Node {
         Self {
             feed: file.feed,
             upstreams: Mutex::new(file.upstreams.clone()),
+            members: Mutex::default(),
             id: rand::random(),
             credentials,
             limits,

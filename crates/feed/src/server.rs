@@ -136,6 +136,11 @@ impl Server {
         self.node.set_upstreams(upstreams);
     }
 
+    /// The same for the members, if they feed only the operator's own relays. Those learn them.
+    pub fn set_members(&self, members: Vec<String>) {
+        *self.node.members.lock() = Some(members);
+    }
+
     /// The relays on the newest list.
     pub fn relays(&self) -> Vec<String> {
         self.node.roster.relays()

@@ -1,27 +1,50 @@
 //! The feed's upstreams follow the members.
 
+use tempfile::TempDir;
+use tickproof_exchange::Topology;
 use tickproof_feed::wire::{self, Reply, Request};
 
-use crate::cluster::{Cluster, eventually, fresh_addresses};
+use crate::cluster::{Cluster, EPOCH_MS, eventually, fresh_addresses};
 
-/// They share out the relays by that list, and relays learn it from them.
-#[test]
-fn members_tell_the_feed_who_they_are_after_a_replacement() {
-    let mut cluster = Cluster::start(3);
-    let (mut operator, before) = (cluster.operator(), cluster.feed_file().upstreams);
+/// Replaces a member, and waits until each names the members as they then are.
+fn replace_and_ask(mut cluster: Cluster) -> Vec<String> {
+    let mut operator = cluster.operator();
     cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
     cluster.restart(3);
     cluster.runtime.block_on(operator.replace_member(0, 3)).unwrap();
-    let file = cluster.feed_file();
-    assert_ne!(file.upstreams, before);
-    for member in &file.upstreams {
+    let feed = cluster.feed_file().feed.id;
+    let members = Vec::from_iter((1..=3).map(|id| cluster.node_file(id).addresses.feed));
+    for member in &members {
         let ask = async || {
-            let mut socket = wire::connect(member, (file.feed.id, 0), false, None).await.ok()?;
+            let mut socket = wire::connect(member, (feed, 0), false, None).await.ok()?;
             wire::write_frame(&mut socket, &Request::Upstreams.frame()).await.ok()?;
             wire::read_reply(&mut socket, wire::MAX_REQUEST_BYTES).await.ok()
         };
         eventually("it names the new members", || {
-            cluster.runtime.block_on(ask()).filter(|reply| *reply == Reply::Upstreams(file.upstreams.clone()))
+            cluster.runtime.block_on(ask()).filter(|reply| *reply == Reply::Upstreams(members.clone()))
         });
     }
+    let mut listed = cluster.feed_file().upstreams;
+    listed.retain(|upstream| members.contains(upstream));
+    assert!(listed.is_empty() || listed == members, "the feed file has them in the same order");
+    listed
+}
+
+/// They share out the relays by that list, and relays learn it from them.
+#[test]
+fn members_tell_the_feed_who_they_are_after_a_replacement() {
+    assert_eq!(replace_and_ask(Cluster::start(3)).len(), 3);
+}
+
+#[test]
+fn so_do_members_that_feed_only_the_operators_own_relays() {
+    let (dir, exchange) = (TempDir::new().unwrap(), (0..3).map(|_| fresh_addresses()).collect());
+    let upstreams = vec![fresh_addresses().feed];
+    let topology =
+        Topology { epoch_ms: EPOCH_MS, exchange, relays: Vec::new(), upstreams, ..Topology::default() };
+    tickproof_exchange::init(dir.path(), &topology).unwrap();
+    let mut cluster = Cluster::of(dir);
+    (0..3).for_each(|id| cluster.restart(id));
+    cluster.wait_until_all_serve();
+    assert!(replace_and_ask(cluster).is_empty());
 }

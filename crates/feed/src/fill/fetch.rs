@@ -137,9 +137,9 @@ impl Fetcher {
         }
         let (source, known) = (&self.sources[index], &self.are_members[index]);
         if known.get().is_none()
-            && let Ok(Reply::Report(report)) = source.call(&self.node, &Request::Report).await
+            && let Some(is_member) = source.is_member(&self.node).await
         {
-            _ = known.set(report.depth == Some(0));
+            _ = known.set(is_member);
         }
         known.get() == Some(&true)
     }

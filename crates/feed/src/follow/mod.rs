@@ -153,9 +153,7 @@ impl Follower {
             unshown_since: Default::default(),
             signed_live: Default::default(),
         });
-        if follows_file {
-            history.spawn(successors::keep(context.clone(), dir));
-        }
+        history.spawn(successors::keep(context.clone(), dir, follows_file));
         if !follows_file {
             history.spawn(chained::watch(context.clone()));
         }

@@ -98,7 +98,10 @@ pub(super) async fn serve(
                 node.roster.offer(list).map_err(invalid)?;
                 call.report().await?;
             }
-            Request::Upstreams => call.reply(Reply::Upstreams(node.upstreams())).await?,
+            Request::Upstreams => {
+                let members = node.members.lock().clone();
+                call.reply(Reply::Upstreams(members.unwrap_or_else(|| node.upstreams()))).await?;
+            }
             Request::FinalReport if node.standing.lock().is_catching_up => {
                 call.reply(Reply::Lacking(Lack::Busy)).await?
             }

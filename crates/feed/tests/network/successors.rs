@@ -1,9 +1,10 @@
-//! A relay outlives the upstreams of its feed file.
+//! A relay outlives the upstreams that it started with.
 
 use tempfile::TempDir;
 use tickproof_core::FeedFile;
+use tickproof_feed::Limits;
 
-use crate::rig::{Exchange, Relay, eventually, listener};
+use crate::rig::{Exchange, Market, Relay, eventually, listener};
 
 #[test]
 fn a_relay_follows_the_successors_of_all_its_upstreams_and_remembers_them() {
@@ -28,4 +29,50 @@ fn a_false_successor_cuts_nobody_off() {
     let (exchange, dir) = (Exchange::small(1), TempDir::new().unwrap());
     std::fs::write(dir.path().join("upstreams.txt"), listener().1).unwrap();
     Relay::start(&exchange.file, listener().0, dir, |_| {}).passes(&exchange, 2);
+}
+
+#[test]
+fn a_relay_that_was_given_one_member_follows_its_successors_and_remembers_them() {
+    let exchange = Exchange::small(4);
+    let nodes = &exchange.file.upstreams;
+    exchange.set_upstreams(&nodes[..2]);
+    let relay = Relay::of(&exchange, &[&nodes[0]]);
+    let knows =
+        |node| std::fs::read_to_string(relay.dir().join("members.txt")).unwrap_or_default().contains(node);
+    eventually("it knows the members", || knows(&nodes[1]));
+    for old in 0..2 {
+        exchange.set_upstreams(&nodes[old + 1..old + 3]);
+        exchange.kill(old);
+        eventually("it knows the successor", || knows(&nodes[old + 2]));
+        relay.passes(&exchange, 2);
+    }
+    Relay::in_folder(&exchange, &[&nodes[0]], relay.stop()).passes(&exchange, 2);
+}
+
+#[test]
+fn no_member_stands_in_for_a_relay_that_was_given() {
+    let exchange = Exchange::small(2);
+    let (nodes, dead) = (&exchange.file.upstreams, listener().1);
+    let relay = Relay::of(&exchange, &[&dead, &nodes[0]]);
+    eventually("it knows the members", || relay.dir().join("members.txt").exists());
+    // Its links are dialled again within half a second.
+    relay.passes(&exchange, 15);
+    assert_eq!([0, 1].map(|node| exchange.metric(node, "connections")), [1.0, 0.0]);
+}
+
+/// A known issue: only other companies' relays could tell it, and nothing signs their word.
+#[test]
+#[should_panic(expected = "it has no feed")]
+fn a_relay_that_was_away_while_all_were_replaced_finds_their_successors() {
+    let (port, neighbour) = listener();
+    let exchange = Exchange::new(2, Limits::EXCHANGE, Market::SMALL, vec![neighbour]);
+    let nodes = &exchange.file.upstreams;
+    let file = |node: usize| FeedFile { upstreams: vec![nodes[node].clone()], ..exchange.file.clone() };
+    exchange.set_upstreams(&nodes[1..]);
+    exchange.kill(0);
+    exchange.run(true);
+    let neighbour = Relay::start(&file(1), port, TempDir::new().unwrap(), |_| {});
+    let relay = Relay::start(&file(0), listener().0, TempDir::new().unwrap(), |_| {});
+    neighbour.passes(&exchange, 30);
+    assert!(relay.seen.lock().view.is_some(), "it has no feed");
 }
