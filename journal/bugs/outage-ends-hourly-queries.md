@@ -13,4 +13,6 @@
 - **What failed.** The writer expires as of an older view than the newest, and at first dropped an outage that reached past its view. The test showed it.
   And a whole jump was first spared if it had few trades. An independent model tester found that a relay which had been stopped then fetched all of its absence, passed `--max-disk`, and cut its retention for it.
   The first fix was in memory, on relays only, for jumps of up to 4 days, and dropped all that it spared at `--max-disk`.
-- **Cost.** After an outage a relay fetches its empty pages, at up to 400 files a second. So does one that was itself away from a quiet feed. Members delete trades later by the outage's length.
+  And a jump's empty pages were taken to be its first, so a relay that had gone down well before the outage spared too little, as another independent model tester showed.
+  The market's peaks now place them, and within a peak they count as its last.
+- **Cost.** A relay that was away over a quiet spell may take it for later than it was, and fetch that much more history. After an outage a relay fetches its empty pages, at up to 400 files a second. So does one that was itself away from a quiet feed. Members delete trades later by the outage's length.

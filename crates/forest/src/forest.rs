@@ -79,9 +79,7 @@ impl Forest {
     }
 
     fn note_outage(&mut self, has_jumped: bool) {
-        if let Some(pages) = self.outages.as_mut().map(|outages| outages.pass(&self.view, has_jumped)) {
-            self.archive().leave_uncounted(pages);
-        }
+        self.outages.iter_mut().for_each(|outages| outages.pass(&self.view, has_jumped));
     }
 
     /// The newest view.

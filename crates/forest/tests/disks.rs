@@ -134,6 +134,22 @@ fn an_outage_expires_nothing_whether_it_is_replayed_or_jumped() {
 }
 
 #[test]
+fn a_jump_spares_an_outage_whatever_came_before_it_unless_it_is_seen_to_be_long_over() {
+    // Eight pages with trades make one peak, which hides where the outage lies in it.
+    for (before, after, oldest) in [(6, 0, 5), (5, 1, 5), (4, 1, 4), (6, 4, 29)] {
+        let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+        let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();
+        let mut relay = Forest::create(&dirs[1], feed(), SHORT).unwrap();
+        relay.spare_outages(Spared::Fetched);
+        for absence in [&[(2, 1)][..], &[(before, 1), (20, 0), (after, 1)]] {
+            absence.iter().for_each(|(pages, symbols)| grow(&mut exchange, *pages, *symbols));
+            relay.jump(&exchange.view().checkpoint().unwrap(), &mut Keyring::new(feed(), 0)).unwrap();
+        }
+        assert_eq!(relay.archive().oldest(Kind::Trades), oldest, "{before} and {after} pages");
+    }
+}
+
+#[test]
 fn a_jump_over_pages_with_trades_is_no_outage() {
     let dirs = [(); 2].map(|()| TempDir::new().unwrap());
     let mut exchange = Forest::create(&dirs[0], feed(), Retention::FOR_EVER).unwrap();

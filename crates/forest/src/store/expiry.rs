@@ -62,9 +62,10 @@ impl Archive {
         self.shelf.lock().spared = spared;
     }
 
-    /// Notes which of the pages that have just been passed are an outage's.
-    pub(crate) fn leave_uncounted(&self, pages: Range<u64>) {
-        self.shelf.lock().leave_uncounted(pages);
+    /// Notes which of the pages from `start` on, which have just been passed, are `outages`.
+    pub(crate) fn leave_uncounted(&self, start: u64, outages: Vec<Range<u64>>) {
+        let shelf = &mut *self.shelf.lock();
+        std::iter::once(start..start).chain(outages).for_each(|pages| shelf.leave_uncounted(pages));
     }
 
     pub(super) fn load_outages(&self) -> io::Result<()> {
