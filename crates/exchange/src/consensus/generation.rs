@@ -25,7 +25,7 @@ pub(crate) const ELECTION_BITS: u32 = 20;
 /// How long a running majority has to show itself. A leader that has lost its own would keep the asker waiting.
 const BOOT_TIME: Duration = Duration::from_secs(3);
 
-/// How long the members' clocks have to agree, before a leader is asked again.
+/// How long the members' clocks have to agree, before the members are surveyed again.
 const CLOCKS_TIME: Duration = Duration::from_secs(3);
 
 fn generation(entry: Option<LogId>) -> u64 {
@@ -63,6 +63,7 @@ impl Consensus {
                 break;
             }
             self.wait_because(Some(NO_TIME.into()));
+            floor = survey.find_floor(doubt).await;
         }
         let own = self.standing();
         if let Some(newest) = survey.newest().filter(|newest| may_conflict(&own, newest)) {

@@ -16,6 +16,7 @@ use futures_util::{FutureExt, StreamExt};
 use super::local::Consensus;
 use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Ticket, ask};
 use super::types::LogId;
+use crate::doubt::Doubt;
 use crate::member::{Member, Members, NodeId};
 use crate::peer::Peer;
 
@@ -112,6 +113,8 @@ fn floor(earlier: &Round, round: &Round) -> Result<Floor, String> {
 /// Asks the members for their standings, round after round.
 pub(super) struct Survey<'a> {
     consensus: &'a Consensus,
+    vouched: bool,
+    started: Instant,
     peers: BTreeMap<NodeId, Peer>,
     round: Round,
     /// Where each node's log last ended. One that only its own log names is not forgotten for missing a round.
@@ -122,10 +125,11 @@ pub(super) struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     /// `seeds` are the members that the node's configuration names; the others are learnt.
-    pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>) -> Self {
+    pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>, vouched: bool) -> Self {
         let mut peers = BTreeMap::new();
         consensus.meet(&mut peers, seeds);
-        Self { consensus, peers, round: Round::new(), shown: BTreeMap::new(), positions: BTreeMap::new() }
+        let (round, shown, positions) = Default::default();
+        Self { consensus, vouched, started: Instant::now(), peers, round, shown, positions }
     }
 
     /// Runs one more round.
@@ -155,8 +159,8 @@ impl<'a> Survey<'a> {
     }
 
     /// Finds a floor, however long that takes. Raft must not be running on this node.
-    pub(super) async fn first_floor(&mut self, vouched: bool, has_lost_log: bool) -> Floor {
-        let started = Instant::now();
+    pub(super) async fn find_floor(&mut self, doubt: &Doubt) -> Floor {
+        let Self { vouched, started, .. } = *self;
         self.next_round().await.ok();
         // A boot id may be waiting for members who are themselves surveying, so the rounds go on beside it.
         let mut booting = pin!(Fuse::terminated());
@@ -166,7 +170,7 @@ impl<'a> Survey<'a> {
                 Some(floor) = &mut booting => return floor,
             };
             let reason = match round {
-                Ok(_) if has_lost_log && started.elapsed() < INTRODUCTION_TIME => {
+                Ok(_) if doubt.knows_of_loss() && started.elapsed() < INTRODUCTION_TIME => {
                     "waiting a moment for members that this node's log may not name".into()
                 }
                 Ok(floor) => return floor,

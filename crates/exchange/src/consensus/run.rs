@@ -48,8 +48,8 @@ impl Consensus {
         doubt: &Doubt,
         has_time: impl Fn() -> bool,
     ) -> Result<()> {
-        let mut survey = Survey::new(self, seeds);
-        let floor = survey.first_floor(vouched, doubt.knows_of_loss()).await;
+        let mut survey = Survey::new(self, seeds, vouched);
+        let floor = survey.find_floor(doubt).await;
         let floor = self.enter_generation(&mut survey, floor, doubt).await?;
         if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
             self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;

@@ -129,3 +129,20 @@ fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
     });
     assert!(waiting.is_none(), "it waits for the replaced member");
 }
+
+#[test]
+fn members_that_wait_for_the_time_go_on_surveying() {
+    const HOUR_NS: i64 = 3_600_000_000_000;
+    let mut scene = Scene::start(&[]);
+    let first @ [a, b, old] = replace_a_follower(&mut scene.cluster);
+    scene.lose(&[a, b]);
+    scene.cluster.kill(&[NEW]);
+    for (id, offset_ns) in [(b, HOUR_NS), (old, -HOUR_NS)] {
+        scene.cluster.machines[&id].clock_offset_ns.store(offset_ns, Ordering::Relaxed);
+    }
+    scene.restore(&first);
+    scene.cluster.wait_for_reason(a, "clocks that agree");
+    scene.cluster.kill(&[old]);
+    scene.cluster.restart(NEW);
+    scene.cluster.finish(5);
+}
