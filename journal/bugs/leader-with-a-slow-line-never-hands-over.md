@@ -9,4 +9,6 @@ A fork or an ended key is no such cause, since every member shares it.
 
 **Test.** `distance::a_leader_that_is_too_far_to_know_the_time_gives_way`. A first version, with the others 100 ms apart, passed without the fix, since the old lease ran out and an election followed.
 
-**Cost.** None.
+**Cost.** None. With the leader's sending alone cut to 1 MB/s, at 200,000 trades a second on four busy cores, another node led after 2.0 to 2.4 s, against 1.8 to 2.4 s on 0.2.0 (five runs each).
+
+**Left.** A line that is too narrow for the publishers, and wide enough for the compressed entries, makes no commit late. Its leader keeps the lead while publishers fall behind, as on 0.2.0: `acks --slow link --leader` had no election in three runs on each.

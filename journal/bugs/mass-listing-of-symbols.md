@@ -8,7 +8,8 @@ Found by an independent model tester, with 500,000 trades in as many new symbols
 are longer. Its new symbols also come at only 10,000 a second, after a burst of 50,000. A connection waits for both before the common queue, but may have 512 of its own.
 What the log accepts is unchanged, so old logs replay as before.
 
-**Test.** `crowding::a_mass_of_new_or_idle_symbols_waits_for_signing_and_holds_up_no_other_publisher`. Before, a listing of 20,000 went in one epoch.
+**Test.** `crowding::a_mass_of_new_or_idle_symbols_waits_for_signing_and_holds_up_no_other_publisher`. Before, a listing of 20,000 went in one epoch. It fails with no pacing, with none for idle symbols,
+and with one queue for all publishers. Its first form passed with that last, since the other publisher sent too little.
 
 **Wrong guesses.**
 

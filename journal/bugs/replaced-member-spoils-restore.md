@@ -8,4 +8,4 @@ It can hold trades that no relay has, so the floor is not lowered. The nodes now
 
 The script took any wait for a failure. It was rerun with the advice followed, and the same checks after that.
 
-**Test.** `doubts::a_replaced_leader_that_was_left_running_is_named`. **Cost.** None.
+**Test.** `doubts::a_replaced_leader_that_was_left_running_is_named`, which failed in two runs of two without the naming. It cannot fail in a run in which the old leader hands over before it is removed. **Cost.** None.
