@@ -4,12 +4,12 @@ An independent model tester of the publishing fixes found it. A finished or move
 
 **Cause.** The exchange's record of a stream is chained from row 1, so nothing after the first difference can be compared.
 
-**Fix.** A file's stream carries eight samples in its name: the lowest checksums of its runs of 16 rows, or of its single rows if it has fewer than 64. A file with no stream of its own is refused, with both ways on, if it has two thirds of another's samples. The exchange lists names already, so nothing changes there.
+**Fix.** A file's stream carries eight samples in its name: the lowest checksums of its trades if they have refs, and otherwise of its runs of 16 rows, or of its single rows if it has fewer than 64. A file with no stream of its own is refused, with both ways on, if it has half of another's samples with refs, or two thirds of the others. The exchange lists names already, so nothing changes there.
 
-**Test.** `publish::resuming::a_file_that_was_moved_and_edited_in_its_first_rows_is_not_repeated`, which was an expected failure, and `samples::tests`.
+**Test.** `publish::resuming::a_file_that_was_moved_and_edited_in_its_first_rows_is_not_repeated`, which was an expected failure, `a_file_with_refs_is_not_repeated_however_it_is_corrected_sorted_or_extended`, and `samples::tests`. The second comes from a tester of the first fix, which sampled only runs, and so missed a file with 2% of its rows corrected.
 
 **Rejected.** Keeping the local note after a run has finished would refuse every job that exports to one path each day. Runs of eight rows, with half of them shared, would take two days of a market with few different trades for one. So a file that often repeats itself has no samples.
 
-**Left.** A stream of 0.2.0 has only a length and a CRC-32 of all its rows, and any edit of four bytes can give any CRC, so nothing ties an edited file to it. An equal count of rows is no evidence, since exports are often cut into equal parts. `survey::tests::an_edited_source_is_recognised_by_a_stream_that_is_older_than_trails` is expected to fail.
+**Left.** That still holds for files without refs, whose single trades recur from day to day. A stream of 0.2.0 has only a length and a CRC-32 of all its rows, and any edit of four bytes can give any CRC, so nothing ties an edited file to it. An equal count of rows is no evidence, since exports are often cut into equal parts. `survey::tests::an_edited_source_is_recognised_by_a_stream_that_is_older_than_trails` is expected to fail.
 
 **Cost.** Two checksums a row, and names of up to 128 characters. A new file that overlaps an earlier one that much needs a run without `--resume`.

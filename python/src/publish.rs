@@ -56,6 +56,8 @@ struct State {
     unacknowledged: u64,
     queue: VecDeque<TradeBatch>,
     acks: Vec<Acked>,
+    /// As the last table that was sent has left them.
+    totals: Totals,
     failure: Option<String>,
 }
 
@@ -90,7 +92,9 @@ impl Outbox {
 
     /// Queues all of the rows or, with an error, none.
     fn send(&self, py: Python<'_>, rows: &Bound<'_, PyAny>, is_table: bool) -> PyResult<Vec<Acked>> {
-        let (mut checked, mut totals) = (TradeBatch::default(), is_table.then(Totals::default));
+        self.wait(py, |_| true)?;
+        let last_totals = || self.shared.state.lock().totals.for_next_table();
+        let (mut checked, mut totals) = (TradeBatch::default(), is_table.then(last_totals));
         for (index, row) in rows.try_iter()?.enumerate() {
             submission::push(&mut checked, totals.as_mut(), &row?.extract::<Vec<_>>()?).map_err(|cause| {
                 PyValueError::new_err(format!("row {} of these: {cause}; none of them was sent", index + 1))
@@ -98,6 +102,7 @@ impl Outbox {
         }
         self.wait(py, |state| state.queue.len() < QUEUED_BATCHES)?;
         let state = &mut *self.shared.state.lock();
+        totals.into_iter().for_each(|totals| state.totals = totals);
         let published = state.published.as_mut().expect("the stream is open");
         for trade in checked.into_rows(0).submissions().flatten() {
             state.given += 1;

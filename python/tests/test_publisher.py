@@ -218,6 +218,15 @@ def test_nothing_of_a_table_is_shifted_or_dropped_unseen(network: Network) -> No
     assert published(network, "PY11") == [("1.5", "2", None, "r1")] * 3
 
 
+@pytest.mark.filterwarnings("ignore:ignoring the columns")
+def test_a_label_that_trades_have_had_is_no_total_in_a_later_frame(network: Network) -> None:
+    frame = pandas.DataFrame({"symbol": "PY13", "price": 1, "qty": 1, "fill": ["Total", "Partial", "Total"]})
+    with Publisher(network.folder / "publisher.toml", "chunks") as publisher:
+        publisher.send(frame[:1])
+        publisher.send(frame[1:])
+    assert len(published(network, "PY13")) == 3
+
+
 def test_rows_of_odbc_and_spark_are_read_by_name(network: Network) -> None:
     def row(**attributes: object) -> Any:
         return type("Row", (tuple,), attributes)(("PY12", 2, 9101.5))

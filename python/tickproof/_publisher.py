@@ -186,7 +186,7 @@ def _columns(frame: Any) -> Iterator[tuple[Any, ...]]:
     # A total's label may be in any other text.
     others = [column for name, column in frame.items() if name not in keys]
     others += map(frame.index.get_level_values, range(frame.index.nlevels))
-    labels = [other.tolist() for other in others if other.dtype.kind == "O"]
+    labels = [other.tolist() for other in others if other.dtype.kind in "OU"]
     return zip(*map(values, keys), *labels, strict=True)
 
 

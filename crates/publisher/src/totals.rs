@@ -53,6 +53,11 @@ pub struct Totals {
 }
 
 impl Totals {
+    /// For another table of the same source, whose trades have the same labels.
+    pub fn for_next_table(&self) -> Self {
+        Self { traded: self.traded.clone(), ..Self::default() }
+    }
+
     /// Whether the row is a total. If not, it is added. `heading` is the field that says what the row is, usually the
     /// symbol, and `others` are those that give no part of the trade.
     pub fn is_total<'a>(

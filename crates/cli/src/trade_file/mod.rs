@@ -246,10 +246,6 @@ impl Reader {
                 self.line.drain(..BYTE_ORDER_MARK.len());
             }
             let closed = self.record.split(&mut self.line, Some(&mut self.lines))?;
-            if !closed && self.lines.unended.is_some() {
-                self.lines.unended = Some(line);
-                return Ok(None);
-            }
             // Two stray quotes would otherwise hide the rows between them inside one field.
             let hides_rows = |field: &[u8]| {
                 let parts = field.split(|byte| [*separator, b'\n'].contains(byte));
@@ -258,6 +254,10 @@ impl Reader {
                     && memchr::memchr_iter(*separator, field).count() + 1 >= *named_width
                     && numbers.count() >= 2
             };
+            if !closed && self.lines.unended.is_some() && !self.record.fields().any(hides_rows) {
+                self.lines.unended = Some(line);
+                return Ok(None);
+            }
             if !closed || self.lines.number > line && self.record.fields().any(hides_rows) {
                 return Err(bad_line(line, OPEN_QUOTE));
             }

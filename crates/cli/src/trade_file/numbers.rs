@@ -58,12 +58,13 @@ impl Notation {
         Self { decimal: Some(decimal), groups: true, has_apostrophes: true }
     }
 
-    /// Whether `text` may be a bond's price, as `110'165` is 110 and 16.5/32, with nothing so far to the contrary.
+    /// Whether `text` may be a bond's price, as `110'165` is 110 and 16.5/32, or its option's in 64ths, with nothing so far
+    /// to the contrary.
     pub fn may_be_in_32nds(&self, text: &str) -> bool {
         !self.has_apostrophes
-            && text.split_once(APOSTROPHES).is_some_and(|(whole, ticks)| {
-                all_digits(whole) && all_digits(ticks) && ticks.len() == 3 && ticks < "32"
-            })
+            && text.trim_start_matches(['-', '−', '+']).split_once(APOSTROPHES).is_some_and(
+                |(whole, ticks)| all_digits(whole) && all_digits(ticks) && ticks.len() == 3 && ticks < "64",
+            )
     }
 
     /// Writes `text` as plain digits with an optional sign and point, and learns from it.

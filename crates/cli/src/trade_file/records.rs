@@ -1,6 +1,6 @@
 //! Splits text into lines and fields, as it arrives, and knows which line each record starts on.
 
-use std::io::{BufRead, BufReader, ErrorKind, Read};
+use std::io::{BufRead, BufReader, Read};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -43,14 +43,7 @@ impl Lines {
         }
         line.clear();
         loop {
-            let available = match self.source.fill_buf() {
-                // Its packer has yet to end it.
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof && !(self.is_finished)() => {
-                    self.unended.get_or_insert(self.number + 1);
-                    return Ok(false);
-                }
-                available => available.map_err(bad_input)?,
-            };
+            let available = self.source.fill_buf().map_err(bad_input)?;
             if available.is_empty() && (line.trim_ascii().is_empty() || !(self.is_finished)()) {
                 self.unended = self.unended.or((!line.trim_ascii().is_empty()).then_some(self.number + 1));
                 return Ok(false);
@@ -108,7 +101,8 @@ impl Record {
         (0..self.width).map(|index| self.field(index))
     }
 
-    /// Splits `line`, and takes more from `lines` while a quote is open. False if they end first.
+    /// Splits `line`, and takes more from `lines` while a quote is open. False if they end first, which also ends
+    /// the last field.
     pub fn split(&mut self, line: &mut Vec<u8>, mut lines: Option<&mut Lines>) -> Result<bool> {
         let mut length = 0;
         self.width = 0;
@@ -130,6 +124,8 @@ impl Record {
             }
         }
         self.parser.reset();
+        self.ends[self.width] = length;
+        self.width += 1;
         Ok(false)
     }
 }

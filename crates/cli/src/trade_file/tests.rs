@@ -214,7 +214,8 @@ fn a_compressed_file_is_read_whole_or_refused() {
 fn a_price_that_may_be_in_32nds_is_not_read_as_thousands_without_evidence() {
     assert!(prices(&["110'165", "99.5"], None).contains("line 2: price \"110'165\" may be in 32nds"));
     assert_eq!(prices(&["110'165"], Some(Mark::Point)), "110165");
-    assert_eq!(prices(&["110'165", "9'500"], None), "110165 9500");
+    assert!(prices(&["110'165", "-1'085", "+110'165", "1'455"], None).contains("line 2: "));
+    assert_eq!(prices(&["110'165", "9'700"], None), "110165 9700");
     assert_eq!(prices(&["110’165", "1’100.5"], None), "110165 1100.5");
     assert_eq!(read_with("symbol,price,qty\nTIN,9'100,1'000", ""), "TIN,9100,1000,,\n");
 }

@@ -56,7 +56,7 @@ impl Input {
         let (range, file) = (file.stream_position()?..before.len(), Arc::new(file));
         let (frozen, doubted) = (Frozen::new(file.clone(), range.clone()), Arc::new(OnceLock::new()));
         let is_finished: IsFinished = {
-            let (file, before, doubted) = (file.clone(), before.clone(), doubted.clone());
+            let (file, doubted) = (file.clone(), doubted.clone());
             let is_packed = format.compression.is_some();
             Arc::new(move || !may_grow && doubted.get_or_init(|| doubt(&file, &before, is_packed)).is_none())
         };
@@ -77,7 +77,6 @@ impl Input {
         }
         let (mut contents, reader) = checked?;
         contents.add_other(reader.title());
-        contents.add_origin(&before);
         Ok((Some((frozen, contents)), reader))
     }
 

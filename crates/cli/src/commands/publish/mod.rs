@@ -4,6 +4,7 @@
 //! resuming needs no local record of what was sent, and it does not matter where a run was cut.
 
 mod ack_file;
+mod finished;
 mod frozen;
 mod input;
 mod names;
@@ -27,6 +28,7 @@ use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
 use self::ack_file::AckFile;
+use self::finished::Finished;
 use self::input::Input;
 use self::outbox::OtherRows;
 use self::stream::{Origin, Stream};
@@ -83,17 +85,21 @@ pub fn run(args: Args) -> Result<()> {
         args.acks.as_ref().filter(|_| args.stream.is_none())
     };
     let unfinished = Unfinished::new(to, naming.map(PathBuf::as_path).filter(|path| path.is_file()));
+    let short = input.contents().filter(|contents| contents.is_short() && !may_grow);
+    let finished = short.and_then(|_| args.file.metadata().ok()).map(|file| Finished::new(to, &file));
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let survey = |names: &[String]| {
         runtime
             .block_on(patiently(&credentials, tickproof_publisher::survey(&credentials, names)))
             .map_err(unstarted)
     };
-    let stream = stream::choose(&args, &mut input, ack_file.as_ref(), unfinished.read(), survey)?;
+    let stream =
+        stream::choose(&args, &mut input, ack_file.as_ref(), unfinished.read(), finished.as_ref(), survey)?;
     let trades = runtime.block_on(publish(&args, &credentials, input, &stream, ack_file, &unfinished));
     // A write to `--acks` may be stuck.
     runtime.shutdown_background();
     errln!("published {}", progress::summary(trades?, started.elapsed()));
+    finished.iter().for_each(|finished| finished.record(&stream.name));
     Ok(())
 }
 

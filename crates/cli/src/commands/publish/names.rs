@@ -1,7 +1,5 @@
 //! The names that streams get when the user gives none.
 
-use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use sha2::{Digest, Sha256};
@@ -39,7 +37,7 @@ impl Contents {
             row.text().for_each(|field| self.text.update(field));
         }
         self.add_trade(&row.trade);
-        self.samples.add(&self.encoded, row.others());
+        self.samples.add(&self.encoded, !row.trade.reference.is_empty(), row.others());
         row.others().for_each(|field| self.add_other(field));
     }
 
@@ -56,12 +54,14 @@ impl Contents {
         }
     }
 
-    /// Call it after the last row. Another day may have just the same few trades, so a short file is also known by what
-    /// outlasts a move, and not a new export.
-    pub fn add_origin(&mut self, file: &Metadata) {
-        if self.rows < LONG_FILE_ROWS {
-            self.add_other(format!("{} {} {}", file.ino(), file.mtime(), file.mtime_nsec()).as_bytes());
-        }
+    /// Whether another day may have just the same trades.
+    pub fn is_short(&self) -> bool {
+        self.rows < LONG_FILE_ROWS
+    }
+
+    /// Whether it has ignored columns or a title.
+    pub fn has_others(&self) -> bool {
+        self.others.clone().finalize() != Sha256::new().finalize()
     }
 
     pub fn name(&self) -> String {

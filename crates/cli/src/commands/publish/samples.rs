@@ -1,6 +1,6 @@
 //! Samples of a file's trades, by which it is recognised after an edit, wherever that was.
 //!
-//! They are the lowest checksums of its runs of rows, so two files that are mostly the same choose mostly the same.
+//! They are the lowest checksums of its rows, or runs of them, so two files that are mostly the same choose mostly the same.
 
 use std::collections::BTreeSet;
 
@@ -29,61 +29,82 @@ pub struct Samples {
     rows: u64,
     /// The checksums of the last rows.
     run: [[u8; 4]; RUN_ROWS],
+    /// Of the trades that have a ref, which no other day repeats.
+    with_refs: Lowest,
     /// With their ignored columns, such as a time, which may be all that tells two short files apart.
-    first_rows: BTreeSet<u32>,
-    runs: BTreeSet<u32>,
+    first_rows: Lowest,
+    runs: Lowest,
+}
+
+#[derive(Default)]
+struct Lowest(BTreeSet<u32>);
+
+impl Lowest {
+    fn add(&mut self, checksum: u32) {
+        if self.0.len() < KEPT {
+            self.0.insert(checksum);
+        } else if self.0.last() > Some(&checksum) && self.0.insert(checksum) {
+            self.0.pop_last();
+        }
+    }
+
+    /// Whether it has had about as many different checksums as `all`. They are spread evenly, so the highest that is
+    /// kept shows how many.
+    fn has_most_of(&self, all: u64) -> bool {
+        let distinct = match self.0.last() {
+            Some(highest) if self.0.len() == KEPT => ((KEPT as u64) << 32) / u64::from(*highest),
+            _ => self.0.len() as u64,
+        };
+        distinct * 4 >= all * 3
+    }
 }
 
 impl Samples {
-    pub fn add<'a>(&mut self, trade: &[u8], others: impl Iterator<Item = &'a [u8]>) {
+    pub fn add<'a>(&mut self, trade: &[u8], has_ref: bool, others: impl Iterator<Item = &'a [u8]>) {
         let checksum = crc32fast::hash(trade);
         self.rows += 1;
         self.run.rotate_right(1);
         self.run[0] = checksum.to_le_bytes();
+        if has_ref {
+            self.with_refs.add(checksum);
+        }
         if self.rows < 2 * LONG_FILE_ROWS {
             let mut row = crc32fast::Hasher::new_with_initial(checksum);
             others.for_each(|field| row.update(field));
-            self.first_rows.insert(row.finalize());
+            self.first_rows.add(row.finalize());
         }
         if self.rows >= FIRST_RUN_END {
-            let run = crc32fast::hash(self.run.as_flattened());
-            if self.runs.len() < KEPT {
-                self.runs.insert(run);
-            } else if self.runs.last() > Some(&run) && self.runs.insert(run) {
-                self.runs.pop_last();
-            }
+            self.runs.add(crc32fast::hash(self.run.as_flattened()));
         }
     }
 
     /// The end of the file's stream's name. It is empty if the file often repeats itself, as then would any other
     /// day of its market.
     pub fn suffix(&self) -> String {
-        let (own, all) = match self.rows {
+        let without_refs = match self.rows {
             ..LONG_FILE_ROWS => (&self.first_rows, self.rows),
             _ => (&self.runs, self.rows + 1 - FIRST_RUN_END),
         };
-        // Checksums are spread evenly, so the highest that is kept shows how many there were.
-        let distinct = match own.last() {
-            Some(highest) if own.len() == KEPT => ((KEPT as u64) << 32) / u64::from(*highest),
-            _ => own.len() as u64,
-        };
-        if distinct * 4 < all * 3 {
-            return String::new();
-        }
-        format!("{MARK}{}", String::from_iter(own.iter().take(NAMED).map(|sample| format!("{sample:08x}"))))
+        let own =
+            [(&self.with_refs, self.rows), without_refs].into_iter().find(|(own, all)| own.has_most_of(*all));
+        let digits = |own: &Lowest| String::from_iter(own.0.iter().take(NAMED).map(|it| format!("{it:08x}")));
+        own.map(|(own, _)| format!("{MARK}{}", digits(own))).unwrap_or_default()
     }
 
-    /// Whether this file has two thirds of the samples in the name of another's stream.
+    /// Whether this file has enough of the samples in the name of another's stream: half if they have refs, and
+    /// otherwise two thirds.
     pub fn resemble(&self, stream: &Listed) -> bool {
         let samples = stream.name.rsplit_once(MARK).and_then(|(_, samples)| hex::decode(samples).ok());
         let samples = samples.unwrap_or_default();
         let samples = samples.as_chunks().0.iter().map(|sample| u32::from_be_bytes(*sample));
+        let has = |own: &Lowest, sixths: usize| {
+            let shared = samples.clone().filter(|sample| own.0.contains(sample)).count();
+            shared > 1 && shared * 6 >= samples.len() * sixths
+        };
         // A far longer file may well hold a short one's few trades by chance.
         let is_as_short = self.rows <= 2 * stream.summary.rows;
-        let is_shared =
-            |sample: &u32| self.runs.contains(sample) || is_as_short && self.first_rows.contains(sample);
-        let shared = samples.clone().filter(is_shared).count();
-        stream.summary.rows > 0 && shared > 1 && shared * 3 >= samples.len() * 2
+        stream.summary.rows > 0
+            && (has(&self.with_refs, 3) || has(&self.runs, 4) || is_as_short && has(&self.first_rows, 4))
     }
 }
 
@@ -98,7 +119,7 @@ mod tests {
     fn resembles(file: &[u32], earlier: &[u32]) -> bool {
         let [file, earlier] = [file, earlier].map(|trades| {
             let mut samples = Samples::default();
-            trades.iter().for_each(|trade| samples.add(&trade.to_le_bytes(), [].into_iter()));
+            trades.iter().for_each(|trade| samples.add(&trade.to_le_bytes(), false, [].into_iter()));
             samples
         });
         let summary = Summary { rows: earlier.rows, ..Summary::default() };

@@ -8,6 +8,7 @@ use tickproof_publisher::{Lookalike, Lookalikes, Published, Start, TradeBatch, T
 
 use super::Args;
 use super::ack_file::AckFile;
+use super::finished::Finished;
 use super::input::Input;
 use super::names::{Contents, path_hash};
 use super::unfinished::Note;
@@ -40,6 +41,7 @@ pub fn choose(
     input: &mut Input,
     acks: Option<&AckFile>,
     note: Option<Note>,
+    finished: Option<&Finished>,
     survey: impl Fn(&[String]) -> Result<Survey>,
 ) -> Result<Stream> {
     let (mut name, mut origin) = match (&args.stream, input.contents(), acks.filter(|acks| acks.is_on_disk()))
@@ -57,7 +59,7 @@ pub fn choose(
     }
     let is_unstarted = note.as_ref().is_some_and(|note| note.is_unstarted);
     if let (Origin::Contents, Some(contents)) = (origin, input.contents()) {
-        (name, origin) = find_file(input, contents, note, &survey)?;
+        (name, origin) = find_file(input, contents, note, finished, &survey)?;
     }
     let listed = || anyhow::Ok(survey(&[])?.streams.into_iter().find(|stream| stream.name == name));
     let first_unseen_row = match acks {
@@ -83,6 +85,7 @@ fn find_file(
     input: &Input,
     contents: &Contents,
     note: Option<Note>,
+    finished: Option<&Finished>,
     survey: impl Fn(&[String]) -> Result<Survey>,
 ) -> Result<(String, Origin)> {
     let mut own = vec![(contents.name(), Origin::Contents)];
@@ -109,6 +112,17 @@ fn find_file(
     if let Some((name, origin)) = own.iter().find(|(name, _)| used.contains(name))
         && (has_rows(name) || note.as_ref().is_some_and(|note| note.stream == *name))
     {
+        // An earlier version's name says nothing of the ignored columns.
+        let may_be_other = contents.is_short() && contents.has_others() && *name != contents.name()
+            || finished.is_some_and(|finished| finished.had_other_file(name));
+        let is_whole =
+            streams.iter().any(|stream| stream.name == *name && stream.summary.rows == contents.rows);
+        if may_be_other && is_whole && note.as_ref().is_none_or(|note| note.stream != *name) {
+            bail!(BadInput(format!(
+                "the same few trades have been published, perhaps from another file. {AS_NEW}. If they are this \
+                 file's own, add --stream {name}"
+            )));
+        }
         if has_rows(name) && note.is_some_and(|note| note.is_unstarted) {
             bail!(BadInput(format!(
                 "the last run of this file never started, and an earlier one published the same trades. {AS_NEW}. \
@@ -121,13 +135,12 @@ fn find_file(
     let mut lookalikes = Lookalikes::new(&streams);
     let mut unhashed = Unhashed::new(&streams);
     input.scan(|trade| lookalikes.add(trade) | unhashed.add(trade))?;
-    let is_unfinished = |stream: &&Listed| (1..contents.rows).contains(&stream.summary.rows);
     let mark = contents.text_mark();
     bail!(BadInput(if let Some(alike) = unhashed.found.or(lookalikes.finish()) {
         describe(alike)
-    } else if streams.iter().filter(is_unfinished).any(|stream| stream.name.contains(&mark)) {
+    } else if streams.iter().any(|stream| stream.summary.rows > 0 && stream.name.contains(&mark)) {
         format!(
-            "an interrupted run read this file with other flags. To continue it, give the same ones. {AS_NEW}"
+            "an earlier run read this file with other flags. To continue it, give the same ones. {AS_NEW}"
         )
     } else if let Some(Listed { name, summary, .. }) = streams.iter().find(|it| contents.samples.resemble(it))
     {
@@ -161,7 +174,7 @@ fn describe(alike: Lookalike<'_>) -> String {
     let (name, rows, shared) = (&alike.stream.name, alike.stream.summary.rows, alike.shared_rows);
     if alike.is_whole() {
         format!(
-            "another file's run, or an earlier export's, published this file's first {rows} rows, or rows just like \
+            "this file has not been published, but another run published its first {rows} rows, or rows just like \
              them. {AS_NEW}. To go on after those rows, add --stream {name}"
         )
     } else {
@@ -223,7 +236,10 @@ mod tests {
     }
 
     fn refusal(input: &Input, survey: &Survey) -> String {
-        find_file(input, input.contents().unwrap(), None, |_| Ok(survey.clone())).err().unwrap().to_string()
+        find_file(input, input.contents().unwrap(), None, None, |_| Ok(survey.clone()))
+            .err()
+            .unwrap()
+            .to_string()
     }
 
     #[test]

@@ -116,8 +116,40 @@ fn an_interrupted_file_that_is_read_with_other_flags_is_not_repeated_although_it
     let other_flags = ["--resume", "--columns", "ref=", "moved.csv"];
     publish(&network, &other_flags).refuses("with other flags");
     publish(&network, &["--resume", "moved.csv"]).succeeds();
-    // A file may hold two sets of trades, in different columns.
-    assert!(publish(&network, &other_flags).succeeds().stderr().contains("resuming at row 1\n"));
+    // A run can also be interrupted when the exchange has all its rows.
+    publish(&network, &other_flags).refuses("with other flags");
+}
+
+#[test]
+fn a_file_with_refs_is_not_repeated_however_it_is_corrected_sorted_or_extended() {
+    let network = Network::start(0);
+    let text = |symbol: &str, rows: &mut dyn Iterator<Item = u32>, corrected: u32| {
+        let row = |(at, row)| format!("{at},{symbol},{},1,r{row}\n", u32::from(row % 10 == corrected));
+        format!("n,symbol,price,qty,ref\n{}", String::from_iter(rows.enumerate().map(row)))
+    };
+    for (symbol, rows) in [("TIN", 40), ("LEAD", 5000)] {
+        write(&network, "day.csv", &text(symbol, &mut (0..rows), 10));
+        publish(&network, &["day.csv"]).succeeds();
+        let sorted = text(symbol, &mut (0..rows).rev(), 10);
+        for edited in [text(symbol, &mut (0..rows), 0), text(symbol, &mut (1..rows * 5), 10), sorted] {
+            write(&network, "day.csv", &edited);
+            offered(publish(&network, &["--resume", "day.csv"]));
+        }
+    }
+}
+
+/// Otherwise two runs that overlap would both find no rows, and both publish.
+#[test]
+fn two_exports_of_a_short_file_are_one_stream() {
+    let network = Network::start(0);
+    let stream = |export| {
+        write(&network, export, "symbol,price,qty\nTIN,1,1\n");
+        publish(&network, &[export]).succeeds();
+    };
+    ["first.csv", "second.csv"].into_iter().for_each(stream);
+    let file = PublisherFile::load(&network.publisher_path()).unwrap();
+    let survey = tokio::runtime::Runtime::new().unwrap().block_on(tickproof_publisher::survey(&file, &[]));
+    assert_eq!(survey.unwrap().streams.len(), 1);
 }
 
 #[test]
@@ -183,6 +215,8 @@ fn streams_that_earlier_versions_named_are_resumed() {
         assert!(
             publish(&network, &["--resume", "day.csv"]).succeeds().stderr().contains("published 1 trade in")
         );
+        // That name says nothing of the ids, which may now be another day's.
+        offered(publish(&network, &["--resume", "day.csv"]));
     }
 }
 

@@ -34,21 +34,26 @@ fn a_cut_line_that_was_packed_whole_is_held_back() {
 }
 
 #[test]
-fn a_growing_file_s_rows_count_although_its_packing_or_its_last_quote_is_still_open() {
-    let (dir, text) = (tempfile::tempdir().unwrap(), "symbol,price,qty,note\nTIN,1,2,\nTIN,1,3,");
-    let mut gzip = GzEncoder::new(Vec::new(), Default::default());
-    let mut zstd = zstd::Encoder::new(Vec::new(), 0).unwrap();
-    for packer in [&mut gzip as &mut dyn Write, &mut zstd] {
-        packer.write_all(text.as_bytes()).and_then(|()| packer.flush()).unwrap();
-    }
-    let quoted = format!("{text}\"first line\nsec").into_bytes();
-    for (name, bytes) in [("day.gz", gzip.get_ref()), ("day.zst", zstd.get_ref()), ("day.csv", &quoted)] {
-        fs::write(dir.path().join(name), bytes).unwrap();
-        let run = |flags: &[&str]| tickproof(dir.path(), &[&["publish", "--dry-run", name], flags].concat());
-        let growing = run(&["--stream", "day"]).ends_with(3);
-        assert!(growing.stdout().ends_with("\nTIN,1,2,,\n") && growing.stderr().contains("line 3 "));
-        assert_eq!(run(&[]).ends_with(2).stdout(), "");
-    }
+fn a_growing_file_s_rows_count_although_its_last_quote_is_still_open() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |end: &str| {
+        fs::write(dir.path().join("day.csv"), format!("symbol,price,qty,note\nTIN,1,2,\nTIN,1,3,{end}"))
+            .unwrap();
+        tickproof(dir.path(), &["publish", "--dry-run", "--stream", "day", "day.csv"])
+    };
+    let growing = run("\"first line\nsec").ends_with(3);
+    assert!(growing.stdout().ends_with("\nTIN,1,2,,\n") && growing.stderr().contains("line 3 "));
+    run("\"stray\nTIN,1,4,\nTIN,1").refuses("line 3: a quote opens");
+}
+
+/// Zeros that stand for bytes to come would unpack as more rows, and only the checksum at its end shows that.
+#[test]
+fn a_packed_file_gives_no_row_until_it_is_ended() {
+    let (dir, mut packed) = (tempfile::tempdir().unwrap(), GzEncoder::new(Vec::new(), Default::default()));
+    packed.write_all(CUT.as_bytes()).and_then(|()| packed.flush()).unwrap();
+    fs::write(dir.path().join("day.gz"), packed.get_ref()).unwrap();
+    let run = tickproof(dir.path(), &["publish", "--dry-run", "--stream", "day", "day.gz"]);
+    assert_eq!(run.ends_with(2).stdout(), "");
 }
 
 #[test]
