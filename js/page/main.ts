@@ -109,13 +109,13 @@ class App {
     }
   }
 
-  /** `bound` is the signed one on the newest result's age. Without it, this machine's clock gives the age. */
+  /** `bound` is the signed one on the newest verified result's age. The clock also counts those still to be taken. */
   #drawAge(id: string, shown: Result | undefined, bound: number | null | undefined): void {
     const { last, stale, ended, final } = this.#results ?? {};
     const isOld =
       !!shown && !final && (!!stale || !!ended || (shown !== last && !this.client.isFresh(shown)));
     const seconds =
-      (bound ?? Math.max(Date.now() - endMs(last), 0) / 1000) + (endMs(last) - endMs(shown)) / 1000;
+      Math.max(bound ?? 0, (Date.now() - endMs(last)) / 1000) + (endMs(last) - endMs(shown)) / 1000;
     alertWith(id, isOld ? `Stale: ${count(seconds)} s old` : "");
     byId(id).closest("section")!.classList.toggle("stale", isOld);
   }

@@ -146,6 +146,22 @@ test("a table that takes long to sort is judged by its own age", async () => {
   await restore.evaluate((undo) => void undo());
 });
 
+test("a page that is behind its verifier gives the age of what it shows", async () => {
+  await ask("SELECT count FROM trades WINDOW 1s");
+  await shows("#freshness", "Fresh");
+  // The client gives one event a task, and reads all that has come in each.
+  const restore = await page.evaluateHandle(() => {
+    /** @type {{ postMessage: (message: null) => void }} */
+    const ports = MessagePort.prototype;
+    const { postMessage } = ports;
+    ports.postMessage = function (message) {
+      setTimeout(() => postMessage.call(this, message), 400);
+    };
+    return () => (ports.postMessage = postMessage);
+  });
+  await shows("#table-age", /^Stale: [3-9] s old$/).finally(() => restore.evaluate((undo) => void undo()));
+});
+
 test("an answered interval is final, and a symbol that never traded is named", async () => {
   const [start, end] = [4000, 3000].map((ago) => new Date(Date.now() - ago).toISOString().slice(0, 19));
   await ask(`SELECT count FROM trades DURING '${start}Z' TO '${end}Z'`);
