@@ -4,12 +4,14 @@
 
 **Cause.** Any answer counted, and the exchange cannot reach a relay that no list names.
 
-**Fix.** The exchange now asks for a `FinalReport`. A relay with such an upstream declines while it is behind, and until nothing has arrived for 3 s, or 20 s if it lacks files (`feed/src/follow/chained.rs`). That counts as silence, though its head is noted.
+**Fix.** The exchange now asks for a `FinalReport`. A relay with such an upstream declines while it has no link to one or is behind, and until nothing has arrived for 3 s, or 20 s if it lacks files (`feed/src/follow/chained.rs`). That counts as silence, though its head is noted.
 
 **Test.** `doubts::a_relay_is_not_heard_until_it_has_caught_up_within_its_site`.
 
 **Wrong guess.** The first form of own-relays-move-stale-relay-on.md kept such a relay behind too, which would have hidden its upstream's history from the restore. It now catches up, and only puts off deleting.
 
-**Left.** An unlisted relay that is down is not waited for. A chained relay that restarts during the outage deletes what it had put off.
+A model that read the fix found two more: a relay with no link yet passed for final after 3 s, and any failure of that call passed for a relay of 0.2.0. Only a clean end of the stream does now.
+
+**Still open** (`doubts::so_they_are_if_it_follows_an_unlisted_one`, expected to fail). A chained relay that catches up leaves the checkpoint that alone proves its files, if they lie between two gaps. Staying behind would hide its upstream's newer history, and it cannot know which the restore needs.
 
 **Cost.** A start from cold takes its full 3 s if such a relay has just started.

@@ -130,7 +130,7 @@ fn of_silence(shared: &Shared, silent: &[String]) -> String {
     let (relays, them) = if silent.len() == 1 { ("relay", "it") } else { ("relays", "them") };
     format!(
         "no answer from {relays} {}, which may hold trades that this node's log lacks, as after a restore. Start \
-         {them}, with an empty folder if need be, and let {them} catch up; or {}",
+         {them}, with an empty folder if need be, and any unlisted relay that feeds {them}; or {}",
         silent.join(", "),
         how_to_give_up(shared, &silent[0])
     )

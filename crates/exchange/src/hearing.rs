@@ -1,13 +1,13 @@
 //! Asks the relays for their newest heads, and judges those against this node's history.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tickproof_core::{Epoch, Head, Keyring};
-use tickproof_feed::{Report, Visit};
+use tickproof_feed::{CallError, Report, Visit};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::shared::Shared;
@@ -63,11 +63,17 @@ pub(crate) async fn hear_relays(shared: &Shared, insist: bool) -> BTreeMap<Strin
 }
 
 /// The genuine head, if any, that one relay shows. If this must `insist`, one that expects more has not answered yet.
-async fn hear(shared: &Shared, relay: &str, insist: bool) -> Result<Option<Head>> {
+async fn hear(shared: &Shared, relay: &str, insist: bool) -> Result<Option<Head>, CallError> {
     let (mut visit, server) = (Visit::start(&shared.feed, relay).await?, &shared.outlet.server);
-    let revocations = visit.swap_revocations(server.revocations()).await;
-    server.offer_revocations(revocations.unwrap_or_default()).await.ok();
-    let is_catching_up = insist && visit.is_catching_up().await;
+    let finished = match visit.swap_revocations(server.revocations()).await {
+        Ok(revocations) => {
+            server.offer_revocations(revocations).await.ok();
+            if insist { visit.final_report().await } else { Ok(()) }
+        }
+        // A relay of the release before hangs up, having no more to say.
+        Err(CallError::Io(error)) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),
+        Err(error) => Err(error),
+    };
     let Report { newest, relays, .. } = visit.report;
     relays.into_iter().for_each(|list| server.offer_relays(list));
     let mut keyring = Keyring::new(shared.feed, 0);
@@ -78,8 +84,7 @@ async fn hear(shared: &Shared, relay: &str, insist: bool) -> Result<Option<Head>
         let kept = shown.entry(relay.into()).or_insert(head);
         *kept = std::cmp::max_by_key(*kept, head, rank);
     }
-    ensure!(!is_catching_up, "it is catching up");
-    Ok(head)
+    finished.err().filter(|_| insist).map_or(Ok(head), Err)
 }
 
 /// What a relay's head says about this node's history.

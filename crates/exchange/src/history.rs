@@ -34,6 +34,8 @@ const HEAR_EVERY: Duration = Duration::from_secs(5);
 
 /// How long one relay has to hand over its newest checkpoint, and again for the epochs after it.
 const FETCH_TIME: Duration = Duration::from_secs(30);
+/// What each symbol adds to that, since the checkpoint grows with them.
+const SYMBOL_TIME: Duration = Duration::from_micros(100);
 const LATE: &str = "no answer in time";
 
 /// How long it is asked before the next is too.
@@ -160,9 +162,9 @@ async fn take_back(shared: &Shared, term: Term) -> Result<Taken> {
 /// that is silent, or gives a little at a time, holds up no other.
 async fn fetch_newest(shared: &Shared, relays: &[(&String, &Head)]) -> Option<Command> {
     let unpacking = &Arc::default();
-    let mut pages = FuturesUnordered::from_iter((0..).zip(relays).map(|(place, (relay, _))| async move {
+    let mut pages = FuturesUnordered::from_iter((0..).zip(relays).map(|(place, (relay, head))| async move {
         sleep(HEAD_START * place).await;
-        let page = fetch(shared, relay, unpacking).await;
+        let page = fetch(shared, relay, head.lanes, unpacking).await;
         page.inspect_err(|error| tracing::warn!(relay, "cannot take history back: {error:#}")).ok()
     }));
     let (wanted, mut newest) = (rank(relays.first()?.1), None);
@@ -177,11 +179,16 @@ async fn fetch_newest(shared: &Shared, relays: &[(&String, &Head)]) -> Option<Co
 
 /// The relay's newest head and the command that takes back its page, if that verifies and is new. An entry that one node
 /// could not apply would stop them all.
-async fn fetch(shared: &Shared, relay: &str, unpacking: &Arc<Mutex<()>>) -> Result<(Head, Command)> {
+async fn fetch(
+    shared: &Shared,
+    relay: &str,
+    symbols: u32,
+    unpacking: &Arc<Mutex<()>>,
+) -> Result<(Head, Command)> {
     let (feed, own) = (shared.feed, shared.outlet.view().context("starting")?);
     let signed = own.latest().map(|latest| latest.head);
     let checkpoint = async { Visit::start(&feed, relay).await?.packed_checkpoint().await };
-    let packed = timeout(FETCH_TIME, checkpoint).await.context(LATE)??;
+    let packed = timeout(FETCH_TIME + SYMBOL_TIME * symbols, checkpoint).await.context(LATE)??;
     let (mut view, checkpoint, mut keyring) = in_turn(unpacking, move || {
         let checkpoint: Option<Checkpoint> =
             packed.map(|packed| decode(&packed, MAX_DATA_BYTES)).transpose()?;

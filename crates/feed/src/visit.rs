@@ -39,14 +39,10 @@ impl Visit {
         Ok(if let Reply::Revocations(own) = reply { own } else { Vec::new() })
     }
 
-    /// Whether it expects more history from an upstream that the exchange does not hear. If not, this renews its
-    /// [`report`](Self::report). A relay of the release before hangs up.
-    pub async fn is_catching_up(&mut self) -> bool {
-        match ask(&mut self.socket, &Request::FinalReport).await {
-            Ok(Reply::Report(report)) => self.report = *report,
-            reply => return reply.is_ok(),
-        }
-        false
+    /// Renews its [`report`](Self::report), unless it expects more history from an upstream that the exchange does not hear.
+    pub async fn final_report(&mut self) -> Result<(), CallError> {
+        self.report = report(&mut self.socket, &Request::FinalReport).await?;
+        Ok(())
     }
 
     /// Its newest checkpoint, if it has one, still packed.

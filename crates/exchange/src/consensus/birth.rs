@@ -29,7 +29,10 @@ impl Folder {
             let mut file = File::create(&draft)?;
             let Some(birth_ns) = self.host.birth_ns(&file) else { return Ok(fs::remove_file(&draft)?) };
             file.write_all(&wrap(&self.feed_id, &birth_ns)?)?;
-            Ok(fs::rename(&draft, &path)?)
+            drop(file);
+            fs::rename(&draft, &path)?;
+            // Some file systems give the time of the last change.
+            Ok(if self.is_copy() { fs::remove_file(&path) } else { Ok(()) }?)
         };
         if let Err(error) = renew() {
             tracing::debug!("cannot write {}: {error}", path.display());

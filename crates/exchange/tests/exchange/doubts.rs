@@ -350,12 +350,11 @@ fn a_relay_is_not_heard_until_it_has_caught_up_within_its_site() {
     let cluster = scene.cluster;
     ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, &format!("no answer from relay {listed},")));
     let config = Config::new(cluster.feed_file(), cluster.dir.path().join("chained"));
-    // Its upstream takes its call, and is slow to answer.
-    let socket = TcpListener::bind(&inner).unwrap();
-    let chained = Follower::start(Config { upstreams: vec![inner], ..config }, |_| {}).unwrap();
+    let chained = Follower::start(Config { upstreams: vec![inner.clone()], ..config }, |_| {}).unwrap();
     chained.listen(TcpListener::bind(listed).unwrap()).unwrap();
-    thread::sleep(QUIET / 3);
-    unlisted.listen(socket).unwrap();
+    // Its site starts the other later.
+    thread::sleep(3 * QUIET);
+    unlisted.listen(TcpListener::bind(inner).unwrap()).unwrap();
     cluster.finish(10);
 }
 
@@ -584,18 +583,32 @@ fn a_relay_that_restarts_during_the_outage_still_hands_over_its_open_page() {
 
 #[test]
 fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
-    assert!(copies_from_within_a_gap(false) >= 2);
+    assert!(copies_from_within_a_gap(Trouble::None) >= 2);
+}
+
+#[test]
+#[should_panic(expected = "it has moved on from the checkpoint that proves them")]
+fn so_they_are_if_it_follows_an_unlisted_one() {
+    let copies = copies_from_within_a_gap(Trouble::Chained);
+    assert!(copies >= 2, "it has moved on from the checkpoint that proves them");
 }
 
 /// Whoever has stolen that key could have made them.
 #[test]
 #[should_panic(expected = "a retired key vouches for history")]
 fn but_not_if_their_key_was_retired_since() {
-    assert_eq!(copies_from_within_a_gap(true), 0, "a retired key vouches for history");
+    assert_eq!(copies_from_within_a_gap(Trouble::RetiredKey), 0, "a retired key vouches for history");
+}
+
+#[derive(PartialEq)]
+enum Trouble {
+    None,
+    Chained,
+    RetiredKey,
 }
 
 /// How many restored members hold trades that only a relay's old checkpoint proves, under the backup's key.
-fn copies_from_within_a_gap(is_retired: bool) -> usize {
+fn copies_from_within_a_gap(trouble: Trouble) -> usize {
     let stopped = fresh_addresses().address;
     let mut scene = Scene::start(std::slice::from_ref(&stopped));
     let (listed, inner) = (scene.relay.listed.clone(), scene.relay.inner.clone());
@@ -614,7 +627,7 @@ fn copies_from_within_a_gap(is_retired: bool) -> usize {
     });
     drop(early);
     let serial = cluster.runtime.block_on(cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
-    is_retired.then(|| cluster.operator().retire_keys_below(serial).unwrap());
+    (trouble == Trouble::RetiredKey).then(|| cluster.operator().retire_keys_below(serial).unwrap());
     cluster.wait_for_compaction();
     let later = [FileId { kind: Kind::Page, page: end + 2 }];
     let has_let_go = || async { Visit::start(&feed, &inner).await?.lacks_all(&later).await };
@@ -625,7 +638,13 @@ fn copies_from_within_a_gap(is_retired: bool) -> usize {
     drop(stream);
     scene.lose(&ALL);
 
-    let _early = follow(&scene.cluster, &stopped, &stopped, Retention::FOR_EVER);
+    // Its trades no longer reach back to the backup, from which they could be followed.
+    let retention = Retention { trades_epochs: (end - page + 1) * PAGE_EPOCHS, ..Retention::FOR_EVER };
+    drop(follow(&scene.cluster, &stopped, &stopped, retention));
+    let upstreams = Vec::from_iter((trouble == Trouble::Chained).then_some(inner));
+    let config = Config::new(scene.cluster.feed_file(), scene.cluster.dir.path().join(&stopped));
+    let early = Follower::start(Config { upstreams, ..config }, |_| {}).unwrap();
+    early.listen(TcpListener::bind(&stopped).unwrap()).unwrap();
     scene.restore(&ALL);
     scene.cluster.runtime.block_on(scene.cluster.operator().rotate_key(DEFAULT_KEY_LIFE)).unwrap();
     scene.cluster.wait_until_all_serve();

@@ -7,19 +7,24 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::context::Context;
+use crate::caller::Source;
 use crate::wire::credentials::Holder;
 
-/// Nothing more is expected this long after the start or the last arrival: with no file missing, and with some.
+/// Nothing more is expected this long after a link has opened, or after the last arrival: with no file missing, and with some.
 const QUIET_TIME: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(20)];
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-/// Whether the relay follows one that is neither the operator's nor listed. Those that follow the feed file do not.
-pub(super) fn has_unheard_upstream(Context { node, sources, follows_file, .. }: &Context) -> bool {
+/// The relay's upstreams that are neither the operator's nor listed. One that follows the feed file has none.
+fn unheard(Context { node, sources, follows_file, .. }: &Context) -> impl Iterator<Item = &Source> {
     let is_own = node.credentials.as_ref().is_some_and(|own| own.certificate.holder == Holder::Operator);
     let is_heard =
         |address: String| node.upstreams().contains(&address) || node.roster.place(&address).is_some();
-    !follows_file && !is_own && !sources.iter().all(|source| is_heard(source.address()))
+    sources.iter().filter(move |source| !follows_file && !is_own && !is_heard(source.address()))
+}
+
+pub(super) fn has_unheard_upstream(context: &Context) -> bool {
+    unheard(context).next().is_some()
 }
 
 /// Says now whether such a relay is catching up, and gives the task that keeps that true.
@@ -30,7 +35,8 @@ pub(super) fn watch(context: Arc<Context>) -> impl Future<Output = ()> {
         let Context { node, progress, .. } = &*context;
         loop {
             let arrivals = node.meters.files_filled.get() + node.meters.checkpoints.get();
-            if arrivals != last.0 {
+            // Any will do, since the relays of a site may share one list, and so each name itself.
+            if arrivals != last.0 || !unheard(&context).any(Source::is_linked) {
                 last = (arrivals, Instant::now());
             }
             let is_quiet = last.1.elapsed() > QUIET_TIME[usize::from(node.meters.missing_files.get() > 0)];

@@ -119,9 +119,13 @@ impl Follower {
         if upstreams.is_empty() {
             return Err(StartError::NoUpstreams);
         }
-        let mut forest = Forest::open(&dir, file.feed, retention)
-            .and_then(|opened| opened.map_or_else(|| Forest::create(&dir, file.feed, retention), Ok))
+        // One that may be chained may have put off deleting when it stopped.
+        let at_first = if follows_file { retention } else { Retention::FOR_EVER };
+        let mut forest = Forest::open(&dir, file.feed, at_first)
+            .and_then(|opened| opened.map_or_else(|| Forest::create(&dir, file.feed, at_first), Ok))
             .map_err(|cause| StartError::Folder { dir: dir.clone(), cause })?;
+        forest.archive().defer_deleting(at_first != retention);
+        forest.archive().set_retention(retention);
         let tail = Tail::open(&dir, &mut forest);
         let (latest, floor) = (forest.view().latest().cloned(), floor::load(&dir, file.feed));
 
@@ -129,6 +133,9 @@ impl Follower {
         let (node, history, followers) = (&server.node, server.history.handle(), server.door.links.clone());
         node.standing.lock().floor =
             floor.into_iter().chain(latest.as_deref().map(KeyedHead::of)).max_by_key(|head| head.epoch());
+        if at_first != retention {
+            motion::delete_once_moving(node, forest.archive().clone());
+        }
         server.bind(datagrams);
         latest.iter().for_each(|latest| followers.publish(Parcel::new(latest.clone())));
         history.spawn(tail.clone().keep(node.clone()));

@@ -4,15 +4,18 @@
 //! relay can still feed it. So it first has a nonce signed, which a restored exchange does only once it has those files.
 //! If the restore needs what [only this relay can get](super::chained), it catches up at once, and only deletes later.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tickproof_core::{Digest, Epoch};
+use tickproof_forest::Archive;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::chained;
 use super::context::Context;
+use crate::node::Node;
 
 /// A longer wait is logged.
 const USUAL_TIME: Duration = Duration::from_secs(3);
@@ -23,15 +26,14 @@ pub(super) async fn allow(context: &Context, end: Epoch) {
     if !archive.expires_any_by(end) || end.0 <= context.signed_live.load(Relaxed) {
         return;
     }
-    let (nonces, nonce) = (&context.node.nonces, &[Digest(rand::random())]);
     if chained::has_unheard_upstream(context) {
         if !archive.defer_deleting(true) {
-            nonces.offer_counted(nonce, move |_| _ = archive.defer_deleting(false));
+            delete_once_moving(&context.node, archive);
         }
         return;
     }
     let (done, mut signed) = oneshot::channel();
-    nonces.offer_counted(nonce, move |proofs| _ = done.send(proofs.epoch()));
+    once_moving(&context.node, move |epoch| _ = done.send(epoch));
     let signed = match timeout(USUAL_TIME, &mut signed).await {
         Ok(signed) => signed,
         Err(_) => {
@@ -42,4 +44,14 @@ pub(super) async fn allow(context: &Context, end: Epoch) {
         }
     };
     signed.into_iter().for_each(|epoch| _ = context.signed_live.fetch_max(epoch.next().0, Relaxed));
+}
+
+/// Lets an archive that has put off deleting go on, once the feed moves.
+pub(super) fn delete_once_moving(node: &Node, archive: Arc<Archive>) {
+    once_moving(node, move |_| _ = archive.defer_deleting(false));
+}
+
+/// Calls `done` with an epoch that is signed after now.
+fn once_moving(node: &Node, done: impl FnOnce(Epoch) + Send + 'static) {
+    node.nonces.offer_counted(&[Digest(rand::random())], move |proofs| done(proofs.epoch()));
 }

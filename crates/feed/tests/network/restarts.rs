@@ -70,13 +70,15 @@ fn a_stale_relay_that_another_feeds_deletes_nothing_until_the_feed_moves() {
         exchange.advance(behind * PAGE_EPOCHS);
         other.passes(&exchange, 0);
 
-        let stale = start(dir);
+        let mut stale = start(dir);
         if is_heard {
             let has_heard = || stale.metric("behind_epochs") > 0.0 || stale.seen.lock().epochs.len() > 1;
             eventually("it hears the other", has_heard);
             thread::sleep(Duration::from_secs(1));
             assert_eq!(stale.view().end(), end);
         } else {
+            stale.passes(&exchange, 0);
+            stale = start(stale.stop());
             stale.passes(&exchange, 0);
         }
         assert!(stale.view().archive().export(oldest).is_ok());
