@@ -15,7 +15,8 @@
 | Undisturbed p99, mixed, short queue | 250 ms | 205 (263) | 195 (220) | 110–149 | Noise. Seed 0 went from 226 to 250.1 |
 | One user takes all, mixed, by stream, processor | 5 s | 3.8 (22.6) | 3.7 (22.6) | 0–29 | Noise |
 | Everyone cut off for 30 s, far, by stream | 15 s | 15.7 (27.0) | 16.7 (33.7) | 300–309 | Noise. It is now 14.5 (16.5) |
-| A halt of 3 s, far, by stream, packets | 3 s | 2.7 (3.7) | 2.9 (3.4) | 300–324 | Perhaps 0.2 s slower. It is not the policer's fix, the order of costly repairs or the count of catch-ups, and I found no cause |
+| A halt of 3 s, far, by stream, packets | 3 s | 2.7 (3.7) | 2.9 (3.4) | 300–324 | A regression from the fix for [slow handshakes](slow-handshake-blocks-failover.md). It is now 2.7 (3.2) |
 
 All of these runs recovered. The case of one user watches 60 subscribers, so three retransmissions in a second count as trouble. In the run that I traced, of 12.9 s, the relay had no queue and the late results were scattered.
-Its limit was an assertion, and is now a figure that can be listed. That run and the halt, at 3.2 s, are on seed 0 since [one connection is waited for](slow-handshake-blocks-failover.md), which leaves the mean of either case no worse.
+Its limit was an assertion, and is now a figure that can be listed. Seed 0 has that run since [one connection is waited for](slow-handshake-blocks-failover.md). Over 30 seeds its setting has a mean of 1.1 s, against 1.0 at 774d0a4.
+The fix for the halt moved one listed run, of one honest relay among others that are 3 s behind, from 30.5 to 31.2 s, and its ceiling from 31 to 31.5. On seeds 20 to 79 its mean is 22.9 s before, after and at 774d0a4.

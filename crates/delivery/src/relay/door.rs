@@ -70,8 +70,8 @@ impl<S: Source> Relay<S> {
         let waits =
             [(Queue::Repairs, BUSY_WAIT), (Queue::CatchUps, BUSY_WAIT), (Queue::Live, BUSY_WAIT + MARGIN)];
         let waits = waits.into_iter().filter_map(|(queue, wait)| Some(self.queues.since(queue)? + wait));
-        // The few would be kept out with the rest.
-        let waits = waits.filter(|_| !self.is_sparing());
+        // The few would be kept out with the rest, which only a full processor is worth.
+        let waits = waits.filter(|_| !self.is_sparing() || self.load.is_processor_full());
         waits.chain(self.room.closed_until().map(|_| 0)).min()
     }
 

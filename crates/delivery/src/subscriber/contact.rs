@@ -56,6 +56,8 @@ pub(super) struct Contact {
     pub bytes: u64,
     pub home_bytes: u64,
     pub round_trip: Nanos,
+    /// How long its connection took to bring anything, if it was asked for something prompt.
+    pub opening: Option<Nanos>,
     /// When it was last asked for something new, or brought something that may be of use.
     pub active_at: Nanos,
     /// How often it has been asked again, for an update that missed the cursor or for a nonce that was slow.
@@ -110,6 +112,7 @@ impl Contact {
             bytes: 0,
             home_bytes: 0,
             round_trip,
+            opening: None,
             active_at: now,
             retries: 0,
             key_serial,

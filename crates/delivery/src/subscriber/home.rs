@@ -288,6 +288,7 @@ impl Subscriber {
     /// Call when home has sent something that verified. Tells the application if home has changed.
     pub(super) fn announce(&mut self, home: usize) {
         self.home.has_served = true;
+        self.opening = self.contacts[home].opening.unwrap_or(self.opening);
         let relay = &self.contacts[home].relay;
         if self.home.is_leaving || (self.left_because.is_none() && self.announced.as_ref() == Some(relay)) {
             return;

@@ -67,7 +67,7 @@ pub struct Subscriber {
     heard_at: Nanos,
     /// Whether a connection has ever brought anything.
     has_streamed: bool,
-    /// How long the last that was asked for something prompt took to do so.
+    /// How long that of the last home took to do so. One that is turned away may have been kept waiting for the load's sake.
     opening: Nanos,
     /// Whether the verifier holds the delegation of its lowest serial.
     has_key: bool,

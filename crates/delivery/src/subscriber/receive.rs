@@ -70,7 +70,7 @@ impl Subscriber {
             };
             let round_trip = (now - link.opened_at - for_nonce) / 2;
             if contact.transport == Transport::Stream && contact.role != Role::Rival {
-                self.opening = now - link.opened_at;
+                contact.opening = Some(now - link.opened_at);
                 contact.measure(round_trip);
             }
             self.relays.note_connection(&contact.relay, true);

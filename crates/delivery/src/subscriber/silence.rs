@@ -81,7 +81,7 @@ impl Subscriber {
         })
     }
 
-    /// Whether the last connection took most of that time to bring anything. Distance does that, with a round trip for
+    /// Whether home's connection took most of that time to bring anything. Distance does that, with a round trip for
     /// each handshake, and so does a browser that has seen many fail.
     pub(super) fn opens_slowly(&self) -> bool {
         self.opening > SHORT_LIFE * 2 / 3
