@@ -15,4 +15,6 @@
   The first fix was in memory, on relays only, for jumps of up to 4 days, and dropped all that it spared at `--max-disk`.
   And a jump's empty pages were taken to be its first, so a relay that had gone down well before the outage spared too little, as another independent model tester showed.
   The market's peaks now place them, and within a peak they count as its last.
-- **Cost.** A relay that was away over a quiet spell may take it for later than it was, and fetch that much more history. After an outage a relay fetches its empty pages, at up to 400 files a second. So does one that was itself away from a quiet feed. Members delete trades later by the outage's length.
+  That tester also showed that a restore or a damaged record forgot the outage, so the trades files now stand in for the record. And that a relay which restarted at `--max-disk` fetched old summaries again,
+  in place of the spared trades. It now keeps to what it holds until the outage's trades files have expired.
+- **Cost.** A restore reads the start of each trades file within `retention_s`. A relay that was away over a quiet spell may take it for later than it was, and fetch that much more history. After an outage a relay fetches its empty pages, at up to 400 files a second. So does one that was itself away from a quiet feed. Members delete trades later by the outage's length.

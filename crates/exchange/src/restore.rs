@@ -59,6 +59,7 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
         let archive = forest.archive();
         let gone = gone.unwrap_or_else(|| presumed_gone(node, archive));
         archive.set_retention(node.retention());
+        archive.presume_outages().context("cannot store which pages were an outage")?;
         let lacking = FileSet::from_iter(archive.missing(&forest.view())).without(&gone.expired);
         let gap = lacking.within(&gone.gap).without(&FileSet::from_iter(archive.files()));
         restored = Restored {

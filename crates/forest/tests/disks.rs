@@ -200,6 +200,15 @@ fn an_outage_is_remembered_across_restarts_within_it_and_after_it() {
 }
 
 #[test]
+fn if_the_record_of_outages_is_damaged_the_files_stand_in_for_it() {
+    let dir = TempDir::new().unwrap();
+    grow(&mut after_an_outage(&dir, Spared::Kept, 3, 10), 1, 2);
+    fs::write(dir.path().join("outages"), "rot").unwrap();
+    Archive::expire_stored((&dir).into(), feed(), SHORT).unwrap();
+    assert_eq!(oldest_trades(&Forest::open(&dir, feed(), SHORT).unwrap().unwrap()), 1);
+}
+
+#[test]
 fn what_is_only_kept_for_an_outage_is_handed_out_and_never_missing() {
     let dir = TempDir::new().unwrap();
     let forest = after_an_outage(&dir, Spared::Kept, 3, 10);

@@ -36,13 +36,14 @@ pub(crate) struct DiskLimit {
     bytes: u64,
     wanted: Retention,
     kept: Retention,
-    /// The view's end at the last look.
+    is_new: bool,
+    /// The view's end at the last look that was not put off by an outage.
     looked_at: u64,
 }
 
 impl DiskLimit {
     pub fn new(bytes: u64, wanted: Retention) -> Self {
-        Self { bytes, wanted, kept: wanted, looked_at: 0 }
+        Self { bytes, wanted, kept: wanted, is_new: true, looked_at: 0 }
     }
 
     /// Shortens both horizons in proportion. They lengthen only as time passes, so nothing is fetched twice.
@@ -50,7 +51,15 @@ impl DiskLimit {
         // An outage's files come on top of the retention, so they go first. They say nothing of what others take.
         let archive = view.archive();
         archive.limit_sparing(self.bytes);
+        let is_new = std::mem::take(&mut self.is_new);
         if archive.spares_outage(Kind::Trades) {
+            // The last run may have shortened the retention. What that dropped would come back in place of what is spared.
+            if is_new && archive.bytes_on_disk() > self.bytes / 2 {
+                let (held, wanted) = (archive.held_retention(), self.wanted);
+                self.kept.trades_epochs = held.trades_epochs.max(MIN_EPOCHS).min(wanted.trades_epochs);
+                self.kept.pages_epochs = held.pages_epochs.max(MIN_EPOCHS).min(wanted.pages_epochs);
+                archive.set_retention(self.kept);
+            }
             return;
         }
         let (end, before) = (view.end().0, self.kept);
@@ -72,23 +81,27 @@ impl DiskLimit {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tempfile::TempDir;
     use tickproof_core::*;
     use tickproof_forest::{Batch, Forest, Spared};
 
     use super::*;
 
-    #[test]
-    fn it_narrows_the_retention_only_once_the_trades_files_of_an_outage_have_expired() {
+    const WANTED: Retention = Retention { trades_epochs: 10 * PAGE_EPOCHS, pages_epochs: 20 * PAGE_EPOCHS };
+
+    /// Adds so many pages to a forest, with so many trades an epoch.
+    fn grower(dir: &TempDir, kept: Retention) -> impl FnMut(u64, u64) -> Arc<View> {
         let root = RootKey::new(&[1; 32]);
         // Each page comes in far less than half of its time.
         let feed =
             Feed { id: Digest([2; 32]), root_key: root.public(), genesis_ns: 0, epoch_ns: 60_000_000_000 };
         let grant = root.delegate(&feed, 1, PublicKey::of(&[3; 32]), Epoch(0), Epoch::MAX);
-        let (signer, dir) = (Signer::new(&[3; 32], grant).unwrap(), tempfile::tempdir().unwrap());
-        let wanted = Retention { trades_epochs: 10 * PAGE_EPOCHS, pages_epochs: 20 * PAGE_EPOCHS };
-        let mut forest = Forest::create(&dir, feed, wanted).unwrap();
+        let (signer, mut forest) =
+            (Signer::new(&[3; 32], grant).unwrap(), Forest::create(dir, feed, kept).unwrap());
         forest.spare_outages(Spared::Fetched);
-        let mut grow = |pages, trades| {
+        move |pages, trades| {
             for _ in 0..pages * PAGE_EPOCHS {
                 let epoch = forest.view().end();
                 let mut batch = Batch::new(Seq(1 + epoch.0));
@@ -98,13 +111,31 @@ mod tests {
                 forest.extend(batch.index(&feed, epoch), Vec::new(), &signer).unwrap();
             }
             forest.flush().map(|_| forest.view()).unwrap()
-        };
+        }
+    }
+
+    #[test]
+    fn a_restart_after_an_outage_fetches_nothing_that_the_limit_had_dropped() {
+        let dir = TempDir::new().unwrap();
+        let mut grow =
+            grower(&dir, Retention { trades_epochs: 5 * PAGE_EPOCHS, pages_epochs: 10 * PAGE_EPOCHS });
+        grow(20, 1);
+        let view = grow(3, 0);
+        view.archive().set_retention(WANTED);
+        DiskLimit::new(view.archive().bytes_on_disk(), WANTED).enforce(&view);
+        assert_eq!((view.archive().missing(&view), view.archive().oldest(Kind::Trades)), (Vec::new(), 15));
+    }
+
+    #[test]
+    fn it_narrows_the_retention_only_once_the_trades_files_of_an_outage_have_expired() {
+        let dir = TempDir::new().unwrap();
+        let mut grow = grower(&dir, WANTED);
         // All that is there fits the limit, and the whole retention does not fit its aim.
         let narrows = |view: &View| {
-            let mut limit = DiskLimit::new(view.archive().bytes_on_disk(), wanted);
+            let mut limit = DiskLimit::new(view.archive().bytes_on_disk(), WANTED);
             limit.enforce(view);
             view.archive().limit_sparing(u64::MAX);
-            limit.kept.trades_epochs < wanted.trades_epochs
+            limit.kept.trades_epochs < WANTED.trades_epochs
         };
         grow(20, 1);
         assert!(!narrows(&grow(1, 0)));

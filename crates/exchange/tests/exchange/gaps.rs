@@ -1,7 +1,7 @@
 //! A file is taken on a member's word, or given up as expired, only once every member has said what it holds.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 use std::{fs, thread};
 
 use tickproof_exchange::{FileSet, NodeId};
@@ -163,19 +163,27 @@ fn a_file_that_one_member_lacks_and_the_others_have_let_expire_hides_no_older_on
 }
 
 #[test]
-fn an_outage_that_outlasts_the_retention_expires_nothing() {
+fn an_outage_that_outlasts_the_retention_expires_nothing_even_after_a_restore() {
     let mut cluster = Cluster::init(1, Vec::new());
     let path = cluster.dir.path().join("exchange-0/node.toml");
-    fs::write(&path, format!("retention_s = 6\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    fs::write(&path, format!("retention_s = 60\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     cluster.restart(0);
     let page = cluster.stream("before").publish(1).epoch / PAGE_EPOCHS;
     let holds =
         |cluster: &Cluster, page| cluster.history(0).contains_key(&FileId { kind: Kind::Trades, page });
     eventually("its page is stored", || holds(&cluster, page).then_some(()));
     cluster.kill(&[0]);
-    thread::sleep(Duration::from_secs(7));
+    cluster.machines[&0].clock_offset_ns.store(70_000_000_000, Ordering::Relaxed);
     cluster.restart(0);
     let newest = cluster.stream("after").publish(1).epoch / PAGE_EPOCHS - 1;
     eventually("the outage is stored", || holds(&cluster, newest).then_some(()));
     assert!(holds(&cluster, page), "the trades before the outage have expired");
+    back_up(&cluster);
+    cluster.kill(&[0]);
+    cluster.wipe(0);
+    let backup = cluster.dir.path().join("backup");
+    cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(0), &backup)).unwrap();
+    cluster.restart(0);
+    cluster.stream("restored").publish(1);
+    assert!(holds(&cluster, page), "the restore has forgotten the outage");
 }

@@ -27,8 +27,8 @@ pub enum Spared {
 /// Whoever deletes holds this.
 #[derive(Default)]
 pub(super) struct Expiry {
-    /// What the folder says of outages.
-    stored: Vec<u8>,
+    /// What the folder says of outages. `None` if that is damaged.
+    stored: Option<Vec<u8>>,
     /// The size of the history from which nothing is spared.
     limit_bytes: Option<u64>,
 }
@@ -70,11 +70,48 @@ impl Archive {
 
     pub(super) fn load_outages(&self) -> io::Result<()> {
         let read = |stored: Vec<u8>| Ok((Uncounted::read(&stored).map_err(damaged)?, stored));
-        if let Some((uncounted, stored)) = self.read_whole(OUTAGES, read)? {
-            self.shelf.lock().uncounted = uncounted;
-            self.expiry.lock().stored = stored;
-        }
+        let (uncounted, stored) = match self.read_whole(OUTAGES, read)? {
+            Some((uncounted, stored)) => (uncounted, Some(stored)),
+            None if self.location.dir.join(OUTAGES).exists() => {
+                tracing::warn!(
+                    "the record of outages is damaged, so every recent page without trades counts as one"
+                );
+                (self.find_silences(), None)
+            }
+            None => (Uncounted::default(), Some(Vec::new())),
+        };
+        (self.shelf.lock().uncounted, self.expiry.lock().stored) = (uncounted, stored);
         Ok(())
+    }
+
+    /// For a folder that came without its record of outages: stores that each recent page without trades was in one.
+    pub fn presume_outages(&self) -> io::Result<()> {
+        self.write_whole(OUTAGES, &self.find_silences().stored(u64::MAX))
+    }
+
+    /// The pages without trades that are held, back to where as many others fill the retention.
+    fn find_silences(&self) -> Uncounted {
+        let Retention { trades_epochs, .. } = self.shelf.lock().retention;
+        let held = self.files().filter(|id| id.kind == Kind::Trades && trades_epochs < u64::MAX);
+        let (held, mut silent) = (Vec::from_iter(held.map(|id| id.page)), Vec::new());
+        for page in held.iter().rev() {
+            if held[held.len() - 1] - page - silent.len() as u64 >= trades_epochs.div_ceil(PAGE_EPOCHS) {
+                break;
+            }
+            silent.extend(self.trades_file(*page).is_ok_and(|file| file.is_empty()).then_some(*page));
+        }
+        let mut uncounted = Uncounted::default();
+        silent.into_iter().rev().for_each(|page| uncounted.note(page..page + 1, 0));
+        uncounted
+    }
+
+    /// The retention that reaches just as far back as the files that it holds.
+    pub fn held_retention(&self) -> Retention {
+        let [trades_epochs, pages_epochs] = [Kind::Trades, Kind::Page].map(|kind| {
+            let (oldest, shelf) = (self.files().find(|id| id.kind == kind), self.shelf.lock());
+            oldest.map_or(0, |oldest| shelf.uncounted.counted(oldest.page..shelf.pages) * PAGE_EPOCHS)
+        });
+        Retention { trades_epochs, pages_epochs }
     }
 
     /// The first page within the retention once so many `pages` are finished, and the base of its tables, if it can be read.
@@ -107,9 +144,9 @@ impl Archive {
         self.expire_at(expiry, pages, self.find_base(view, pages));
         let outages = self.shelf.lock().uncounted.stored(pages);
         // A failure costs only what would have been spared after a restart, so it must not stop the node.
-        if outages != expiry.stored {
+        if expiry.stored.as_ref() != Some(&outages) {
             match self.write_whole(OUTAGES, &outages) {
-                Ok(()) => expiry.stored = outages,
+                Ok(()) => expiry.stored = Some(outages),
                 Err(error) => tracing::warn!(%error, "cannot store which pages were an outage"),
             }
         }

@@ -68,6 +68,11 @@ impl TradesFile {
         Ok(Self { page, bodies: read_index(&blocks.read(0..INDEX_BYTES)?), blocks })
     }
 
+    /// Whether its page has no trades.
+    pub fn is_empty(&self) -> bool {
+        self.bodies.iter().all(|[start, end]| start == end)
+    }
+
     pub fn id(&self) -> FileId {
         FileId { kind: Kind::Trades, page: self.page }
     }

@@ -27,6 +27,13 @@ impl Uncounted {
         extended.max(self.floors[kind as usize]).min(edge)
     }
 
+    /// How many of `pages` count.
+    pub fn counted(&self, pages: Range<u64>) -> u64 {
+        let overlap =
+            |outage: &Range<u64>| outage.end.min(pages.end).saturating_sub(outage.start.max(pages.start));
+        pages.end.saturating_sub(pages.start) - self.outages.iter().map(overlap).sum::<u64>()
+    }
+
     /// Notes that from their start on only `pages` are an outage's, which may be none. Forgets those before `oldest`.
     pub fn note(&mut self, pages: Range<u64>, oldest: u64) {
         self.outages.retain(|earlier| oldest < earlier.end && earlier.start < pages.start);
