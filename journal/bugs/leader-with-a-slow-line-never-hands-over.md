@@ -12,3 +12,4 @@ A fork or an ended key is no such cause, since every member shares it.
 **Cost.** None. With the leader's sending alone cut to 1 MB/s, at 200,000 trades a second on four busy cores, another node led after 2.0 to 2.4 s, against 1.8 to 2.4 s on 0.2.0 (five runs each).
 
 **Left.** A line that is too narrow for the publishers, and wide enough for the compressed entries, makes no commit late. Its leader keeps the lead while publishers fall behind, as on 0.2.0: `acks --slow link --leader` had no election in three runs on each.
+To the leader that looks like a publisher on a slow line of its own, for which a hand-over would gain nothing, so no fix was built. `members::a_leader_gives_way_if_its_line_is_too_narrow_only_for_publishers` is expected to fail.

@@ -21,13 +21,15 @@ pub fn host(node: usize) -> Ipv4Addr {
     Ipv4Addr::new(127, 0, 1, node as u8 + 1)
 }
 
-/// Conditions between nodes. Publishers and the operator have only the round trip.
+/// Conditions between nodes. Publishers and the operator have only the round trip, and `narrow_for_others`.
 #[derive(Default)]
 pub struct Conditions {
     pub round_trip: Duration,
     /// Pairs between which nothing passes, either way, and no connection ends.
     pub cut: BTreeSet<[usize; 2]>,
     pub narrow: Option<usize>,
+    /// The node to which only their lines are narrow.
+    pub narrow_for_others: Option<usize>,
 }
 
 pub type Lines = Arc<Mutex<Conditions>>;
@@ -42,8 +44,8 @@ pub async fn carry(lines: Lines, listener: TcpListener, to: usize, address: Stri
             [&caller, &node].into_iter().try_for_each(|socket| socket.set_nodelay(true))?;
             let ((from_caller, to_caller), (from_node, to_node)) = (caller.split(), node.split());
             tokio::select! {
-                ended = one_way(&lines, ends, from_caller, to_node) => ended,
-                ended = one_way(&lines, ends, from_node, to_caller) => ended,
+                ended = one_way(&lines, to, ends, from_caller, to_node) => ended,
+                ended = one_way(&lines, to, ends, from_node, to_caller) => ended,
             }
         });
     }
@@ -51,6 +53,7 @@ pub async fn carry(lines: Lines, listener: TcpListener, to: usize, address: Stri
 
 async fn one_way(
     lines: &Lines,
+    called: usize,
     ends: Option<[usize; 2]>,
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
@@ -74,7 +77,7 @@ async fn one_way(
             while ends.is_some_and(is_cut) {
                 sleep(Duration::from_millis(10)).await;
             }
-            if ends.is_some_and(is_narrow) {
+            if ends.map_or_else(|| lines.lock().narrow_for_others == Some(called), is_narrow) {
                 sleep(Duration::from_secs(1) * bytes.len() as u32 / NARROW_BYTES).await;
             }
             to.write_all(&bytes).await?;

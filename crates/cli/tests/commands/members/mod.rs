@@ -6,7 +6,7 @@ mod lines;
 use std::fs;
 use std::path::PathBuf;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -240,6 +240,24 @@ fn a_slow_node_costs_no_more_than_a_dead_one(part: Part) {
 #[test]
 fn a_slow_link() {
     a_slow_node_costs_no_more_than_a_dead_one(Part::Link);
+}
+
+#[test]
+#[should_panic(expected = "it kept the lead")]
+fn a_leader_gives_way_if_its_line_is_too_narrow_only_for_publishers() {
+    let members = Members::start(3, 100, Duration::ZERO);
+    let ([leader, _, _], ledger) = (members.roles(), Ledger::new(members.network.dir(), 8000));
+    ledger.publish(&["trades.csv"]).succeeds();
+    fs::remove_file(members.network.dir().join("acks.jsonl")).unwrap();
+    members.lines.lock().narrow_for_others = Some(leader);
+    let began = Instant::now();
+    let publish = ledger.publish(&["trades.csv"]);
+    wait_until("four seconds pass, or all is published", || {
+        began.elapsed().as_secs() >= 4 || ledger.acks().len() == 8000
+    });
+    let published = ledger.acks().len();
+    publish.killed();
+    assert!(published == 8000, "it kept the lead, and took {published} trades in four seconds");
 }
 
 #[test]
