@@ -79,14 +79,16 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
     let publishers = |args: &[&str]| {
         network.run(&[&["publishers"], args, &["--operator", "operator.toml"]].concat()).succeeds();
     };
-    let resume =
-        |file: &str| network.run(&["publish", "--to", file, "--stream", "day", "--resume", "trades.csv"]);
+    let resume = |file: &str, stream: &str| {
+        network.run(&["publish", "--to", file, "--stream", stream, "--resume", "trades.csv"])
+    };
     publishers(&["add", "replaced", "--out", "leaked.toml"]);
+    resume("leaked.toml", "day").succeeds();
     backup(&network);
     publishers(&["revoke", "replaced"]);
     for name in ["replaced", "added"] {
         publishers(&["add", name, "--out", name]);
-        resume(name).succeeds();
+        resume(name, "night").succeeds();
     }
     ledger.publish(&["trades.csv"]).succeeds();
     let last = ledger.acks().last().unwrap()["epoch"].as_u64();
@@ -97,11 +99,14 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
     network.wait_ready().unwrap();
     for name in ["replaced", "added"] {
         publishers(&["add", name, "--out", &format!("{name}.again")]);
-        let refused = resume(&format!("{name}.again")).ends_with(1);
-        assert!(refused.stderr().contains("lost in a restore"), "{name}: {}", refused.stderr());
+        // The backup's count of a stream's rows may be out of date, so it is no advice.
+        for stream in ["day", "night"] {
+            let refused = resume(&format!("{name}.again"), stream).ends_with(1);
+            assert!(refused.stderr().contains("lost in a restore"), "{name}: {}", refused.stderr());
+        }
     }
     publishers(&["add", "new", "--out", "new"]);
-    resume("new").succeeds();
+    resume("new", "day").succeeds();
 }
 
 #[test]

@@ -32,9 +32,9 @@ impl Revoked {
         }
     }
 
-    /// Publishers of this name may have had any stream.
+    /// Publishers of this name may have had any stream, with any number of rows.
     pub(super) fn forget(&mut self) {
-        self.has_unknown = true;
+        *self = Self { has_unknown: true, ..Self::default() };
     }
 
     /// Refuses to resume a stream that may be one of these.
