@@ -10,3 +10,7 @@ the root key was written in the link's place. If `feed.toml` was a link to the c
 **Tests.** `operator::the_operators_files_stay_where_their_links_lead`, seen to fail without the fix, and `a_rewritten_file_keeps_its_link_its_permissions_and_its_owner`.
 
 **Cost.** None.
+
+**What the first fix broke.** A second tester found two faults in it. It copied the mode and not the access list, whose mask then became the group's right to read the root key. And the lock stayed beside the link,
+so commands by link and by real path lost each other's changes. The list is now copied, a group that cannot be kept gets no more than all others, and the lock is taken where `operator.toml` really is.
+`a_list_of_who_may_read_is_kept_and_not_taken_for_the_groups_right` and `operator::a_command_through_a_link_waits_for_one_that_holds_the_operators_folder` fail without that.

@@ -13,3 +13,6 @@ a failed attempt would otherwise mark it. A name that the 0.2.0 command gave out
 **Test.** `backup::a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added_again`. It fails without any of the three parts.
 
 **Cost.** `publishers add` writes `operator.toml`. The log has a new kind of entry, which is written only in this case.
+
+**Still open.** A second tester put `operator.toml` back from a copy as old as the backup, and the rows were doubled again. Relays could keep signed admissions as they keep revocations; that was not attempted.
+`backup::known_issue_nor_does_it_if_the_operators_file_is_as_old_as_the_backup` is the expected failure. That tester also met the cost: `publishers add` fails in a read-only folder.

@@ -25,17 +25,42 @@ pub(crate) fn rewrite_with<T>(
     let draft = path.with_added_extension("tickproof-draft");
     fs::remove_file(&draft).ok();
     let file = write_new(&RealDisk, &draft, bytes, Readers::Owner)?;
-    #[cfg(unix)]
-    {
-        use std::os::unix::fs::{MetadataExt, fchown};
-        // Only root may give a file away, and only a member may give it to a group.
-        fchown(&file, None, Some(old.gid())).ok();
-        fchown(&file, Some(old.uid()), None).ok();
-    }
-    file.set_permissions(old.permissions())?;
+    give_rights(&file, path, old)?;
     let prepared = prepare(file)?;
     fs::rename(&draft, path)?;
     Ok(prepared)
+}
+
+/// Gives `file` the owner and the rights of the one at `path`, as far as this user may, and lets nobody else read it.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn give_rights(file: &File, path: &Path, old: &fs::Metadata) -> io::Result<()> {
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+        // Only root may give a file away, and only a member may give it to a group.
+        fchown(file, Some(old.uid()), None).ok();
+        if file.metadata()?.gid() != old.gid() && fchown(file, None, Some(old.gid())).is_err() {
+            let others = old.mode() & 0o7;
+            return file.set_permissions(fs::Permissions::from_mode((old.mode() & !0o70) | (others << 3)));
+        }
+    }
+    // With such a list, the mode's bits for the group are only the most that any entry may have.
+    #[cfg(target_os = "linux")]
+    if let Some(list) = access_list(path) {
+        return Ok(rustix::fs::fsetxattr(file, ACL, &list, rustix::fs::XattrFlags::empty())?);
+    }
+    file.set_permissions(old.permissions())
+}
+
+#[cfg(target_os = "linux")]
+const ACL: &str = "system.posix_acl_access";
+
+#[cfg(target_os = "linux")]
+fn access_list(path: &Path) -> Option<Vec<u8>> {
+    // No attribute is longer.
+    let mut list = vec![0; 1 << 16];
+    let length = rustix::fs::getxattr(path, ACL, &mut list[..]).ok()?;
+    Some(list[..length].into())
 }
 
 #[cfg(all(test, unix))]
@@ -43,6 +68,22 @@ mod tests {
     use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_list_of_who_may_read_is_kept_and_not_taken_for_the_groups_right() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        // Tag, rights and number: the owner, user 1001, the group, the mask and all others.
+        let entries = [(1u16, 6u16, -1i32), (2, 4, 1001), (4, 0, -1), (16, 4, -1), (32, 0, -1)];
+        let mut list = 2u32.to_le_bytes().to_vec();
+        for (tag, rights, number) in entries {
+            list.extend([&tag.to_le_bytes()[..], &rights.to_le_bytes(), &number.to_le_bytes()].concat());
+        }
+        // A file system without such lists has none to keep.
+        let is_set = rustix::fs::setxattr(file.path(), ACL, &list, rustix::fs::XattrFlags::empty()).is_ok();
+        rewrite(file.path(), b"key").unwrap();
+        assert_eq!(access_list(file.path()), is_set.then_some(list));
+    }
 
     #[test]
     fn a_rewritten_file_keeps_its_link_its_permissions_and_its_owner() {

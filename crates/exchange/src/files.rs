@@ -201,10 +201,14 @@ pub(crate) struct FolderLock {
 }
 
 impl FolderLock {
-    /// Waits for it.
-    pub(crate) fn take(dir: &Path) -> Result<Self> {
-        let locked = File::open(dir.join(".")).and_then(|folder| folder.lock().map(|()| folder));
-        Ok(Self { _held: locked.with_context(|| format!("cannot lock {}", dir.display()))? })
+    /// Waits for it. It is taken where `operator_file` really is, so every link to that file leads to the same.
+    pub(crate) fn take(operator_file: &Path) -> Result<Self> {
+        let folder = fs::canonicalize(operator_file).and_then(|path| File::open(path.with_file_name("")));
+        let locked = folder.and_then(|folder| folder.lock().map(|()| folder));
+        Ok(Self {
+            _held: locked
+                .with_context(|| format!("cannot lock the folder of {}", operator_file.display()))?,
+        })
     }
 
     pub(crate) fn replace_secret(&self, path: &Path, contents: &impl Serialize) -> Result<()> {

@@ -78,7 +78,7 @@ impl Operator {
 
     /// Changes `operator.toml` as it is now, which other commands may have changed since it was loaded.
     pub(crate) fn edit_operator_file<T>(&self, edit: impl FnOnce(&mut OperatorFile) -> T) -> Result<T> {
-        let lock = FolderLock::take(&self.dir())?;
+        let lock = FolderLock::take(&self.path)?;
         let mut file = files::read_toml(&self.path)?;
         let outcome = edit(&mut file);
         lock.replace_secret(&self.path, &file).map(|()| outcome)
@@ -91,7 +91,7 @@ impl Operator {
 
     /// Changes that file, all at once or not at all.
     pub fn edit_feed_file(&self, edit: impl FnOnce(&mut FeedFile)) -> Result<()> {
-        let lock = FolderLock::take(&self.dir())?;
+        let lock = FolderLock::take(&self.path)?;
         let mut feed = self.feed_file()?;
         edit(&mut feed);
         lock.replace_feed_file(&self.dir(), &feed)
@@ -102,7 +102,7 @@ impl Operator {
         &self,
         revise: impl AsyncFnOnce(&mut FeedFile) -> Result<()>,
     ) -> Result<()> {
-        let lock = FolderLock::take(&self.dir())?;
+        let lock = FolderLock::take(&self.path)?;
         let mut feed = self.feed_file()?;
         revise(&mut feed).await?;
         lock.replace_feed_file(&self.dir(), &feed)

@@ -35,7 +35,7 @@ impl Operator {
         let (dir, (_, status)) = (self.dir(), self.wait_for_leader().await?);
         let longest = self.inventories(&status).await?.into_values().max_by_key(Inventory::keeps_s);
         let retention_s = longest.context("no member has said what history it keeps")?.retention_s;
-        let _lock = FolderLock::take(&dir)?;
+        let _lock = FolderLock::take(&self.path)?;
         let mut file: OperatorFile = files::read_toml(&self.path)?;
         // A restored exchange has forgotten the members since its backup.
         let first = file.members.keys().map(|id| id + 1).fold(status.unused_node_id, NodeId::max);
@@ -158,7 +158,7 @@ impl Operator {
 
     /// Writes the running members into the operator's files, whatever other commands have done meanwhile.
     async fn write_members(&mut self) -> Result<()> {
-        let (dir, lock) = (self.dir(), FolderLock::take(&self.dir())?);
+        let (dir, lock) = (self.dir(), FolderLock::take(&self.path)?);
         let (_, NodeStatus { mut members, voters, .. }) = self.wait_for_leader().await?;
         members.retain(|id, _| voters.contains(id));
         let (mut file, mut feed): (OperatorFile, _) = (files::read_toml(&self.path)?, self.feed_file()?);

@@ -28,6 +28,12 @@ fn start_exchange(network: &Network) {
     EXCHANGE.into_iter().for_each(|node| network.restart(node).unwrap());
 }
 
+fn wait_until_the_relay_has_all(network: &Network, ledger: &Ledger) {
+    ledger.publish(&["trades.csv"]).succeeds();
+    let last = ledger.acks().last().unwrap()["epoch"].as_u64();
+    network.watch(&[0], &[]).wait_for_event("the relay has them", |event| event["epoch"].as_u64() > last);
+}
+
 #[test]
 fn a_restore_under_load_keeps_what_relays_hold_and_tells_the_publisher_what_cannot_be_known() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (2, 20));
@@ -90,9 +96,7 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
         publishers(&["add", name, "--out", name]);
         resume(name, "night").succeeds();
     }
-    ledger.publish(&["trades.csv"]).succeeds();
-    let last = ledger.acks().last().unwrap()["epoch"].as_u64();
-    network.watch(&[0], &[]).wait_for_event("the relay has them", |event| event["epoch"].as_u64() > last);
+    wait_until_the_relay_has_all(&network, &ledger);
 
     lose_every_disk_and_restore(&network);
     start_exchange(&network);
@@ -107,6 +111,27 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
     }
     publishers(&["add", "new", "--out", "new"]);
     resume("new", "day").succeeds();
+}
+
+#[test]
+#[should_panic = "it is published again"]
+fn known_issue_nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
+    let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
+    let ledger = Ledger::new(network.dir(), 10);
+    let add_and_resume = |file: &str| {
+        network.run(&["publishers", "add", "desk", "--out", file, "--operator", "operator.toml"]).succeeds();
+        network.run(&["publish", "--to", file, "--stream", "day", "--resume", "trades.csv"])
+    };
+    backup(&network);
+    let kept = fs::read(network.dir().join("operator.toml")).unwrap();
+    add_and_resume("desk").succeeds();
+    wait_until_the_relay_has_all(&network, &ledger);
+
+    lose_every_disk_and_restore(&network);
+    fs::write(network.dir().join("operator.toml"), kept).unwrap();
+    start_exchange(&network);
+    network.wait_ready().unwrap();
+    assert_ne!(add_and_resume("again").exit_code(), Some(0), "it is published again");
 }
 
 #[test]

@@ -96,6 +96,21 @@ fn the_operators_files_stay_where_their_links_lead() {
 }
 
 #[test]
+fn a_command_through_a_link_waits_for_one_that_holds_the_operators_folder() {
+    let network = Network::start(0);
+    std::fs::create_dir(network.dir().join("home")).unwrap();
+    std::os::unix::fs::symlink("../operator.toml", network.dir().join("home/operator.toml")).unwrap();
+    let folder = std::fs::File::open(network.dir()).unwrap();
+    folder.lock().unwrap();
+    let add =
+        network.run(&["publishers", "add", "desk", "--out", "desk.toml", "--operator", "home/operator.toml"]);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(!network.dir().join("desk.toml").exists());
+    folder.unlock().unwrap();
+    add.succeeds();
+}
+
+#[test]
 fn a_dead_member_is_replaced_and_then_counts() {
     let (network, mut ports) = (Network::start(1), Ports::new(None));
     let mut scene = Scene::start(network.dir(), || network.watch(&[0], &[]));
