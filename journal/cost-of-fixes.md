@@ -15,4 +15,16 @@ tickproof bench workloads/kestrel.toml --wire --server-cores 4 --relays 1 --exch
 | Wait p99, ms | 51, 46, 45 | 47, 45, 46 |
 | Relay's memory, MB | 953, 933, 969 | 942, 942, 951 |
 
-No cost shows.
+No cost shows. Later, acknowledgements began to wait for their heads to leave, and the same ran with `--exchange 3`:
+
+| | 0.2.0 | 47fd865 |
+|---|---|---|
+| Held | 18,000 in each | 18,000 in each |
+| Relay's cores | 0.702, 0.649, 0.690 | 0.660, 0.691, 0.952 |
+| Acknowledgement p50, ms | 69, 68, 68 | 78, 79, 93 |
+| Acknowledgement p99, ms | 119, 117, 118 | 130, 131, 155 |
+| Head p99, ms | 24, 25, 26 | 28, 28, 45 |
+| Wait p99, ms | 49, 47, 50 | 49, 50, 80 |
+| Stale results of a million | 0, 0, 0 | 0, 0, 352 |
+
+In the last run the host withheld 236 CPU-seconds, against under 3 in every other. In the two before it, acknowledgements are about 11 ms later, and heads 3 ms at p99. The fixes were not measured one by one.
