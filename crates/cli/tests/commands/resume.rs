@@ -185,14 +185,34 @@ fn a_slow_reader_that_dies_misses_no_result() {
     assert_eq!(kept, Vec::from_iter(0..10));
 }
 
+/// Such a reader looks just like one that has failed on that result.
 #[test]
-fn a_parent_that_reads_only_once_the_count_is_reached_is_not_waited_for() {
+#[should_panic = "it comes again"]
+fn known_issue_a_reader_that_leaves_after_one_result_never_gets_the_next() {
+    let network = Network::start(1);
+    let flags = ["watch", "--feed", "feed.toml", "--json", "--from", "0", "--cursor", "place", QUERIES[0]];
+    let first_epoch = || {
+        let mut child = command(network.dir(), &flags).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let mut events = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+        let first = events.find(|event| event["event"] == "result").unwrap();
+        drop(events);
+        child.wait().unwrap();
+        first["epoch"].as_u64()
+    };
+    assert!(first_epoch() != first_epoch(), "it comes again");
+}
+
+#[test]
+fn a_parent_that_reads_on_only_once_the_count_is_reached_is_not_waited_for() {
     let network = traded();
     let mut text = String::new();
     let mut child = watch(&network, &["--json", "--cursor", "place", "--count", "2"]);
     let mut child = child.stdout(Stdio::piped()).spawn().unwrap();
+    let mut reader = BufReader::new(child.stdout.take().unwrap());
+    reader.read_line(&mut text).unwrap();
     wait_until("it ends", || child.try_wait().unwrap().is_some());
-    child.stdout.take().unwrap().read_to_string(&mut text).unwrap();
+    reader.read_to_string(&mut text).unwrap();
     assert!(child.wait().unwrap().success());
     text += &network.watch(&[0], &["--cursor", "place", "--count", "1"]).succeeds().stdout();
     assert_each_once(&text);
