@@ -203,16 +203,30 @@ fn known_issue_a_reader_that_leaves_after_one_result_never_gets_the_next() {
     assert!(first_epoch() != first_epoch(), "it comes again");
 }
 
+/// It looks just like a slow reader, whose results must not be passed over.
 #[test]
-fn a_parent_that_reads_on_only_once_the_count_is_reached_is_not_waited_for() {
+#[should_panic = "it waits for its reader"]
+fn known_issue_a_parent_that_reads_one_line_and_then_awaits_the_end_is_waited_for() {
+    let network = traded();
+    let mut child = watch(&network, &["--json", "--cursor", "place", "--count", "2"]);
+    let mut child = child.stdout(Stdio::piped()).spawn().unwrap();
+    let mut reader = BufReader::new(child.stdout.take().unwrap());
+    assert!(reader.read_line(&mut String::new()).unwrap() > 0);
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    let has_ended = child.try_wait().unwrap().is_some();
+    reader.read_to_string(&mut String::new()).unwrap();
+    assert!(child.wait().unwrap().success());
+    assert!(has_ended, "it waits for its reader");
+}
+
+#[test]
+fn a_parent_that_reads_only_once_the_count_is_reached_is_not_waited_for() {
     let network = traded();
     let mut text = String::new();
     let mut child = watch(&network, &["--json", "--cursor", "place", "--count", "2"]);
     let mut child = child.stdout(Stdio::piped()).spawn().unwrap();
-    let mut reader = BufReader::new(child.stdout.take().unwrap());
-    reader.read_line(&mut text).unwrap();
     wait_until("it ends", || child.try_wait().unwrap().is_some());
-    reader.read_to_string(&mut text).unwrap();
+    child.stdout.take().unwrap().read_to_string(&mut text).unwrap();
     assert!(child.wait().unwrap().success());
     text += &network.watch(&[0], &["--cursor", "place", "--count", "1"]).succeeds().stdout();
     assert_each_once(&text);

@@ -17,7 +17,7 @@ use crate::output;
 const SPIN: Duration = Duration::from_micros(200);
 const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 
-/// A reader that reads nothing more of a run that ends by itself, for this long, may be waiting for that end.
+/// A reader that has read nothing of a run that ends by itself, for this long, may be waiting for that end.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Pipe {
@@ -56,7 +56,7 @@ impl Pipe {
                 tokio::task::yield_now().await;
             }
         }
-        self.patience = self.patience.and(Some(PATIENCE));
+        self.patience = None;
         Ok(())
     }
 }
