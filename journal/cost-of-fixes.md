@@ -28,3 +28,14 @@ No cost shows. Later, acknowledgements began to wait for their heads to leave, a
 | Stale results of a million | 0, 0, 0 | 0, 0, 352 |
 
 In the last run the host withheld 236 CPU-seconds, against under 3 in every other. In the two before it, acknowledgements are about 11 ms later, and heads 3 ms at p99. The fixes were not measured one by one.
+
+## A relay dies
+
+`tickproof bench workloads/fault-crash.toml --subscribers 160000 --relays 4 --ramp 30s` ran alternately, with the subscribers on the same 32 cores. No run had a wrong, skipped or repeated result.
+Both releases refused many and held nobody, so these runs say nothing about the target for a failover's wait.
+
+| | 0.2.0 | a46c92d |
+|---|---|---|
+| Displaced | 31,372; 31,610 | 33,609; 33,282; 32,527 |
+| Refused | 33,157; 29,621 | 31,952; 32,198; 26,879 |
+| The displaced's longest wait p99, s | 7.3; 7.8 | 8.0; 7.9; 5.3 |
