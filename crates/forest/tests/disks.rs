@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -200,12 +200,17 @@ fn an_outage_is_remembered_across_restarts_within_it_and_after_it() {
 }
 
 #[test]
-fn if_the_record_of_outages_is_damaged_the_files_stand_in_for_it() {
-    let dir = TempDir::new().unwrap();
-    grow(&mut after_an_outage(&dir, Spared::Kept, 3, 10), 1, 2);
-    fs::write(dir.path().join("outages"), "rot").unwrap();
-    Archive::expire_stored((&dir).into(), feed(), SHORT).unwrap();
-    assert_eq!(oldest_trades(&Forest::open(&dir, feed(), SHORT).unwrap().unwrap()), 1);
+fn if_the_record_of_outages_is_damaged_or_unreadable_the_files_stand_in_for_it() {
+    for is_readable in [true, false] {
+        let dir = TempDir::new().unwrap();
+        grow(&mut after_an_outage(&dir, Spared::Kept, 3, 10), 1, 2);
+        let record = dir.path().join("outages");
+        fs::remove_file(&record).unwrap();
+        // Not even root can open a link to itself.
+        if is_readable { fs::write(&record, "rot") } else { symlink(&record, &record) }.unwrap();
+        Archive::expire_stored((&dir).into(), feed(), SHORT).unwrap();
+        assert_eq!(oldest_trades(&Forest::open(&dir, feed(), SHORT).unwrap().unwrap()), 1);
+    }
 }
 
 #[test]

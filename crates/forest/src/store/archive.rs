@@ -68,7 +68,8 @@ impl Archive {
             open_trades: Cache::new(MAX_OPEN_FILES / 2),
             loaded: LoadedPages::new(),
         };
-        archive.load_outages().map(|()| Arc::new(archive))
+        archive.load_outages();
+        Ok(Arc::new(archive))
     }
 
     /// The feed whose history it holds.

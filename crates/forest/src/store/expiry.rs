@@ -68,20 +68,20 @@ impl Archive {
         std::iter::once(start..start).chain(outages).for_each(|pages| shelf.leave_uncounted(pages));
     }
 
-    pub(super) fn load_outages(&self) -> io::Result<()> {
+    pub(super) fn load_outages(&self) {
         let read = |stored: Vec<u8>| Ok((Uncounted::read(&stored).map_err(damaged)?, stored));
-        let (uncounted, stored) = match self.read_whole(OUTAGES, read)? {
-            Some((uncounted, stored)) => (uncounted, Some(stored)),
-            None if self.location.dir.join(OUTAGES).exists() => {
+        let (uncounted, stored) = match self.read_whole(OUTAGES, read) {
+            Ok(Some((uncounted, stored))) => (uncounted, Some(stored)),
+            Ok(None) if !self.location.dir.join(OUTAGES).exists() => (Uncounted::default(), Some(Vec::new())),
+            unread => {
                 tracing::warn!(
+                    error = unread.err().map(tracing::field::display),
                     "the record of outages is damaged, so every recent page without trades counts as one"
                 );
                 (self.find_silences(), None)
             }
-            None => (Uncounted::default(), Some(Vec::new())),
         };
         (self.shelf.lock().uncounted, self.expiry.lock().stored) = (uncounted, stored);
-        Ok(())
     }
 
     /// For a folder that came without its record of outages: stores that each recent page without trades was in one.
