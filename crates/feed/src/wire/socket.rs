@@ -21,8 +21,8 @@ pub const PREAMBLE: [u8; 4] = *b"TPF2";
 pub const SILENCE: Duration = Duration::from_secs(3);
 /// An empty frame, which says that a reply is still being made. That takes seconds for a checkpoint of millions of symbols.
 const WORKING: [u8; 4] = [0; 4];
-/// How long after a call the first is sent, and each later one. An earlier release hangs up on them, as it would a second later.
-const WORKING_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(1)];
+/// How often one is sent, once a call has waited for [`SILENCE`]. Until then an earlier release waits too, but hangs up on one.
+const WORKING_EVERY: Duration = Duration::from_secs(1);
 /// The most before any reply.
 const MAX_WORKING: u64 = 300;
 /// Long enough for one lost SYN.
@@ -78,8 +78,17 @@ pub(super) fn opening(hello: Hello) -> Vec<u8> {
 
 /// The next frame, its length included, unless that is over `limit`. Not cancel-safe.
 pub async fn read_frame(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Bytes> {
+    read_frame_within(SILENCE, socket, limit).await
+}
+
+/// The same, if it starts within `patience`.
+async fn read_frame_within(
+    patience: Duration,
+    socket: &mut (impl AsyncRead + Unpin),
+    limit: usize,
+) -> io::Result<Bytes> {
     let mut prefix = [0; 4];
-    timeout(SILENCE, socket.read_exact(&mut prefix)).await??;
+    timeout(patience, socket.read_exact(&mut prefix)).await??;
     let length = u32::from_le_bytes(prefix) as usize;
     if length > limit {
         return Err(invalid("frame too long"));
@@ -103,20 +112,22 @@ pub(crate) async fn while_working<T>(
     since: Instant,
     work: impl Future<Output = T>,
 ) -> io::Result<T> {
-    let (mut work, mut due) = (pin!(work), (since + WORKING_PAUSES[0]).max(Instant::now()));
+    let (mut work, mut due) = (pin!(work), (since + SILENCE).max(Instant::now()));
     loop {
         if let Ok(done) = timeout_at(due, &mut work).await {
             return Ok(done);
         }
         write_frame(socket, &WORKING).await?;
-        due += WORKING_PAUSES[1];
+        due += WORKING_EVERY;
     }
 }
 
 /// The next frame that is not [`WORKING`], if no more of those come than a frame of `limit` could trickle for.
 async fn read_past_working(socket: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Bytes> {
+    // Only history is slow to make.
+    let patience = if limit >= super::MAX_EPOCH_BYTES { SILENCE + WORKING_EVERY } else { SILENCE };
     for _ in 0..=((limit as f64 / MIN_BYTES_PER_S) as u64).min(MAX_WORKING) {
-        let frame = read_frame(socket, limit).await?;
+        let frame = read_frame_within(patience, socket, limit).await?;
         if *frame != WORKING {
             return Ok(frame);
         }

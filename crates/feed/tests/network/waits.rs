@@ -10,6 +10,7 @@ use tickproof_core::Keyring;
 use tickproof_feed::wire::{self, Reply, Request};
 use tickproof_feed::{Credentials, Limits, MAX_DATA_BYTES, Prospect, Server};
 use tickproof_forest::{FileId, Forest, Kind, PAGE_EPOCHS, Retention};
+use tokio::net::TcpStream;
 
 use crate::rig::{Exchange, Fault, MEMBERS_SECRET, Market, Proxy, Relay, eventually, listener};
 
@@ -125,9 +126,8 @@ fn the_pages_of_an_outage_take_far_less_than_a_round_trip_each() {
     assert_eq!(relay.metric("lies"), 0.0);
 }
 
-/// A checkpoint of millions of symbols takes as long, by the same code.
-#[tokio::test]
-async fn a_caller_waits_for_a_reply_that_takes_longer_to_make_than_a_connection_may_be_silent() {
+/// What `read` makes of the answer to a call for a file that `takes` so long to open.
+async fn slow_answer<T>(takes: Duration, read: impl AsyncFnOnce(&mut TcpStream) -> T) -> T {
     let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, Vec::new());
     exchange.advance(PAGE_EPOCHS);
     let id = FileId { kind: Kind::Trades, page: 0 };
@@ -135,18 +135,30 @@ async fn a_caller_waits_for_a_reply_that_takes_longer_to_make_than_a_connection_
     let (pack, _) = exchange.view().archive().place(id).unwrap();
     fs::remove_file(&pack).unwrap();
     assert!(Command::new("mkfifo").arg(&pack).status().unwrap().success());
-    let call = async {
-        let mut socket =
-            wire::connect(&exchange.file.upstreams[0], (exchange.file.feed.id, 0), false, None).await?;
-        wire::write_frame(&mut socket, &Request::File(id).frame()).await?;
-        wire::read_reply(&mut socket, MAX_DATA_BYTES).await
-    };
+    let mut socket =
+        wire::connect(&exchange.file.upstreams[0], (exchange.file.feed.id, 0), false, None).await.unwrap();
+    wire::write_frame(&mut socket, &Request::File(id).frame()).await.unwrap();
     let open = async {
-        tokio::time::sleep(wire::SILENCE + Duration::from_millis(500)).await;
+        tokio::time::sleep(takes).await;
         fs::File::options().read(true).write(true).open(&pack).unwrap()
     };
-    let (reply, _pipe) = tokio::join!(call, open);
+    tokio::join!(read(&mut socket), open).0
+}
+
+/// A checkpoint of millions of symbols takes as long, by the same code.
+#[tokio::test]
+async fn a_caller_waits_for_a_reply_that_takes_longer_to_make_than_a_connection_may_be_silent() {
+    let takes = wire::SILENCE + Duration::from_millis(1500);
+    let reply = slow_answer(takes, async |socket| wire::read_reply(socket, MAX_DATA_BYTES).await).await;
     assert!(matches!(reply, Ok(Reply::Lacking(_))), "{reply:?}");
+}
+
+/// A caller of 0.2.0 hangs up on an empty frame.
+#[tokio::test]
+async fn a_reply_that_is_made_sooner_is_the_first_frame() {
+    let takes = wire::SILENCE - Duration::from_millis(800);
+    let frame = slow_answer(takes, async |socket| wire::read_frame(socket, MAX_DATA_BYTES).await).await;
+    assert_ne!(frame.unwrap(), [0; 4][..]);
 }
 
 #[tokio::test]
