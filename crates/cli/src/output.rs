@@ -33,7 +33,10 @@ pub fn closed() -> io::Error {
 }
 
 fn mark(error: io::Error) -> io::Error {
-    if error.kind() == io::ErrorKind::BrokenPipe { closed() } else { error }
+    match error.kind() {
+        io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => closed(),
+        _ => error,
+    }
 }
 
 /// Waits for room in a pipe that the parent has made non-blocking, as Node does.
@@ -57,6 +60,11 @@ impl Write for Stdout {
     fn flush(&mut self) -> io::Result<()> {
         patiently(io::Stdout::flush)
     }
+}
+
+/// Writes all of `text` to [`Stdout`] now.
+pub fn print(text: &[u8]) -> io::Result<()> {
+    Stdout.write_all(text).and_then(|()| Stdout.flush())
 }
 
 /// Whether standard output is a terminal that can be redrawn.

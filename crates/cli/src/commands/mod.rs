@@ -22,6 +22,8 @@ mod up;
 mod verify;
 mod watch;
 
+use self::watch::hand_out;
+
 macro_rules! commands {
     ($($variant:ident => $module:ident,)*) => {
         #[derive(clap::Subcommand)]
@@ -62,4 +64,5 @@ commands! {
     Backup => backup,
     Restore => restore,
     Liar => liar,
+    HandOut => hand_out,
 }

@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -165,13 +167,24 @@ fn a_cursor_carries_on_into_a_pipe_with_none_skipped_and_at_most_one_repeated() 
 
 #[test]
 fn a_slow_reader_that_dies_misses_no_result() {
+    slow_reader_dies(|| std::io::pipe().map(|(reader, writer)| (reader.into(), writer.into())).unwrap());
+}
+
+/// Node gives its children such pipes.
+#[test]
+fn nor_does_one_whose_pipe_is_a_socket() {
+    slow_reader_dies(|| UnixStream::pair().map(|(reader, writer)| (reader.into(), writer.into())).unwrap());
+}
+
+fn slow_reader_dies(pipe: fn() -> (OwnedFd, OwnedFd)) {
     let network = traded();
     let mut kept = Vec::<u64>::new();
     for signal in [Some(Signal::KILL), Some(Signal::INT), None, Some(Signal::KILL)] {
         let flags =
             ["watch", "--feed", "feed.toml", "--json", "--from", "0", "--cursor", "place", QUERIES[0]];
-        let mut child = command(network.dir(), &flags).stdout(Stdio::piped()).spawn().unwrap();
-        let mut reader = BufReader::new(child.stdout.take().unwrap());
+        let (reader, writer) = pipe();
+        let mut child = command(network.dir(), &flags).stdout(writer).spawn().unwrap();
+        let mut reader = BufReader::new(File::from(reader));
         let epoch = |line: String| serde_json::from_str::<Value>(&line).unwrap()["epoch"].as_u64();
         let slowly = (&mut reader).lines().inspect(|_| thread::sleep(Duration::from_millis(50)));
         kept.extend(slowly.filter_map(|line| epoch(line.unwrap())).take(3));
@@ -183,6 +196,25 @@ fn a_slow_reader_that_dies_misses_no_result() {
         child.wait().unwrap();
     }
     assert_eq!(kept, Vec::from_iter(0..10));
+}
+
+#[test]
+fn a_signal_that_ends_the_reader_too_brings_back_its_result_although_nothing_is_unread() {
+    let network = Network::start(1);
+    let daily = "SELECT count FROM trades WINDOW 1s EVERY 24h";
+    let flags = ["watch", "--feed", "feed.toml", "--json", "--from", "0", "--cursor", "place", daily];
+    let place = || serde_json::from_slice::<Value>(&fs::read(network.dir().join("place")).ok()?).ok();
+    let has_passed = || place().is_some_and(|it| it["queries"][0]["next_epoch"].as_u64() > Some(0));
+    for is_ended_too in [true, false] {
+        let mut child = command(network.dir(), &flags).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        lines.find(|line| line.as_ref().unwrap().contains("caught_up")).unwrap().unwrap();
+        wait_until("the result is passed", has_passed);
+        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        let _reader = (!is_ended_too).then_some(lines);
+        assert!(child.wait().unwrap().success());
+        assert_eq!(has_passed(), !is_ended_too);
+    }
 }
 
 /// Such a reader looks just like one that has failed on that result.
@@ -203,33 +235,57 @@ fn known_issue_a_reader_that_leaves_after_one_result_never_gets_the_next() {
     assert!(first_epoch() != first_epoch(), "it comes again");
 }
 
-/// It looks just like a slow reader, whose results must not be passed over.
+/// Each parent pauses for good after some lines of a run of two results a query, and awaits its end. It then reads more
+/// lines, and leaves. A second run must go on from there.
 #[test]
-#[should_panic = "it waits for its reader"]
-fn known_issue_a_parent_that_reads_one_line_and_then_awaits_the_end_is_waited_for() {
+fn a_parent_that_awaits_the_end_is_not_waited_for_and_misses_nothing() {
     let network = traded();
-    let mut child = watch(&network, &["--json", "--cursor", "place", "--count", "2"]);
-    let mut child = child.stdout(Stdio::piped()).spawn().unwrap();
-    let mut reader = BufReader::new(child.stdout.take().unwrap());
-    assert!(reader.read_line(&mut String::new()).unwrap() > 0);
-    std::thread::sleep(std::time::Duration::from_secs(7));
-    let has_ended = child.try_wait().unwrap().is_some();
-    reader.read_to_string(&mut String::new()).unwrap();
-    assert!(child.wait().unwrap().success());
-    assert!(has_ended, "it waits for its reader");
+    let parent = |name: &str, before: usize, after: usize| {
+        let flags = ["--json", "--cursor", name, "--count", "2"];
+        let mut child = watch(&network, &flags).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(|line| line.unwrap() + "\n");
+        let mut kept = Vec::from_iter(lines.by_ref().take(before));
+        wait_until("it ends", || child.try_wait().unwrap().is_some());
+        assert!(child.wait().unwrap().success());
+        kept.extend(lines.take(after));
+        if after == usize::MAX {
+            assert_eq!(kept.concat().matches(r#""event":"result""#).count(), 2 * QUERIES.len());
+        } else {
+            // A reader that leaves may lose the result that it has in hand.
+            kept.pop();
+        }
+        let second = watch(&network, &flags).output().unwrap();
+        assert!(second.status.success());
+        assert_each_once(&(kept.concat() + str::from_utf8(&second.stdout).unwrap()));
+    };
+    thread::scope(|scope| {
+        for (before, after) in [(0, 0), (0, 2), (1, 2), (0, usize::MAX), (1, usize::MAX)] {
+            scope.spawn(move || parent(&format!("place-{before}-{after}"), before, after));
+        }
+    });
 }
 
 #[test]
-fn a_parent_that_reads_only_once_the_count_is_reached_is_not_waited_for() {
-    let network = traded();
-    let mut text = String::new();
-    let mut child = watch(&network, &["--json", "--cursor", "place", "--count", "2"]);
-    let mut child = child.stdout(Stdio::piped()).spawn().unwrap();
-    wait_until("it ends", || child.try_wait().unwrap().is_some());
-    child.stdout.take().unwrap().read_to_string(&mut text).unwrap();
+fn results_that_wait_for_a_paused_reader_are_not_fresh_and_come_as_soon_as_it_reads_on() {
+    let network = Network::start(1);
+    let flags =
+        ["watch", "--feed", "feed.toml", "--json", "--cursor", "place", "--record", "proofs", QUERIES[0]];
+    let mut child = command(network.dir(), &flags).stdout(Stdio::piped()).spawn().unwrap();
+    let mut reader = BufReader::new(child.stdout.take().unwrap());
+    wait_until("a result is printed", || rustix::io::ioctl_fionread(reader.get_ref()).unwrap() > 0);
+    let proven = || fs::metadata(network.dir().join("proofs")).unwrap().len();
+    let first = proven();
+    wait_until("more results have come", || proven() > first + 2000);
+    let events = (&mut reader).lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    let taken = Vec::from_iter(events.filter(|event| event["event"] == "result").take(10));
+    assert!(taken.windows(2).all(|pair| pair[1]["epoch"] == pair[0]["epoch"].as_u64().unwrap() + 1));
+    assert!(taken[1..].iter().all(|result| result["fresh"] == false));
+    drop(reader);
     assert!(child.wait().unwrap().success());
-    text += &network.watch(&[0], &["--cursor", "place", "--count", "1"]).succeeds().stdout();
-    assert_each_once(&text);
+
+    let again = network.run(&[&flags[..], &["--count", "1"]].concat()).succeeds().events();
+    assert_eq!(results(&again, 0)[0]["epoch"], taken[9]["epoch"]);
+    network.run(&["verify", "--feed", "feed.toml", "proofs"]).succeeds();
 }
 
 #[test]

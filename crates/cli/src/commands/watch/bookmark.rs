@@ -9,18 +9,19 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, Place, RecordFile};
+use tickproof_client::{Cursor, CursorError, CursorFile, Epoch, Feed, RecordFile};
 
-use super::pipe::Pipe;
+use super::pipe::{self, Pipe, Step};
 use super::printed::{Mark, OutputFile, Printing};
 use super::tail::checksum;
 use super::writers::Writer;
 use crate::exit::BadInput;
+use crate::output;
 use crate::show::harmless;
 
 /// How often the output is synced and marked, which bounds what a resume reads back.
 const MARK_EVERY: Duration = Duration::from_millis(900);
-/// How long a run that is to end waits for the reader of a pipe.
+/// How long a run that a signal ends waits to see what the reader of a pipe does.
 const LAST_READ: Duration = Duration::from_secs(1);
 const UNSAVED: &str = "cannot save the cursor";
 
@@ -33,13 +34,11 @@ pub struct Bookmark {
     /// Whether a query has started since the last mark, which therefore cannot account for its results.
     unmarked: bool,
     printing: Printing,
-    /// The length of that result.
-    printing_bytes: usize,
 }
 
 impl Bookmark {
     /// Changes no file, but creates a missing one.
-    pub fn open(path: &Path, feed: &Feed, queries: &[String], ends_by_itself: bool) -> Result<Self> {
+    pub fn open(path: &Path, feed: &Feed, queries: &[String]) -> Result<Self> {
         let refuse = |error: CursorError| BadInput(format!("--cursor {}: {error}", path.display()));
         let file = CursorFile::read(path, feed).map_err(refuse)?;
         file.cursor().follow(queries).map_err(refuse)?;
@@ -55,12 +54,11 @@ impl Bookmark {
         Ok(Self {
             file,
             output,
-            pipe: Pipe::open(ends_by_itself),
+            pipe: Pipe::open(),
             writer: Writer::with_cursor(path),
             mark_at: Instant::now(),
             unmarked: false,
             printing: Printing::default(),
-            printing_bytes: 0,
         })
     }
 
@@ -107,6 +105,13 @@ impl Bookmark {
         Ok(())
     }
 
+    /// Goes on with the `pipe` that another process's [`Self::close`] has left.
+    pub fn take_over(&mut self, queries: &[String], pipe: Pipe) -> Result<()> {
+        *self.file.cursor_mut() = self.cursor().follow(queries)?;
+        self.pipe = Some(pipe);
+        self.mark().context(UNSAVED)
+    }
+
     /// See [`CursorFile::anchor`].
     pub fn anchor(&mut self, query: usize, first: Epoch) -> Result<()> {
         self.unmarked |= self.output.is_some() && self.cursor().next_epoch(query).is_none();
@@ -123,7 +128,6 @@ impl Bookmark {
         if let Some(output) = &self.output {
             self.printing = Printing { query, epoch, checksum: checksum(text), ..self.printing };
             output.begin(Some(self.printing.checksum))?;
-            self.printing_bytes = text.len();
             self.file.note_printing(self.printing.into()).context(UNSAVED)?;
         }
         Ok(())
@@ -134,14 +138,16 @@ impl Bookmark {
         self.file.keep_up(lowest_serial).context(UNSAVED)
     }
 
-    /// Call after printing a result, with the place after it.
-    pub fn advance(&mut self, query: usize, place: Place, lowest_serial: u32) -> Result<()> {
+    /// Prints an event, and moves to the place `after` a result. Into a pipe, both wait for [the reader](Self::follow_reader).
+    pub fn print(&mut self, text: Vec<u8>, after: Option<Step>, lowest_serial: u32) -> Result<()> {
         if let Some(pipe) = &mut self.pipe {
-            pipe.unread = Some((query, place));
+            pipe.push(text, after)?;
             return self.keep_up(lowest_serial);
         }
+        output::print(&text)?;
+        let Some((query, place)) = after else { return Ok(()) };
         self.printing.previous = self.printing.checksum;
-        self.output.iter_mut().for_each(|output| output.count(self.printing_bytes));
+        self.output.iter_mut().for_each(|output| output.count(text.len()));
         self.file.advance(query, place, lowest_serial).context(UNSAVED)?;
         if self.output.is_some() && Instant::now() >= self.mark_at {
             self.mark().context(UNSAVED)?;
@@ -149,43 +155,64 @@ impl Bookmark {
         Ok(())
     }
 
-    /// Call between results. Waits until the reader of a pipe has taken the last, and moves past it. Cancelling loses
-    /// nothing.
-    pub async fn follow_reader(&mut self) -> Result<()> {
-        if let Some(pipe) = &mut self.pipe
-            && let Some((query, place)) = pipe.unread
-        {
-            pipe.drained().await?;
-            (pipe.unread, pipe.in_hand) = (None, Some((query, self.file.cursor().place(query))));
-            self.file.advance(query, place, 0).context(UNSAVED)?;
+    /// Whether the reader of a pipe has yet to take a result, so that the next would have to wait.
+    pub fn is_reader_behind(&self) -> bool {
+        self.pipe.as_ref().is_some_and(|pipe| pipe.unread.is_some())
+    }
+
+    /// Call between events. Gives the reader of a pipe all that waits for it, and moves past each result that it takes.
+    /// It returns early if one is unread at its `deadline`. Cancelling loses nothing.
+    pub async fn follow_reader(&mut self, deadline: impl Fn(&Pipe) -> Option<Instant>) -> Result<()> {
+        while self.pass_if_read(self.pipe.as_ref().and_then(&deadline)).await? {
+            self.pipe.iter_mut().try_for_each(Pipe::refill)?;
         }
         Ok(())
     }
 
-    /// Call at a signal, which may be ending the reader too. Gives it a moment to read on or to leave.
-    pub async fn part_from_reader(&mut self) -> Result<()> {
-        let Some(pipe) = &mut self.pipe else { return Ok(()) };
-        match tokio::time::timeout(LAST_READ, pipe.drained()).await {
-            Ok(Ok(())) => self.follow_reader().await,
-            Ok(Err(_)) => self.take_back(),
-            Err(_) => Ok(()),
+    /// Moves past the result in the pipe, if there is one and it is read by the `deadline`. Returns whether it did.
+    async fn pass_if_read(&mut self, deadline: Option<Instant>) -> Result<bool> {
+        if let Some(pipe) = &mut self.pipe
+            && let Some((query, place)) = pipe.unread
+            && pipe.is_drained(deadline).await?
+        {
+            (pipe.unread, pipe.in_hand) = (None, Some((query, self.file.cursor().place(query))));
+            self.file.advance(query, place, 0).context(UNSAVED)?;
+            return Ok(true);
         }
+        Ok(false)
     }
 
-    /// Call when the reader has left, perhaps before it had dealt with the last result that it read.
-    pub fn take_back(&mut self) -> Result<()> {
-        let in_hand = self.pipe.as_mut().and_then(|pipe| pipe.in_hand.take());
-        in_hand.map_or(Ok(()), |(query, place)| self.file.advance(query, place, 0).context(UNSAVED))
+    /// Call with how a run has ended, which is passed on: whether it was `interrupted`, or its error.
+    ///
+    /// A signal may be ending the reader of a pipe too, which gets a moment to read on or to leave. One that has left may
+    /// not have dealt with the last result that it read, so that will come again.
+    pub async fn part_from_reader(&mut self, interrupted: Result<bool>) -> Result<bool> {
+        let has_left = match &interrupted {
+            Ok(true) if self.pipe.is_some() => {
+                let deadline = Instant::now() + LAST_READ;
+                match self.pass_if_read(Some(deadline)).await {
+                    Err(error) if !output::was_closed(&error) => return Err(error),
+                    _ => pipe::reader_leaves_within(deadline.saturating_duration_since(Instant::now()))?,
+                }
+            }
+            outcome => outcome.as_ref().is_err_and(output::was_closed),
+        };
+        if has_left && let Some((query, place)) = self.pipe.take().and_then(|pipe| pipe.in_hand) {
+            self.file.advance(query, place, 0).context(UNSAVED)?;
+        }
+        interrupted
     }
 
-    /// After a clean end the cursor stands alone, and the output may be moved or changed.
-    pub fn close(mut self) -> Result<()> {
+    /// After a clean end the cursor stands alone, and the output may be moved or changed. Returns a pipe whose reader is
+    /// behind.
+    pub fn close(mut self) -> Result<Option<Pipe>> {
         self.output
             .iter_mut()
             .try_for_each(|output| output.mark(self.file.cursor()).map(drop))
             .context(UNSAVED)?;
         self.file.cursor_mut().printing = None;
-        self.file.save(None).context(UNSAVED)
+        self.file.save(None).context(UNSAVED)?;
+        Ok(self.pipe.filter(|pipe| pipe.unread.is_some()))
     }
 
     fn mark(&mut self) -> io::Result<()> {

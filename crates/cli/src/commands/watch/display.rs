@@ -7,73 +7,68 @@ use anyhow::Result;
 use tickproof_client::{Client, Event, Overlap};
 use tokio::time::Instant;
 
-use crate::output::{Stdout, is_terminal};
+use crate::output::is_terminal;
 use crate::show::{Screen, lines, notice};
 
 /// The shortest time between two drawings.
 const FRAME: Duration = Duration::from_millis(50);
 
 pub enum Display {
-    Json(Vec<u8>),
-    Lines(Vec<u8>),
+    Json,
+    Lines,
     Live { screen: Screen, drawn_at: Instant, changed: bool },
 }
 
 impl Display {
     pub fn new(json: bool, queries: &[String]) -> Self {
         if json {
-            Self::Json(Vec::new())
+            Self::Json
         } else if is_terminal() {
             Self::Live { screen: Screen::new(queries), drawn_at: Instant::now(), changed: true }
         } else {
-            Self::Lines(Vec::new())
+            Self::Lines
         }
     }
 
-    /// A result's freshness is judged last, since the disk or its text may have taken long. `announce` is given the
-    /// text before it is printed, and again if it changes.
+    /// Returns the text to print at once, if any. A result's freshness is judged last, since the disk or its text may have
+    /// taken long. `announce` is given the text first, and again if it changes.
     pub fn show(
         &mut self,
         mut event: Event,
         overlap: Option<Overlap>,
         client: &Client,
         mut announce: impl FnMut(&[u8]) -> Result<()>,
-    ) -> Result<()> {
-        let out = match self {
+    ) -> Result<Vec<u8>> {
+        let mut out = Vec::new();
+        match self {
             Self::Live { screen, changed, .. } => {
                 unmark_if_aged(&mut event, client);
                 screen.note(event);
                 *changed = true;
-                return Ok(());
+                return Ok(out);
             }
             // It changes nothing for a reader of the results, and is for whoever wonders why there are none.
             _ if matches!(event, Event::Unreachable { .. }) => {
                 errln!("{}", notice(&event).unwrap_or_default());
-                return Ok(());
+                return Ok(out);
             }
-            Self::Json(out) => {
-                tickproof_json::write_event(out, &event);
+            Self::Json => {
+                tickproof_json::write_event(&mut out, &event);
                 if let Some(Overlap { repeated, .. }) = overlap {
                     out.pop();
                     write!(out, r#","repeated":{repeated}}}"#)?;
                 }
                 out.push(b'\n');
-                out
             }
-            Self::Lines(out) => {
-                lines::write_event(out, &event);
+            Self::Lines => {
+                lines::write_event(&mut out, &event);
                 if let Some(Overlap { repeated, .. }) = overlap {
-                    lines::note_repeated(out, repeated);
+                    lines::note_repeated(&mut out, repeated);
                 }
-                out
             }
-        };
-        announce(out)?;
-        if unmark_if_aged(&mut event, client) {
-            out.clear();
-            return self.show(event, overlap, client, announce);
         }
-        Ok(Stdout.write_all(out).and_then(|()| Stdout.flush()).inspect(|()| out.clear())?)
+        announce(&out)?;
+        if unmark_if_aged(&mut event, client) { self.show(event, overlap, client, announce) } else { Ok(out) }
     }
 
     /// See [`Screen::finish`].
