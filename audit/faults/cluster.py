@@ -145,7 +145,7 @@ def taken_over(plan: Plan, children: Children) -> Iterator[list[Node]]:
         _make_disk(folder / BACKUPS, plan.sandboxed, cleanup)
         for number, entry in enumerate(entries):
             entry["argv"][0] = str(plan.program)
-            if plan.old and entry["role"] == "relay":
+            if plan.upgrades_first_release and entry["role"] == "relay":
                 entry["argv"] += _credentials(plan, entry["name"], entry["address"])
             for feeder in feeders if entry["name"] in FED else ():
                 entry["argv"] += ["--upstream", feeder["address"]]

@@ -1,7 +1,9 @@
 """What a run is asked to do."""
 
 import random
+import subprocess
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 OLD_RELEASE_S = 20
@@ -33,6 +35,14 @@ class Plan:
         """Each program that generates the market, and for how many seconds."""
         before = [(self.old, OLD_RELEASE_S)] if self.old else []
         return [*before, (self.program, self.seconds)]
+
+    @cached_property
+    def upgrades_first_release(self) -> bool:
+        """It has other protocols, and no credentials for relays. The second has the same number."""
+        if not self.old:
+            return False
+        argv = [str(self.old), "relays", "issue", "--help"]
+        return subprocess.run(argv, capture_output=True, check=False).returncode != 0
 
     def rng(self, purpose: str) -> random.Random:
         return random.Random(f"{self.seed} {purpose}")

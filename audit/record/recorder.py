@@ -102,7 +102,7 @@ class Recorder:
             client.stop(rng.choice([signal.SIGKILL, signal.SIGTERM]))
         self._installed.unlink()
         self._installed.symlink_to(plan.program)
-        self.log.add("upgrade")
+        self.log.add("upgrade", from_first=plan.upgrades_first_release)
 
     def run(
         self, faults: Sequence[Work] = (), then: Work | None = None, last: Work | None = None
@@ -263,7 +263,8 @@ class Recorder:
     def _start_clients(self) -> None:
         plan = self._plan
         if plan.old:
-            self._try_old_client(plan.old)
+            if plan.upgrades_first_release:
+                self._try_old_client(plan.old)
             for watcher in self._watchers:
                 watcher.start()
             for publisher in self._publishers:
