@@ -12,6 +12,8 @@
 
 A model that read the fix found two more: a relay with no link yet passed for final after 3 s, and any failure of that call passed for a relay of 0.2.0. Only a clean end of the stream does now.
 
-**Still open** (`doubts::so_they_are_if_it_follows_an_unlisted_one`, expected to fail). A chained relay that catches up leaves the checkpoint that alone proves its files, if they lie between two gaps. Staying behind would hide its upstream's newer history, and it cannot know which the restore needs.
+**A second bug.** A chained relay that catches up leaves the checkpoint that alone proves its files, if they lie between two gaps. Staying behind would hide its upstream's newer history, and it cannot know which the restore needs.
+Its trades now need no checkpoint: see one-bad-summary-loses-all-since-backup.md. `doubts::so_they_are_if_it_follows_an_unlisted_one` was the expected failure, and passes unchanged.
+Its summaries of that time stay a gap. Keeping and serving the old checkpoint would save those too, for a new file and a new call; that was not built.
 
 **Cost.** A start from cold takes its full 3 s if such a relay has just started.

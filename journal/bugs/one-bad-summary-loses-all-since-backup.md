@@ -8,6 +8,11 @@
 
 **Test.** `doubts::a_page_that_no_relay_has_is_made_anew_and_cuts_off_no_trades`.
 
-**Left.** If the relays' trades do not reach back to the backup either, nothing proves what lies before the damage, and the gap grows by that.
+**Second fix,** for relays whose trades do not reach back to the backup either. A trades file was checked only against its page, yet each of its heads names the one before. So a member in doubt now asks every relay for each
+trades file whose page is lost, and keeps it on that chain (`salvage.rs`, `Archive::salvage`). Where the chain breaks, a signature by the backup's key or a later one stands in, as it did for a stale relay's checkpoint.
 
-**Cost.** In that case only, the outage lasts as long as rebuilding those epochs takes.
+**Tests.** `doubts::nor_does_it_if_the_trades_that_would_make_it_have_expired`, and in the forest `trades_without_their_page_are_taken_on_the_next_head_or_else_on_a_trusted_key`.
+
+**Wrong guess.** That a head would prove the sound page files too. In format 2 it holds their digest only hashed together with the rest of a checkpoint, so those summaries stay a gap, and no query proves the trades.
+
+**Cost.** In that case only, the outage lasts as long as rebuilding those epochs takes. A gap in the summaries costs one request a page to each relay, which answers at least 400 a second.

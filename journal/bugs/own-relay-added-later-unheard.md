@@ -8,4 +8,11 @@
 
 **Test.** `doubts::an_own_relay_that_no_node_file_names_is_heard`.
 
-**Left.** One that is in no `node.toml` and is silent at the restore is not waited for, as in stale-relay-ends-hearing.md. Remembering it would need a way to forget it.
+**Second fix,** for one that is silent at the restore. `backup` asks the members which have called them, and `restore` hands that list to the node (`own_relays.rs`). A node reads it only when it starts in doubt,
+so a relay that was shut down for good is forgotten by the first backup after the members have restarted. Until then a restore waits for it, and says which line to delete.
+
+**Test.** `doubts::one_that_ran_at_the_backup_is_waited_for`.
+
+**Not chosen.** Taking them from the operator's `feed.toml`: a member that is spelt differently there would be awaited as a relay. Asking the listed relays for their upstreams: one that lies could name any address.
+
+**Still open** (`doubts::so_is_one_that_came_later`, expected to fail). If it did not run at the backup, then the backup, `node.toml` and every answer are the same as in a run without it, which must go on. See stale-relay-ends-hearing.md.

@@ -14,5 +14,9 @@ a failed attempt would otherwise mark it. A name that the 0.2.0 command gave out
 
 **Cost.** `publishers add` writes `operator.toml`. The log has a new kind of entry, which is written only in this case.
 
-**Still open.** A second tester put `operator.toml` back from a copy as old as the backup, and the rows were doubled again. Relays could keep signed admissions as they keep revocations; that was not attempted.
-`backup::known_issue_nor_does_it_if_the_operators_file_is_as_old_as_the_backup` is the expected failure. That tester also met the cost: `publishers add` fails in a read-only folder.
+**Second fix.** A second tester put `operator.toml` back from a copy as old as the backup, and the rows were doubled again. The command now also signs a keyed hash of the name, which members and relays keep
+among the revocations (`revocation.rs`). The leader marks a name that it finds there and not in its log. `backup::nor_does_it_if_the_operators_file_is_as_old_as_the_backup` was the expected failure.
+The command waits up to 3 s for silent relays, relays learn how many names were given out, and those count towards the 7,000 revocations that one call holds.
+
+**Third fix.** An independent model tester of recovery interrupted `publishers add` after its order had left. The file worked, and the name was recorded nowhere. The file is now written last, so such a publisher cannot publish,
+and is revoked and added again. `streams::a_publisher_has_no_file_before_its_name_is_recorded` looks at both files wherever the command waits.

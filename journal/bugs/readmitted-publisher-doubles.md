@@ -9,3 +9,6 @@ An independent model tester of publishing found it. After `revoke` and `add` und
 **Test.** `streams::a_readmitted_publisher_cannot_resume_its_earlier_streams_at_row_1`.
 
 **Cost.** A section at the snapshot's end, which the last version ignores.
+
+**Still open,** as an independent model tester of recovery found: a name that was revoked under 0.2.0. Its snapshots keep nothing of a revoked publisher, so the upgraded ledger is the same as if the name were new,
+and refusing every new name would end `--resume` for all later publishers. `a_stream_whose_publisher_the_release_before_has_revoked_is_not_published_again` in `ledger/streams.rs` is the expected failure.

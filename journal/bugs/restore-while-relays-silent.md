@@ -15,6 +15,14 @@ Letting each member hear the relays itself needs no new entry, so members of two
 
 For copies of all data folders that are put back by hand, see folders-put-back-by-hand.md.
 
-**The script** published before it woke the relays, which a right exchange now waits for. It was rerun with the relays woken by a timer, as was that of rotate-after-restore-reuses-serial.
+**The script** published before it woke the relays, which a right exchange now waits for. Three more also expected a start or a fork where the nodes now wait. Each was copied and changed as below. Every copy
+shows its bug on 0.2.0, and passes now, as does its control.
+
+| Script | Change |
+|---|---|
+| `restore_while_relays_silent` | The relays wake when the trade is acknowledged, as before, or else after 15 s. It now also fails on a halt, or a number that is skipped |
+| `rotate_after_restore_reuses_serial` | They wake when the rotation returns, as before, or else after 2.5 s |
+| `backup_of_fork_destroys_remedy` | The paused relay is removed to get the fork, and added again. An empty second relay lets it be removed. It now also counts the members' trades |
+| `relay_behind_gap_never_recovers` | The stopped relay is removed, which leaves the gap, and added again at its start |
 
 **Cost.** After a restore or a `--vouch` for an empty disk, the feed stands for at least 3 s more, and for as long as any listed relay is down and not removed.

@@ -19,7 +19,7 @@ use crate::holding::{Holding, own_holding};
 use crate::inventory::Inventory;
 use crate::member::{Member, Members, NodeId};
 use crate::replica::page_end;
-use crate::revocation::{Publishers, revoke};
+use crate::revocation::{Publishers, is_spent, revoke};
 use crate::shared::Shared;
 use crate::vault::WrappedKey;
 
@@ -83,6 +83,8 @@ pub(crate) enum Order {
         name: String,
         id: u64,
     },
+    /// Answered by the addresses of the operator's own relays that have called the node.
+    OwnRelays,
 }
 
 /// Sent as the value inside, since the asker knows its type.
@@ -96,6 +98,7 @@ pub(crate) enum Answer {
     Relays(Option<(u64, Vec<u8>)>),
     Head(Option<[u8; 32]>),
     Inventory(Inventory),
+    OwnRelays(Vec<String>),
 }
 
 /// One node's view of itself and of the exchange.
@@ -190,12 +193,8 @@ impl NodeStatus {
 pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
     match order {
         Order::Status => {}
-        Order::AddPublisherAgain { name, id } if !shared.ledger.lock().streams.remembers(&name) => {
-            commit(shared, Command::ReadmitPublisher { name, id }).await?;
-        }
-        Order::AddPublisher { name, id } | Order::AddPublisherAgain { name, id } => {
-            commit(shared, Command::AddPublisher { name, id }).await?;
-        }
+        Order::AddPublisher { name, id } => add_publisher(shared, is_spent(shared, &name), name, id).await?,
+        Order::AddPublisherAgain { name, id } => add_publisher(shared, true, name, id).await?,
         Order::RevokePublisher { name } => commit(shared, Command::RevokePublisher { name }).await?,
         Order::Publishers => return Ok(Answer::Publishers(shared.ledger.lock().streams.numbers())),
         Order::Revoke(revocations) => revoke(shared, revocations).await?,
@@ -207,6 +206,7 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
         Order::ReplaceMember { old, new } => shared.consensus.replace_member(old, new).await?,
         Order::CopyRelays => return Ok(Answer::Relays(shared.outlet.server.relays_file())),
+        Order::OwnRelays => return Ok(Answer::OwnRelays(shared.outlet.server.own_relays())),
         Order::CopyLog => {
             ensure!(shared.agreement.is_current(), "{}", shared.cold_start.lock());
             finish_page(shared).await;
@@ -222,6 +222,15 @@ pub(crate) async fn obey(shared: &Shared, order: Order) -> Result<Answer> {
         }
     }
     Ok(Answer::Status(NodeStatus::of(shared).into()))
+}
+
+/// If the name has been given out before and the log knows nothing of that, a restore has lost its streams.
+async fn add_publisher(shared: &Shared, is_again: bool, name: String, id: u64) -> Result<()> {
+    let command = match is_again && !shared.ledger.lock().streams.remembers(&name) {
+        true => Command::ReadmitPublisher { name, id },
+        false => Command::AddPublisher { name, id },
+    };
+    commit(shared, command).await
 }
 
 /// Heads under an earlier key are ignored, so a new key gives up whatever has not been taken back from the relays.

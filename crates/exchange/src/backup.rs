@@ -25,6 +25,7 @@ use crate::file_set::FileSet;
 use crate::holding::{Holder, Holding, seek};
 use crate::operator::Operator;
 use crate::orders::OrderLink;
+use crate::own_relays::{self, OWN_RELAYS_FILE};
 use crate::replica::checkpoint_in;
 use crate::sealer::FOREST_DIR;
 
@@ -149,6 +150,7 @@ impl Operator {
         if let Some((_, relays)) = relays.filter(|(serial, _)| Some(*serial) > held) {
             store(&dir.join(RELAYS_FILE), &relays)?;
         }
+        own_relays::write(dir, &self.own_relays().await)?;
         gone.write(dir, &feed)?;
         store(&dir.join(LOG_FILE), &log).map(|()| copied)
     }
@@ -209,7 +211,8 @@ async fn is_unlike_members(view: &View, nodes: &mut [OrderLink<'_>]) -> bool {
 
 fn check_names(dir: &Path) -> Result<()> {
     let is_ours = |name: &str| {
-        let names = [FOREST_DIR, LOG_FILE, DAMAGED_LOG, GONE_FILE, RELAYS_FILE, LOST_AND_FOUND];
+        let names =
+            [FOREST_DIR, LOG_FILE, DAMAGED_LOG, GONE_FILE, RELAYS_FILE, OWN_RELAYS_FILE, LOST_AND_FOUND];
         names.contains(&name.trim_end_matches(".new")) || name.starts_with(KEPT_LOG)
     };
     for entry in fs::read_dir(dir)? {

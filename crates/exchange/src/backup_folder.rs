@@ -1,4 +1,4 @@
-//! What a backup's folder holds: the history files in `forest`, the committed log in `log`, the list of relays, and in
+//! What a backup's folder holds: the history files in `forest`, the committed log in `log`, the lists of relays, and in
 //! `gone` the files that the exchange no longer had. It holds no secret in the clear.
 
 use std::fs;

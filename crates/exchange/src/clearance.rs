@@ -25,8 +25,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::consensus::Mark;
 use crate::hearing::{Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking, rank};
+use crate::own_relays::OWN_RELAYS_FILE;
 use crate::shared::Shared;
-use crate::{rebuilding, unproven};
+use crate::{rebuilding, salvage, unproven};
 
 /// The pause between two looks at what is still to be done.
 const POLL: Duration = Duration::from_millis(50);
@@ -35,7 +36,7 @@ const POLL: Duration = Duration::from_millis(50);
 const STALL_TIME: Duration = Duration::from_secs(2);
 
 /// Relays that are asked that at once. Each that has a file answers by sending it.
-const ASKED_AT_ONCE: usize = 8;
+pub(crate) const ASKED_AT_ONCE: usize = 8;
 
 /// Returns only if the disk fails.
 pub(crate) async fn run(shared: &Shared, mark: Mark) -> Result<()> {
@@ -139,7 +140,8 @@ fn of_silence(shared: &Shared, silent: &[String]) -> String {
 fn how_to_give_up(shared: &Shared, relay: &str) -> String {
     if shared.upstreams.iter().chain(&shared.outlet.server.own_relays()).any(|own| own == relay) {
         format!(
-            "give up what only {relay} holds: stop it, and restart each node without it in node.toml's `upstreams`"
+            "give up what only {relay} holds: stop it, and restart each node without it in node.toml's `upstreams` \
+             and in its data folder's {OWN_RELAYS_FILE}"
         )
     } else {
         format!("give up what only {relay} holds with `tickproof relays remove {relay}`")
@@ -184,6 +186,9 @@ async fn lacking_files(shared: &Shared, relays: &BTreeSet<String>) -> Result<Opt
         if holder.is_none() && missing().await? == lacked {
             holder = rebuilding::run(shared, relays, &view, &lacked).await?;
         }
+        if holder.is_none() && missing().await? == lacked {
+            holder = salvage::run(shared, relays, &view, &lacked).await?;
+        }
         if let Some(relay) = holder {
             return Ok(Some(format!(
                 "{FETCHING}. Relay {relay} has neither handed over nor denied some of it. If that lasts, {}",
@@ -209,8 +214,7 @@ async fn take_from_within_gaps(
 ) -> Option<String> {
     let last_page =
         |end: Epoch| Some(FileId { kind: Kind::Page, page: (end.0 / PAGE_EPOCHS).checked_sub(1)? });
-    // A key from before the restored log's own may have leaked, or have signed a history that was given up.
-    let serial = shared.ledger.lock().key.as_ref()?.signer(&shared.vault_key).ok()?.delegation().serial;
+    let serial = trusted_serial(shared).ok()?;
     let is_wanted = |id: &FileId| lacked.contains(id) || shared.unproven.contains(*id);
     let is_within =
         |head: &Head| head.serial >= serial && last_page(head.epoch.next()).filter(is_wanted).is_some();
@@ -244,6 +248,13 @@ async fn take_from_within_gaps(
         }
     }
     None
+}
+
+/// The first key whose signature alone counts. One from before the restored log's own may have leaked, or have signed
+/// a history that was given up.
+pub(crate) fn trusted_serial(shared: &Shared) -> Result<u32> {
+    let key = shared.ledger.lock().key.clone().context("there is no signing key")?;
+    Ok(key.signer(&shared.vault_key)?.delegation().serial)
 }
 
 /// Waits for the count of missing files to change, and says if it does not.

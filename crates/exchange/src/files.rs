@@ -167,15 +167,23 @@ impl OperatorFile {
         .with_context(|| format!("cannot create {}", path.display()))
     }
 
-    /// Writes a publisher's file, and returns the number that the exchange must be told.
-    pub(crate) fn write_publisher(&self, path: &Path) -> Result<u64> {
-        // TOML's integers are signed.
-        let id = rand::random::<u64>() >> 1;
+    /// Writes the file of the publisher with this number.
+    pub(crate) fn write_publisher(&self, id: u64, path: &Path) -> Result<()> {
         let nodes = self.members.values().map(|member| member.address.clone()).collect();
         let tls = self.authority.issue(Identity::Publisher(id))?;
-        create_secret(path, &PublisherFile { id, nodes, patience_s: PATIENCE_S, tls })?;
-        Ok(id)
+        create_secret(path, &PublisherFile { id, nodes, patience_s: PATIENCE_S, tls })
     }
+}
+
+pub(crate) fn new_publisher_id() -> u64 {
+    // TOML's integers are signed.
+    rand::random::<u64>() >> 1
+}
+
+/// Fails if [`create_secret`] would.
+pub(crate) fn check_creatable(path: &Path) -> Result<()> {
+    let made = File::create_new(path).and_then(|_| fs::remove_file(path));
+    made.with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// Errors name the file and the line, and never quote it, since it may be secret.

@@ -113,7 +113,8 @@ pub fn init_with_history(
     ledger.trades = view.latest().map_or(0, |epoch| epoch.details.trade_count);
     (ledger.key, ledger.upgraded) = (Some(key), true);
     ledger.set_members(operator.members.keys().copied().collect());
-    let publisher = operator.write_publisher(&publisher_path)?;
+    let publisher = files::new_publisher_id();
+    operator.write_publisher(publisher, &publisher_path)?;
     ledger.streams.add_publisher(FIRST_PUBLISHER.into(), publisher).map_err(anyhow::Error::msg)?;
     let image = crate::replica::image(postcard::to_stdvec(&ledger)?.into(), view.checkpoint())?;
     for node in &nodes[1..] {

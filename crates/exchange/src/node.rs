@@ -31,7 +31,7 @@ use crate::retentions::Retentions;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
 use crate::unproven::{self, Unproven};
-use crate::{clearance, gaps, history, metrics, nonce_roots, sequencer, server, warnings};
+use crate::{clearance, gaps, history, metrics, nonce_roots, own_relays, sequencer, server, warnings};
 
 /// How a node is started.
 pub struct Options {
@@ -90,6 +90,9 @@ impl Node {
         mark.0.renew_birth();
         mark.is_set()?.then(|| agreement.doubt.note_mark());
         let (outlet, roots) = Outlet::start(&file, caps.feed)?;
+        if mark.is_set()? {
+            outlet.server.note_own_relays(own_relays::read(data_dir)?);
+        }
         let shared = Arc::new(Shared {
             id,
             feed,

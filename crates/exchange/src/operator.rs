@@ -41,7 +41,8 @@ impl Operator {
         RootKey::new(&self.file.root_key.0)
     }
 
-    /// Writes a new publisher's file to `path`, and lets it publish.
+    /// Lets a new publisher publish, and writes its file to `path`. That comes last, so that nothing is published under a
+    /// name which a restore could take for new.
     pub async fn add_publisher(&self, name: &str, path: &Path) -> Result<()> {
         let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         if !(1..=64).contains(&name.len()) || !name.chars().all(plain) {
@@ -49,17 +50,20 @@ impl Operator {
         }
         let (_, status) = self.wait_for_leader().await?;
         if status.publishers.iter().any(|known| known == name) {
-            bail!("there is a publisher {name:?} already");
+            bail!("there is a publisher {name:?} already; to give it a new file, revoke it first");
         }
         // This also shows that the name can be recorded afterwards.
         let is_again = self.edit_operator_file(|file| file.publishers.contains(name))?;
-        let id = self.file.write_publisher(path)?;
+        files::check_creatable(path)?;
+        let id = files::new_publisher_id();
         let order = match is_again {
             true => Order::AddPublisherAgain { name: name.into(), id },
             false => Order::AddPublisher { name: name.into(), id },
         };
         self.tell_leader(&order).await?;
-        self.edit_operator_file(|file| _ = file.publishers.insert(name.into()))
+        self.edit_operator_file(|file| file.publishers.insert(name.into()))?;
+        self.spend_name(name).await;
+        self.file.write_publisher(id, path)
     }
 
     /// Writes new credentials for the relay at `address` to `path`. They replace any that it had.

@@ -113,6 +113,18 @@ impl Operator {
         }
     }
 
+    /// The answers of those running members that are `chosen`, and that carry `order` out.
+    pub(crate) async fn ask_each<T: DeserializeOwned>(
+        &self,
+        order: &Order,
+        chosen: impl Fn(NodeId) -> bool,
+    ) -> Vec<T> {
+        let mut members = self.status().await;
+        members.retain(|(_, status)| status.as_ref().is_ok_and(|it| chosen(it.id)));
+        let answers = join_all(members.iter().map(async |(address, _)| self.link(address).ask(order).await));
+        answers.await.into_iter().flatten().collect()
+    }
+
     /// Ends once another node leads, which a leader that is cut off never learns.
     async fn succession(&self, leader: &NodeStatus) {
         loop {

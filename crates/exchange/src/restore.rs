@@ -1,6 +1,7 @@
 //! Makes a node's data from a backup. What was signed after that is taken back from relays when the restored nodes start
 //! (`doubt`).
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use crate::consensus::Folder;
 use crate::file_set::FileSet;
 use crate::files::NodeFile;
 use crate::host::RealHost;
+use crate::own_relays;
 use crate::sealer::FOREST_DIR;
 
 /// What a restore has copied.
@@ -27,6 +29,8 @@ pub struct Restored {
     pub gap: FileSet,
     /// The relays that the node will wait for, unless one of them has a newer list.
     pub relays: Vec<String>,
+    /// The operator's own that it will also wait for, besides those in `node.toml`.
+    pub own_relays: BTreeSet<String>,
     /// Whether the backup's own list is absent or damaged, so that those are only the ones in `node.toml`.
     pub lacks_relays: bool,
 }
@@ -51,6 +55,8 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
     } else {
         restored.lacks_relays = should_list;
     }
+    let own = own_relays::read(from)?;
+    own_relays::write(dir, &own)?;
     if source.exists() {
         tickproof_disk::copy_folder(&source, &dir.join(FOREST_DIR))
             .with_context(|| format!("cannot copy {}", source.display()))?;
@@ -70,7 +76,7 @@ pub async fn restore(node: &NodeFile, from: &Path) -> Result<Restored> {
         };
     }
     log.install(Folder::open(dir, &feed.id.0, Arc::new(RealHost))?).await?;
-    Ok(Restored { relays: listed_relays(&node.feed, dir), ..restored })
+    Ok(Restored { relays: listed_relays(&node.feed, dir), own_relays: own, ..restored })
 }
 
 /// For a backup without a record. Under a retention, its oldest files went on expiring while it was made.

@@ -2,11 +2,14 @@
 //!
 //! The operator signs each revocation and records it in `operator.toml`. The leader hands them to the relays, takes
 //! theirs whenever it hears them, and commits any that its log lacks.
+//!
+//! A name that has been given out is *spent*, which travels as the revocation of a number that stands for it. So a
+//! restored exchange knows that a publisher of that name may have had streams, although its backup does not.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
+use ring::hmac;
 use tickproof_feed::Revocation;
 
 use crate::admin::{NodeStatus, Order};
@@ -14,6 +17,7 @@ use crate::command::Command;
 use crate::hearing::hear_relays;
 use crate::operator::Operator;
 use crate::shared::Shared;
+use crate::vault::Secret;
 
 /// The publishers' numbers by name.
 pub(crate) type Publishers = BTreeMap<String, u64>;
@@ -35,10 +39,14 @@ impl Operator {
         let order = Order::Revoke(revoked.into_iter().map(sign).collect());
         let leader = self.tell_leader(&order).await?.id;
         // Whichever leads next hands them to the relays that were silent.
-        let members = self.status().await;
-        let others = members.iter().filter(|(_, status)| status.as_ref().is_ok_and(|it| it.id != leader));
-        join_all(others.map(async |(address, _)| self.link(address).ask::<NodeStatus>(&order).await)).await;
+        self.ask_each::<NodeStatus>(&order, |member| member != leader).await;
         Ok(())
+    }
+
+    /// Has the members tell the relays that a publisher has had this name. Those of the release before hang up.
+    pub(crate) async fn spend_name(&self, name: &str) {
+        let spent = Revocation::sign(self.feed(), &self.root_key(), number_of(&self.file.vault_key, name));
+        self.ask_each::<NodeStatus>(&Order::Revoke(vec![spent]), |_| true).await;
     }
 
     /// The publishers that the member at `address` admits although they were revoked, as after a restore that no relay
@@ -54,6 +62,18 @@ impl Operator {
             .map(|(name, _)| name)
             .collect())
     }
+}
+
+/// Relays cannot tell the name from it, and no publisher's own number is as high.
+fn number_of(vault_key: &Secret, name: &str) -> u64 {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &vault_key.0);
+    let tag = hmac::sign(&key, format!("tickproof publisher's name 1\0{name}").as_bytes());
+    u64::from_le_bytes(std::array::from_fn(|index| tag.as_ref()[index])) | 1 << 63
+}
+
+pub(crate) fn is_spent(shared: &Shared, name: &str) -> bool {
+    let number = number_of(&shared.vault_key, name);
+    shared.outlet.server.revocations().iter().any(|revocation| revocation.publisher == number)
 }
 
 /// Carries out the operator's order, and tells the relays that answer.

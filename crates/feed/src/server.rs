@@ -151,6 +151,11 @@ impl Server {
         self.node.issues.own.borrow().iter().cloned().collect()
     }
 
+    /// Counts these among them.
+    pub fn note_own_relays(&self, relays: impl IntoIterator<Item = String>) {
+        self.node.issues.own.send_modify(|own| own.extend(relays));
+    }
+
     /// Waits until either may differ from what it was at this call.
     pub fn relays_changed(&self) -> impl Future<Output = ()> + use<> {
         let (mut listed, mut own) = (self.node.roster.watch(), self.node.issues.own.subscribe());

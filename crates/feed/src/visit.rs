@@ -67,17 +67,24 @@ impl Visit {
     }
 
     /// Whether it denies having each of these files. Being busy is no denial.
-    pub async fn lacks_all(mut self, files: &[FileId]) -> Result<bool, CallError> {
+    pub async fn lacks_all(self, files: &[FileId]) -> Result<bool, CallError> {
+        Ok(self.denied(files).await? == files.len())
+    }
+
+    /// How many of them it denies having, before the first that it does not.
+    pub async fn denied(mut self, files: &[FileId]) -> Result<usize, CallError> {
+        let mut denied = 0;
         for files in files.chunks(FILES_AT_ONCE) {
             let requests = Vec::from_iter(files.iter().flat_map(|id| Request::File(*id).frame()));
             wire::write_frame(&mut self.socket, &requests).await?;
             for _ in files {
                 let reply = wire::read_reply(&mut self.socket, MAX_DATA_BYTES).await?;
                 if !matches!(reply, Reply::Lacking(Lack::Expired | Lack::Missing)) {
-                    return Ok(false);
+                    return Ok(denied);
                 }
+                denied += 1;
             }
         }
-        Ok(true)
+        Ok(denied)
     }
 }

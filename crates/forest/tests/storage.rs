@@ -407,6 +407,27 @@ fn only_the_files_at_a_gaps_edge_are_taken_on_a_members_word() {
 }
 
 #[test]
+fn trades_without_their_page_are_taken_on_the_next_head_or_else_on_a_trusted_key() {
+    let (origin, fork, dir) =
+        (origin(), origin_of(|random| random.random_range(0..3)), TempDir::new().unwrap());
+    let (view, _) = lacking_trades(&origin.forest.view(), &dir);
+    let trades = |of: &Origin, page| of.forest.archive().export(FileId { kind: Kind::Trades, page }).unwrap();
+    let salvage = |page, bytes: Vec<u8>, serial| {
+        view.archive().salvage(&view, page, &bytes, serial).map_err(|error| match error {
+            ForestError::Rejected(rejection) => rejection,
+            other => panic!("{other}"),
+        })
+    };
+    assert_eq!(salvage(4, trades(&origin, 4), 2), Err(Rejection::RetiredKey(1)));
+    assert_eq!(salvage(4, trades(&origin, 3), 1), Err(Rejection::WrongRoot));
+    assert_eq!(salvage(4, trades(&origin, 4), 1), Ok(()));
+    assert_eq!(salvage(3, trades(&fork, 3), 1), Err(Rejection::WrongRoot));
+    assert_eq!(salvage(3, trades(&origin, 3), 2), Ok(()));
+    let held = view.archive().export(FileId { kind: Kind::Trades, page: 3 });
+    assert!(held.unwrap() == trades(&origin, 3));
+}
+
+#[test]
 fn no_bit_of_an_expiring_files_slot_makes_expiry_touch_another_file() {
     let origin = origin();
     let (path, _) = origin.forest.archive().place(FileId { kind: Kind::Trades, page: 0 }).unwrap();

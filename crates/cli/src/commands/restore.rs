@@ -24,7 +24,7 @@ pub struct Args {
 pub async fn run(Args { config, from }: Args) -> Result<()> {
     let node = NodeFile::load(&config).map_err(bad_input)?;
     let owner = service_user([&node.data_dir, &config]);
-    let Restored { files, missing, gap, relays, lacks_relays } =
+    let Restored { files, missing, gap, relays, own_relays, lacks_relays } =
         tickproof_exchange::restore(&node, &from).await?;
     if let Some(owner) = owner {
         let given = give(&node.data_dir.join("."), owner);
@@ -49,7 +49,7 @@ pub async fn run(Args { config, from }: Args) -> Result<()> {
     );
     outln!("{} has the backup's log and {files} history files", node.data_dir.display())?;
     outln!("Relays hold what was signed after the backup. Once started, the node waits for these:")?;
-    relays.iter().try_for_each(|relay| outln!("    {relay}"))?;
+    relays.iter().chain(&own_relays).try_for_each(|relay| outln!("    {relay}"))?;
     outln!("If others were listed since, first give one of these the newest feed.toml.")?;
     Ok(())
 }

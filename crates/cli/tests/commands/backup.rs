@@ -114,8 +114,7 @@ fn a_publisher_that_a_restore_has_lost_does_not_resume_at_row_1_when_it_is_added
 }
 
 #[test]
-#[should_panic = "it is published again"]
-fn known_issue_nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
+fn nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
     let network = Network::with(|spec| (spec.relays, spec.epoch_ms) = (1, 20));
     let ledger = Ledger::new(network.dir(), 10);
     let add_and_resume = |file: &str| {
@@ -131,7 +130,8 @@ fn known_issue_nor_does_it_if_the_operators_file_is_as_old_as_the_backup() {
     fs::write(network.dir().join("operator.toml"), kept).unwrap();
     start_exchange(&network);
     network.wait_ready().unwrap();
-    assert_ne!(add_and_resume("again").exit_code(), Some(0), "it is published again");
+    let refused = add_and_resume("again").ends_with(1).stderr();
+    assert!(refused.contains("lost in a restore"), "{refused}");
 }
 
 #[test]

@@ -404,6 +404,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it starts at row 1")]
+    fn a_stream_whose_publisher_the_release_before_has_revoked_is_not_published_again() {
+        let mut streams = with_a_publisher();
+        open(&mut streams, "a", 10, Mode::New).unwrap();
+        assert!(publish(&mut streams, 10, 1));
+        streams.revoke_publisher("desk").unwrap();
+        // These fields are all that its snapshots hold.
+        let mut streams: Streams = postcard::from_bytes(&postcard::to_stdvec(&streams).unwrap()).unwrap();
+        streams.add_publisher("desk".into(), 2).unwrap();
+        let again = Open { stream: "a".into(), writer: 11, mode: Mode::Resume, first_unseen_row: 1 };
+        assert!(streams.may_open(2, &again).is_err(), "it starts at row 1");
+    }
+
+    #[test]
     fn an_opening_that_another_has_overtaken_changes_nothing() {
         let mut streams = with_a_publisher();
         let late = Open { stream: "a".into(), writer: 10, mode: Mode::New, first_unseen_row: 1 };

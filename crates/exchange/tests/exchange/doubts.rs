@@ -1,5 +1,6 @@
 //! Members that were restored or vouched for sign nothing before they hold what the relays hold.
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,13 +9,15 @@ use std::thread;
 
 use parking_lot::Mutex;
 use tickproof_core::Epoch;
-use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId};
+use tickproof_exchange::{DEFAULT_KEY_LIFE, NodeId, NodeStatus};
 use tickproof_feed::wire::{
     Lack, MAX_LIST_BYTES, PREAMBLE, Reply, Request, connect, read_frame, write_frame,
 };
 use tickproof_feed::{Config, Credentials, Follower, Holder, MAX_DATA_BYTES, Visit, inspect, offer_relays};
 use tickproof_forest::{FileId, Kind, PAGE_EPOCHS, Retention};
 use tickproof_protocol::RelayList;
+use tickproof_publisher::link::connect_tcp;
+use tickproof_publisher::tls::{self, Caller, Identity};
 use tokio::io::AsyncReadExt;
 
 use crate::cluster::{Cluster, QUIET, copy_folder, eventually, fresh_addresses};
@@ -30,8 +33,8 @@ pub struct Fronted {
     pub is_silent: Arc<AtomicBool>,
     /// Whether it is too busy for any file.
     withholds_files: Arc<AtomicBool>,
-    /// A file that it does not give, and what it says.
-    withheld: Arc<Mutex<Option<(FileId, Lack)>>>,
+    /// Files that it does not give, and what it says.
+    withheld: Arc<Mutex<BTreeMap<FileId, Lack>>>,
 }
 
 fn follow(cluster: &Cluster, listed: &str, inner: &str, retention: Retention) -> Follower {
@@ -51,8 +54,8 @@ impl Fronted {
         let (is_silent, withholds_files) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
         let listener = cluster.runtime.block_on(tokio::net::TcpListener::bind(listed)).unwrap();
         let (relay, silent, withholds) = (inner.clone(), is_silent.clone(), withholds_files.clone());
-        let withheld = Arc::<Mutex<Option<(FileId, Lack)>>>::default();
-        let one = withheld.clone();
+        let withheld = Arc::<Mutex<BTreeMap<FileId, Lack>>>::default();
+        let some = withheld.clone();
         let serve = async move |mut caller: tokio::net::TcpStream| -> anyhow::Result<()> {
             anyhow::ensure!(!silent.load(Ordering::SeqCst));
             let mut relay = connect(&relay, (feed, 0), false, None).await?;
@@ -62,7 +65,7 @@ impl Fronted {
                 let (own_reply, replies) = match Request::decode(&frame)? {
                     Request::Hello(hello) => (hello.certified.then(|| Reply::Challenge(feed)), 0),
                     Request::Answer(_) => (None, 0),
-                    Request::File(id) if let Some((_, lack)) = one.lock().filter(|it| it.0 == id) => {
+                    Request::File(id) if let Some(&lack) = some.lock().get(&id) => {
                         (Some(Reply::Lacking(lack)), 0)
                     }
                     Request::File(_) if withholds.load(Ordering::SeqCst) => {
@@ -281,7 +284,7 @@ fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
         std::fs::write(&path, format!("retention_s = 1\n{}", std::fs::read_to_string(&path).unwrap()))
             .unwrap();
     }
-    *scene.relay.withheld.lock() = Some((trades, Lack::Busy));
+    scene.relay.withheld.lock().insert(trades, Lack::Busy);
     scene.restore(&ALL);
     let Scene { mut cluster, relay, .. } = scene;
     let signed = cluster.witness.lock().heads.len();
@@ -297,7 +300,7 @@ fn members_that_keep_less_wait_until_one_that_keeps_more_has_its_files() {
     cluster.kill(&[2]);
     cluster.assert_halted();
     assert_waits(&cluster);
-    *relay.withheld.lock() = None;
+    relay.withheld.lock().clear();
     cluster.restart(2);
     eventually("the feed moves", || (cluster.witness.lock().heads.len() > signed).then_some(()));
     assert!(cluster.history(2).contains_key(&trades));
@@ -311,7 +314,7 @@ fn a_page_that_no_relay_has_is_made_anew_and_cuts_off_no_trades() {
     (0..2).for_each(|_| scene.cluster.wait_for_compaction());
     let files = scene.cluster.history(0);
     scene.lose(&ALL);
-    *scene.relay.withheld.lock() = Some((FileId { kind: Kind::Page, page: page + 2 }, Lack::Missing));
+    scene.relay.withheld.lock().insert(FileId { kind: Kind::Page, page: page + 2 }, Lack::Missing);
     scene.restore(&ALL);
     scene.cluster.wait_until_all_serve();
     let has_all = |id: &NodeId| {
@@ -322,15 +325,32 @@ fn a_page_that_no_relay_has_is_made_anew_and_cuts_off_no_trades() {
     scene.cluster.finish(10);
 }
 
+#[test]
+fn nor_does_it_if_the_trades_that_would_make_it_have_expired() {
+    let mut scene = Scene::start(&[]);
+    (0..2).for_each(|_| scene.cluster.wait_for_compaction());
+    let page = scene.cluster.stream("after").publish(5).epoch / PAGE_EPOCHS;
+    (0..2).for_each(|_| scene.cluster.wait_for_compaction());
+    let files = scene.cluster.history(0);
+    scene.lose(&ALL);
+    let expired = FileId { kind: Kind::Trades, page: page - 1 };
+    let damaged = FileId { kind: Kind::Page, page: page + 1 };
+    *scene.relay.withheld.lock() = [(expired, Lack::Expired), (damaged, Lack::Missing)].into();
+    scene.restore(&ALL);
+    let Scene { cluster, backup, .. } = &scene;
+    cluster.wait_until_all_serve();
+    let trades = [page, page + 1].map(|page| FileId { kind: Kind::Trades, page });
+    let has_them = |id: &NodeId| trades.iter().all(|it| cluster.history(*id).get(it) == Some(&files[it]));
+    assert!(ALL.into_iter().filter(has_them).count() >= 2, "the trades are given up");
+    let copied = cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap();
+    let in_gap = |ids: &[FileId]| copied.gap.within(&ids.iter().copied().collect()).len();
+    assert_eq!((copied.missing.len(), in_gap(&[damaged]), in_gap(&trades)), (0, 1, 0));
+}
+
 /// Loses every member after five more trades, which only a relay that no list names still has.
-fn with_an_unlisted_relay(
-    listed: &[String],
-    config: impl FnOnce(&Cluster, Config) -> Config,
-) -> (Scene, Follower) {
+fn with_an_unlisted_relay(listed: &[String], start: impl FnOnce(&Scene) -> Follower) -> (Scene, Follower) {
     let mut scene = Scene::start(listed);
-    let dir = scene.cluster.dir.path().join("unlisted");
-    let unlisted =
-        Follower::start(config(&scene.cluster, Config::new(scene.cluster.feed_file(), dir)), |_| {}).unwrap();
+    let unlisted = start(&scene);
     scene.cluster.stream("after").publish(5);
     scene.cluster.wait_for_compaction();
     eventually("it has the feed", || unlisted.ready().ok().filter(|()| unlisted.missing_files() == 0));
@@ -345,7 +365,8 @@ fn with_an_unlisted_relay(
 #[test]
 fn a_relay_is_not_heard_until_it_has_caught_up_within_its_site() {
     let [listed, inner] = [(); 2].map(|()| fresh_addresses().address);
-    let (mut scene, unlisted) = with_an_unlisted_relay(std::slice::from_ref(&listed), |_, config| config);
+    let (mut scene, unlisted) =
+        with_an_unlisted_relay(std::slice::from_ref(&listed), |scene| unlisted_relay(&scene.cluster, None));
     scene.restore(&ALL);
     let cluster = scene.cluster;
     ALL.into_iter().for_each(|id| cluster.wait_for_reason(id, &format!("no answer from relay {listed},")));
@@ -361,14 +382,53 @@ fn a_relay_is_not_heard_until_it_has_caught_up_within_its_site() {
 #[test]
 fn an_own_relay_that_no_node_file_names_is_heard() {
     let own = fresh_addresses().address;
-    let (mut scene, unlisted) = with_an_unlisted_relay(&[], |cluster, config| {
-        let root = cluster.operator().root_key();
-        let credentials = Credentials::issue(&config.feed.feed, &root, &own, Holder::Operator, 1);
-        Config { credentials: Some(credentials), ..config }
-    });
+    let (mut scene, unlisted) = with_an_unlisted_relay(&[], |scene| own_relay(&scene.cluster, &own));
     unlisted.listen(TcpListener::bind(own).unwrap()).unwrap();
     scene.restore(&ALL);
     scene.cluster.finish(10);
+}
+
+fn unlisted_relay(cluster: &Cluster, credentials: Option<Credentials>) -> Follower {
+    let config = Config::new(cluster.feed_file(), cluster.dir.path().join("unlisted"));
+    Follower::start(Config { credentials, ..config }, |_| {}).unwrap()
+}
+
+fn own_relay(cluster: &Cluster, address: &str) -> Follower {
+    let (feed, root) = (cluster.feed_file().feed, cluster.operator().root_key());
+    unlisted_relay(cluster, Some(Credentials::issue(&feed, &root, address, Holder::Operator, 1)))
+}
+
+#[test]
+fn one_that_ran_at_the_backup_is_waited_for() {
+    restore_while_an_own_relay_is_down(true);
+}
+
+#[test]
+#[should_panic(expected = "they went on without it")]
+fn so_is_one_that_came_later() {
+    restore_while_an_own_relay_is_down(false);
+}
+
+fn restore_while_an_own_relay_is_down(backs_up_beside_it: bool) {
+    let own = fresh_addresses().address;
+    let (mut scene, _) = with_an_unlisted_relay(&[], |Scene { cluster, backup, .. }| {
+        let relay = own_relay(cluster, &own);
+        eventually("it has the feed", || relay.ready().ok());
+        backs_up_beside_it.then(|| cluster.runtime.block_on(cluster.operator().backup(backup)).unwrap());
+        relay
+    });
+    let signed = scene.cluster.witness.lock().heads.len();
+    scene.restore(&ALL);
+    let (cluster, reason) = (scene.cluster, format!("no answer from relay {own},"));
+    eventually("they wait for it", || {
+        assert_eq!(cluster.witness.lock().heads.len(), signed, "they went on without it");
+        ALL.into_iter()
+            .all(|id| cluster.status(id).waiting.is_some_and(|why| why.contains(&reason)))
+            .then_some(())
+    });
+    let relay = own_relay(&cluster, &own);
+    relay.listen(TcpListener::bind(own).unwrap()).unwrap();
+    cluster.finish(10);
 }
 
 #[test]
@@ -545,6 +605,44 @@ fn a_revocation_outlasts_a_restore_and_a_restart_of_the_relay() {
 }
 
 #[test]
+#[should_panic(expected = "it may publish again")]
+fn so_does_one_that_the_command_of_the_release_before_has_made() {
+    let mut scene = Scene::start(&[]);
+    let [leader, _, _] = scene.cluster.roles();
+    revoke_as_the_release_before(&scene.cluster, leader, "first");
+    assert_eq!(scene.cluster.status(leader).publishers, [""; 0]);
+    scene.lose(&ALL);
+    scene.restore(&ALL);
+    let [leader, _, _] = scene.cluster.roles();
+    assert!(scene.cluster.status(leader).publishers.is_empty(), "it may publish again");
+}
+
+/// That command sends the bare name, and signs nothing.
+fn revoke_as_the_release_before(cluster: &Cluster, leader: NodeId, name: &str) {
+    const REVOKE_PUBLISHER: u8 = 2;
+    let file = std::fs::read_to_string(cluster.dir.path().join("operator.toml")).unwrap();
+    let authority = &file.parse::<toml::Table>().unwrap()["authority"];
+    let [certificate, key] = ["certificate", "key"].map(|part| authority[part].as_str().unwrap());
+    let mut issuer = rcgen::CertificateParams::default();
+    issuer.distinguished_name.push(rcgen::DnType::CommonName, "tickproof exchange authority");
+    let issuer = rcgen::Issuer::new(issuer, rcgen::KeyPair::from_pem(key).unwrap());
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    let own = rcgen::CertificateParams::new([Identity::Operator.certificate_name()]).unwrap();
+    let credentials = tls::Credentials {
+        authority: certificate.into(),
+        certificate: own.signed_by(&key, &issuer).unwrap().pem(),
+        key: key.serialize_pem(),
+    };
+    cluster.runtime.block_on(async {
+        let socket = connect_tcp(&cluster.machines[&leader].address).await.unwrap();
+        let mut link =
+            Caller::new(&credentials, Identity::Operator).unwrap().call(socket, None).await.unwrap();
+        link.outgoing.send(&(REVOKE_PUBLISHER, name)).await.unwrap();
+        link.incoming.receive::<Result<NodeStatus, String>>().await.unwrap().unwrap();
+    });
+}
+
+#[test]
 fn one_that_no_relay_remembers_is_reported() {
     let mut scene = Scene::start(&[]);
     scene.relay.is_silent.store(true, Ordering::SeqCst);
@@ -587,7 +685,6 @@ fn trades_that_only_a_relay_which_stopped_long_ago_holds_are_kept() {
 }
 
 #[test]
-#[should_panic(expected = "it has moved on from the checkpoint that proves them")]
 fn so_they_are_if_it_follows_an_unlisted_one() {
     let copies = copies_from_within_a_gap(Trouble::Chained);
     assert!(copies >= 2, "it has moved on from the checkpoint that proves them");

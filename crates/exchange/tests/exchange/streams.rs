@@ -112,6 +112,24 @@ fn a_readmitted_publisher_cannot_resume_its_earlier_streams_at_row_1() {
 }
 
 #[test]
+fn a_publisher_has_no_file_before_its_name_is_recorded() {
+    let cluster = Cluster::start(1);
+    let (operator, path) = (cluster.operator(), cluster.dir.path().join("desk.toml"));
+    let mut adding = std::pin::pin!(operator.add_publisher("desk", &path));
+    // The command may be interrupted wherever it waits.
+    let watched = std::future::poll_fn(|context| {
+        let polled = adding.as_mut().poll(context);
+        let recorded = std::fs::read_to_string(cluster.dir.path().join("operator.toml")).unwrap();
+        assert!(!path.exists() || recorded.contains("\"desk\""));
+        polled
+    });
+    cluster.runtime.block_on(watched).unwrap();
+    assert!(cluster.runtime.block_on(operator.add_publisher("other", &path)).is_err());
+    assert_eq!(cluster.status(0).publishers.len(), 2);
+    cluster.open(&PublisherFile::load(&path).unwrap(), "monday", RESUME).publish(5);
+}
+
+#[test]
 fn a_publisher_s_last_trade_outlives_its_stream() {
     let cluster = Cluster::start(1);
     let time_ns = cluster.stream("engine").publish(1).time_ns;

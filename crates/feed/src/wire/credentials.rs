@@ -60,7 +60,7 @@ pub struct Answer {
 /// The root key's word that a publisher may publish no more.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
-    /// The random number in its certificate.
+    /// The random number in its certificate, or from 2^63 on one that stands for its name, which is new no more.
     pub publisher: u64,
     #[serde(with = "hex")]
     signature: [u8; 64],

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use tickproof_core::{Keyring, Rejection};
+use tickproof_core::{Epoch, Keyring, Rejection};
 
 use super::{Archive, FileId, Kind, PageFile, TradesFile};
 use crate::{ForestError, PAGE_EPOCHS, SignedEpoch, Unavailable, View};
@@ -66,6 +66,21 @@ impl Archive {
             }
         }
         Ok(built)
+    }
+
+    /// Stores from anybody the `trades` file of a page whose own file is lost. Each of its heads must be the one that the
+    /// next names. Where the view lacks the epoch after it, a signature by a key from `serial` on stands in for that.
+    pub fn salvage(&self, view: &View, page: u64, trades: &[u8], serial: u32) -> Result<(), ForestError> {
+        let (id, epochs) = (FileId { kind: Kind::Trades, page }, self.signed_epochs(page, trades)?);
+        let after = view.epoch(Epoch((page + 1) * PAGE_EPOCHS)).ok();
+        let mut links = epochs.iter().zip(epochs.iter().skip(1).chain(&after));
+        if !links.all(|(epoch, next)| epoch.head.head.digest(self.feed()) == next.details.previous) {
+            return Err(Rejection::WrongRoot.into());
+        }
+        if let Some(last) = epochs.last().filter(|last| after.is_none() && last.delegation.serial < serial) {
+            return Err(Rejection::RetiredKey(last.delegation.serial).into());
+        }
+        Ok(self.write_imported(id, &TradesFile::build(&epochs)).map(|()| self.settle_import(view, id))?)
     }
 
     /// The epochs in a trades file, if they are signed and are those of `page`. Old epochs bear retired keys, so this
