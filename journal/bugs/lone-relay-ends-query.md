@@ -4,5 +4,6 @@
 - **How it showed.** A lying relay said that the history was gone, and `watch` exited with 1.
 - **Cause.** A relay cannot prove that it lacks history or room, so a false refusal has the same bytes as a true one.
 - **Fix.** None. A client that never believed its only relay would wait for ever on every true refusal, where 0.2.0 promises an error. One that asked again for a while would still end for a relay that goes on lying. Ending is loud and loses nothing: a cursor keeps the place, and the same relay could as well stay silent.
+- **Why no wait helps.** Take any rule that ends a query after true refusals for some time. A liar sends the same bytes for that time, and the rule ends it too. So a rule either lets a liar end a query or ends none. The client could overrule `invalid`, having parsed the query itself, but the liar would say `over_limit`, which depends on a setting that only the relay knows.
 - **Test.** known-issues/lone_relay_ends_query.py.
 - **Cost.** None.

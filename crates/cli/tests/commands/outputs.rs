@@ -163,15 +163,36 @@ fn nor_if_they_came_through_a_pipe_after_the_kill() {
     }
 }
 
-/// The files are then just as the power cut alone could have left them.
 #[test]
-#[should_panic = "each once"]
-fn known_issue_they_are_if_they_take_the_place_of_results_that_a_power_cut_lost() {
+fn nor_if_they_take_the_place_of_results_that_a_power_cut_lost() {
+    if !has_attributes() {
+        return crate::support::skip("it needs extended attributes");
+    }
     pipe_in_after(|desk| {
         let text = desk.text("out");
         let lost = text.rmatch_indices("count").nth(3).unwrap().0;
         desk.append("out").set_len(text[..lost].rfind('\n').map_or(0, |end| end as u64 + 1)).unwrap();
     });
+}
+
+/// Its earlier lines are not printed again. The last was cut short, and other text has made it look whole.
+#[test]
+fn after_a_power_cut_a_result_counts_only_if_the_file_has_its_very_bytes() {
+    if !has_attributes() {
+        return crate::support::skip("it needs extended attributes");
+    }
+    let network = Network::start(1);
+    let desk = Desk::new(&network);
+    desk.kill(&RESUMING, || desk.append("out").into());
+    let text = desk.text("out");
+    let torn = text.rmatch_indices("count=0").nth(2).unwrap().0 + "count=".len();
+    desk.append("out").set_len(torn as u64).unwrap();
+    desk.append("out").write_all(b"1\n").unwrap();
+    desk.finish(&with(&["--count", "5"]));
+    let whole =
+        desk.text("out").lines().filter(|line| !line.ends_with("count=1")).collect::<Vec<_>>().join("\n");
+    fs::write(desk.path("out"), whole).unwrap();
+    desk.assert_each_once("count");
 }
 
 /// As where a service manager opens the file, and another user runs the command.

@@ -100,7 +100,7 @@ impl Bookmark {
         cursor.printing = self.output.as_ref().map(|_| self.printing.into());
         self.mark().context(UNSAVED)?;
         // Only now, since the last run's mark needed the earlier name.
-        self.output.iter().try_for_each(|output| output.begin(None))?;
+        self.output.iter_mut().try_for_each(|output| output.begin(None))?;
         self.writer.sign();
         Ok(())
     }
@@ -125,7 +125,7 @@ impl Bookmark {
 
     /// Call with a result's text, just before it is printed.
     pub fn announce(&mut self, query: usize, epoch: Epoch, text: &[u8]) -> Result<()> {
-        if let Some(output) = &self.output {
+        if let Some(output) = &mut self.output {
             self.printing = Printing { query, epoch, checksum: checksum(text), ..self.printing };
             output.begin(Some(self.printing.checksum))?;
             self.file.note_printing(self.printing.into()).context(UNSAVED)?;
@@ -149,7 +149,7 @@ impl Bookmark {
         self.printing.previous = self.printing.checksum;
         self.output.iter_mut().for_each(|output| output.count(text.len()));
         self.file.advance(query, place, lowest_serial).context(UNSAVED)?;
-        if self.output.is_some() && Instant::now() >= self.mark_at {
+        if self.output.as_ref().is_some_and(|output| output.needs_mark() || Instant::now() >= self.mark_at) {
             self.mark().context(UNSAVED)?;
         }
         Ok(())

@@ -13,7 +13,7 @@ use tickproof_client::{Cursor, CursorFile, Epoch, Place};
 use tickproof_disk::Lock;
 
 use super::tail::{Found, Tail};
-use super::writers::{Begun, STDOUT, Writer};
+use super::writers::{Begun, STDOUT, Stamp, Writer};
 use crate::show::lines::Printed;
 
 /// The bytes before a mark by which its file is recognised.
@@ -43,6 +43,7 @@ pub struct OutputFile {
     since_mark: Option<(u64, usize, u64)>,
     /// How many results this run has printed.
     results: u64,
+    begun: Begun,
     /// See [`Mark::is_shared`].
     pub is_shared: bool,
 }
@@ -77,6 +78,7 @@ impl OutputFile {
                 lock,
                 since_mark: None,
                 results: 0,
+                begun: Begun::default(),
                 is_shared: false,
             })
         };
@@ -85,15 +87,20 @@ impl OutputFile {
 
     /// Call before each result with its checksum, and after the run's first mark with none. It also ends any line that
     /// was left open, as by an error message on a full disk.
-    pub fn begin(&self, checksum: Option<u64>) -> io::Result<()> {
+    pub fn begin(&mut self, checksum: Option<u64>) -> io::Result<()> {
         let (file, mut last) = (self.lock.held(), *b"\n");
         file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
         if last != *b"\n" {
             outln!("")?;
         }
-        let begun = checksum.map(|checksum| Begun { results: self.results + 1, checksum });
-        begun.unwrap_or_default().note(file);
+        checksum.into_iter().for_each(|checksum| self.begun.add(self.results, checksum));
+        self.begun.note(file);
         Ok(())
+    }
+
+    /// Whether the next result must wait for a mark.
+    pub fn needs_mark(&self) -> bool {
+        self.begun.is_full()
     }
 
     /// Call with the length of each result that has been printed.
@@ -109,6 +116,7 @@ impl OutputFile {
         let file = self.lock.held();
         let length = file.metadata()?.len();
         file.sync_data()?;
+        self.begun.forget();
         if let Some((marked, results, bytes)) = self.since_mark.replace((length, 0, 0))
             && !self.is_shared
             && length > marked + bytes
@@ -156,11 +164,16 @@ impl Mark {
         for (query, &next_epoch) in self.next_epochs.iter().enumerate().filter(|(_, epoch)| epoch.is_some()) {
             marked.seek(query, Place { next_epoch, size: self.sizes.get(query).copied().flatten() });
         }
+        let begun = Begun::read(&file).filter(|_| writer.has_signed_last(&self.path));
+        let stamps = begun.as_ref().zip(self.results).and_then(|(begun, marked)| begun.after(marked));
         self.is_shared |= writer.has_company(&self.path)
             || !self.is_own(&tail, marked.clone())
-            || Begun::read(&file).is_some_and(|begun| self.goes_beyond(begun, &tail, place.cursor()));
+            || stamps.is_some_and(|stamps| has_others(&tail, stamps, place.cursor()));
         let (cursor, cut_at) = match self.is_shared {
-            true => (believe_cursor(&tail, marked, place), tail.unfinished_at),
+            true => {
+                let sure = believe_cursor(&tail, marked, place);
+                (pass_stamped(&tail, stamps.unwrap_or_default(), sure, place), tail.unfinished_at)
+            }
             false => believe_output(&tail, marked, place),
         };
         *place.cursor_mut() = cursor;
@@ -184,16 +197,6 @@ impl Mark {
                 && tail.torn_at.is_none_or(|torn_at| found.at < torn_at)
                 && pass(&mut cursor, found)
         })
-    }
-
-    /// Whether there are more results than the marked run began, or another in the place of its last.
-    fn goes_beyond(&self, begun: Begun, tail: &Tail, cursor: &Cursor) -> bool {
-        let Some(own) = self.results.and_then(|marked| begun.results.checked_sub(marked)) else {
-            return false;
-        };
-        let is_other = |last: &Found| last.checksum != begun.checksum && !may_be_torn(last, cursor);
-        let found = tail.results.len() as u64;
-        found > own || found == own && tail.results.last().is_some_and(is_other)
     }
 
     /// Removes the events from `at` on, and keeps the other lines.
@@ -251,6 +254,25 @@ fn believe_cursor(tail: &Tail, marked: Cursor, place: &CursorFile) -> Cursor {
         Some(_) => {}
         None if cursor.next_epoch(query) <= Some(epoch) && find(previous).is_some() => {}
         None => return marked,
+    }
+    cursor
+}
+
+/// Whether any result is not the one that the marked run began in its place.
+fn has_others(tail: &Tail, stamps: &[Stamp], cursor: &Cursor) -> bool {
+    let is_own = |(index, found): (usize, &Found)| match stamps.get(index) {
+        Some(&stamp) if stamp == Stamp::of(found.checksum) => true,
+        Some(_) => index + 1 == tail.results.len() && may_be_torn(found, cursor),
+        None => false,
+    };
+    !tail.results.iter().enumerate().all(is_own)
+}
+
+/// Moves on past the results that the marked run is known to have printed, whatever lies between them.
+fn pass_stamped(tail: &Tail, stamps: &[Stamp], mut cursor: Cursor, place: &CursorFile) -> Cursor {
+    let own = tail.results.iter().filter(|found| stamps.contains(&Stamp::of(found.checksum)));
+    for found in own.filter(|found| !place.lacks_proof(found.result.query, found.result.epoch)) {
+        pass(&mut cursor, found);
     }
     cursor
 }
