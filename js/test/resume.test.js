@@ -121,3 +121,19 @@ test(
     assert.equal(next?.epoch, 1);
   },
 );
+
+test(
+  "steps that were awaited as compiled code does can be read later",
+  { todo: "such a wait looks like a race" },
+  async (t) => {
+    const client = await Client.open(feed, [COUNT], { from: 0 });
+    t.after(() => client.close());
+    await takeResults(client, 1);
+    /** @type {IteratorResult<unknown, undefined>[]} */
+    const steps = [];
+    const keepOne = () => client.next().then((step) => steps.push(step), assert.ifError);
+    await keepOne();
+    await keepOne();
+    assert.doesNotThrow(() => steps.map((step) => step.value));
+  },
+);

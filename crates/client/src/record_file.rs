@@ -62,9 +62,9 @@ impl RecordFile {
         Ok(Self { file: lock.held().try_clone()?, lock: Some(lock), unwritten: Vec::new(), earlier: kept })
     }
 
-    /// The epoch of the latest result of the query with this text that it held when it was opened.
-    pub fn last_result(&self, query: &str) -> Option<Epoch> {
-        self.earlier.last_result(query)
+    /// The epoch of the latest result of the query, in any spelling, that it held when it was opened.
+    pub fn last_result(&self, feed: &Feed, query: &str) -> Option<Epoch> {
+        self.earlier.last_result_by_meaning(feed, query)
     }
 
     /// Call before acting on a result, so that no result lacks its proof. After an error nothing is lost: the next call,

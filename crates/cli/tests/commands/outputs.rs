@@ -279,6 +279,8 @@ fn nor_has_it_if_the_reader_has_kept_results_whose_proofs_were_lost() {
         let args = [args, &["--record", "proofs", VOLUME, "--count", "2"]].concat();
         desk.finish(&args);
         fs::remove_file(desk.path("out")).unwrap();
+        let respelt = VOLUME.to_lowercase();
+        let args = Vec::from_iter(args.iter().map(|&arg| if arg == VOLUME { &respelt } else { arg }));
         desk.finish(&[&args[..], &["--after", "0=1", "--after", "1=6"]].concat());
         assert!(desk.text("out").contains("query=1 epoch=7") && !desk.text("out").contains("epoch=6"));
         let proven = desk.proven();

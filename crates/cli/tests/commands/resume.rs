@@ -217,6 +217,34 @@ fn a_signal_that_ends_the_reader_too_brings_back_its_result_although_nothing_is_
     }
 }
 
+/// As in `while true; do watch; done | reader`. The longer result is more than a pipe can hold.
+#[test]
+fn a_long_result_comes_whole_after_a_kill_into_the_pipe_that_was_getting_it() {
+    let network = Network::start(1);
+    let rows = String::from_iter((0..15_000).map(|row| format!("TIN,{row},1\n")));
+    fs::write(network.dir().join("long.csv"), format!("symbol,price,qty\n{rows}")).unwrap();
+    network.run(&["publish", "--to", "publisher.toml", "--acks", "acks", "long.csv"]).succeeds();
+    let acks = fs::read_to_string(network.dir().join("acks")).unwrap();
+    let from = serde_json::from_str::<Value>(acks.lines().last().unwrap()).unwrap()["epoch"].to_string();
+    for (size, torn_lines) in [(2000, 0), (15_000, 1)] {
+        let (query, place) =
+            (format!("SELECT * FROM trades WHERE price < {size} WINDOW 1h"), size.to_string());
+        let flags =
+            ["watch", "--feed", "feed.toml", "--json", "--count", "1", "--from", &from, "--cursor", &place];
+        let (reader, writer) = std::io::pipe().unwrap();
+        let start = |writer| command(network.dir(), &flags).arg(&query).stdout(writer).spawn().unwrap();
+        let mut first = start(writer.try_clone().unwrap());
+        wait_until("it is printing", || rustix::io::ioctl_fionread(&reader).unwrap() > 32_000);
+        first.kill().and_then(|()| first.wait()).unwrap();
+        let mut second = start(writer);
+        let text = std::io::read_to_string(reader).unwrap();
+        assert!(second.wait().unwrap().success());
+        let events = Vec::from_iter(text.lines().filter_map(|line| serde_json::from_str(line).ok()));
+        assert_eq!(results(&events, 0).last().unwrap()["size"], size);
+        assert_eq!(text.lines().count() - events.len(), torn_lines);
+    }
+}
+
 /// Such a reader looks just like one that has failed on that result.
 #[test]
 #[should_panic = "it comes again"]

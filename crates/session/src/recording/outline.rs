@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use tickproof_core::Epoch;
 use tickproof_core::codec::{Encoded, Malformed, Reader};
 use tickproof_core::evidence::{MAX_FRAME_BYTES, split_frame};
 use tickproof_core::recording::{DELIVERED, MAGIC, QUERY};
+use tickproof_core::{Epoch, Feed, Query, Timetable};
 
 use super::HEADER_BYTES;
+use crate::meaning::Meaning;
 
 /// How far a subscriber's own recording has come, for the run that carries it on.
 #[derive(Clone, Debug, Default)]
@@ -38,6 +39,17 @@ impl Outline {
     /// The epoch of the latest result of the query with this text.
     pub fn last_result(&self, query: &str) -> Option<Epoch> {
         self.last_results.get(query).copied()
+    }
+
+    /// Like [`Self::last_result`], for the query in any spelling.
+    pub fn last_result_by_meaning(&self, feed: &Feed, query: &str) -> Option<Epoch> {
+        let meaning = |text: &str| {
+            let query: Query = text.parse().ok()?;
+            Meaning::new(feed, &query, &Timetable::new(feed, &query).ok()?).ok()
+        };
+        let wanted = meaning(query)?;
+        let twins = self.last_results.iter().filter(|(text, _)| meaning(text).as_ref() == Some(&wanted));
+        twins.map(|(_, epoch)| *epoch).max()
     }
 
     fn read_next(&mut self, bytes: &[u8]) -> Result<Option<usize>, Malformed> {

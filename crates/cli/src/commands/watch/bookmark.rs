@@ -78,6 +78,7 @@ impl Bookmark {
     /// Settles what a run that was cut short has printed, and then lets `overrule` change the place of `queries`.
     pub fn recover(&mut self, queries: &[String], overrule: impl FnOnce(&mut Cursor)) -> Result<()> {
         let resumes = self.resumes();
+        self.pipe.iter().try_for_each(|pipe| pipe.end_torn_line(&self.file))?;
         if let Some(mark) = self.file.cursor_mut().output.take() {
             let mut mark: Mark = serde_json::from_value(mark).context("the cursor is damaged")?;
             if !mark
@@ -141,7 +142,7 @@ impl Bookmark {
     /// Prints an event, and moves to the place `after` a result. Into a pipe, both wait for [the reader](Self::follow_reader).
     pub fn print(&mut self, text: Vec<u8>, after: Option<Step>, lowest_serial: u32) -> Result<()> {
         if let Some(pipe) = &mut self.pipe {
-            pipe.push(text, after)?;
+            pipe.push(text, after, &mut self.file)?;
             return self.keep_up(lowest_serial);
         }
         output::print(&text)?;
@@ -164,7 +165,7 @@ impl Bookmark {
     /// It returns early if one is unread at its `deadline`. Cancelling loses nothing.
     pub async fn follow_reader(&mut self, deadline: impl Fn(&Pipe) -> Option<Instant>) -> Result<()> {
         while self.pass_if_read(self.pipe.as_ref().and_then(&deadline)).await? {
-            self.pipe.iter_mut().try_for_each(Pipe::refill)?;
+            self.pipe.iter_mut().try_for_each(|pipe| pipe.refill(&mut self.file))?;
         }
         Ok(())
     }

@@ -13,9 +13,12 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat};
 use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::ioctl::{Getter, Opcode, ioctl};
+use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use serde::{Deserialize, Serialize};
-use tickproof_client::Place;
+use tickproof_client::{CursorFile, Place};
 
+use super::printed::Printing;
+use super::tail::checksum;
 use crate::output;
 
 /// Nothing announces that a pipe has become empty. A reader that was waiting needs less than this.
@@ -24,8 +27,10 @@ pub const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 
 /// A reader that leaves a result unread for this long may be waiting for the run's end.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// No more events are taken once so many bytes wait. The largest pipe holds as much.
-const WAITING_BYTES: usize = 1 << 20;
+/// What Linux lets a user's pipe hold. No more events are taken once as much waits.
+const LARGEST_PIPE_BYTES: usize = 1 << 20;
+/// Room for the short events that may be unread before a result. Any pipe has as much again.
+const SPARE_BYTES: usize = 32 << 10;
 
 /// A query's number, and a place of that query.
 pub type Step = (usize, Place);
@@ -33,6 +38,8 @@ pub type Step = (usize, Place);
 #[derive(Default, Serialize, Deserialize)]
 pub struct Pipe {
     is_socket: bool,
+    /// Tells it from other pipes.
+    identity: u64,
     /// The events that are yet to enter the pipe, and for each result the place after it.
     waiting: VecDeque<(Vec<u8>, Option<Step>)>,
     waiting_bytes: usize,
@@ -50,32 +57,53 @@ impl Pipe {
     pub fn open() -> Option<Self> {
         let socket = UnixStream::from(io::stdout().as_fd().try_clone_to_owned().ok()?);
         let is_socket = socket.local_addr().is_ok();
-        let is_fifo = FileType::from_raw_mode(fstat(io::stdout()).ok()?.st_mode).is_fifo();
-        (is_socket || is_fifo).then(|| Self { is_socket, ..Self::default() })
+        let stat = fstat(io::stdout()).ok()?;
+        let identity = checksum(format!("{} {}", stat.st_dev, stat.st_ino).as_bytes());
+        let is_pipe = is_socket || FileType::from_raw_mode(stat.st_mode).is_fifo();
+        is_pipe.then(|| Self { is_socket, identity, ..Self::default() })
+    }
+
+    /// Ends any line that the last run left open in this very pipe, so that no reader takes it for a whole one.
+    pub fn end_torn_line(&self, place: &CursorFile) -> io::Result<()> {
+        let is_torn = place.cursor().printing.is_some_and(|it| Printing::from(it).checksum == self.identity);
+        if is_torn { outln!("#torn") } else { Ok(()) }
     }
 
     /// Writes an event as soon as every result before it has been read.
-    pub fn push(&mut self, text: Vec<u8>, after: Option<Step>) -> io::Result<()> {
+    pub fn push(&mut self, text: Vec<u8>, after: Option<Step>, place: &mut CursorFile) -> io::Result<()> {
         self.waiting_bytes += text.len();
         self.waiting.push_back((text, after));
-        self.refill()
+        self.refill(place)
     }
 
     /// Writes waiting events until a result is unread.
-    pub fn refill(&mut self) -> io::Result<()> {
+    pub fn refill(&mut self, place: &mut CursorFile) -> io::Result<()> {
         while self.unread.is_none()
             && let Some((text, after)) = self.waiting.pop_front()
         {
             self.waiting_bytes -= text.len();
-            output::print(&text)?;
+            self.write(&text, place)?;
             (self.unread, self.written_at) = (after, Some(Instant::now()));
         }
         Ok(())
     }
 
+    /// A write that has to wait for room can be cut short. So the pipe is widened, or else the cursor notes the risk.
+    fn write(&self, text: &[u8], place: &mut CursorFile) -> io::Result<()> {
+        let needed = text.len() + SPARE_BYTES;
+        let is_wide = || fcntl_getpipe_size(io::stdout()).is_ok_and(|size| size >= needed);
+        let widens = || needed <= LARGEST_PIPE_BYTES && fcntl_setpipe_size(io::stdout(), needed).is_ok();
+        if text.len() <= SPARE_BYTES || is_wide() || widens() {
+            return output::print(text);
+        }
+        place.note_printing(Printing { checksum: self.identity, ..Printing::default() }.into())?;
+        output::print(text)?;
+        place.note_printing(Printing::default().into())
+    }
+
     /// From when the run is to go on although the reader has not.
     pub fn patient_until(&self) -> Option<Instant> {
-        self.written_at.filter(|_| self.waiting_bytes < WAITING_BYTES).map(|at| at + PATIENCE)
+        self.written_at.filter(|_| self.waiting_bytes < LARGEST_PIPE_BYTES).map(|at| at + PATIENCE)
     }
 
     /// Whether all that is in the pipe is read by the `deadline`. Fails as a write does, if the reader leaves before that.

@@ -53,6 +53,7 @@ pub struct OutputFile {
 pub struct Printing {
     pub query: usize,
     pub epoch: Epoch,
+    /// Beside a pipe it is the pipe's, while a line may be open there.
     pub checksum: u64,
     /// Of the result before it.
     pub previous: u64,

@@ -11,8 +11,9 @@ use crate::show::notice;
 /// that the run's first results are whole windows as ever. `heir` learns of any key that is retired meanwhile.
 pub async fn record(args: &Args, file: &FeedFile, record: &mut RecordFile, heir: &mut Client) -> Result<()> {
     let mut places = Cursor::new(&file.feed, &args.queries)?;
-    for (query, text) in args.queries.iter().enumerate() {
-        record.last_result(text).into_iter().for_each(|epoch| places.advance(query, epoch));
+    for &(query, _) in &args.after {
+        let last = record.last_result(&file.feed, &args.queries[query]);
+        last.into_iter().for_each(|epoch| places.advance(query, epoch));
     }
     let lacks_one = |places: &Cursor, query: usize| {
         let kept = args.after.iter().rfind(|(number, _)| *number == query);
