@@ -13,15 +13,15 @@ use crate::rig::{Exchange, Market, Relay};
 
 #[tokio::test]
 async fn a_site_that_has_had_no_history_goes_before_rivals_that_have_had_much() {
-    const FILES: usize = 8;
+    const FILES: usize = 3;
     let names = Vec::from_iter((0..9).map(|site| format!("site-{site}:1")));
     let exchange = Exchange::new(1, Limits::EXCHANGE, Market::SMALL, names.clone());
     // Callers come from 127.0.0.1, and so count as another machine's.
     let port = TcpListener::bind("127.0.0.2:0").unwrap();
     let own = exchange.credentials(&port.local_addr().unwrap().to_string(), Holder::Operator, 1);
     let upstream = Relay::start(&exchange.file, port, TempDir::new().unwrap(), |it| {
-        // Only a full line has a queue that lasts.
-        (it.credentials, it.limits.bytes_per_s) = (Some(own), Some(1_000_000));
+        // Only a full line has a queue that lasts. A file takes 400 ms on this one, which outlasts a stall of the test.
+        (it.credentials, it.limits.bytes_per_s) = (Some(own), Some(50_000));
     });
     exchange.run(true);
     upstream.passes(&exchange, 1);
@@ -34,24 +34,22 @@ async fn a_site_that_has_had_no_history_goes_before_rivals_that_have_had_much() 
         let (address, feed) = (upstream.address.clone(), exchange.file.feed.id);
         async move {
             let mut socket = wire::connect(&address, (feed, 1), false, Some(&credentials)).await.unwrap();
-            let mut turns = Vec::new();
+            let before = served.load(Relaxed);
             for _ in 0..files {
-                let before = served.load(Relaxed);
                 let call = Request::File(FileId { kind: Kind::Trades, page: 0 }).frame();
                 wire::write_frame(&mut socket, &call).await.unwrap();
+                // A round of them all outlasts a reply's time limit.
+                socket.peek(&mut [0]).await.unwrap();
                 let reply = wire::read_reply(&mut socket, usize::MAX).await.unwrap();
                 served.fetch_add(matches!(reply, Reply::Data(_)).into(), Relaxed);
-                turns.push(served.load(Relaxed) - before);
             }
-            turns
+            served.load(Relaxed) - before
         }
     };
     names[1..].iter().for_each(|rival| _ = tokio::spawn(fetch(rival, usize::MAX)));
-    while served.load(Relaxed) < 100 {
+    while served.load(Relaxed) < (names.len() - 1) * FILES {
         tokio::time::sleep(std::time::Duration::from_millis(1)).await;
     }
-    let mut turns = fetch(&names[0], FILES).await;
-    // A stall of the test costs one file a turn for each rival.
-    turns.sort_unstable();
-    assert!(turns[FILES / 2] <= 2, "rivals have held up its history: its files took {turns:?} turns");
+    let turns = fetch(&names[0], FILES).await;
+    assert!(turns <= 2 * FILES, "rivals have held up its history: {FILES} files took {turns} turns");
 }
