@@ -36,8 +36,8 @@ The same reader wrote none of these either.
 | The audit's old disks leave out `raft/birth`, and a forked exchange gets its own folders back | As strict. With that file a node knows a copy, and the fault would miss. The audit never damages that file |
 | A proven liar admits one more lease | Right, since a lie by datagram is now checked on a stream |
 | Feigned losses beside two others need not leave the load low | It now checks what users see: they are on time, and joiners get in. The relay still reports a high load |
-| Among rivals, the median file takes at most two turns, where the mean had to | **Weaker:** three files of eight may be slow |
-| One user takes all: recovery in 5 s | **One run now misses it,** with 12.9 s, and is listed. 0.2.0 misses as often on other seeds |
+| Among rivals, the median file takes at most two turns, where the mean had to | Weaker, and since [put back](bugs/rivals-hold-up-history.md) |
+| One user takes all: recovery in 5 s | One run missed it, with 12.9 s. It [passes again](bugs/two-silent-relays-pass-for-a-crowd.md) |
 | The ceiling for one honest relay among late ones | **Raised** from 31 to 31.5 s after a fix moved that run. The mean over 60 seeds did not move |
 
 ## Still weaker than the promise

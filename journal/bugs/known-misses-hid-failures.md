@@ -18,5 +18,5 @@
 | A halt of 3 s, far, by stream, packets | 3 s | 2.7 (3.7) | 2.9 (3.4) | 300–324 | A regression from the fix for [slow handshakes](slow-handshake-blocks-failover.md). It is now 2.7 (3.2) |
 
 All of these runs recovered. The case of one user watches 60 subscribers, so three retransmissions in a second count as trouble. In the run that I traced, of 12.9 s, the relay had no queue and the late results were scattered.
-Its limit was an assertion, and is now a figure that can be listed. Seed 0 has that run since [one connection is waited for](slow-handshake-blocks-failover.md). Over 30 seeds its setting has a mean of 1.1 s, against 1.0 at 774d0a4.
+It had lasted so long for [a joiner's sake](two-silent-relays-pass-for-a-crowd.md).
 The fix for the halt moved one listed run, of one honest relay among others that are 3 s behind, from 30.5 to 31.2 s, and its ceiling from 31 to 31.5. On seeds 20 to 79 its mean is 22.9 s before, after and at 774d0a4.

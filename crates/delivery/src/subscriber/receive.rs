@@ -329,6 +329,9 @@ impl Subscriber {
         } else {
             self.search.note_answered();
         }
+        if query.is_none() && refusal == Refusal::Busy && role == Role::Candidate {
+            self.search.note_no_seat(now);
+        }
         let said = format!("it refused: {reason}");
         match query.and_then(|query| self.find(query)) {
             Some(index) if role == Role::Home => self.queries[index].at_home = AtHome::Declined(now),

@@ -75,6 +75,14 @@ impl Search {
         self.is_answered = true;
     }
 
+    /// Notes that a relay has no seat. Just after a silence, old connections hold the seats, and each subscriber that gets
+    /// in frees one. What was spent on the cut path has cost no relay anything, so the purse is filled again.
+    pub fn note_no_seat(&mut self, now: Nanos) {
+        if self.silence.has_just_ended(now) {
+            self.purse = TokenBucket::default();
+        }
+    }
+
     /// Notes that a relay of so many `listed` is full. One may lie or have stalled, so it takes several to show a crowd.
     pub fn note_full(&mut self, listed: usize) {
         self.full_relays = self.full_relays.saturating_add(1);
@@ -180,7 +188,8 @@ impl Subscriber {
             }
         };
 
-        // The kernel is still asking that relay. One may have stalled, but a whole list that lets a joiner wait is crowded.
+        // The kernel is still asking that relay. A whole list that lets a joiner wait is crowded, unless only two have
+        // been asked and none heard: one may be down, and the other stalled.
         if transport == Transport::Stream
             && !survey.is_urgent
             && self
@@ -188,9 +197,10 @@ impl Subscriber {
                 .iter()
                 .any(|contact| Some(&contact.relay) == relay.as_ref() && contact.is_dialling(now))
         {
+            let is_chance = self.relays.count() <= 1 || (self.search.steps <= 2 && !self.datagrams_work(now));
             let search = &mut self.search;
             (search.stepped_at, search.streamed_at, search.is_answered) = (Some(now), Some(now), false);
-            search.is_crowded |= self.relays.count() > 1;
+            search.is_crowded |= !is_chance;
             return;
         }
 

@@ -217,7 +217,6 @@ fn one_user_takes_all_that_it_may_and_others_still_join_and_resume() {
         crowd.world.switch_off(1);
         let joiners = crowd.join(20, 1000);
         let aftermath = aftermath(&mut crowd, displaced.into_iter().chain(joiners));
-        assert_eq!(aftermath.stuck, 0, "{aftermath:?}");
-        at_most("seconds to recover", aftermath.recovery.as_secs_f64(), 5.0);
+        assert!(aftermath.recovery <= ms(5000) && aftermath.stuck == 0, "{aftermath:?}");
     });
 }

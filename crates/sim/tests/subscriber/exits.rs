@@ -257,3 +257,36 @@ fn far_relays_are_waited_for_when_a_near_home_freezes() {
         assert_ne!(world.users[0].relay(), Some(0), "{relays} at {one_way} ms: it has hung up on them");
     }
 }
+
+/// Their old connections hold most seats, and the cut has used up the steps of their searches.
+#[test]
+fn those_whom_nearly_full_relays_refuse_after_a_long_cut_soon_ask_again() {
+    let mut world = genesis(false, 3);
+    world.options.choice = Choice::Spread;
+    for relay in 0..3 {
+        world.relays[relay].limits.subscribers = 110;
+        world.kill(relay);
+        world.restart(relay);
+    }
+    world.run(5000);
+    join(&mut world, 300, &[EVERY_SECOND]);
+    for (is_cut, milliseconds) in [(false, 24_000), (true, 30_000), (false, 6000)] {
+        world.net.accesses.iter_mut().for_each(|access| (access.cut_up, access.cut_down) = (is_cut, is_cut));
+        world.run(milliseconds);
+    }
+    let refused = Vec::from_iter((0..300).filter(|user| world.users[*user].was_refused_since(ms(59_000))));
+    assert!(refused.len() > 100, "seats ran out for only {}", refused.len());
+    assert_safe(&world);
+    refused.into_iter().for_each(|user| assert_current(&world, user, 0));
+}
+
+#[test]
+fn a_joiner_takes_one_dead_and_one_stalled_relay_for_no_crowd() {
+    let mut world = started(false, 2);
+    (0..2).for_each(|relay| world.switch_off(relay));
+    join(&mut world, 20, &[VWAP]);
+    world.run(4000);
+    world.restart(1);
+    world.run(4000);
+    assert_well(&world);
+}

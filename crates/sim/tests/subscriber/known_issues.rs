@@ -1,8 +1,9 @@
 //! The README's known issues of delivery. Each test says what should hold, and is expected to fail.
 
 use tickproof_delivery::Choice;
-use tickproof_sim::judge::assert_well;
+use tickproof_sim::judge::{assert_safe, assert_well};
 use tickproof_sim::ms;
+use tickproof_sim::net::{Link, Unit};
 
 use crate::support::*;
 
@@ -42,4 +43,48 @@ fn a_relay_takes_joiners_soon_after_most_packets_were_lost() {
     assert!(first_wait(0.0) < ms(1000), "the control is slow");
     let wait = first_wait(0.6);
     assert!(wait < ms(1000), "the door stays shut: {wait:?}");
+}
+
+/// Only a search's first connection is given the time that a far relay takes, since it looks like one into a cut.
+#[test]
+#[should_panic(expected = "it has hung up on the far relay")]
+fn a_far_relay_is_waited_for_after_a_silent_one() {
+    let wait = |frozen: &[usize]| {
+        let mut world = started(false, 3);
+        (1..3).for_each(|relay| delay(&mut world, relay, 400));
+        world.join(&[VWAP]);
+        world.run(5000);
+        freeze(&mut world, frozen.iter().copied());
+        world.run(20_000);
+        assert_safe(&world);
+        assert!(!frozen.contains(&world.users[0].relay().unwrap()), "it has never left");
+        longest_wait(&world)
+    };
+    assert!(wait(&[0, 2]) < ms(4000), "the control is slow");
+    let wait = wait(&[0, 1]);
+    assert!(wait < ms(4000), "it has hung up on the far relay: {wait:?}");
+}
+
+/// Seven others whose marks are well make the proxy look like one party that feigns its losses.
+#[test]
+#[should_panic(expected = "it has not slowed down")]
+fn a_relay_slows_down_for_a_proxys_full_link_beside_seven_others() {
+    let usage_of_rate = |others| {
+        let mut world = started(true, 1);
+        join(&mut world, others, &[VWAP]);
+        let link = world.net.add_link(Link::queueing(Unit::Packets, 6000.0, ms(20)));
+        for _ in 0..100 {
+            let user = world.join(&[VWAP]);
+            (world.net.accesses[user].shares_address, world.net.accesses[user].link) = (true, Some(link));
+            world.run(50);
+        }
+        world.run(5000);
+        world.net.links[link].rate = 700.0;
+        world.run(10_000);
+        assert_safe(&world);
+        world.relays[0].stats().link.usage
+    };
+    assert!(usage_of_rate(6) > 0.5, "the control has kept its rate");
+    let usage = usage_of_rate(7);
+    assert!(usage > 0.5, "it has not slowed down: updates take {usage} of its rate");
 }
