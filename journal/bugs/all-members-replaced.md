@@ -6,7 +6,7 @@
 - **Fix.** It asks a linked upstream for the current ones: every 10 s, and every second while one has no link. Each address that has gone gets a successor, which is dialled in turn with it and kept in `upstreams.txt`. The answer is not signed, and a false one cuts nobody off.
 - **With `--upstream`** a relay at first learnt nothing, and members that feed only the operator's own relays did not name each other. So that whole network lost its feed. Such a relay now replaces those of its
   upstreams that it has seen among the members, and also asks members that it was not given. It keeps them in `members.txt`.
-- **Still open.** A relay that was away until all were replaced can reach only other companies' relays. Asking them was weighed and not built: nothing signs an upstream's address, and it cannot tell a replacement from an outage.
-  So a rival could name itself during an outage, and then hold that relay's feed. A cure needs the upstreams in the signed list of relays, which is a new format.
-- **Test.** feed/tests/network/successors.rs, which expects that failure, and exchange/tests/exchange/upstreams.rs.
+- **A relay that was away until all were replaced** can reach only other companies' relays, and a rival could name itself during an outage. So it takes only the exchange's signed [lineup](restore-ignores-unnamed-survivor.md), under a key no older than its newest head's.
+  The leader brings that to listed relays, and one with no link asks a listed relay each second.
+- **Test.** feed/tests/network/successors.rs, whose last had been expected to fail, and exchange/tests/exchange/upstreams.rs.
 - **Cost.** A new call in the feed's protocol, on which an older node hangs up harmlessly. Whoever can change an upstream's answers can have a relay dial another address while that upstream is down.

@@ -7,5 +7,16 @@
 - **Fix.** Every node that follows no leader tells its members of each other, four times a second. One that has lost its log, and finds no running majority, waits 2 s for such calls. It then waits for whoever has once shown it a later log.
   A leader refuses to admit a node whose log may conflict with its own, and says to restart it.
 - **Tests.** Those in exchange/tests/exchange/successors.rs, which failed before.
-- **Left.** Restored members cannot wait for a new member that is down, since nothing that they hold names it. Relays learn of members, but unsigned, and not at all behind the operator's own. The manual says to start it first, and the last of those tests is expected to fail.
 - **Cost.** A restore takes 2 s longer, and so does any start from cold with an empty disk among the members. It is not in the model of the floor, which the change only makes wait longer.
+
+## While that member is down
+
+- **Cause.** Nothing that restored members held named it. Relays knew of it only unsigned, up to 10 s late, and not at all behind the operator's own.
+- **Fix.** The leader signs a lineup of the voters with the feed's key, and hands it to the relays at each change and whenever it hears them (`exchange/src/lineup.rs`). A node that has lost its log asks for it while it surveys, and waits for its members if it is later than every log.
+- **A late relay.** The members may have leapt to a new generation before any relay answers, and Raft can then no longer take the survivor's log. They stay in doubt, the survivor keeps its log, and the operator is told to restore them again.
+- **Not chosen.** Hearing every relay before the leap: `relays remove` needs members that serve, so a dead relay could not be given up. A list signed by the root key in `members replace`: an interrupted command, or one of 0.2.0, would leave none. `operator.toml`: `restore` runs on the nodes, which must not have it.
+- **Wrong guess.** That the survivor could stay running through the second restore. It went on waiting for the old member, which had once shown it a later log. The advice now stops every node.
+- **Tests.** `restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_down`, which had been expected to fail and now has a relay, and the two after it.
+  Three older tests changed, since their members now wait for the new one: `one_that_they_went_on_without_…` vouches, `a_replaced_leader_that_was_left_running_…` kills it later, and `members_that_wait_for_the_time_…` silences its relay at first.
+- **Left.** No relay that answers has the lineup, as when all run 0.2.0 or were erased. That is the known issue of a list that no relay has.
+- **Cost.** A new call in the feed's protocol and a new file. Relays see the members' addresses. A restore from before a replacement needs the new node running, or `--vouch`. No model has the lineup.

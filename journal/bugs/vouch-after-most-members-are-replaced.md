@@ -2,8 +2,9 @@
 
 - **Found by** an independent model tester of the operator's tools. Two members of three were replaced since the backup, and all present ones were restored and vouched for, as the manual allowed. They waited for a leader for ever.
 - **Cause.** The restored log's voters are the backup's. `--vouch` gives a floor, and makes no voter.
-- **What was done.** A vouched node goes on only once a majority of its log's voters answers. Until then it names the silent ones and their addresses, and says to restore them. The manual says so too.
-- **Still open.** Those addresses must be had again. Going on without them means forcing a membership into the log outside Raft.
-  The nodes cannot work one out safely, since a node that was only prepared looks like one that had joined, and two that counted differently could both sign. It needs the operator's list, and so a new option of `restore` and its model. That was not built.
-- **Tests.** The last two in exchange/tests/exchange/successors.rs. One follows the advice, and the other is expected to fail.
-- **Cost.** None.
+- **First step.** A vouched node named the silent voters, and said to restore them at their old addresses. The nodes could not work out the present members safely, since one that was only prepared looks like one that had joined.
+- **Fix.** The signed [lineup](restore-ignores-unnamed-survivor.md) tells them. A vouched node with the longest log, which hears a majority of the lineup and none of its log's voters, appends a change to that membership under its own ballot of a new generation (`consensus/successors.rs`).
+  To Raft that is an entry of a leader that crashed, so several nodes may do it at once.
+- **Left.** With no relay that knows, the old addresses are still needed, and the nodes say so. Two nodes that are shown different lineups within one round could log different members. The `--vouch` excludes the silent member that this would need to do harm, and no model covers it.
+- **Tests.** `a_backup_is_restored_although_most_of_its_members_are_replaced`, which had been expected to fail, and now has three members and a relay. The one after it has no relay, and follows the advice.
+- **Cost.** None beyond the lineup's.

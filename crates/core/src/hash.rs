@@ -56,6 +56,8 @@ pub enum Tag {
     PageFile = 19,
     /// An operator's list of relays.
     RelayList = 20,
+    /// The exchange's members and upstreams.
+    Lineup = 21,
     /// Tree node: ladders of some trades, and then those trades by time.
     Ladders = 32,
     /// Tree node: the lower and the upper part of a ladder.

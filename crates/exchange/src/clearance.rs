@@ -27,7 +27,7 @@ use crate::consensus::Mark;
 use crate::hearing::{Finding, HEARING_TIME, compare, hear_relays, known_relays, of_lacking, rank};
 use crate::own_relays::OWN_RELAYS_FILE;
 use crate::shared::Shared;
-use crate::{rebuilding, salvage, unproven};
+use crate::{lineup, rebuilding, salvage, unproven};
 
 /// The pause between two looks at what is still to be done.
 const POLL: Duration = Duration::from_millis(50);
@@ -91,6 +91,8 @@ async fn hold_what_relays_hold(shared: &Shared) -> Result<u64> {
         if !silent.is_empty() {
             wait_because(shared, of_silence(shared, &silent));
             heard.extend(hear_relays(shared, true).await.into_keys());
+        } else if let Some(reason) = lineup::unknown_member(shared).await {
+            wait_because(shared, reason);
         } else if let Some(reason) = lacking(shared, &relays).await? {
             wait_because(shared, reason);
         } else if relays == known_relays(shared) && taken_back_at == shared.agreement.doubt.taken_back_at() {

@@ -79,6 +79,10 @@ impl Doubt {
         self.state.lock().knows_of_loss()
     }
 
+    pub(crate) fn is_vouched(&self) -> bool {
+        self.state.lock().is_vouched
+    }
+
     pub(crate) fn note_vouch(&self) {
         self.state.lock().is_vouched = true;
     }

@@ -33,7 +33,7 @@ pub(crate) fn known_relays(shared: &Shared) -> BTreeSet<String> {
 }
 
 /// Asks the known relays, and gives the genuine head, if any, of each that answers. The newest of each is also kept in
-/// [`Shared::shown`]. This node's list may be old, so it takes theirs meanwhile, and swaps revocations.
+/// [`Shared::shown`]. This node's list may be old, so it takes theirs meanwhile, and swaps revocations and lineups.
 /// If it must `insist` and knows of none,
 /// it gives them the same time to call: each hands its list to its upstreams.
 pub(crate) async fn hear_relays(shared: &Shared, insist: bool) -> BTreeMap<String, Option<Head>> {
@@ -68,7 +68,9 @@ async fn hear(shared: &Shared, relay: &str, insist: bool) -> Result<Option<Head>
     let finished = match visit.swap_revocations(server.revocations()).await {
         Ok(revocations) => {
             server.offer_revocations(revocations).await.ok();
-            if insist { visit.final_report().await } else { Ok(()) }
+            let swapped = visit.swap_lineups(server.lineup()).await;
+            server.offer_lineup(swapped.as_ref().ok().cloned().flatten()).await;
+            if insist && swapped.is_ok() { visit.final_report().await } else { swapped.map(drop) }
         }
         // A relay of the release before hangs up, having no more to say.
         Err(CallError::Io(error)) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),

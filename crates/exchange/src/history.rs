@@ -23,8 +23,8 @@ use tokio::time::{sleep, timeout};
 use crate::command::Command;
 use crate::consensus::Term;
 use crate::hearing::{Finding, REDIAL, compare, hear_relays, known_relays, of_lacking, rank};
-use crate::revocation;
 use crate::shared::Shared;
+use crate::{lineup, revocation};
 
 /// How often the relays are asked while members are in doubt.
 const HEAR_AGAIN: Duration = Duration::from_millis(500);
@@ -73,6 +73,7 @@ async fn lead(shared: &Shared) -> Result<()> {
     tokio::select! {
         ended = record_heads(shared, term) => ended,
         ended = watch_relays(shared, term) => ended,
+        ended = lineup::publish(shared) => ended,
         () = shared.agreement.doubt.until_blocks(true) => {
             shared.agreement.set_current(false);
             Ok(())

@@ -30,6 +30,7 @@ mod init;
 mod inventory;
 mod keys;
 mod ledger;
+mod lineup;
 mod listings;
 mod member;
 mod metrics;

@@ -31,7 +31,9 @@ use crate::retentions::Retentions;
 use crate::sealer::{FOREST_DIR, Sealer, Surroundings};
 use crate::shared::Shared;
 use crate::unproven::{self, Unproven};
-use crate::{clearance, gaps, history, metrics, nonce_roots, own_relays, sequencer, server, warnings};
+use crate::{
+    clearance, gaps, history, lineup, metrics, nonce_roots, own_relays, sequencer, server, warnings,
+};
 
 /// How a node is started.
 pub struct Options {
@@ -82,11 +84,12 @@ impl Node {
             .with_context(|| format!("cannot use {}", location.dir.display()))?;
         let folder = Folder::open(data_dir, &feed.id.0, options.host.clone())?;
 
-        let halt = Halt::default();
-        let consensus = Consensus::open(id, folder.clone(), dialer.clone(), halt.clone())?;
-        let (mark, agreement) = (Mark(folder), Agreement::new(id, consensus.members()));
+        let (halt, mark) = (Halt::default(), Mark(folder.clone()));
+        folder.is_copy().then(|| mark.set()).transpose()?;
+        let consensus = Consensus::open(id, folder, dialer.clone(), halt.clone())?;
+        let agreement = Agreement::new(id, consensus.members());
         options.vouch.then(|| agreement.doubt.note_vouch());
-        (consensus.has_lost_something() || mark.0.is_copy()).then(|| mark.set()).transpose()?;
+        consensus.has_lost_something().then(|| mark.set()).transpose()?;
         mark.0.renew_birth();
         mark.is_set()?.then(|| agreement.doubt.note_mark());
         let (outlet, roots) = Outlet::start(&file, caps.feed)?;
@@ -141,7 +144,8 @@ impl Node {
         membership.spawn(async move {
             let spares = node.dialer.keep_spares(node.consensus.members());
             let retentions = node.retentions.learn(&node.dialer, node.consensus.members());
-            tokio::join!(spares, retentions, node.clock.keep_reading(), node.agreement.listen(&node.dialer));
+            let reports = node.agreement.listen(&node.dialer);
+            tokio::join!(spares, retentions, reports, node.clock.keep_reading(), lineup::learn(&node));
         });
         let (node, seeds) = (shared.clone(), file.members.clone());
         membership.spawn(halt.clone().on_error(async move {

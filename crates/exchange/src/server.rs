@@ -134,7 +134,8 @@ async fn serve_member(shared: &Shared, from: NodeId, mut link: Link) -> io::Resu
     }
     match service {
         Service::Consensus => {
-            answer_each(shared, from, link, |message| shared.consensus.answer(from, message)).await
+            let doubt = &shared.agreement.doubt;
+            answer_each(shared, from, link, |message| shared.consensus.answer(from, message, doubt)).await
         }
         Service::Entries => {
             let ledger = shared.ledger.clone();

@@ -9,6 +9,7 @@ mod fill;
 mod follow;
 mod issues;
 mod limits;
+mod lineup;
 mod meters;
 mod node;
 mod nonces;

@@ -1,4 +1,4 @@
-//! The operator's newest relay list, and its revocations.
+//! The operator's newest relay list, its revocations, and the exchange's lineup.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use tickproof_protocol::RelayList;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
+use crate::lineup::NewestLineup;
 use crate::revocations::Revocations;
 use crate::wire::endpoint;
 
@@ -41,6 +42,7 @@ pub(crate) struct Roster {
     unsigned: Vec<String>,
     signed: watch::Sender<Option<Arc<RelayList>>>,
     pub revocations: Revocations,
+    pub lineup: NewestLineup,
 }
 
 impl Roster {
@@ -55,6 +57,7 @@ impl Roster {
             unsigned: file.relays.clone(),
             signed,
             revocations: Revocations::open(file.feed, dir),
+            lineup: NewestLineup::open(file, dir),
         }
     }
 

@@ -17,8 +17,8 @@ use crate::node::Node;
 use crate::pace::{now, sleep_until};
 use crate::scrub;
 use crate::serve::Door;
-use crate::wire::Parcel;
 use crate::wire::credentials::{Credentials, Revocation};
+use crate::wire::{Parcel, SignedLineup};
 
 /// The least time between an exchange node's nonce roots.
 const ROOT_GAP: Nanos = 5 * MS;
@@ -181,6 +181,16 @@ impl Server {
     /// Takes and stores those that are new, unless one is false.
     pub async fn offer_revocations(&self, revocations: Vec<Revocation>) -> io::Result<()> {
         self.node.roster.revocations.offer(revocations).await
+    }
+
+    /// The newest that this node has been given.
+    pub fn lineup(&self) -> Option<SignedLineup> {
+        self.node.roster.lineup.get()
+    }
+
+    /// Takes and stores one that is genuine and newer.
+    pub async fn offer_lineup(&self, lineup: Option<SignedLineup>) {
+        self.node.roster.lineup.offer(lineup).await
     }
 
     /// The signed list's serial, and the contents of [`RELAYS_FILE`](crate::RELAYS_FILE) for it.

@@ -9,7 +9,7 @@ use tickproof_forest::FileId;
 use crate::caller::{MAX_DATA_BYTES, ask, read_epochs, report};
 use crate::wire::credentials::Revocation;
 use crate::wire::web::{self, Socket};
-use crate::wire::{self, CallError, Lack, Reply, Report, Request};
+use crate::wire::{self, CallError, Lack, Reply, Report, Request, SignedLineup};
 
 /// Files that are asked for before the first answer is read.
 const FILES_AT_ONCE: usize = 64;
@@ -37,6 +37,15 @@ impl Visit {
     pub async fn swap_revocations(&mut self, known: Vec<Revocation>) -> Result<Vec<Revocation>, CallError> {
         let reply = ask(&mut self.socket, &Request::Revocations(known)).await?;
         Ok(if let Reply::Revocations(own) = reply { own } else { Vec::new() })
+    }
+
+    /// Hands it this lineup, and gives its own. A relay of the release before hangs up.
+    pub async fn swap_lineups(
+        &mut self,
+        known: Option<SignedLineup>,
+    ) -> Result<Option<SignedLineup>, CallError> {
+        let reply = ask(&mut self.socket, &Request::Lineup(known.map(Box::new))).await?;
+        Ok(if let Reply::Lineup(own) = reply { own.map(|it| *it) } else { None })
     }
 
     /// Renews its [`report`](Self::report), unless it expects more history from an upstream that the exchange does not hear.

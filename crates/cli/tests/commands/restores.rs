@@ -2,9 +2,11 @@
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 use tickproof_disk::copy_folder;
@@ -122,7 +124,27 @@ fn a_relay_that_was_listed_after_the_backup_is_awaited_although_the_others_have_
 
 #[test]
 fn copies_of_the_folders_that_are_put_back_by_hand_wait_for_the_relays_too() {
+    put_back_copies(|_| {});
+}
+
+#[test]
+fn so_do_copies_from_the_release_before_that_have_kept_their_times() {
+    put_back_copies(|raft| {
+        std::fs::remove_file(raft.join("birth")).unwrap();
+        let earlier = SystemTime::now() - Duration::from_secs(10);
+        std::fs::File::open(raft.join("snapshot")).unwrap().set_modified(earlier).unwrap();
+    });
+}
+
+/// `age` may change each `raft` folder that has been put back.
+fn put_back_copies(age: impl Fn(&Path)) {
     let network = Network::brisk(1);
+    let started = SystemTime::now();
+    wait_until("every member has saved a snapshot", || {
+        let snapshot =
+            |member| std::fs::metadata(network.dir().join(format!("exchange-{member}/data/raft/snapshot")));
+        (0..3).all(|member| snapshot(member).unwrap().modified().unwrap() > started)
+    });
     let folders =
         |member: usize| ["data", "copy"].map(|name| network.dir().join(format!("exchange-{member}/{name}")));
     network.kill_together(&MEMBERS).unwrap();
@@ -136,6 +158,7 @@ fn copies_of_the_folders_that_are_put_back_by_hand_wait_for_the_relays_too() {
     network.pause(Node::Relay(0)).unwrap();
     for ([data, copy], node) in (0..3).map(folders).zip(MEMBERS) {
         std::fs::remove_dir_all(&data).and_then(|()| copy_folder(&copy, &data)).unwrap();
+        age(&data.join("raft"));
         network.restart(node).unwrap();
     }
     wait_until("the members name the relay", || {

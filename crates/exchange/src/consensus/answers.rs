@@ -10,22 +10,25 @@ use std::sync::atomic::Ordering;
 use tickproof_publisher::link::{Incoming, Link};
 
 use super::local::{Consensus, MAX_LOG_BYTES};
-use super::messages::Message;
+use super::messages::{Message, Surveyed};
 use super::replication::{Appended, unpacked};
 use super::types::Snapshot;
 use crate::command::Command;
+use crate::doubt::Doubt;
 use crate::member::{Members, NodeId};
 
 impl Consensus {
     /// Answers member `from`.
-    pub(crate) async fn answer(&self, from: NodeId, message: Message) -> Result<Bytes> {
+    pub(crate) async fn answer(&self, from: NodeId, message: Message, doubt: &Doubt) -> Result<Bytes> {
         fn encoded(answer: impl Serialize) -> Result<Bytes> {
             Ok(postcard::to_stdvec(&answer)?.into())
         }
         match message {
             Message::Standing(boot) => {
                 let position = self.keeper.lock().hand_back(from, boot, self.log.admissions());
-                encoded((self.standing(), position))
+                // Read first, so that it never speaks for a log from before the doubt ended.
+                let is_in_doubt = Some(doubt.is_own());
+                encoded(Surveyed { standing: self.standing(), position, is_in_doubt })
             }
             Message::Introduce(members) => {
                 self.introduced.lock().extend(members);

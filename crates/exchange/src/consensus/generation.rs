@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::local::Consensus;
 use super::mark::Mark;
@@ -28,7 +28,13 @@ const BOOT_TIME: Duration = Duration::from_secs(3);
 /// How long the members' clocks have to agree, before the members are surveyed again.
 const CLOCKS_TIME: Duration = Duration::from_secs(3);
 
-fn generation(entry: Option<LogId>) -> u64 {
+/// The pause between two surveys of members that are in doubt.
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
+
+const RESTORED_WITHOUT: &str = "the other members were restored from before this node joined, and have not gone on yet; \
+    their status says what to do";
+
+pub(super) fn generation(entry: Option<LogId>) -> u64 {
     entry.map_or(0, |entry| entry.leader_id.term >> ELECTION_BITS)
 }
 
@@ -43,27 +49,51 @@ pub(super) fn may_conflict(own: &Standing, other: &Standing) -> bool {
 }
 
 impl Consensus {
-    /// Readies the log for the generation that the members are in, or starts the next. Raft must not be running.
+    /// Finds a floor. A node that the members were restored without keeps its log for as long as they are in doubt, since
+    /// they can still be restored again beside it.
+    pub(super) async fn floor_to_enter_by(&self, survey: &mut Survey<'_>, doubt: &Doubt) -> Floor {
+        loop {
+            let (floor, own) = (survey.find_floor(doubt).await, self.standing());
+            let is_in = |standing: &Standing| standing.members.addresses.contains_key(&self.id);
+            let is_left_out = |newest: &Standing| may_conflict(&own, newest) && is_in(&own) && !is_in(newest);
+            if !survey.newest().is_some_and(is_left_out) || survey.newest_is_cleared() {
+                return floor;
+            }
+            self.wait_because(Some(RESTORED_WITHOUT.into()));
+            sleep(LOOK_AGAIN).await;
+        }
+    }
+
+    /// Readies the log for the generation that the members are in, or starts the next if a majority may have lost its logs.
+    /// Raft must not be running.
     pub(super) async fn enter_generation(
         &self,
         survey: &mut Survey<'_>,
         mut floor: Floor,
         doubt: &Doubt,
     ) -> Result<Floor> {
-        while doubt.is_own() && survey.is_voter() {
+        while doubt.is_own() && (survey.is_voter() || survey.successors.is_some()) {
             if let Some(later) = timeout(BOOT_TIME, survey.commit_boot()).await.ok().flatten() {
                 floor = later;
                 break;
             }
-            let members = survey.newest().map(|newest| newest.members.clone()).unwrap_or_default();
+            if !doubt.is_vouched() && survey.majority_is_sound() {
+                break;
+            }
+            let members = survey.successors.clone().or_else(|| Some(survey.newest()?.members.clone()));
+            let members = members.unwrap_or_default();
             if let Ok(now_ns) = timeout(CLOCKS_TIME, Clock::ask(self.dialer.clone(), members)).await {
                 let used = floor.ballot.max(self.ballot()).map_or(0, |it| it.term >> ELECTION_BITS);
                 let next = (now_ns / 1_000_000_000).max(used + 1);
-                floor.ballot = Some(Ballot { term: next << ELECTION_BITS, node_id: self.id });
+                let ballot = Ballot { term: next << ELECTION_BITS, node_id: self.id };
+                floor.ballot = Some(ballot);
+                if let Some(successors) = survey.successors.take() {
+                    floor.last = Some(self.log_members(ballot, successors).await?);
+                }
                 break;
             }
             self.wait_because(Some(NO_TIME.into()));
-            floor = survey.find_floor(doubt).await;
+            floor = self.floor_to_enter_by(survey, doubt).await;
         }
         let own = self.standing();
         if let Some(newest) = survey.newest().filter(|newest| may_conflict(&own, newest)) {

@@ -51,6 +51,8 @@ pub(crate) struct Consensus {
     waiting: Mutex<Option<String>>,
     /// The members, as others have named them. It says whom to ask, and is no evidence.
     pub(super) introduced: Mutex<BTreeMap<NodeId, Member>>,
+    /// The members as of a committed entry, by the newest lineup, if this node has lost its log.
+    pub(super) lineup: Mutex<Option<(LogId, Members)>>,
     pub(super) members: watch::Sender<Members>,
     pub(super) leader: watch::Sender<Option<NodeId>>,
     pub(super) caught_up: watch::Sender<bool>,
@@ -92,6 +94,7 @@ impl Consensus {
             floor: Mutex::default(),
             waiting: Mutex::new(Some("starting".into())),
             introduced: Mutex::default(),
+            lineup: Mutex::default(),
             members: watch::Sender::new(members),
             leader: watch::Sender::default(),
             caught_up: watch::Sender::default(),

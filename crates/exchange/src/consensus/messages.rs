@@ -30,7 +30,7 @@ pub(crate) enum Message {
     Snapshot(Vote, SnapshotMeta, Bytes),
     /// `TransferLeaderResponse`.
     TakeOver(TransferLeaderRequest<Types>),
-    /// [`Standing`], and any [`Position`] that the asker has left here, which then belongs to the run with this boot id.
+    /// [`Surveyed`]. Any [`Position`] that the asker has left here then belongs to the run with this boot id.
     Standing(#[serde(deserialize_with = "if_sent")] Option<u64>),
     /// [`LogId`]: where the leader committed this boot id.
     Boot(u64),
@@ -51,6 +51,16 @@ pub(super) async fn ask<T: DeserializeOwned>(
 ) -> Result<T> {
     let answer: Bytes = peer.call(&message, limit).await?;
     Ok(postcard::from_bytes(&answer)?)
+}
+
+/// The answer to a survey.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Surveyed {
+    pub(super) standing: Standing,
+    pub(super) position: Option<Position>,
+    /// Whether the member is in [doubt](crate::doubt), unless it is of the release before.
+    #[serde(deserialize_with = "if_sent")]
+    pub(super) is_in_doubt: Option<bool>,
 }
 
 /// What a member says about itself, even while it recovers.

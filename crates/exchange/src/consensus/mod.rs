@@ -19,6 +19,7 @@ mod recovery;
 mod replication;
 mod run;
 mod snapshots;
+mod successors;
 mod timing;
 mod types;
 

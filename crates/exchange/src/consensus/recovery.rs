@@ -13,8 +13,9 @@ use futures_util::future::{Fuse, FusedFuture, join_all, ready, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 
+use super::generation::generation;
 use super::local::Consensus;
-use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Ticket, ask};
+use super::messages::{ANSWER_TIME, DISK_TIME, Floor, Message, Position, Standing, Surveyed, Ticket, ask};
 use super::types::LogId;
 use crate::doubt::Doubt;
 use crate::member::{Member, Members, NodeId};
@@ -75,7 +76,8 @@ fn too_few(round: &Round, members: &Members) -> String {
     let silent = Vec::from_iter(silent.map(|(id, member)| format!("exchange-{id} at {}", member.address)));
     format!(
         "even with --vouch a majority of this log's members must run, and there is no answer from {}. If they were \
-         replaced since a backup, restore them too, with their own node.toml and at those addresses",
+         replaced since a backup, start most of the present members and a relay that knows of them; or restore the \
+         old ones too, with their own node.toml and at those addresses",
         silent.join(", ")
     )
 }
@@ -117,10 +119,14 @@ pub(super) struct Survey<'a> {
     started: Instant,
     peers: BTreeMap<NodeId, Peer>,
     round: Round,
+    /// Whether the others said in it that they are in doubt.
+    doubts: BTreeMap<NodeId, bool>,
     /// Where each node's log last ended. One that only its own log names is not forgotten for missing a round.
     shown: BTreeMap<NodeId, Option<LogId>>,
     /// What the members have handed back of this node's last stop.
     positions: BTreeMap<NodeId, Position>,
+    /// The members to go on with, if the last floor was found without a majority of the log's own.
+    pub(super) successors: Option<Members>,
 }
 
 impl<'a> Survey<'a> {
@@ -128,19 +134,34 @@ impl<'a> Survey<'a> {
     pub(super) fn new(consensus: &'a Consensus, seeds: &BTreeMap<NodeId, Member>, vouched: bool) -> Self {
         let mut peers = BTreeMap::new();
         consensus.meet(&mut peers, seeds);
-        let (round, shown, positions) = Default::default();
-        Self { consensus, vouched, started: Instant::now(), peers, round, shown, positions }
+        let (round, doubts, shown, positions, successors) = Default::default();
+        Self {
+            consensus,
+            vouched,
+            started: Instant::now(),
+            peers,
+            round,
+            doubts,
+            shown,
+            positions,
+            successors,
+        }
     }
 
     /// Runs one more round.
     pub(super) async fn next_round(&mut self) -> Result<Floor, String> {
         self.consensus.meet(&mut self.peers, &self.consensus.introduced.lock());
+        if let Some(later) = self.later_members() {
+            self.consensus.meet(&mut self.peers, &later.addresses);
+        }
         let boot = self.consensus.boot;
         let answers = join_all(self.peers.iter_mut().map(|(&id, peer)| async move {
             ask(peer, Message::Standing(Some(boot)), ANSWER_TIME).await.ok().map(|answer| (id, answer))
         }));
-        let mut round = Round::new();
-        for (id, (standing, position)) in answers.await.into_iter().flatten() {
+        let (answers, mut round) = (answers.await, Round::new());
+        self.doubts.clear();
+        for (id, Surveyed { standing, position, is_in_doubt }) in answers.into_iter().flatten() {
+            self.doubts.extend(Some(id).zip(is_in_doubt));
             round.insert(id, standing);
             self.positions.extend(Option::map(position, |position| (id, position)));
         }
@@ -151,6 +172,10 @@ impl<'a> Survey<'a> {
         }
         self.shown.extend(round.iter().map(|(id, standing)| (*id, standing.last)));
         let earlier = std::mem::replace(&mut self.round, round);
+        let later = self.later_members().unwrap_or_default().addresses;
+        if let Some((id, member)) = later.iter().find(|(id, _)| !self.round.contains_key(id)) {
+            return Err(no_answer(&format!("exchange-{id}, at {}", member.address)));
+        }
         let floor = floor(&earlier, &self.round)?;
         match self.shown.iter().find(|(_, last)| **last > floor.last) {
             Some((id, _)) => Err(no_answer(&format!("exchange-{id}"))),
@@ -158,9 +183,39 @@ impl<'a> Survey<'a> {
         }
     }
 
+    /// The members as of an entry that is later than every log in the last round, if relays have shown one.
+    fn later_members(&self) -> Option<Members> {
+        self.consensus.members_after(highest(&self.round).last)
+    }
+
+    /// Those, if they can take the place of `members` on the operator's word: this node is one, a majority has answered,
+    /// and nobody has more of the log than this node.
+    fn ready_successors(&self, members: &Members) -> Option<Members> {
+        let (id, later) = (self.consensus.id, self.later_members()?);
+        let is_ready = later.voters.contains(&id)
+            && members.sets.iter().all(|set| set.len() == later.voters.len())
+            && later.is_majority(|id| self.round.contains_key(&id))
+            && self.round.get(&id).is_some_and(|own| own.whole && own.last == highest(&self.round).last);
+        is_ready.then_some(later)
+    }
+
+    /// Whether none of the newest generation has said that it is in doubt.
+    pub(super) fn newest_is_cleared(&self) -> bool {
+        let newest = generation(highest(&self.round).last);
+        self.doubts.iter().all(|(id, is_in_doubt)| !is_in_doubt || generation(self.round[id].last) < newest)
+    }
+
+    /// Whether a majority without this node has said that it is not, and has its logs. Those hold all that was committed.
+    pub(super) fn majority_is_sound(&self) -> bool {
+        let has_log = |standing: &Standing| standing.whole && standing.last.is_some();
+        let is_sound = |id| self.doubts.get(&id) == Some(&false) && has_log(&self.round[&id]);
+        members(&self.round).is_some_and(|members| members.is_majority(is_sound))
+    }
+
     /// Finds a floor, however long that takes. Raft must not be running on this node.
     pub(super) async fn find_floor(&mut self, doubt: &Doubt) -> Floor {
         let Self { vouched, started, .. } = *self;
+        self.successors = None;
         self.next_round().await.ok();
         // A boot id may be waiting for members who are themselves surveying, so the rounds go on beside it.
         let mut booting = pin!(Fuse::terminated());
@@ -189,6 +244,10 @@ impl<'a> Survey<'a> {
             let vouched_for = members(&self.round).filter(|_| vouched && started.elapsed() > VOUCH_GRACE);
             if vouched_for.is_some_and(|members| members.is_majority(|id| self.round.contains_key(&id))) {
                 tracing::warn!(reason, "going on only because the operator vouched");
+                return highest(&self.round);
+            }
+            if let Some(successors) = vouched_for.and_then(|members| self.ready_successors(members)) {
+                self.successors = Some(successors);
                 return highest(&self.round);
             }
             self.consensus.wait_because(Some(vouched_for.map_or(reason, |it| too_few(&self.round, it))));

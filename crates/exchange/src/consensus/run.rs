@@ -49,7 +49,7 @@ impl Consensus {
         has_time: impl Fn() -> bool,
     ) -> Result<()> {
         let mut survey = Survey::new(self, seeds, vouched);
-        let floor = survey.find_floor(doubt).await;
+        let floor = self.floor_to_enter_by(&mut survey, doubt).await;
         let floor = self.enter_generation(&mut survey, floor, doubt).await?;
         if let Some(ballot) = floor.ballot.filter(|ballot| Some(*ballot) > self.ballot()) {
             self.log.clone().save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;

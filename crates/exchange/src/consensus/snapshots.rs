@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::folder::Folder;
 use super::types::{Snapshot, SnapshotMeta, Types};
 
-const SNAPSHOT_FILE: &str = "snapshot";
+pub(super) const SNAPSHOT_FILE: &str = "snapshot";
 
 /// A handle on the durable snapshot. Clones share it.
 #[derive(Clone)]

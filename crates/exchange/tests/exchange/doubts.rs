@@ -134,7 +134,11 @@ impl Scene {
         lost.iter().for_each(|id| cluster.wipe(*id));
     }
 
-    fn restart_relay(&mut self) {
+    pub fn stop_relay(&mut self) {
+        self.relay.follower = None;
+    }
+
+    pub fn restart_relay(&mut self) {
         let Self { cluster, relay, .. } = self;
         relay.follower = None;
         relay.follower = Some(follow(cluster, &relay.listed, &relay.inner, Retention::FOR_EVER));
@@ -582,13 +586,30 @@ fn a_replaced_leader_that_was_left_running_is_named() {
         let status = scene.cluster.status(a);
         (status.trades == 10).then_some(false).or(status.waiting.is_some_and(is_named).then_some(true))
     });
-    scene.cluster.kill(&[3]);
     if is_stuck {
         scene.cluster.kill(&[old]);
         scene.cluster.wipe(old);
         scene.restore(&[old]);
     }
+    eventually("they go on", || scene.cluster.status(a).waiting.is_none().then_some(()));
+    scene.cluster.kill(&[3]);
     scene.cluster.finish(10);
+}
+
+/// After a leap, a whole member that crashed before it had an entry of the new generation would set its log aside.
+#[test]
+fn one_lost_disk_starts_no_generation_beside_a_sound_majority_that_has_no_leader() {
+    let mut cluster = Cluster::start(3);
+    cluster.stream("before").publish(5);
+    cluster.kill(&ALL);
+    cluster.wipe(2);
+    // The others hear the third, and not each other, so nobody leads before it has its floor.
+    cluster.join_only(&[[0, 2], [1, 2]]);
+    ALL.into_iter().for_each(|id| cluster.restart(id));
+    cluster.wait_for_reason(2, "catching up");
+    assert!(cluster.status(2).term < 1 << 20, "it has leapt");
+    cluster.heal();
+    cluster.finish(5);
 }
 
 #[test]

@@ -4,11 +4,22 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
 use tickproof_exchange::NodeId;
+use tickproof_feed::Visit;
 
 use crate::cluster::{Cluster, eventually, fresh_addresses};
 use crate::doubts::Scene;
 
 const NEW: NodeId = 3;
+
+impl Scene {
+    fn wait_for_lineup(&self, member: NodeId) {
+        let feed = self.cluster.feed_file().feed;
+        eventually("the relay knows of the member", || {
+            let ask = async { Visit::start(&feed, &self.relay.listed).await?.swap_lineups(None).await };
+            self.cluster.runtime.block_on(ask).ok()??.lineup.members.into_iter().find(|it| it.id == member)
+        });
+    }
+}
 
 /// Returns the members that the backup names, of which the last has been replaced and erased.
 fn replace_a_follower(cluster: &mut Cluster) -> [NodeId; 3] {
@@ -58,7 +69,11 @@ fn one_that_they_went_on_without_is_not_admitted_before_it_has_set_its_log_aside
     let first @ [a, b, old] = replace_a_follower(&mut scene.cluster);
     scene.lose(&[a, b]);
     scene.cluster.isolate(&[NEW]);
-    scene.restore(&first);
+    let Scene { cluster, backup, .. } = &mut scene;
+    for id in first {
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
+        cluster.launch(id, true);
+    }
     scene.cluster.stream("after").publish(5);
     scene.cluster.heal();
     let cluster = &mut scene.cluster;
@@ -71,28 +86,100 @@ fn one_that_they_went_on_without_is_not_admitted_before_it_has_set_its_log_aside
     scene.cluster.finish(10);
 }
 
-#[test]
-#[should_panic(expected = "the members went on without the trades")]
-fn restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_down() {
-    let mut cluster = Cluster::start(3);
-    let backup = cluster.dir.path().join("backup");
-    cluster.runtime.block_on(cluster.operator().backup(&backup)).unwrap();
-    let first @ [a, b, _] = replace_a_follower(&mut cluster);
-    cluster.stream("after").publish(5);
-    cluster.kill(&[a, b, NEW]);
-    [a, b].into_iter().for_each(|id| cluster.wipe(id));
-    for id in first {
-        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), &backup)).unwrap();
-        cluster.restart(id);
-    }
-    let waiting = eventually("they go on, or wait for it", || {
-        Some(cluster.status(a).waiting)
+/// A relay that has followed the feed until `NEW` joined, which alone holds five later trades and is down.
+fn lose_all_but_the_new_member() -> (Scene, [NodeId; 3]) {
+    let mut scene = Scene::start(&[]);
+    let first @ [a, b, _] = replace_a_follower(&mut scene.cluster);
+    scene.wait_for_lineup(NEW);
+    scene.stop_relay();
+    scene.cluster.stream("after").publish(5);
+    scene.cluster.wait_until_all_serve();
+    scene.cluster.kill(&[a, b, NEW]);
+    [a, b].into_iter().for_each(|id| scene.cluster.wipe(id));
+    (scene, first)
+}
+
+fn assert_waits_for_the_new_member(cluster: &Cluster, id: NodeId) {
+    let waiting = eventually("it goes on, or waits for that one", || {
+        Some(cluster.status(id).waiting)
             .filter(|why| why.as_ref().is_none_or(|why| why.contains("exchange-3")))
     });
     assert!(waiting.is_some(), "the members went on without the trades");
 }
 
-/// An exchange whose only member was replaced since the backup, and that backup.
+#[test]
+fn restored_members_wait_for_one_that_their_backup_does_not_name_while_it_is_down() {
+    let (mut scene, first @ [a, b, old]) = lose_all_but_the_new_member();
+    scene.restart_relay();
+    scene.restore(&first);
+    [a, b].into_iter().for_each(|id| assert_waits_for_the_new_member(&scene.cluster, id));
+    scene.cluster.assert_halted();
+    scene.cluster.restart(NEW);
+    scene.cluster.stream("later").publish(5);
+    scene.cluster.kill(&[old]);
+    scene.cluster.finish(15);
+}
+
+#[test]
+fn if_they_hear_of_it_late_it_keeps_its_log_until_they_are_restored_again() {
+    let (mut scene, first @ [a, b, _]) = lose_all_but_the_new_member();
+    scene.restore(&first);
+    first.into_iter().for_each(|id| scene.cluster.wait_for_reason(id, "no answer from relay"));
+    scene.restart_relay();
+    first.into_iter().for_each(|id| assert_waits_for_the_new_member(&scene.cluster, id));
+    scene.cluster.restart(NEW);
+    scene.cluster.wait_for_reason(NEW, "restored from before this node joined");
+    scene.cluster.wait_for_reason(a, "restore those again");
+    scene.cluster.kill(&[&first[..], &[NEW]].concat());
+    first.into_iter().for_each(|id| scene.cluster.wipe(id));
+    scene.restore(&[a, b]);
+    scene.cluster.restart(NEW);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn they_go_on_once_it_answers_without_a_log() {
+    let mut scene = Scene::start(&[]);
+    let first @ [a, b, old] = replace_a_follower(&mut scene.cluster);
+    scene.wait_for_lineup(NEW);
+    scene.lose(&[a, b, NEW]);
+    scene.restore(&first);
+    assert_waits_for_the_new_member(&scene.cluster, a);
+    scene.cluster.restart(NEW);
+    scene.cluster.stream("after").publish(5);
+    scene.cluster.runtime.block_on(scene.cluster.operator().replace_member(old, NEW)).unwrap();
+    scene.cluster.stop(old);
+    scene.cluster.finish(10);
+}
+
+#[test]
+fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
+    let mut scene = Scene::start(&[]);
+    for (old, new) in [(0, 3), (1, 4)] {
+        let (mut operator, cluster) = (scene.cluster.operator(), &mut scene.cluster);
+        cluster.runtime.block_on(operator.prepare_member(&fresh_addresses())).unwrap();
+        cluster.restart(new);
+        cluster.runtime.block_on(operator.replace_member(old, new)).unwrap();
+        cluster.kill(&[old]);
+    }
+    scene.cluster.stream("after").publish(5);
+    scene.wait_for_lineup(4);
+    scene.lose(&[2, 3, 4]);
+    let Scene { cluster, backup, .. } = &mut scene;
+    for id in 2..5 {
+        cluster.runtime.block_on(tickproof_exchange::restore(&cluster.node_file(id), backup)).unwrap();
+        cluster.launch(id, true);
+    }
+    cluster.stream("later").publish(5);
+    cluster.wait_until_all_serve();
+    assert_eq!(Vec::from_iter(cluster.status(2).voters), [2, 3, 4]);
+    cluster.runtime.block_on(cluster.operator().replace_member(1, 4)).unwrap();
+    cluster.kill(&[2, 3, 4]);
+    (2..5).for_each(|id| cluster.restart(id));
+    scene.cluster.finish(15);
+}
+
+/// An exchange with no relay, whose only member was replaced since the backup, and that backup.
 fn restore_only_a_new_member() -> (Cluster, PathBuf) {
     let mut cluster = Cluster::start(1);
     let (backup, mut operator) = (cluster.dir.path().join("backup"), cluster.operator());
@@ -120,17 +207,6 @@ fn a_vouch_that_lacks_a_majority_of_the_backups_members_names_them() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for the replaced member")]
-fn a_backup_is_restored_although_most_of_its_members_are_replaced() {
-    let (cluster, _) = restore_only_a_new_member();
-    let waiting = eventually("it goes on, or gives up", || {
-        Some(cluster.status(1).waiting)
-            .filter(|why| why.as_ref().is_none_or(|why| why.contains("a majority")))
-    });
-    assert!(waiting.is_none(), "it waits for the replaced member");
-}
-
-#[test]
 fn members_that_wait_for_the_time_go_on_surveying() {
     const HOUR_NS: i64 = 3_600_000_000_000;
     let mut scene = Scene::start(&[]);
@@ -140,8 +216,11 @@ fn members_that_wait_for_the_time_go_on_surveying() {
     for (id, offset_ns) in [(b, HOUR_NS), (old, -HOUR_NS)] {
         scene.cluster.machines[&id].clock_offset_ns.store(offset_ns, Ordering::Relaxed);
     }
+    // It would name the new member, which they would then wait for first.
+    scene.relay.is_silent.store(true, Ordering::SeqCst);
     scene.restore(&first);
     scene.cluster.wait_for_reason(a, "clocks that agree");
+    scene.relay.is_silent.store(false, Ordering::SeqCst);
     scene.cluster.kill(&[old]);
     scene.cluster.restart(NEW);
     scene.cluster.finish(5);

@@ -1,8 +1,8 @@
 //! Learns who has taken the place of a relay's upstreams, so that a relay outlives the members that it started with.
 //!
-//! Nothing signs this, and an upstream needs no trust. A successor is only dialled in turn with the address that it stands
-//! in for, so a false one cuts nobody off. Other companies' relays are never asked, since one could name itself while the
-//! exchange is down.
+//! An upstream's own answer is not signed, and needs no trust. A successor is only dialled in turn with the address that it
+//! stands in for, so a false one cuts nobody off. With no upstream to ask, the relay goes by the signed lineup, which the
+//! leader brings and other companies' relays hold. Their own word never counts, since one could name itself.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,7 +17,8 @@ use tokio::time::{sleep, timeout};
 use super::context::{Context, Done};
 use crate::caller::Source;
 use crate::node::Node;
-use crate::wire::{Reply, Request};
+use crate::visit::Visit;
+use crate::wire::{Lineup, Reply, Request};
 
 /// The pause between calls while an upstream has no link, and how many of those pass between calls otherwise.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -71,8 +72,18 @@ pub(super) async fn keep(context: Arc<Context>, dir: PathBuf, follows_file: bool
             // It may have been given only the member that has gone.
             askable.extend(known.current.iter().cloned());
         }
-        let Some(address) = askable.choose(&mut rand::rng()).cloned() else { continue };
-        let Ok(Some(current)) = timeout(2 * PAUSE, ask(node, address, !follows_file)).await else { continue };
+        let mut current = None;
+        let address = askable.choose(&mut rand::rng()).cloned();
+        if let Some(address) = address {
+            current = timeout(2 * PAUSE, ask(node, address, !follows_file)).await.ok().flatten();
+        }
+        if current.is_none()
+            && !sources.iter().any(Source::is_linked)
+            && (follows_file || !known.members.is_empty())
+        {
+            current = of_lineup(node, follows_file).await;
+        }
+        let Some(current) = current else { continue };
         let is_member =
             |given: &&str| !follows_file && known.members.iter().chain(&current).any(|it| it == given);
         let members = sources.iter().map(Source::given).filter(is_member).map(String::from).collect();
@@ -96,6 +107,17 @@ async fn ask(node: &Node, address: String, must_be_member: bool) -> Option<Vec<S
     let Reply::Upstreams(peers) = call.call(node, &Request::Upstreams).await.ok()? else { return None };
     let counts = peers.contains(&call.address()) && (!must_be_member || call.is_member(node).await?);
     counts.then_some(peers)
+}
+
+/// The same by the newest lineup, once one listed relay has been asked for its own.
+async fn of_lineup(node: &Node, follows_file: bool) -> Option<Vec<String>> {
+    let relay = node.roster.relays().choose(&mut rand::rng()).cloned();
+    let call = async { Visit::start(&node.feed, &relay?).await.ok()?.swap_lineups(None).await.ok()? };
+    node.roster.lineup.offer(timeout(2 * PAUSE, call).await.ok().flatten()).await;
+    let serial = node.newest().map_or(0, |newest| newest.0.serial);
+    let Lineup { members, upstreams, .. } =
+        node.roster.lineup.get().filter(|it| it.serial() >= serial)?.lineup;
+    Some(if follows_file { upstreams } else { members.into_iter().map(|seat| seat.feed).collect() })
 }
 
 /// Gives each source that has gone a peer that no source has.

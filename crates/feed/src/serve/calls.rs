@@ -110,6 +110,10 @@ pub(super) async fn serve(
                 node.roster.revocations.offer(offered).await?;
                 call.reply(Reply::Revocations(node.roster.revocations.all())).await?;
             }
+            Request::Lineup(offered) => {
+                node.roster.lineup.offer(offered.map(|it| *it)).await;
+                call.reply(Reply::Lineup(node.roster.lineup.get().map(Box::new))).await?;
+            }
             _ => return Err(invalid("a request that only a link carries")),
         }
     }

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tickproof_core::codec::{Encoded, Malformed, Put, Reader};
-use tickproof_core::{Delegation, Digest, Epoch, Keyring, PublicKey, Rejection, SignedHead, TimeProof};
+use tickproof_core::{
+    Delegation, Digest, Epoch, Keyring, PublicKey, Rejection, SignedHead, SignedNode, TimeProof,
+};
 use tickproof_forest::{FileId, SignedEpoch};
 use tickproof_protocol::RelayList;
 
@@ -109,7 +111,7 @@ type Key = [u8; 32];
 type Addresses = [String; 2];
 type Newest = (Delegation, SignedHead);
 
-encoded!(Delegation, Digest, Epoch, FileId, RelayList, SignedHead, TimeProof);
+encoded!(Delegation, Digest, Epoch, FileId, RelayList, SignedHead, SignedNode, TimeProof);
 fields!(KeyedHead: 0, 1);
 fields!(PublicKey: 0);
 fields!(Range<Epoch>: start, end);

@@ -11,6 +11,7 @@ use tickproof_protocol::RelayList;
 use super::codec::{KeyedHead, fields, frame, unframe, variants};
 use super::credentials::{Answer, Revocation};
 use super::datagram::Receipt;
+use super::lineup::SignedLineup;
 use super::parcel::Label;
 use super::report::Report;
 
@@ -52,6 +53,8 @@ pub enum Request {
     Upstreams,
     /// Calls for a [`Report`], unless the relay is [busy](Lack::Busy) catching up with one that no list names.
     FinalReport,
+    /// Offers a lineup, and calls for the server's.
+    Lineup(Option<Box<SignedLineup>>),
 }
 
 /// Who is connecting, and what for.
@@ -98,6 +101,8 @@ pub enum Reply {
     Revocations(Vec<Revocation>),
     /// Answers [`Request::Upstreams`].
     Upstreams(Vec<String>),
+    /// Answers [`Request::Lineup`].
+    Lineup(Option<Box<SignedLineup>>),
 }
 
 /// Why a server ends a connection.
@@ -166,10 +171,10 @@ pub struct Time {
 
 variants!(Request: 0 Hello(hello), 1 Answer(answer), 2 Receipt(receipt), 3 Follow(range), 4 Repair(label, pieces),
     5 Nonces(roots), 6 Relays(list), 7 Checkpoint, 8 File(id), 9 Report, 10 Epochs(range),
-    11 Revocations(revocations), 12 Upstreams, 13 FinalReport);
+    11 Revocations(revocations), 12 Upstreams, 13 FinalReport, 14 Lineup(lineup));
 variants!(Reply: 0 Refused(refusal), 1 Challenge(challenge), 2 Welcome(welcome), 3 Beat(beat), 4 Sent(label),
     5 Epoch(label, packed), 6 Time(time), 7 NoSlot, 8 Data(packed), 9 Lacking(lack), 10 Report(report), 11 Part(packed),
-    12 Revocations(revocations), 13 Upstreams(addresses));
+    12 Revocations(revocations), 13 Upstreams(addresses), 14 Lineup(lineup));
 variants!(Refusal: 0 OtherFeed, 1 Full, 2 Itself, 3 Version, 4 Replaced);
 variants!(Lack: 0 Expired, 1 Missing, 2 Busy);
 fields!(Hello: feed, node, link, certified);

@@ -6,6 +6,7 @@
 mod codec;
 pub(crate) mod credentials;
 mod datagram;
+mod lineup;
 mod messages;
 mod parcel;
 mod report;
@@ -16,6 +17,7 @@ pub(crate) mod web;
 pub use codec::KeyedHead;
 pub(crate) use codec::{Field, field};
 pub use datagram::{Channel, Datagram, MAX_DATAGRAM_BYTES, Receipt, key_of};
+pub use lineup::{Lineup, Place, Seat, SignedLineup};
 pub use messages::{
     Beat, Hello, Lack, MAX_LIST_BYTES, MAX_REQUEST_BYTES, MAX_ROOTS, Refusal, Reply, Request, Time, Welcome,
 };

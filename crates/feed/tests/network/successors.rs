@@ -1,10 +1,11 @@
 //! A relay outlives the upstreams that it started with.
 
 use tempfile::TempDir;
-use tickproof_core::FeedFile;
-use tickproof_feed::Limits;
+use tickproof_core::{Epoch, FeedFile, RootKey};
+use tickproof_feed::wire::{Lineup, Place};
+use tickproof_feed::{Limits, Visit};
 
-use crate::rig::{Exchange, Market, Relay, eventually, listener};
+use crate::rig::{Exchange, Market, Relay, eventually, listener, signer};
 
 #[test]
 fn a_relay_follows_the_successors_of_all_its_upstreams_and_remembers_them() {
@@ -60,12 +61,10 @@ fn no_member_stands_in_for_a_relay_that_was_given() {
     assert_eq!([0, 1].map(|node| exchange.metric(node, "connections")), [1.0, 0.0]);
 }
 
-/// A known issue: only other companies' relays could tell it, and nothing signs their word.
 #[test]
-#[should_panic(expected = "it has no feed")]
 fn a_relay_that_was_away_while_all_were_replaced_finds_their_successors() {
-    let (port, neighbour) = listener();
-    let exchange = Exchange::new(2, Limits::EXCHANGE, Market::SMALL, vec![neighbour]);
+    let (port, address) = listener();
+    let exchange = Exchange::new(2, Limits::EXCHANGE, Market::SMALL, vec![address.clone()]);
     let nodes = &exchange.file.upstreams;
     let file = |node: usize| FeedFile { upstreams: vec![nodes[node].clone()], ..exchange.file.clone() };
     exchange.set_upstreams(&nodes[1..]);
@@ -73,6 +72,15 @@ fn a_relay_that_was_away_while_all_were_replaced_finds_their_successors() {
     exchange.run(true);
     let neighbour = Relay::start(&file(1), port, TempDir::new().unwrap(), |_| {});
     let relay = Relay::start(&file(0), listener().0, TempDir::new().unwrap(), |_| {});
+    let lineup = Lineup { place: Place::default(), members: Vec::new(), upstreams: nodes[1..].to_vec() };
+    let feed = exchange.file.feed;
+    let offer = |root: &RootKey| {
+        let signed = lineup.clone().sign(&feed, &signer(root, &feed, 1, Epoch(0)));
+        let swap = async { Visit::start(&feed, &address).await?.swap_lineups(Some(signed)).await };
+        tokio::runtime::Runtime::new().unwrap().block_on(swap).unwrap()
+    };
+    assert_eq!(offer(&RootKey::new(&[9; 32])), None, "only the exchange's word counts");
+    assert!(offer(&exchange.root).is_some());
     neighbour.passes(&exchange, 30);
     assert!(relay.seen.lock().view.is_some(), "it has no feed");
 }

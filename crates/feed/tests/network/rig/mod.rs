@@ -7,7 +7,7 @@ mod relay;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
-pub use exchange::{Exchange, MEMBERS_SECRET, Market};
+pub use exchange::{Exchange, MEMBERS_SECRET, Market, signer};
 pub use proxy::{Fault, Proxy};
 pub use relay::Relay;
 use tickproof_ops::Registry;

@@ -1,0 +1,60 @@
+//! The members that joined after a node's log ends, as the relays' [lineup](crate::lineup) names them.
+
+use anyhow::{Context, Result};
+use openraft::EntryPayload;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use tickproof_feed::wire::{Lineup, Place};
+
+use super::local::Consensus;
+use super::messages::{ANSWER_TIME, Message, Standing, ask};
+use super::types::{Ballot, Entry, LogId, Membership, Vote};
+use crate::member::{Member, Members, NodeId};
+use crate::peer::Service;
+
+impl Consensus {
+    /// Commits an entry, which is later than all that this node's members were changed by.
+    pub(crate) async fn commit_place(&self) -> Result<Place> {
+        let LogId { leader_id, index } = self.raft()?.write_blank().await?.log_id;
+        Ok(Place { term: leader_id.term, leader: leader_id.node_id, index })
+    }
+
+    pub(crate) fn note_lineup(&self, Lineup { place, members, .. }: &Lineup) {
+        let member = |seat: &tickproof_feed::wire::Seat| {
+            (seat.id, Member { address: seat.address.clone(), feed: seat.feed.clone() })
+        };
+        let voters = std::collections::BTreeSet::from_iter(members.iter().map(|seat| seat.id));
+        let members =
+            Members { addresses: members.iter().map(member).collect(), sets: vec![voters.clone()], voters };
+        let entry = LogId::new(Ballot { term: place.term, node_id: place.leader }, place.index);
+        *self.lineup.lock() = Some((entry, members));
+    }
+
+    /// The members as of a committed entry, if that is later than `last`.
+    pub(super) fn members_after(&self, last: Option<LogId>) -> Option<Members> {
+        self.lineup.lock().clone().filter(|(entry, _)| Some(*entry) > last).map(|(_, members)| members)
+    }
+
+    pub(crate) fn has_floor(&self) -> bool {
+        self.raft.get().is_some()
+    }
+
+    /// Whether that node has a log in which it is a member, if it answers.
+    pub(crate) async fn has_own_log(&self, id: NodeId, member: &Member) -> Option<bool> {
+        let mut peer = self.dialer.peer(id, member, Service::Consensus);
+        let standing: Standing = ask(&mut peer, Message::Standing(None), 4 * ANSWER_TIME).await.ok()?;
+        Some(standing.last.is_some() && standing.members.addresses.contains_key(&id))
+    }
+
+    /// Ends the log with a change to `members`, as a leader with this ballot might have before it crashed. The ballot is of
+    /// a new generation, so no other entry has its id. Raft must not be running.
+    pub(super) async fn log_members(&self, ballot: Ballot, members: Members) -> Result<LogId> {
+        let log_id = LogId::new(ballot, self.last().context("this node has no log")?.index + 1);
+        let membership = Membership::new(members.sets.clone(), members.addresses.clone())?;
+        let mut log = self.log.clone();
+        log.save_vote(&Vote::new(ballot.term, ballot.node_id)).await?;
+        log.blocking_append([Entry { log_id, payload: EntryPayload::Membership(membership) }]).await?;
+        tracing::warn!(voters = ?members.voters, "going on with the members that the relays name, as the operator vouched");
+        self.members.send_replace(members);
+        Ok(log_id)
+    }
+}
