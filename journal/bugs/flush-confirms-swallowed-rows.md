@@ -4,14 +4,14 @@ An independent model tester of publishing found it. An engine that resumed with 
 
 **Cause.** Skipped rows were compared only at the last.
 
-**Fix.** The exchange keeps a checksum after rows 1, 2, 4, 8…, so other rows fail at the first, and a later difference by the next power of two. `flush` fails once they have. This is partial: a flush between a changed row and the next comparison still returns. Nothing wrong is signed, no acknowledgement is given, and `close` fails.
+**Fix.** The exchange keeps a checksum after rows 1, 2, 4, 8…, so other rows fail at the first. Python also notes each row's length and CRC-32 beside `publisher.toml`, so `send` refuses any changed row at once. The notes count only if together they give the exchange's own CRC of the stream. So lost, torn or outdated ones need no lock or sync, and cannot refuse a correct replay.
 
-**Why the rest stays.** At such a flush, a correct replay and a changed one differ only in rows that nothing can be compared with. So both return, or both fail.
+**Left.** Without notes, as on another machine, a flush between a changed row and the next comparison still returns. Nothing wrong is signed, no acknowledgement is given, and `close` fails. A correct replay and a changed one then differ only in rows that nothing can be compared with, so both return or both fail.
 
 - Failing was built, in one line. It passed the expected failure, and failed the correct replay in the first test. An engine that flushes as 0.2.0 allows could then never restart after a crash, except by `skip_published()`, which compares no row at all.
-- Telling them apart at any row takes some bits for each row, since any one may be the changed one. Four bytes are 138 GB a day at the full rate, in every snapshot or in a file beside the publisher, which a restart on another machine lacks.
+- No short record at the exchange can do it. Whatever tells the right next row from a wrong one, after any prefix, can recover a stream of two kinds of row one row at a time. So it has at least a bit for each row, in every snapshot.
 - The history has the trades, but not their streams. Only the last 2,048 acknowledgements tie rows to it, which is minutes of an engine's day.
 
-**Test.** `test_publisher.py::test_flush_does_not_confirm_other_rows_than_the_published_ones`. The test after it shows the rest, and is expected to fail.
+**Test.** `test_publisher.py::test_flush_does_not_confirm_other_rows_than_the_published_ones`, and `row_notes::tests`. The Python test after it passes with notes, and is expected to fail without.
 
-**Cost.** Four bytes for each doubling of a stream.
+**Cost.** Four bytes at the exchange for each doubling of a stream. Five bytes a row at the publisher, and at most 800 MB. In one run each on ext4, Python sent 150,000 single rows a second against 215,000, and 510,000 in thousands against 625,000.

@@ -10,7 +10,9 @@ use parking_lot::{Condvar, Mutex};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
-use tickproof_publisher::{Ack, Mismatch, Published, Publisher, PublisherFile, Start, Totals, TradeBatch};
+use tickproof_publisher::{
+    Ack, Mismatch, Published, Publisher, PublisherFile, RowNotes, Start, Totals, TradeBatch,
+};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
@@ -51,6 +53,7 @@ struct Shared {
 struct State {
     /// Set once the stream is open.
     published: Option<Published>,
+    notes: RowNotes,
     /// Rows given, those skipped included.
     given: u64,
     unacknowledged: u64,
@@ -69,13 +72,16 @@ impl Outbox {
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("tickproof").enable_all().build()?;
         let start = if resume { Start::Resume { first_unseen_row: u64::MAX } } else { Start::New };
-        let own = shared.clone();
+        let (own, name) = (shared.clone(), stream.clone());
         runtime.spawn(async move {
-            let Err(error) = own.run(&file, &stream, start).await else { return };
+            let Err(error) = own.run(&file, &name, start).await else { return };
             own.change(|state| state.failure = Some(error.to_string()));
         });
         let outbox = Self { shared, runtime: Mutex::new(Some(runtime)), process: process::id() };
         outbox.wait(py, |state| state.published.is_some())?;
+        outbox.shared.change(|state| {
+            state.notes = RowNotes::open(&to, &stream, state.published.as_ref().expect("the stream is open"));
+        });
         Ok(outbox)
     }
 
@@ -104,7 +110,11 @@ impl Outbox {
         let state = &mut *self.shared.state.lock();
         totals.into_iter().for_each(|totals| state.totals = totals);
         let published = state.published.as_mut().expect("the stream is open");
-        for trade in checked.into_rows(0).submissions().flatten() {
+        let rows = checked.into_rows(state.given + 1);
+        if state.notes.contradict(&rows) {
+            published.refute();
+        }
+        for trade in rows.submissions().flatten() {
             state.given += 1;
             if published.skips(&trade).map_err(mismatch)? {
                 continue;

@@ -1,6 +1,7 @@
 """Publishing from Python, checked by what a subscriber then verifies."""
 
 import csv
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -176,11 +177,18 @@ def test_flush_does_not_confirm_other_rows_than_the_published_ones(network: Netw
         publisher.close()
 
 
-@pytest.mark.xfail(strict=True, reason="published rows are compared only at powers of two and at the last")
-def test_flush_does_not_confirm_a_row_that_differs_between_two_comparisons(network: Network) -> None:
+WITHOUT_NOTES = pytest.mark.xfail(strict=True, reason="the exchange compares only a few rows")
+
+
+@pytest.mark.parametrize("has_notes", [True, pytest.param(False, marks=WITHOUT_NOTES)])
+def test_flush_does_not_confirm_a_row_that_differs_between_two_comparisons(
+    network: Network, has_notes: bool
+) -> None:
     to, rows = network.folder / "publisher.toml", [("PY9", 1, 1)] * 10
     with Publisher(to, "between") as publisher:
         publisher.send(rows)
+    if not has_notes:
+        shutil.rmtree(to.with_suffix(".rows"))
 
     def flush_other_rows(publisher: Publisher) -> None:
         publisher.send([*rows[:4], ("PY9", 2, 1)])

@@ -64,8 +64,9 @@ class Publisher:
     def flush(self) -> list[Ack]:
         """Waits until every row is acknowledged, and returns the acknowledgements not yet returned.
 
-        While a resumed stream is being given its published rows, those are compared at rows 1, 2, 4, 8… and
-        at the last. A flush among them confirms the rows only as far as they have been compared.
+        While a resumed stream is being given its published rows, those are compared with notes beside
+        publisher.toml. Without those, as on another machine, they are compared at rows 1, 2, 4, 8… and at the
+        last, and a flush among them confirms the rows only that far.
         """
         return [Ack(*ack) for ack in self._open.flush()]
 

@@ -17,4 +17,11 @@ impl Fingerprint {
         crc.update(trades);
         *self = Self { bytes: self.bytes + trades.len() as u64, crc: crc.finalize() };
     }
+
+    /// Like [`Self::add`], for rows of which only the length and the CRC-32 are known.
+    pub(crate) fn append(&mut self, bytes: u64, crc: u32) {
+        let mut whole = crc32fast::Hasher::new_with_initial(self.crc);
+        whole.combine(&crc32fast::Hasher::new_with_initial_len(crc, bytes));
+        *self = Self { bytes: self.bytes + bytes, crc: whole.finalize() };
+    }
 }

@@ -98,6 +98,15 @@ impl Published {
         self.stream.trail.is_some()
     }
 
+    pub(crate) fn fingerprint(&self) -> Option<Fingerprint> {
+        self.stream.fingerprint
+    }
+
+    /// Says that the source is known to differ, as by [`RowNotes`](crate::RowNotes).
+    pub fn refute(&mut self) {
+        self.differs = true;
+    }
+
     /// Says that the stream is named by a hash of the source's trades, which stands in for a missing fingerprint.
     pub fn vouch(&mut self) {
         self.vouched = true;
